@@ -1,1 +1,28 @@
 //! Keys, signed records, manifests, chunks and deltas: pure data, with no I/O.
+//!
+//! Trust is a type here. Bytes from the air or the disk become a [`Verified`] value only by passing a
+//! signature or hash check in this crate, and the store and the sender accept nothing else.
+
+mod bitset;
+mod chunk;
+mod code;
+mod hash;
+mod keys;
+mod manifest;
+mod math;
+mod record;
+mod roster;
+mod signed;
+mod trust;
+
+pub use bitset::BitSet;
+pub use chunk::{BadChunk, Chunk, Symbol};
+pub use code::{Code, SYMBOL_SIZE};
+pub use hash::Hash;
+pub use keys::{FrameKey, KeyError, Public, Role, Secret, role};
+pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Release, ReleaseId, Version};
+pub use math::{Direct, Math};
+pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, Rollback, Stage};
+pub use roster::{BoatId, Member, Roster};
+pub use signed::{Verified, VerifyError};
+pub use trust::{Charter, Epoch, FleetId, Trust};

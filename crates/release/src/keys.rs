@@ -1,0 +1,122 @@
+//! Each kind of key is its own type, so that one can never be used in another's place.
+//!
+//! A key file is one line, `driftnet-<role>-key <hex>`: handing over the wrong file is a clear error.
+
+use std::{fmt, marker::PhantomData};
+
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+pub trait Role: Copy + Eq {
+    const NAME: &'static str;
+}
+
+/// Who holds a signing key.
+pub mod role {
+    macro_rules! roles {
+        ($($(#[$doc:meta])* $role:ident = $name:literal,)*) => {$(
+            $(#[$doc])*
+            #[derive(Clone, Copy, PartialEq, Eq)]
+            pub enum $role {}
+
+            impl super::Role for $role {
+                const NAME: &'static str = $name;
+            }
+        )*};
+    }
+
+    roles! {
+        /// Offline. Says which other keys are valid.
+        Root = "root",
+        /// Offline, or on the build machine. Signs manifests.
+        Release = "release",
+        /// At shore. Signs stages and rollbacks, never a model.
+        Rollout = "rollout",
+        /// On one boat. Signs what that boat says of itself.
+        Boat = "boat",
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KeyError {
+    #[error("this is a {found} key, but the {wanted} key is needed")]
+    WrongRole { wanted: &'static str, found: String },
+    #[error("this is not a Driftnet key file")]
+    Malformed,
+}
+
+#[derive(Clone)]
+pub struct Secret<R>(SigningKey, PhantomData<R>);
+
+impl<R: Role> Secret<R> {
+    /// `seed` must come from the operating system's random source, outside of tests.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed), PhantomData)
+    }
+
+    pub fn from_text(text: &str) -> Result<Self, KeyError> {
+        parse(R::NAME, text).map(Self::from_seed)
+    }
+
+    pub fn to_text(&self) -> String {
+        format(R::NAME, self.0.as_bytes())
+    }
+
+    pub fn public(&self) -> Public<R> {
+        Public(self.0.verifying_key().to_bytes(), PhantomData)
+    }
+
+    pub(crate) fn sign(&self, message: &[u8]) -> [u8; 64] {
+        self.0.sign(message).to_bytes()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Public<R>([u8; 32], PhantomData<R>);
+
+impl<R: Role> Public<R> {
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    pub(crate) fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+    }
+}
+
+impl<R: Role> fmt::Debug for Public<R> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} key {}", R::NAME, hex::encode(&self.0[..4]))
+    }
+}
+
+/// The secret that the whole fleet shares and that frames travel under. It keeps outsiders out; it
+/// vouches for nothing, since any captured boat has it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct FrameKey(pub [u8; 32]);
+
+impl FrameKey {
+    const NAME: &str = "frame";
+
+    pub fn from_text(text: &str) -> Result<Self, KeyError> {
+        parse(Self::NAME, text).map(Self)
+    }
+
+    pub fn to_text(&self) -> String {
+        format(Self::NAME, &self.0)
+    }
+}
+
+fn format(role: &str, secret: &[u8; 32]) -> String {
+    format!("driftnet-{role}-key {}\n", hex::encode(secret))
+}
+
+fn parse(wanted: &'static str, text: &str) -> Result<[u8; 32], KeyError> {
+    let line = text.trim().strip_prefix("driftnet-");
+    let (found, secret) = line.and_then(|line| line.split_once("-key ")).ok_or(KeyError::Malformed)?;
+    if found != wanted {
+        return Err(KeyError::WrongRole { wanted, found: found.to_owned() });
+    }
+    hex::FromHex::from_hex(secret).map_err(|_| KeyError::Malformed)
+}

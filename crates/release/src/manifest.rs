@@ -1,0 +1,171 @@
+//! A manifest names a model, and the delta that makes it from an earlier one.
+
+use std::{fmt, ops::Deref, ops::Range, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Code, Epoch, Hash, Verified, VerifyError, role,
+    signed::{Statement, kind},
+};
+
+/// A model is hashed, built and mended in blocks of this size.
+pub const BLOCK_SIZE: usize = 1 << 20;
+
+/// Chunk numbers take 16 bits on the air, and a neighbour's holdings must fit in one frame.
+const MAX_CHUNKS: u64 = 8192;
+/// A chunk is decoded in memory.
+const MAX_CHUNK_SIZE: u32 = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Version(pub u32);
+
+impl Version {
+    pub const FACTORY: Self = Self(1);
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The hash of a release's manifest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReleaseId(pub Hash);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub version: Version,
+    pub epoch: Epoch,
+    pub model: Model,
+    /// Absent only for the factory version.
+    pub delta: Option<Delta>,
+}
+
+/// A model is its files end to end. Its index lists them and the hash of each block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Model {
+    pub len: u64,
+    pub index: Hash,
+    pub index_len: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub base: ReleaseId,
+    pub len: u64,
+    pub cut: Cut,
+    pub chunks: Vec<Hash>,
+}
+
+/// How a delta is cut and coded. The publisher chooses it to suit the fleet's radio.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub chunk_size: u32,
+    /// See [`Code::new`].
+    pub expansion: u8,
+}
+
+/// The three runs of bytes that boats can fetch for a release. The delta is the usual way; the index and
+/// the model's own blocks serve a boat that cannot use it, or that has rot to mend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Part {
+    Delta,
+    Index,
+    Model,
+}
+
+/// Where a part's chunks lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub len: u64,
+    pub cut: Cut,
+}
+
+impl Layout {
+    pub fn chunks(&self) -> u16 {
+        self.len.div_ceil(self.cut.chunk_size.into()) as u16
+    }
+
+    pub fn range(&self, chunk: u16) -> Range<u64> {
+        assert!(chunk < self.chunks());
+        let size = u64::from(self.cut.chunk_size);
+        let start = u64::from(chunk) * size;
+        start..self.len.min(start + size)
+    }
+
+    pub fn code(&self, chunk: u16) -> Code {
+        let range = self.range(chunk);
+        Code::new((range.end - range.start) as usize, self.cut.expansion)
+    }
+}
+
+impl Manifest {
+    pub fn layout(&self, part: Part) -> Layout {
+        let whole = |len, chunk_size| Layout { len, cut: Cut { chunk_size, expansion: 4 } };
+        match (part, &self.delta) {
+            (Part::Delta, Some(delta)) => Layout { len: delta.len, cut: delta.cut },
+            (Part::Delta, None) => whole(0, 1),
+            (Part::Index, _) => whole(self.model.index_len.into(), self.model.index_len),
+            (Part::Model, _) => whole(self.model.len, BLOCK_SIZE as u32),
+        }
+    }
+
+    pub fn base(&self) -> Option<ReleaseId> {
+        self.delta.as_ref().map(|delta| delta.base)
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), VerifyError> {
+        self.model.validate()?;
+        let Some(delta) = self.delta.as_ref().filter(|_| self.version > Version::FACTORY) else {
+            return Err(VerifyError::Invalid("only the charter can name the factory version"));
+        };
+        let sound = (1..=MAX_CHUNK_SIZE).contains(&delta.cut.chunk_size)
+            && Code::EXPANSIONS.contains(&delta.cut.expansion)
+            && (1..=MAX_CHUNKS).contains(&(delta.chunks.len() as u64))
+            && delta.len.div_ceil(delta.cut.chunk_size.into()) == delta.chunks.len() as u64;
+        sound.then_some(()).ok_or(VerifyError::Invalid("its delta is too large, or cut wrongly"))
+    }
+}
+
+impl Model {
+    pub(crate) fn validate(&self) -> Result<(), VerifyError> {
+        let sound =
+            self.len <= MAX_CHUNKS * BLOCK_SIZE as u64 && (1..=MAX_CHUNK_SIZE).contains(&self.index_len);
+        sound.then_some(()).ok_or(VerifyError::Invalid("its model is over 8 GiB, or has too many files"))
+    }
+}
+
+impl Statement for Manifest {
+    const KIND: u8 = kind::MANIFEST;
+    type Signer = role::Release;
+}
+
+/// A verified manifest with its name. Cheap to clone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Release(Arc<(ReleaseId, Verified<Manifest>)>);
+
+impl Release {
+    pub(crate) fn new(id: ReleaseId, manifest: Verified<Manifest>) -> Self {
+        Self(Arc::new((id, manifest)))
+    }
+
+    pub fn id(&self) -> ReleaseId {
+        self.0.0
+    }
+}
+
+impl Deref for Release {
+    type Target = Manifest;
+
+    fn deref(&self) -> &Manifest {
+        &self.0.1
+    }
+}
+
+impl fmt::Debug for Release {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "version {} ({:?})", self.version, self.id().0)
+    }
+}

@@ -1,0 +1,29 @@
+//! The pure computations that cost time in proportion to the bytes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{Code, Hash, Symbol};
+
+/// Each answer depends only on the arguments, so an implementation may remember answers. That is what lets
+/// one process simulate a thousand boats on real bytes.
+pub trait Math: Send + Sync {
+    fn hash(&self, bytes: &Bytes) -> Hash {
+        Hash::of(bytes)
+    }
+
+    fn encode(&self, code: Code, chunk: &Bytes, wanted: Range<u16>) -> Vec<Symbol> {
+        code.encode(chunk, wanted)
+    }
+
+    /// `_expected` names the chunk that the caller hopes for. It may speed the answer, never change it.
+    fn decode(&self, code: Code, symbols: &[Symbol], _expected: Hash) -> Option<Bytes> {
+        code.decode(symbols)
+    }
+}
+
+/// Computes everything, every time.
+pub struct Direct;
+
+impl Math for Direct {}

@@ -1,0 +1,80 @@
+//! Signed statements: `kind ‖ body ‖ signature`.
+//!
+//! The signature covers a format label, the fleet's identity and the kind, so a statement means nothing
+//! in another fleet or as another kind.
+
+use std::ops::Deref;
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{FleetId, Hash, Public, Role, Secret};
+
+const LABEL: &[u8] = b"driftnet statement 1";
+const SIGNATURE_SIZE: usize = 64;
+
+/// A value that passed its signature or hash check. Only this crate can make one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(pub(crate) T);
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VerifyError {
+    #[error("it is damaged, or not in a format that this program knows")]
+    Malformed,
+    #[error("it is not signed by this fleet's {0} key")]
+    WrongKey(&'static str),
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+/// The first byte of each kind of statement. Never reuse one.
+pub(crate) mod kind {
+    pub const CHARTER: u8 = 1;
+    pub const ROSTER: u8 = 2;
+    pub const MANIFEST: u8 = 3;
+    pub const STAGE: u8 = 4;
+    pub const ROLLBACK: u8 = 5;
+}
+
+pub(crate) trait Statement: Serialize + DeserializeOwned {
+    const KIND: u8;
+    type Signer: Role;
+}
+
+pub(crate) fn sign<T: Statement>(statement: &T, key: &Secret<T::Signer>, fleet: FleetId) -> Bytes {
+    let mut bytes = postcard::to_extend(statement, vec![T::KIND]).expect("a Vec always has room");
+    bytes.extend(key.sign(&name(&bytes, fleet).0));
+    bytes.into()
+}
+
+/// Returns the statement and its name, which is the hash that was signed.
+pub(crate) fn verify<T: Statement>(
+    bytes: &[u8],
+    key: &Public<T::Signer>,
+    fleet: FleetId,
+) -> Result<(T, Hash), VerifyError> {
+    let (signed, signature) = bytes.split_last_chunk::<SIGNATURE_SIZE>().ok_or(VerifyError::Malformed)?;
+    let name = name(signed, fleet);
+    if !key.signed(&name.0, signature) {
+        return Err(VerifyError::WrongKey(T::Signer::NAME));
+    }
+    Ok((peek(signed)?, name))
+}
+
+/// Reads a statement without believing it. Fields that a later format appends are skipped.
+pub(crate) fn peek<T: Statement>(bytes: &[u8]) -> Result<T, VerifyError> {
+    let body = bytes.strip_prefix(&[T::KIND]).ok_or(VerifyError::Malformed)?;
+    postcard::from_bytes(body).map_err(|_| VerifyError::Malformed)
+}
+
+fn name(signed: &[u8], fleet: FleetId) -> Hash {
+    Hash(blake3::Hasher::new().update(LABEL).update(&fleet.0.0).update(signed).finalize().into())
+}

@@ -1,0 +1,104 @@
+//! Everything slow that the protocol needs done, and the answers. `Ok` always means synced.
+
+use std::ops::Range;
+
+use driftnet_release::{BitSet, Chunk, Part, Record, Release, Symbol, Verified};
+
+use crate::Mark;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChunkRef {
+    pub release: Release,
+    pub part: Part,
+    pub number: u16,
+}
+
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// Needs no new space, within a generous reserve.
+    SaveRecords(Vec<Verified<Record>>),
+    /// Saves a delta that the operator handed over.
+    SaveDelta(Release, Vec<Verified<Chunk>>),
+    /// Decodes a chunk, checks it against its hash and saves it.
+    Assemble(ChunkRef, Vec<Symbol>),
+    /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
+    /// fails the check is removed.
+    Encode(ChunkRef, Range<u16>),
+    /// Makes the version's folder whole. Each block comes from wherever it verifies: the folder itself, the
+    /// delta applied to `base`, a chunk fetched for it, or any other built version. For the factory version,
+    /// its parity too. A folder that is not whole is never visible under its final name for the first time.
+    Build {
+        release: Release,
+        base: Option<Release>,
+    },
+    /// Reads the whole version and checks it.
+    Verify(Release),
+    /// Points `current` at the version. Needs no new space.
+    Swap(Release),
+    /// Needs no new space.
+    Mark(Release, Mark),
+    /// Removes the version's folder with its `Loaded` mark. Needs no new space.
+    RemoveVersion(Release),
+    RemoveDelta(Release),
+}
+
+/// Jobs in one lane run in order. Lanes run side by side, so a rollback never waits behind a build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Records,
+    Swaps,
+    Chunks,
+    Builds,
+}
+
+impl Lane {
+    pub const ALL: [Self; 4] = [Self::Records, Self::Swaps, Self::Chunks, Self::Builds];
+}
+
+impl Job {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::SaveRecords(_) => Lane::Records,
+            Self::Verify(_) | Self::Swap(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Swaps,
+            Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
+                Lane::Chunks
+            }
+            Self::Build { .. } => Lane::Builds,
+        }
+    }
+}
+
+/// The answer to the [`Job`] of the same name.
+#[derive(Debug)]
+pub enum Done {
+    SaveRecords(Vec<Verified<Record>>, Result<(), JobError>),
+    SaveDelta(Release, Result<(), JobError>),
+    Assemble(ChunkRef, Result<(), JobError>),
+    Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),
+    Build(Release, Result<(), JobError>),
+    Verify(Release, Result<(), JobError>),
+    Swap(Release, Result<(), JobError>),
+    Mark(Release, Mark, Result<(), JobError>),
+    RemoveVersion(Release, Result<(), JobError>),
+    RemoveDelta(Release, Result<(), JobError>),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum JobError {
+    /// The bytes are wrong or missing. Trying again will not help.
+    #[error("the bytes do not match the manifest")]
+    Damaged,
+    #[error("some of the model is not on this disk")]
+    Lacks(Lacks),
+    #[error(transparent)]
+    Disk(#[from] std::io::Error),
+}
+
+/// What a build could not find.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lacks {
+    /// These chunks of the delta were missing or rotten, and are now gone. Only when a `base` was given.
+    Delta(BitSet),
+    Index,
+    Blocks(BitSet),
+}
