@@ -1,0 +1,62 @@
+//! The radio's count of the bytes that it carried.
+
+use serde::{Deserialize, Serialize};
+
+use super::HEADERS;
+use crate::scenario::Station;
+
+/// Datagrams shorter than this count as control.
+const CONTROL_BELOW: usize = 1200;
+/// Links that carried less than this share of a copy are left out of the mean.
+const IN_USE: f64 = 0.01;
+
+/// The `air` of a report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AirUse {
+    pub copies_per_link: f64,
+    pub busiest_link: f64,
+    pub copies_sent_per_boat: f64,
+    pub control_share: f64,
+}
+
+pub(super) struct Meter {
+    pub counting: bool,
+    /// By each station since the run began, counting or not.
+    pub sent_by: Vec<u64>,
+    counted: u64,
+    control: u64,
+}
+
+impl Meter {
+    pub fn new(stations: usize) -> Self {
+        Self { counting: false, sent_by: vec![0; stations], counted: 0, control: 0 }
+    }
+
+    /// Notes one frame, and returns the bytes to charge to each link that it was sent on.
+    pub fn note(&mut self, from: Station, length: usize) -> u64 {
+        let bytes = (length + HEADERS) as u64;
+        self.sent_by[from] += bytes;
+        let counted = if self.counting { bytes } else { 0 };
+        self.counted += counted;
+        if length < CONTROL_BELOW {
+            self.control += counted;
+        }
+        counted
+    }
+
+    /// `links` has each link's bytes, and `copy` is the size of one copy.
+    pub fn read(&self, links: impl Iterator<Item = u64>, copy: u64) -> AirUse {
+        if copy == 0 || self.counted == 0 {
+            return AirUse::default();
+        }
+        let copies = |bytes: u64| bytes as f64 / copy as f64;
+        let in_use: Vec<u64> = links.filter(|&bytes| copies(bytes) >= IN_USE).collect();
+        let boats = self.sent_by.len() - 1;
+        AirUse {
+            copies_per_link: copies(in_use.iter().sum()) / in_use.len().max(1) as f64,
+            busiest_link: copies(in_use.iter().copied().max().unwrap_or(0)),
+            copies_sent_per_boat: copies(self.counted) / boats as f64,
+            control_share: self.control as f64 / self.counted as f64,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! What both kinds of radio share: the time, who hears whom, and what each link does to a frame.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rand::RngExt;
+
+use super::{AirUse, Arrival, Flips, HEADERS, Queued, air::Meter, sea::Sea, weather::Fade};
+use crate::{
+    scenario::{Point, RadioKind, RadioSettings, SHORE, Scenario, Station},
+    seed::{Dice, dice},
+    units::{Micros, SECOND},
+};
+
+pub struct Medium {
+    settings: RadioSettings,
+    sea: Sea,
+    /// For each station, in rising order, those in range.
+    pub(super) hearers: Vec<Vec<Station>>,
+    /// For each station, those within carrier-sense distance.
+    pub(super) sensers: Vec<Vec<Station>>,
+    /// In step with `hearers`.
+    links: Vec<Vec<Link>>,
+    /// Links whose ends have parted, kept for their byte counts and in case they meet again.
+    parted: BTreeMap<(Station, Station), Link>,
+    /// The mean loss of the frames that each station receives.
+    loss: Vec<f64>,
+    meter: Meter,
+    stale_at: Micros,
+    pub(super) now: Micros,
+    pub(super) dice: Dice,
+    intact: Vec<Station>,
+    corrupted: Vec<(Station, Flips)>,
+}
+
+/// One direction between two stations.
+#[derive(Clone, Copy)]
+struct Link {
+    /// This link's loss less its receiver's mean.
+    excess_loss: f64,
+    fade: Fade,
+    bytes: u64,
+}
+
+impl Medium {
+    pub(super) fn new(scenario: &Scenario) -> Self {
+        let stations = scenario.chart.stations().len();
+        let mut medium = Self {
+            settings: scenario.radio.clone(),
+            sea: Sea::new(scenario.chart.points(), scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
+            hearers: vec![Vec::new(); stations],
+            sensers: Vec::new(),
+            links: vec![Vec::new(); stations],
+            parted: BTreeMap::new(),
+            loss: vec![scenario.radio.loss.0; stations],
+            meter: Meter::new(stations),
+            stale_at: 0,
+            now: 0,
+            dice: dice(scenario.seed, "radio", 0),
+            intact: Vec::new(),
+            corrupted: Vec::new(),
+        };
+        medium.relink();
+        medium
+    }
+
+    /// From now on these stations hear only each other.
+    pub fn cut(&mut self, stations: &[Station]) {
+        self.sea.cut(stations);
+        self.relink();
+    }
+
+    pub fn heal(&mut self, stations: &[Station]) {
+        self.sea.heal(stations);
+        self.relink();
+    }
+
+    pub fn is_cut(&self, station: Station) -> bool {
+        self.sea.is_cut(station)
+    }
+
+    pub fn sail(&mut self, stations: &[Station], by: Point, over: Micros) {
+        self.sea.sail(self.now, stations, by, over);
+        self.relink();
+    }
+
+    /// Sets the mean loss of the frames that these stations receive.
+    pub fn set_loss(&mut self, stations: &[Station], loss: f64) {
+        stations.iter().for_each(|&station| self.loss[station] = loss);
+        // A spell drawn for the old loss could last for hours.
+        for (hearers, links) in self.hearers.iter().zip(&mut self.links) {
+            for (_, link) in hearers.iter().zip(links).filter(|(to, _)| stations.contains(to)) {
+                link.fade = Fade::default();
+            }
+        }
+    }
+
+    /// The stations in range of this one and not cut off from it, in rising order.
+    pub fn neighbours(&self, station: Station) -> &[Station] {
+        &self.hearers[station]
+    }
+
+    /// Whether this station loses every frame.
+    pub fn is_deaf(&self, station: Station) -> bool {
+        self.loss[station] - self.settings.loss_spread.0 >= 1.0
+    }
+
+    /// The most hops from shore to any station that it can reach.
+    pub fn hops(&self) -> usize {
+        let mut seen = vec![false; self.hearers.len()];
+        seen[SHORE] = true;
+        let rings = std::iter::successors(Some(vec![SHORE]), |ring| {
+            let next = ring.iter().flat_map(|&station| &self.hearers[station]).copied();
+            let next: Vec<_> = next.filter(|&station| !std::mem::replace(&mut seen[station], true)).collect();
+            (!next.is_empty()).then_some(next)
+        });
+        rings.count() - 1
+    }
+
+    /// The bytes that this station has put on the air since the run began.
+    pub fn sent_by(&self, station: Station) -> u64 {
+        self.meter.sent_by[station]
+    }
+
+    /// Starts or stops the count behind [`air_use`](Self::air_use).
+    pub fn set_counting(&mut self, counting: bool) {
+        self.meter.counting = counting;
+    }
+
+    /// What was counted, in copies of `copy` bytes.
+    pub fn air_use(&self, copy: u64) -> AirUse {
+        let links = self.links.iter().flatten().chain(self.parted.values());
+        self.meter.read(links.map(|link| link.bytes), copy)
+    }
+
+    pub(super) fn advance(&mut self, now: Micros) {
+        self.now = self.now.max(now);
+        if self.now >= self.stale_at {
+            self.sea.place(self.now);
+            self.relink();
+        }
+    }
+
+    pub(super) fn airtime(&self, length: usize) -> Micros {
+        self.settings.preamble.0 + ((length + HEADERS) as u64 * 8 * SECOND).div_ceil(self.settings.rate.0)
+    }
+
+    /// A frame leaves the air. It was sent towards `hearers[from][towards]`, of whom those that are
+    /// `clear` of collisions may get it.
+    pub(super) fn carry<F>(
+        &mut self,
+        from: Station,
+        towards: Range<usize>,
+        Queued { frame, length }: Queued<F>,
+        clear: impl Fn(Station) -> bool,
+        arrive: &mut impl FnMut(Arrival<'_, F>),
+    ) {
+        let Self { settings, dice, intact, corrupted, .. } = self;
+        let bytes = self.meter.note(from, length);
+        intact.clear();
+        corrupted.clear();
+        for (&to, link) in self.hearers[from][towards.clone()].iter().zip(&mut self.links[from][towards]) {
+            link.bytes += bytes;
+            if !clear(to) {
+                continue;
+            }
+            let loss = self.loss[to] + link.excess_loss;
+            let lost = match settings.loss_burst.0 {
+                0 => dice.random::<f64>() < loss,
+                burst => link.fade.is_out(self.now, loss, burst, dice),
+            };
+            if lost {
+                continue;
+            }
+            if settings.corrupt.0 > 0.0 && dice.random_bool(settings.corrupt.0) {
+                corrupted.push((to, Flips(dice.random())));
+            } else {
+                intact.push(to);
+            }
+        }
+        if !intact.is_empty() || !corrupted.is_empty() {
+            let at = self.now + settings.latency.0 + dice.random_range(0..=settings.jitter.0);
+            arrive(Arrival { at, from, frame, intact, corrupted });
+        }
+    }
+
+    fn relink(&mut self) {
+        let hearers = self.sea.within(1.0);
+        for (from, now) in hearers.iter().enumerate().filter(|&(from, now)| *now != self.hearers[from]) {
+            let before = self.hearers[from].iter().map(|&to| (from, to));
+            self.parted.extend(before.zip(self.links[from].drain(..)));
+            self.links[from].extend(now.iter().map(|&to| {
+                self.parted.remove(&(from, to)).unwrap_or_else(|| Link {
+                    excess_loss: self.settings.loss_spread.0 * self.dice.random_range(-1.0..=1.0),
+                    fade: Fade::default(),
+                    bytes: 0,
+                })
+            }));
+        }
+        if self.settings.kind == RadioKind::Channel {
+            self.sensers = self.sea.within(self.settings.sense);
+        }
+        self.hearers = hearers;
+        self.stale_at = self.sea.stale_at();
+    }
+}

@@ -1,0 +1,105 @@
+//! The radio of `docs/scenarios.md`, as a state machine with no clock and no I/O. The simulator and the
+//! rig both drive it, and the same calls with the same seed give the same arrivals.
+
+mod air;
+mod channel;
+mod links;
+mod medium;
+mod sea;
+mod weather;
+
+pub use air::AirUse;
+pub use medium::Medium;
+pub use weather::Flips;
+
+use self::{channel::Channel, links::Links};
+use crate::{
+    scenario::{RadioKind, Scenario, Station},
+    units::Micros,
+};
+
+/// The longest datagram that a radio takes: an Ethernet payload less the headers.
+pub const MAX_DATAGRAM: usize = 1472;
+/// IPv4 and UDP headers, which take air too.
+const HEADERS: usize = 28;
+/// Frames that a radio holds waiting, besides the one on the air.
+const QUEUE: usize = 64;
+
+/// A frame that has left the air, and who will get it.
+pub struct Arrival<'a, F> {
+    /// When they get it: latency and jitter from now. Arrivals are not reported in this order.
+    pub at: Micros,
+    pub from: Station,
+    pub frame: F,
+    pub intact: &'a [Station],
+    pub corrupted: &'a [(Station, Flips)],
+}
+
+/// Carries frames of any type `F` that has a datagram's bytes.
+///
+/// Call [`run`](Self::run) up to a moment, then [`send`](Self::send) what was sent at that moment.
+pub struct Radio<F> {
+    medium: Medium,
+    access: Access<F>,
+}
+
+/// The rules for who may send when.
+enum Access<F> {
+    Channel(Channel<F>),
+    Links(Links<F>),
+}
+
+impl<F: AsRef<[u8]> + Clone> Radio<F> {
+    pub fn new(scenario: &Scenario) -> Self {
+        let stations = scenario.chart.stations().len();
+        let access = match scenario.radio.kind {
+            RadioKind::Channel => Access::Channel(Channel::new(stations, scenario.radio.window)),
+            RadioKind::Links => Access::Links(Links::new(stations)),
+        };
+        Self { medium: Medium::new(scenario), access }
+    }
+
+    /// Queues a frame, or drops it silently. `to` is `None` for a broadcast, and `channel` ignores it.
+    pub fn send(&mut self, from: Station, to: Option<Station>, frame: F) {
+        let length = frame.as_ref().len();
+        if length > MAX_DATAGRAM {
+            return;
+        }
+        let frame = Queued { frame, length };
+        match &mut self.access {
+            Access::Channel(channel) => channel.send(&mut self.medium, from, frame),
+            Access::Links(links) => links.send(&mut self.medium, from, to, frame),
+        }
+    }
+
+    /// Moves the radio's time on to `until`, reporting each frame that leaves the air and reaches someone.
+    pub fn run(&mut self, until: Micros, mut arrive: impl FnMut(Arrival<'_, F>)) {
+        while let Some(now) = self.next_change().filter(|&now| now <= until) {
+            self.medium.advance(now);
+            match &mut self.access {
+                Access::Channel(channel) => channel.step(&mut self.medium, &mut arrive),
+                Access::Links(links) => links.step(&mut self.medium, &mut arrive),
+            }
+        }
+        self.medium.advance(until);
+    }
+
+    /// When [`run`](Self::run) next has something to do, unless the air is idle.
+    pub fn next_change(&self) -> Option<Micros> {
+        match &self.access {
+            Access::Channel(channel) => channel.next_change(),
+            Access::Links(links) => links.next_change(),
+        }
+    }
+
+    pub fn medium(&mut self) -> &mut Medium {
+        &mut self.medium
+    }
+}
+
+/// A frame with its length at hand, so that scheduling never follows a pointer to the bytes.
+#[derive(Clone)]
+struct Queued<F> {
+    frame: F,
+    length: usize,
+}

@@ -1,0 +1,142 @@
+//! Where the stations are, and who is cut off from whom.
+
+use std::{collections::BTreeMap, f64::consts::TAU};
+
+use rand::RngExt;
+
+use crate::{
+    scenario::{Point, SHORE, Station},
+    seed::Dice,
+    units::{HOUR, MILLISECOND, Micros, SECOND},
+};
+
+/// How far a drifting boat may stray from its position, in ranges.
+const DRIFT_RADIUS: f64 = 0.5;
+/// How often moving boats are placed anew. A boat that crosses a range in a minute goes 0.002 in one step.
+const SAILING_STEP: Micros = 100 * MILLISECOND;
+/// The same when boats only drift, which is a hundred times slower.
+const DRIFTING_STEP: Micros = SECOND;
+
+pub(super) struct Sea {
+    /// Each station's position, moves included and drift aside.
+    anchors: Vec<Point>,
+    wanderers: Vec<Wanderer>,
+    voyages: Vec<Voyage>,
+    /// Stations hear each other only if these are equal. Zero is the side that no cut has named.
+    sides: Vec<usize>,
+    /// Ranges an hour.
+    drift: f64,
+    placed_at: Micros,
+    dice: Dice,
+}
+
+/// Heads for a random point near its anchor, and on reaching it picks another.
+#[derive(Clone, Copy, Default)]
+struct Wanderer {
+    offset: Point,
+    goal: Point,
+}
+
+struct Voyage {
+    stations: Vec<Station>,
+    /// The way still to go.
+    by: Point,
+    ends: Micros,
+}
+
+impl Sea {
+    pub fn new(anchors: Vec<Point>, drift: f64, dice: Dice) -> Self {
+        let (wanderers, sides) = (vec![Wanderer::default(); anchors.len()], vec![0; anchors.len()]);
+        Self { anchors, wanderers, voyages: Vec::new(), sides, drift, placed_at: 0, dice }
+    }
+
+    pub fn cut(&mut self, stations: &[Station]) {
+        let unused = self.sides.iter().max().map_or(0, |side| side + 1);
+        // Shifting each side by the same amount keeps apart those that earlier cuts had parted.
+        stations.iter().for_each(|&station| self.sides[station] += unused);
+        let mut renumbered = BTreeMap::from([(0, 0)]);
+        for side in &mut self.sides {
+            let next = renumbered.len();
+            *side = *renumbered.entry(*side).or_insert(next);
+        }
+    }
+
+    pub fn heal(&mut self, stations: &[Station]) {
+        stations.iter().for_each(|&station| self.sides[station] = 0);
+    }
+
+    pub fn is_cut(&self, station: Station) -> bool {
+        self.sides[station] != 0
+    }
+
+    pub fn sail(&mut self, now: Micros, stations: &[Station], by: Point, over: Micros) {
+        self.place(now);
+        self.voyages.push(Voyage { stations: stations.to_vec(), by, ends: now + over });
+        self.place(now);
+    }
+
+    /// When the positions will next be out of date.
+    pub fn stale_at(&self) -> Micros {
+        match self.voyages.iter().map(|voyage| voyage.ends).min() {
+            Some(ends) => ends.min(self.placed_at + SAILING_STEP),
+            None if self.drift > 0.0 => self.placed_at + DRIFTING_STEP,
+            None => Micros::MAX,
+        }
+    }
+
+    pub fn place(&mut self, now: Micros) {
+        let before = std::mem::replace(&mut self.placed_at, now);
+        for Voyage { stations, by, ends } in &mut self.voyages {
+            let share = if now >= *ends { 1.0 } else { (now - before) as f64 / (*ends - before) as f64 };
+            stations
+                .iter()
+                .for_each(|&station| self.anchors[station] = shifted(self.anchors[station], *by, share));
+            *by = shifted(*by, *by, -share);
+        }
+        self.voyages.retain(|voyage| voyage.ends > now);
+        let way = self.drift * (now - before) as f64 / HOUR as f64;
+        self.wanderers[SHORE + 1..].iter_mut().for_each(|boat| boat.wander(way, &mut self.dice));
+    }
+
+    /// For each station, in rising order, the others that are at most `range` away and not cut off.
+    pub fn within(&self, range: f64) -> Vec<Vec<Station>> {
+        // Rounding must not part boats that the file puts exactly one range apart.
+        let range = range + 1e-9;
+        let points =
+            self.anchors.iter().zip(&self.wanderers).map(|(&at, boat)| shifted(at, boat.offset, 1.0));
+        let mut west_to_east: Vec<(Station, Point)> = points.enumerate().collect();
+        west_to_east.sort_by(|a, b| a.1[0].total_cmp(&b.1[0]));
+
+        let mut near = vec![Vec::new(); west_to_east.len()];
+        for (rank, &(a, [ax, ay])) in west_to_east.iter().enumerate() {
+            for &(b, [bx, by]) in west_to_east[rank + 1..].iter().take_while(|(_, b)| b[0] - ax <= range) {
+                if (ax - bx).powi(2) + (ay - by).powi(2) <= range * range && self.sides[a] == self.sides[b] {
+                    near[a].push(b);
+                    near[b].push(a);
+                }
+            }
+        }
+        near.iter_mut().for_each(|others| others.sort_unstable());
+        near
+    }
+}
+
+impl Wanderer {
+    fn wander(&mut self, mut way: f64, dice: &mut Dice) {
+        while way > 0.0 {
+            let ahead = shifted(self.goal, self.offset, -1.0);
+            let distance = ahead[0].hypot(ahead[1]);
+            if distance > way {
+                self.offset = shifted(self.offset, ahead, way / distance);
+                return;
+            }
+            way -= distance;
+            let (radius, angle) = (DRIFT_RADIUS * dice.random::<f64>().sqrt(), TAU * dice.random::<f64>());
+            *self = Self { offset: self.goal, goal: [radius * angle.cos(), radius * angle.sin()] };
+        }
+    }
+}
+
+fn shifted(point: Point, by: Point, times: f64) -> Point {
+    [point[0] + by[0] * times, point[1] + by[1] * times]
+}

@@ -1,0 +1,80 @@
+//! What happens in a scenario, and when.
+
+use serde::Deserialize;
+
+use super::{Boats, Point, Version};
+use crate::units::{Share, Size, Span};
+
+/// The contract's events that the lab cannot run yet.
+pub(super) const UNSUPPORTED_EVENTS: [&str; 10] = [
+    "rollout",
+    "power-cut",
+    "snapshot",
+    "restore",
+    "wipe",
+    "rot",
+    "fill-disk",
+    "free-disk",
+    "skew",
+    "hostile",
+];
+
+/// The contract's keys of `publish` that the lab cannot run yet.
+pub(super) const UNSUPPORTED_PUBLISH_KEYS: [&str; 3] = ["health", "sick", "sick_after"];
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Event {
+    pub trigger: Trigger,
+    pub action: Action,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Trigger {
+    /// Counted from time zero.
+    At(Span),
+    When(When),
+    /// Counted from the moment the previous event in the file fired, or from time zero if there is none.
+    After(Span),
+}
+
+/// As soon as any of `boats` holds this share of the version's delta.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct When {
+    pub version: Version,
+    pub boats: Boats,
+    pub hold: Share,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Action {
+    Publish { version: Version, delta: Size, base: Option<Version>, starts: Option<bool> },
+    Stage { version: Version, percent: f64 },
+    Rollback { version: Version, via: Option<Boats> },
+    Cut { boats: Boats },
+    Heal { boats: Option<Boats> },
+    Move { boats: Boats, by: Point, over: Span },
+    Radio { loss: Share, boats: Option<Boats> },
+    Kill { boats: Boats },
+    Start { boats: Boats },
+    Pause { boats: Boats },
+    Resume { boats: Boats },
+}
+
+impl Action {
+    /// Its own `boats` key, if it has one.
+    pub fn boats(&self) -> Option<&Boats> {
+        match self {
+            Self::Publish { .. } | Self::Stage { .. } | Self::Rollback { .. } => None,
+            Self::Heal { boats } | Self::Radio { boats, .. } => boats.as_ref(),
+            Self::Cut { boats }
+            | Self::Move { boats, .. }
+            | Self::Kill { boats }
+            | Self::Start { boats }
+            | Self::Pause { boats }
+            | Self::Resume { boats } => Some(boats),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Reading a scenario file. Whatever is wrong with it is found here, before anything runs.
+
+use std::{fs, path::Path, str::FromStr};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::Deserialize;
+use toml::{
+    Spanned,
+    de::{DeTable, DeValue},
+};
+
+use super::{
+    Action, Boats, Chart, Event, FACTORY, Scenario, Selector, Trigger, Version,
+    event::{UNSUPPORTED_EVENTS, UNSUPPORTED_PUBLISH_KEYS},
+};
+
+impl Scenario {
+    pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
+        let load = || {
+            let text = apply(overrides, &fs::read_to_string(path)?)?;
+            let scenario = deserialize(&text)?;
+            let chart = Chart::load(&path.with_file_name("").join(&scenario.fleet.positions))?;
+            Self { chart, ..scenario }.checked()
+        };
+        load().with_context(|| format!("cannot use the scenario {}", path.display()))
+    }
+
+    /// A scenario from memory. `chart` stands for the file that its `positions` names.
+    pub fn parse(text: &str, chart: Chart) -> Result<Self> {
+        Self { chart, ..deserialize(text)? }.checked()
+    }
+
+    fn checked(self) -> Result<Self> {
+        let Self { fleet, radio, .. } = &self;
+        for (key, value) in [
+            ("fleet.model", fleet.model.0),
+            ("fleet.disk", fleet.disk.0),
+            ("radio.rate", radio.rate.0),
+            ("radio.nominal_rate", radio.nominal_rate().0),
+            ("radio.window", radio.window),
+        ] {
+            ensure!(value > 0, "{key} must be above zero");
+        }
+        for (key, value) in
+            [("fleet.clock_ppm", fleet.clock_ppm), ("fleet.drift", fleet.drift), ("radio.sense", radio.sense)]
+        {
+            ensure!((0.0..1e6).contains(&value), "{key} must be at least zero and under a million");
+        }
+        for (index, event) in self.events.iter().enumerate() {
+            self.check_event(event, &self.events[..index]).with_context(|| format!("event {}", index + 1))?;
+        }
+        Ok(self)
+    }
+
+    fn check_event(&self, event: &Event, earlier: &[Event]) -> Result<()> {
+        if let Trigger::When(when) = &event.trigger {
+            self.check_version(when.version)?;
+            self.check_boats(&when.boats, earlier)?;
+        }
+        match &event.action {
+            &Action::Publish { version, delta, base, .. } => {
+                ensure!(version > FACTORY, "version {FACTORY} is the factory's: publish a higher one");
+                ensure!(!publishes(earlier, version), "version {version} is published twice");
+                ensure!(
+                    (1..=self.fleet.model.0).contains(&delta.0),
+                    "delta must be from 1B to the model's size"
+                );
+                self.check_version(base.unwrap_or(FACTORY))
+            }
+            &Action::Stage { version, percent } => {
+                ensure!((0.0..=100.0).contains(&percent), "percent must be from 0 to 100");
+                self.check_version(version)
+            }
+            Action::Rollback { version, via } => {
+                self.check_version(*version)?;
+                via.iter().try_for_each(|via| self.check_boats(via, earlier))
+            }
+            action => action.boats().into_iter().try_for_each(|boats| self.check_boats(boats, earlier)),
+        }
+    }
+
+    fn check_version(&self, version: Version) -> Result<()> {
+        ensure!(
+            version == FACTORY || publishes(&self.events, version),
+            "no event publishes version {version}"
+        );
+        Ok(())
+    }
+
+    fn check_boats(&self, boats: &Boats, earlier: &[Event]) -> Result<()> {
+        for selector in &boats.0 {
+            match selector {
+                Selector::Name(name) if self.chart.find(name).is_none() => bail!("no boat is named {name:?}"),
+                Selector::Group(group) if self.chart.group(group).next().is_none() => {
+                    bail!("no boat is in the group {group:?}")
+                }
+                Selector::Same if earlier.iter().all(|event| event.action.boats().is_none()) => {
+                    bail!("`same` needs an earlier event that has `boats`")
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+fn publishes(events: &[Event], wanted: Version) -> bool {
+    events.iter().any(|event| matches!(event.action, Action::Publish { version, .. } if version == wanted))
+}
+
+fn deserialize(text: &str) -> Result<Scenario> {
+    let mut document = DeTable::parse(text)?;
+    if let Some(DeValue::Array(events)) = document.get_mut().get_mut("event").map(Spanned::get_mut) {
+        for event in events.iter_mut() {
+            *event = nest(event, text)?;
+        }
+    }
+    Scenario::deserialize(toml::Deserializer::from(document)).map_err(|mut error| {
+        error.set_input(Some(text));
+        error.into()
+    })
+}
+
+/// Turns `{ at = A, do = D, ..keys }` into `{ trigger = { at = A }, action = { D = keys } }`.
+///
+/// Serde can read the flat form directly, but only through a buffer that forgets each key's line.
+fn nest<'a>(event: &Spanned<DeValue<'a>>, text: &str) -> Result<Spanned<DeValue<'a>>> {
+    let line_of = |offset: usize| text[..offset].matches('\n').count() + 1;
+    let header = line_of(event.span().start);
+    let mut keys =
+        event.get_ref().as_table().with_context(|| format!("line {header}: write [[event]]"))?.clone();
+    let action = keys.remove("do").with_context(|| format!("line {header}: the event needs a `do`"))?;
+    let (span, line) = (action.span(), line_of(action.span().start));
+    let name = action.get_ref().as_str().with_context(|| format!("line {line}: `do` must be a string"))?;
+
+    ensure!(!UNSUPPORTED_EVENTS.contains(&name), "line {line}: the lab cannot run `{name}` yet");
+    for key in keys.keys().filter(|_| name == "publish") {
+        let (line, key) = (line_of(key.span().start), key.get_ref().as_ref());
+        ensure!(!UNSUPPORTED_PUBLISH_KEYS.contains(&key), "line {line}: the lab cannot run `{key}` yet");
+    }
+    let trigger: DeTable = ["at", "when", "after"].iter().filter_map(|&key| keys.remove_entry(key)).collect();
+    ensure!(trigger.len() == 1, "line {header}: the event needs exactly one of `at`, `when` and `after`");
+
+    let entry = |key: &str, value| {
+        (Spanned::new(span.clone(), key.to_owned().into()), Spanned::new(span.clone(), value))
+    };
+    let action = DeTable::from_iter([entry(name, DeValue::Table(keys))]);
+    let nested = [entry("trigger", DeValue::Table(trigger)), entry("action", DeValue::Table(action))];
+    Ok(Spanned::new(event.span(), DeValue::Table(nested.into_iter().collect())))
+}
+
+/// One changed value, such as `radio.loss=0.3` or `event.0.delta=4MB`.
+#[derive(Clone, Debug)]
+pub struct Override {
+    path: String,
+    value: toml_edit::Value,
+}
+
+impl FromStr for Override {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (path, value) = text.split_once('=').ok_or("write KEY=VALUE, such as radio.loss=0.3")?;
+        // Shells eat quotes, so whatever is not TOML is a string.
+        Ok(Self { path: path.trim().to_owned(), value: value.parse().unwrap_or_else(|_| value.into()) })
+    }
+}
+
+fn apply(overrides: &[Override], text: &str) -> Result<String> {
+    if overrides.is_empty() {
+        return Ok(text.to_owned());
+    }
+    let mut document: toml_edit::DocumentMut = text.parse()?;
+    for Override { path, value } in overrides {
+        let item = path.split('.').try_fold(document.as_item_mut(), |item, key| match key.parse::<usize>() {
+            Ok(index) => item.get_mut(index),
+            Err(_) => item.get_mut(key),
+        });
+        *item.with_context(|| format!("cannot set {path}: the scenario has no such place"))? =
+            value.clone().into();
+    }
+    Ok(document.to_string())
+}

@@ -1,0 +1,154 @@
+//! A scenario: a fleet, a radio, and what happens to them. `docs/scenarios.md` is the contract.
+
+mod chart;
+mod event;
+mod file;
+mod selector;
+
+use std::path::PathBuf;
+
+use serde::Deserialize;
+
+pub use chart::{Chart, Place, Point, SHORE, Station};
+pub use event::{Action, Event, Trigger, When};
+pub use file::Override;
+pub use selector::{Boats, Selector};
+
+use crate::units::{BitRate, ByteRate, MILLISECOND, MINUTE, Share, Size, Span};
+
+/// A model's number, as scenarios, histories and reports write it.
+pub type Version = u32;
+
+/// The version that every boat is installed with.
+pub const FACTORY: Version = 1;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    #[serde(default = "default_seed")]
+    pub seed: u64,
+    #[serde(default = "default_warm_up")]
+    pub warm_up: Span,
+    /// Counted from time zero, which is the end of the warm-up.
+    pub limit: Span,
+    pub fleet: FleetSettings,
+    #[serde(default)]
+    pub radio: RadioSettings,
+    #[serde(default, rename = "event")]
+    pub events: Vec<Event>,
+    #[serde(default)]
+    pub expect: Expect,
+    /// What `fleet.positions` holds.
+    #[serde(skip)]
+    pub chart: Chart,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FleetSettings {
+    pub positions: PathBuf,
+    pub model: Size,
+    #[serde(default = "default_disk")]
+    pub disk: ByteRate,
+    #[serde(default = "default_clock_ppm")]
+    pub clock_ppm: f64,
+    /// Ranges an hour.
+    #[serde(default)]
+    pub drift: f64,
+}
+
+fn default_seed() -> u64 {
+    1
+}
+
+fn default_warm_up() -> Span {
+    Span(2 * MINUTE)
+}
+
+fn default_disk() -> ByteRate {
+    ByteRate(100_000_000)
+}
+
+fn default_clock_ppm() -> f64 {
+    50.0
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RadioKind {
+    Channel,
+    Links,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RadioSettings {
+    pub kind: RadioKind,
+    pub rate: BitRate,
+    pub nominal_rate: Option<BitRate>,
+    pub loss: Share,
+    pub loss_spread: Share,
+    pub loss_burst: Span,
+    pub latency: Span,
+    pub jitter: Span,
+    pub corrupt: Share,
+    pub sense: f64,
+    pub preamble: Span,
+    pub window: u64,
+}
+
+impl RadioSettings {
+    /// The rate that boats are told, which need not be the true one.
+    pub fn nominal_rate(&self) -> BitRate {
+        self.nominal_rate.unwrap_or(self.rate)
+    }
+}
+
+impl Default for RadioSettings {
+    fn default() -> Self {
+        Self {
+            kind: RadioKind::Channel,
+            rate: BitRate(2_000_000),
+            nominal_rate: None,
+            loss: Share(0.2),
+            loss_spread: Share(0.0),
+            loss_burst: Span(0),
+            latency: Span(20 * MILLISECOND),
+            jitter: Span(10 * MILLISECOND),
+            corrupt: Share(0.0),
+            sense: 1.0,
+            preamble: Span(100),
+            window: 16,
+        }
+    }
+}
+
+/// What must be true of the honest boats that are up at the end.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expect {
+    pub running: Option<Version>,
+    pub delivered_within: Option<Deadline>,
+    pub running_within: Option<Deadline>,
+    pub ever_ran_at_most: Option<Exposure>,
+    pub rolled_back: Option<Vec<Version>>,
+    pub rollback_heard_within: Option<Span>,
+    pub settled_within: Option<Span>,
+    pub copies_per_link: Option<f64>,
+    pub busiest_link: Option<f64>,
+    pub copies_sent_per_boat: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Deadline {
+    pub version: Version,
+    pub time: Span,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Exposure {
+    pub version: Version,
+    pub boats: usize,
+}

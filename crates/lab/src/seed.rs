@@ -1,0 +1,15 @@
+//! All the lab's randomness comes from the scenario's seed.
+//!
+//! Each purpose draws from a stream of its own, so a change in one part does not reshuffle the others.
+
+use rand::SeedableRng;
+
+/// Named, unlike `SmallRng`, so that a seed means the same on every machine.
+pub type Dice = rand::rngs::Xoshiro256PlusPlus;
+
+/// The stream for the `index`-th thing of some kind, such as `("clock", 7)`.
+pub fn dice(seed: u64, purpose: &str, index: u64) -> Dice {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&seed.to_le_bytes()).update(&index.to_le_bytes()).update(purpose.as_bytes());
+    Dice::from_seed(hasher.finalize().into())
+}
