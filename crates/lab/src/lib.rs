@@ -1,6 +1,15 @@
 //! Driftnet's measuring stick: runs a scenario, records what happened, and checks it against the promises.
+//!
+//! A [`director`] plays a [`scenario`] on a fleet behind the [`radio`], and keeps the [`history`]. The
+//! [`checker`] and the [`report`] read that history.
 
+pub mod checker;
+pub mod director;
+pub mod history;
+pub mod model;
 pub mod radio;
+pub mod report;
+pub mod run;
 pub mod scenario;
 pub mod seed;
 pub mod units;

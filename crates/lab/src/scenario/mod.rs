@@ -43,6 +43,15 @@ pub struct Scenario {
     pub chart: Chart,
 }
 
+impl Scenario {
+    /// The sum of the `delta` sizes: one copy, when the air is counted.
+    pub fn total_delta(&self) -> u64 {
+        let delta =
+            |event: &Event| if let Action::Publish { delta, .. } = event.action { delta.0 } else { 0 };
+        self.events.iter().map(delta).sum()
+    }
+}
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FleetSettings {

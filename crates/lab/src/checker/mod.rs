@@ -1,0 +1,59 @@
+//! Finds broken promises, from the history alone. Each safety promise has one small checker, which reads
+//! one boat's lines at a time against what was signed.
+
+mod fallback;
+mod integrity;
+mod log;
+mod rollback;
+mod staging;
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::{
+    log::{Log, Logs},
+    rollback::reverts,
+};
+use crate::history::Line;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: u8,
+    pub boat: String,
+    pub t: f64,
+    pub what: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "promise {} broken at {:.3} s: {} {}", self.promise, self.t, self.boat, self.what)
+    }
+}
+
+/// When a promise was broken, and how.
+type Breach = (f64, String);
+
+/// Every violation, in time order.
+pub fn check(history: &[Line]) -> Vec<Violation> {
+    let Logs { boats, signed } = Logs::new(history);
+    let mut violations = Vec::new();
+    for (&boat, log) in &boats {
+        let breaches = [
+            integrity::check(log, &signed),
+            rollback::check(log),
+            fallback::check(log),
+            staging::check(boat, log, &signed),
+        ];
+        for (promise, breaches) in (1..).zip(breaches) {
+            violations.extend(breaches.into_iter().map(|(t, what)| Violation {
+                promise,
+                boat: boat.into(),
+                t,
+                what,
+            }));
+        }
+    }
+    violations.sort_by(|a, b| a.t.total_cmp(&b.t));
+    violations
+}

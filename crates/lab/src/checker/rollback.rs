@@ -1,0 +1,67 @@
+//! Promise 2: once a boat has seen a rollback it never runs that version again, and it reverts within 30 s.
+
+use std::collections::BTreeSet;
+
+use super::{Breach, Log};
+use crate::{history::Happening, scenario::Version};
+
+/// Seconds of being up and not paused.
+const REVERT_LIMIT: f64 = 30.0;
+
+/// A boat learnt that the version it was on is rolled back.
+pub(crate) struct Revert {
+    pub version: Version,
+    pub heard: f64,
+    /// Seconds awake until it ran a good version, or until the end if it never did.
+    pub took: f64,
+    pub finished: bool,
+}
+
+pub(super) fn check(log: &Log) -> Vec<Breach> {
+    let mut breaches = Vec::new();
+    let mut heard = BTreeSet::new();
+    for entry in &log.entries {
+        match entry.event {
+            Happening::HeardRollback { version } => _ = heard.insert(version),
+            Happening::Running { version, .. } if heard.contains(version) => {
+                breaches.push((entry.t, format!("ran version {version} after hearing its rollback")));
+            }
+            _ => {}
+        }
+    }
+    for Revert { version, heard, took, .. } in
+        reverts(log).into_iter().filter(|revert| revert.took > REVERT_LIMIT)
+    {
+        breaches
+            .push((heard, format!("stayed on version {version} for {took:.1} s after hearing its rollback")));
+    }
+    breaches
+}
+
+pub(crate) fn reverts(log: &Log) -> Vec<Revert> {
+    let mut reverts = Vec::new();
+    let (mut running, mut heard, mut since) = (None, BTreeSet::new(), None);
+    for entry in &log.entries {
+        let finished = match *entry.event {
+            Happening::HeardRollback { version } => {
+                if heard.insert(version) && running == Some(version) {
+                    since.get_or_insert((version, entry));
+                }
+                continue;
+            }
+            Happening::Running { version, .. } => {
+                running = Some(version);
+                if heard.contains(&version) {
+                    continue;
+                }
+                true
+            }
+            Happening::End => false,
+            _ => continue,
+        };
+        if let Some((version, since)) = since.take() {
+            reverts.push(Revert { version, heard: since.t, took: entry.awake - since.awake, finished });
+        }
+    }
+    reverts
+}

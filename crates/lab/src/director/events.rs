@@ -1,0 +1,178 @@
+//! When the scenario's events are due, and what each does.
+
+use anyhow::{Context, Result, ensure};
+
+use super::{Director, Fleet};
+use crate::{
+    history::{Happening, Life},
+    scenario::{Action, Boats, SHORE, Selector, Station, Trigger, Version, When},
+    units::{MILLISECOND, Micros, Size},
+};
+
+/// How often a `when` is looked at: a few frames' airtime, in which a boat gains next to nothing.
+const WHEN_EVERY: Micros = 20 * MILLISECOND;
+
+/// How far one of the scenario's events has come.
+#[derive(Clone, Default)]
+pub(super) struct Progress {
+    pub fired: Option<Micros>,
+    /// What its own `boats` chose.
+    pub chosen: Vec<Station>,
+    /// What the `random` selectors of its `when` chose. They are drawn once.
+    pub watched: Option<Vec<Station>>,
+}
+
+impl Director<'_> {
+    /// Fires every event that is due, in file order, and says whether there was any.
+    pub(super) fn fire_due(&mut self, now: Micros, fleet: &mut impl Fleet) -> bool {
+        let mut any = false;
+        for (index, event) in self.scenario.events.iter().enumerate() {
+            let due = match &event.trigger {
+                _ if self.events[index].fired.is_some() => false,
+                Trigger::When(when) => self.is_met(index, when, fleet),
+                _ => self.due_at(index).is_some_and(|at| at <= now),
+            };
+            if due {
+                any = true;
+                self.events[index].fired = Some(now);
+                if let Err(refusal) = self.fire(now, index, fleet) {
+                    self.refusals.push(format!("event {} was refused: {refusal:#}", index + 1));
+                }
+            }
+        }
+        any
+    }
+
+    pub(super) fn next_due(&self, now: Micros) -> Micros {
+        let waiting = (0..self.events.len()).filter(|&index| self.events[index].fired.is_none());
+        let times = waiting.filter_map(|index| match &self.scenario.events[index].trigger {
+            Trigger::When(when) => {
+                self.knowledge.releases.contains_key(&when.version).then_some(now + WHEN_EVERY)
+            }
+            _ => self.due_at(index),
+        });
+        times.min().unwrap_or(Micros::MAX)
+    }
+
+    /// When the last event fired (time zero if there are none), once they all have.
+    pub(super) fn last_event(&self) -> Option<Micros> {
+        self.events.iter().try_fold(self.scenario.warm_up.0, |last, event| Some(last.max(event.fired?)))
+    }
+
+    pub(super) fn unfired(&self) -> impl Iterator<Item = String> {
+        let unfired = self.events.iter().enumerate().filter(|(_, event)| event.fired.is_none());
+        unfired.map(|(index, _)| format!("event {} never fired", index + 1))
+    }
+
+    fn due_at(&self, index: usize) -> Option<Micros> {
+        let zero = self.scenario.warm_up.0;
+        match (&self.scenario.events[index].trigger, index.checked_sub(1)) {
+            (Trigger::At(span), _) | (Trigger::After(span), None) => Some(zero + span.0),
+            (Trigger::After(span), Some(previous)) => Some(self.events[previous].fired? + span.0),
+            (Trigger::When(_), _) => None,
+        }
+    }
+
+    fn is_met(&mut self, index: usize, when: &When, fleet: &mut impl Fleet) -> bool {
+        self.knowledge.releases.contains_key(&when.version)
+            && self.watched(index, &when.boats, fleet).into_iter().any(|station| {
+                let state = &self.knowledge.stations[station];
+                state.holds.contains(&when.version)
+                    || state.life == Life::Awake && fleet.holds(station, when.version) >= when.hold.0
+            })
+    }
+
+    fn fire(&mut self, now: Micros, index: usize, fleet: &mut impl Fleet) -> Result<()> {
+        let action = &self.scenario.events[index].action;
+        let chosen = match (action.boats(), action) {
+            (Some(boats), _) => self.select(index, boats, fleet),
+            (None, Action::Heal { .. }) => fleet
+                .with_medium(|medium| self.scenario.chart.stations().filter(|&s| medium.is_cut(s)).collect()),
+            (None, _) => self.scenario.chart.boats().collect(),
+        };
+        let event = match *action {
+            Action::Publish { version, delta, base, starts } => {
+                return self.publish(now, version, delta, base, starts.unwrap_or(true), fleet);
+            }
+            Action::Stage { version, percent } => return self.stage(now, version, percent, fleet),
+            Action::Rollback { version, ref via } => {
+                let shore = Boats(vec![Selector::Name("shore".into())]);
+                let via = self.select(index, via.as_ref().unwrap_or(&shore), fleet);
+                return self.rollback(now, version, &via, fleet);
+            }
+            Action::Cut { .. } => Happening::Cut,
+            Action::Heal { .. } => Happening::Heal,
+            Action::Move { by, over, .. } => Happening::Move { by, over },
+            Action::Radio { loss, .. } => Happening::Radio { loss: loss.0 },
+            Action::Kill { .. } => Happening::Kill,
+            Action::Start { .. } => Happening::Start,
+            Action::Pause { .. } => Happening::Pause,
+            Action::Resume { .. } => Happening::Resume,
+        };
+        self.inflict(now, &event, &chosen, fleet);
+        self.events[index].chosen = chosen;
+        Ok(())
+    }
+
+    fn inflict(&mut self, now: Micros, event: &Happening, stations: &[Station], fleet: &mut impl Fleet) {
+        fleet.with_medium(|medium| match *event {
+            Happening::Cut => medium.cut(stations),
+            Happening::Heal => medium.heal(stations),
+            Happening::Move { by, over } => medium.sail(stations, by, over.0),
+            Happening::Radio { loss } => medium.set_loss(stations, loss),
+            _ => {}
+        });
+        for &station in stations {
+            let life = self.knowledge.stations[station].life;
+            self.record(now, station, event.clone());
+            if life.after(event) != life {
+                fleet.set_life(station, life, life.after(event));
+            }
+        }
+    }
+
+    fn publish(
+        &mut self,
+        now: Micros,
+        version: Version,
+        delta: Size,
+        base: Option<Version>,
+        starts: bool,
+        fleet: &mut impl Fleet,
+    ) -> Result<()> {
+        let base = base.unwrap_or_else(|| self.knowledge.newest_live());
+        let model = self.models.get(&base).with_context(|| format!("version {base} is not published yet"))?;
+        let model = model.changed(self.scenario.seed, version, delta.0);
+        fleet.publish(version, base, &model, starts)?;
+        self.record(
+            now,
+            SHORE,
+            Happening::Publish { version, delta, base, starts, hash: model.hash().to_owned() },
+        );
+        self.models.insert(version, model);
+        Ok(())
+    }
+
+    fn stage(&mut self, now: Micros, version: Version, percent: f64, fleet: &mut impl Fleet) -> Result<()> {
+        let boats = fleet.stage(version, percent)?;
+        let includes = boats.into_iter().map(|boat| self.scenario.chart.name(boat).to_owned()).collect();
+        self.record(now, SHORE, Happening::Stage { version, percent, includes });
+        Ok(())
+    }
+
+    fn rollback(
+        &mut self,
+        now: Micros,
+        version: Version,
+        via: &[Station],
+        fleet: &mut impl Fleet,
+    ) -> Result<()> {
+        ensure!(!via.is_empty(), "`via` chose no station");
+        for &station in via {
+            fleet.rollback(version, station)?;
+            let via = self.scenario.chart.name(station).to_owned();
+            self.record(now, SHORE, Happening::Rollback { version, via });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! The state of the fleet, as the history so far tells it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use crate::{
+    history::{Happening, Life},
+    scenario::{Chart, FACTORY, SHORE, Station, Version},
+};
+
+pub(super) struct Knowledge {
+    pub stations: Vec<State>,
+    pub releases: BTreeMap<Version, Release>,
+    /// Each rolled-back version, and the stations that its rollback was handed to.
+    pub rollbacks: BTreeMap<Version, Vec<Station>>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct State {
+    pub life: Life,
+    pub running: Option<Version>,
+    pub holds: BTreeSet<Version>,
+    /// The widest stage that it has heard for each version, in percent. Stages are nested.
+    pub stages: BTreeMap<Version, f64>,
+    pub rollbacks: BTreeSet<Version>,
+}
+
+pub(super) struct Release {
+    pub base: Version,
+    pub starts: bool,
+    /// In the order of signing, each with its percent.
+    pub stages: Vec<(f64, BTreeSet<Station>)>,
+}
+
+impl State {
+    pub fn hear_stage(&mut self, version: Version, percent: f64) {
+        let widest = self.stages.entry(version).or_insert(percent);
+        *widest = widest.max(percent);
+    }
+}
+
+impl Knowledge {
+    pub fn new(chart: &Chart) -> Self {
+        let stations = vec![State::default(); chart.stations().len()];
+        Self { stations, releases: BTreeMap::new(), rollbacks: BTreeMap::new() }
+    }
+
+    pub fn note(&mut self, chart: &Chart, station: Station, event: &Happening) {
+        let state = &mut self.stations[station];
+        state.life = state.life.after(event);
+        match *event {
+            Happening::Publish { version, base, starts, .. } => {
+                state.holds.insert(version);
+                self.releases.insert(version, Release { base, starts, stages: Vec::new() });
+            }
+            Happening::Stage { version, percent, ref includes } => {
+                state.hear_stage(version, percent);
+                let boats = includes.iter().filter_map(|name| chart.find(name)).collect();
+                self.releases.entry(version).and_modify(|release| release.stages.push((percent, boats)));
+            }
+            Happening::Rollback { version, ref via } => {
+                self.rollbacks.entry(version).or_default().extend(chart.find(via));
+            }
+            Happening::HeardStage { version, percent } => state.hear_stage(version, percent),
+            Happening::HeardRollback { version } => _ = state.rollbacks.insert(version),
+            Happening::Delivered { version } => _ = state.holds.insert(version),
+            Happening::Running { version, .. } => state.running = Some(version),
+            _ => {}
+        }
+        if !state.life.is_up() {
+            state.running = None;
+        }
+    }
+
+    /// Published versions that nobody has signed a rollback for, oldest first.
+    pub fn live(&self) -> impl DoubleEndedIterator<Item = Version> {
+        self.releases.keys().copied().filter(|version| !self.rollbacks.contains_key(version))
+    }
+
+    pub fn newest_live(&self) -> Version {
+        self.live().next_back().unwrap_or(FACTORY)
+    }
+
+    /// The boats named by the newest release's first stage.
+    pub fn canaries(&self) -> Vec<Station> {
+        let first = self.releases.values().next_back().and_then(|release| release.stages.first());
+        first.map(|(_, boats)| boats.iter().copied().collect()).unwrap_or_default()
+    }
+}
+
+impl fmt::Display for Knowledge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let boats = &self.stations[SHORE + 1..];
+        let count = |test: &dyn Fn(&State) -> bool| boats.iter().filter(|boat| test(boat)).count();
+        write!(f, "{} of {} boats up", count(&|boat| boat.life.is_up()), boats.len())?;
+        for version in self.releases.keys() {
+            let held = count(&|boat| boat.holds.contains(version));
+            let running = count(&|boat| boat.running == Some(*version));
+            write!(f, "; version {version} held by {held}, run by {running}")?;
+            if self.rollbacks.contains_key(version) {
+                write!(f, ", rollback heard by {}", count(&|boat| boat.rollbacks.contains(version)))?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! Plays a scenario on a [`Fleet`], the same way for the simulator and the rig: fires its events, keeps the
+//! history, and decides when the run is over.
+
+mod events;
+mod knowledge;
+mod select;
+mod settled;
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+
+use self::{events::Progress, knowledge::Knowledge};
+use crate::{
+    history::{Happening, Life, Line},
+    model::Model,
+    radio::Medium,
+    report::{Ending, Report},
+    scenario::{FACTORY, SHORE, Scenario, Station, Version},
+    seed::{Dice, dice},
+    units::{MINUTE, Micros, SECOND},
+};
+
+/// How often the director looks at whether the fleet has settled. It also looks after every event.
+const REVIEW_EVERY: Micros = SECOND;
+/// How long the fleet must stay settled, from the contract.
+const SETTLED_FOR: Micros = MINUTE;
+
+/// The boats and the shore station, real or simulated. An error is the system's refusal to sign: the event
+/// is listed as unmet, and the run goes on.
+pub trait Fleet {
+    /// Lends the radio's medium, with its time brought up to the present.
+    fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T;
+
+    /// Signs a release at shore. Unless it `starts`, the detector must fail to load it.
+    fn publish(&mut self, version: Version, base: Version, model: &Model, starts: bool) -> Result<()>;
+
+    /// Signs a stage at shore, and returns the boats that it includes.
+    fn stage(&mut self, version: Version, percent: f64) -> Result<Vec<Station>>;
+
+    /// Signs a rollback, and hands it to that station alone.
+    fn rollback(&mut self, version: Version, via: Station) -> Result<()>;
+
+    /// Kills, starts, pauses or resumes a station. `from` and `to` always differ.
+    fn set_life(&mut self, station: Station, from: Life, to: Life);
+
+    /// The share of the version's delta that an awake station holds.
+    fn holds(&mut self, station: Station, version: Version) -> f64;
+}
+
+/// All times are counted from the start of the warm-up, when every station is started.
+///
+/// Pass on what the boats do with [`record`](Self::record), and call [`step`](Self::step) at the moment
+/// that it last asked for (or any other), until it says that the run is over. Then [`finish`](Self::finish).
+pub struct Director<'a> {
+    scenario: &'a Scenario,
+    models: BTreeMap<Version, Model>,
+    history: Vec<Line>,
+    knowledge: Knowledge,
+    /// In step with the scenario's events.
+    events: Vec<Progress>,
+    refusals: Vec<String>,
+    dice: Dice,
+    hops: Option<usize>,
+    next_review: Micros,
+    settled_since: Option<Micros>,
+    /// How much the boats with no holder in reach held between them at the last review.
+    stranded_hold: f64,
+}
+
+pub struct Outcome {
+    pub report: Report,
+    pub history: Vec<Line>,
+}
+
+impl<'a> Director<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        let factory = Model::factory(scenario.seed, scenario.fleet.model.0);
+        let install = Happening::Install { version: FACTORY, hash: factory.hash().to_owned() };
+        let mut director = Self {
+            scenario,
+            models: BTreeMap::from([(FACTORY, factory)]),
+            history: Vec::new(),
+            knowledge: Knowledge::new(&scenario.chart),
+            events: vec![Progress::default(); scenario.events.len()],
+            refusals: Vec::new(),
+            dice: dice(scenario.seed, "selectors", 0),
+            hops: None,
+            next_review: 0,
+            settled_since: None,
+            stranded_hold: 0.0,
+        };
+        director.record(0, SHORE, install);
+        director
+    }
+
+    /// Version 1, to install on every station.
+    pub fn factory(&self) -> &Model {
+        &self.models[&FACTORY]
+    }
+
+    /// Adds a line to the history. Lines may come a little late, but each station's must come in order.
+    pub fn record(&mut self, at: Micros, station: Station, event: Happening) {
+        self.knowledge.note(&self.scenario.chart, station, &event);
+        let boat = self.scenario.chart.name(station).to_owned();
+        self.history.push(Line { t: self.since_zero(at), boat, event });
+    }
+
+    /// Does what is due. Returns when to call again at the latest, or `None` when the run is over.
+    pub fn step(&mut self, now: Micros, fleet: &mut impl Fleet) -> Option<Micros> {
+        self.hops.get_or_insert_with(|| fleet.with_medium(|medium| medium.hops()));
+        let limit = self.scenario.warm_up.0 + self.scenario.limit.0;
+        if self.fire_due(now.min(limit), fleet) || now >= self.next_review.min(limit) {
+            self.review(now, fleet);
+            self.next_review = now + REVIEW_EVERY;
+        }
+        let quiet_since =
+            self.settled_since.zip(self.last_event()).map(|(settled, event)| settled.max(event));
+        let end = quiet_since.map_or(limit, |since| limit.min(since + SETTLED_FOR));
+        (now < end).then(|| self.next_due(now).min(self.next_review).min(end))
+    }
+
+    /// One line on how far the run has come.
+    pub fn progress(&self, now: Micros) -> String {
+        format!("{:.0} s: {}", self.since_zero(now), self.knowledge)
+    }
+
+    pub fn finish(mut self, now: Micros, fleet: &mut impl Fleet) -> Outcome {
+        self.record(now, SHORE, Happening::End);
+        self.history.sort_by(|a, b| a.t.total_cmp(&b.t));
+        let last_event = self.events.iter().filter_map(|event| event.fired).max();
+        let ending = Ending {
+            hops: self.hops.unwrap_or(0),
+            air: fleet.with_medium(|medium| medium.air_use(self.scenario.total_delta())),
+            settled_after: self
+                .settled_since
+                .map(|since| since.saturating_sub(last_event.unwrap_or(self.scenario.warm_up.0))),
+            unmet: self.unfired().chain(self.refusals.iter().cloned()).collect(),
+        };
+        Outcome { report: Report::new(self.scenario, &self.history, ending), history: self.history }
+    }
+
+    fn review(&mut self, now: Micros, fleet: &mut impl Fleet) {
+        let review = fleet.with_medium(|medium| {
+            let review = settled::review(&self.knowledge, medium);
+            medium.set_counting(review.delta_moving);
+            review
+        });
+        // Boats may hold a whole delta between them though none has all of it. Then it can still reach them.
+        let hold = review.stranded.iter().map(|&(boat, version)| fleet.holds(boat, version)).sum();
+        let still_gaining = hold > std::mem::replace(&mut self.stranded_hold, hold);
+        self.settled_since = (review.settled && !still_gaining).then(|| self.settled_since.unwrap_or(now));
+    }
+
+    fn since_zero(&self, at: Micros) -> f64 {
+        (at as f64 - self.scenario.warm_up.0 as f64) / SECOND as f64
+    }
+}

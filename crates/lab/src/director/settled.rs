@@ -1,0 +1,98 @@
+//! Whether the fleet has settled: every boat that is up knows every record that can reach it, runs what the
+//! records say, and holds the newest live release if that can reach it.
+//!
+//! What can reach a boat is what its island has: the stations that it can exchange frames with, over any
+//! number of hops.
+
+use super::knowledge::{Knowledge, State};
+use crate::{
+    history::Life,
+    radio::Medium,
+    scenario::{FACTORY, SHORE, Station, Version},
+};
+
+pub(super) struct Review {
+    pub settled: bool,
+    /// Whether some boat in reach of a holder lacks a live delta.
+    pub delta_moving: bool,
+    /// Awake boats that lack a live delta which nobody in reach holds whole.
+    pub stranded: Vec<(Station, Version)>,
+}
+
+pub(super) fn review(knowledge: &Knowledge, medium: &Medium) -> Review {
+    let mut review = Review { settled: true, delta_moving: false, stranded: Vec::new() };
+    for island in islands(knowledge, medium) {
+        let pooled = pool(knowledge, &island);
+        for &boat in island.iter().filter(|&&station| station != SHORE) {
+            let state = &knowledge.stations[boat];
+            review.settled = review.settled && is_settled(knowledge, &pooled, boat);
+            for version in knowledge.live().filter(|version| !state.holds.contains(version)) {
+                if pooled.holds.contains(&version) {
+                    review.delta_moving = true;
+                } else if island.len() > 1 {
+                    review.stranded.push((boat, version));
+                }
+            }
+        }
+    }
+    review
+}
+
+/// Every station that is up is on one island. One that is paused or deaf is alone on its own.
+fn islands(knowledge: &Knowledge, medium: &Medium) -> Vec<Vec<Station>> {
+    let stations = knowledge.stations.iter().enumerate();
+    let talks: Vec<_> =
+        stations.map(|(at, state)| state.life == Life::Awake && !medium.is_deaf(at)).collect();
+    let mut placed: Vec<_> = knowledge.stations.iter().map(|state| !state.life.is_up()).collect();
+    let mut islands = Vec::new();
+    for first in 0..placed.len() {
+        if std::mem::replace(&mut placed[first], true) {
+            continue;
+        }
+        let (mut island, mut explored) = (vec![first], 0);
+        while let Some(&station) = island.get(explored).filter(|&&station| talks[station]) {
+            let near = medium.neighbours(station).iter().copied();
+            island.extend(near.filter(|&near| talks[near] && !std::mem::replace(&mut placed[near], true)));
+            explored += 1;
+        }
+        islands.push(island);
+    }
+    islands
+}
+
+/// All that the stations of an island know and hold between them.
+fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
+    let mut pooled = State::default();
+    for state in island.iter().map(|&station| &knowledge.stations[station]) {
+        pooled.holds.extend(&state.holds);
+        pooled.rollbacks.extend(&state.rollbacks);
+        state.stages.iter().for_each(|(&version, &percent)| pooled.hear_stage(version, percent));
+    }
+    let handed = knowledge.rollbacks.iter().filter(|(_, via)| via.iter().any(|via| island.contains(via)));
+    pooled.rollbacks.extend(handed.map(|(version, _)| version));
+    pooled
+}
+
+fn is_settled(knowledge: &Knowledge, island: &State, boat: Station) -> bool {
+    let state = &knowledge.stations[boat];
+    let is_live = |version: &Version| !island.rollbacks.contains(version);
+    let mut live = knowledge.releases.keys().rev().copied().filter(is_live);
+    let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
+    let due = live.find(|&version| may_run(knowledge, island, boat, version)).unwrap_or(FACTORY);
+
+    let mut stages = island.stages.iter().filter(|(version, _)| is_live(version));
+    stages.all(|(version, widest)| state.stages.get(version) == Some(widest))
+        && state.rollbacks == island.rollbacks
+        && state.running.is_some_and(|running| running >= due && is_live(&running))
+        && newest.is_none_or(|newest| state.holds.contains(&newest) || state.running == Some(newest))
+}
+
+/// Whether the island has a stage that includes the boat, and every delta needed for a model that loads.
+fn may_run(knowledge: &Knowledge, island: &State, boat: Station, version: Version) -> bool {
+    let release = &knowledge.releases[&version];
+    let known = |percent: &f64| island.stages.get(&version).is_some_and(|widest| percent <= widest);
+    let chain = std::iter::successors(Some(version), |version| Some(knowledge.releases.get(version)?.base));
+    release.starts
+        && release.stages.iter().any(|(percent, boats)| known(percent) && boats.contains(&boat))
+        && chain.take_while(|&version| version != FACTORY).all(|version| island.holds.contains(&version))
+}

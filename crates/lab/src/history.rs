@@ -1,0 +1,136 @@
+//! The record of a run: one JSON object a line, in time order.
+
+use std::io::{self, Write};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    scenario::{Point, Version},
+    units::{Size, Span},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    /// Seconds from time zero, so negative during the warm-up.
+    pub t: f64,
+    pub boat: String,
+    #[serde(flatten)]
+    pub event: Happening,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Happening {
+    // What the lab did.
+    /// The first line: the model that every boat starts with.
+    Install {
+        version: Version,
+        hash: String,
+    },
+    Publish {
+        version: Version,
+        delta: Size,
+        base: Version,
+        starts: bool,
+        hash: String,
+    },
+    Stage {
+        version: Version,
+        percent: f64,
+        includes: Vec<String>,
+    },
+    Rollback {
+        version: Version,
+        via: String,
+    },
+    Cut,
+    Heal,
+    Move {
+        by: Point,
+        over: Span,
+    },
+    Radio {
+        loss: f64,
+    },
+    Kill,
+    Start,
+    Pause,
+    Resume,
+    /// The last line.
+    End,
+
+    // What a boat said. It may say the first three again after a restart.
+    HeardStage {
+        version: Version,
+        percent: f64,
+    },
+    HeardRollback {
+        version: Version,
+    },
+    Delivered {
+        version: Version,
+    },
+    /// It has synced the fact that the version loaded.
+    Activated {
+        version: Version,
+    },
+    LoadFailed {
+        version: Version,
+    },
+
+    // What the lab saw.
+    /// The stand-in for the detector opened this model and hashed it.
+    Running {
+        version: Version,
+        hash: String,
+    },
+    SentBad {
+        version: Version,
+    },
+    NoFallback,
+    /// The boat said `delivered`, but the whole delta is not synced on its disk.
+    FalseDelivery {
+        version: Version,
+    },
+    /// The daemon stopped, or failed to start, without being asked.
+    Exited {
+        reason: String,
+    },
+}
+
+pub fn write(history: &[Line], mut out: impl Write) -> io::Result<()> {
+    for line in history {
+        serde_json::to_writer(&mut out, line)?;
+        writeln!(out)?;
+    }
+    out.flush()
+}
+
+pub fn read(text: &str) -> serde_json::Result<Vec<Line>> {
+    serde_json::Deserializer::from_str(text).into_iter().collect()
+}
+
+/// The state of a station's daemon.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Life {
+    #[default]
+    Awake,
+    Paused,
+    Down,
+}
+
+impl Life {
+    /// A paused boat is up.
+    pub fn is_up(self) -> bool {
+        self != Self::Down
+    }
+
+    pub fn after(self, event: &Happening) -> Self {
+        match (self, event) {
+            (_, Happening::Kill | Happening::Exited { .. }) => Self::Down,
+            (Self::Awake, Happening::Pause) => Self::Paused,
+            (Self::Down, Happening::Start) | (Self::Paused, Happening::Resume) => Self::Awake,
+            _ => self,
+        }
+    }
+}

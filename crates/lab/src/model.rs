@@ -1,0 +1,90 @@
+//! The scenario's models: incompressible bytes, the same for the same seed.
+
+use bytes::Bytes;
+use driftnet_release::BLOCK_SIZE;
+use rand::{Rng, RngExt};
+
+use crate::{
+    scenario::{FACTORY, Version},
+    seed::{Dice, dice},
+};
+
+/// The longest run of changed bytes, from the contract.
+const LONGEST_RUN: usize = 1_000_000;
+
+/// One file, in blocks of [`BLOCK_SIZE`]. Versions share the blocks that they have in common.
+#[derive(Clone)]
+pub struct Model {
+    blocks: Vec<Bytes>,
+    hash: String,
+}
+
+impl Model {
+    pub fn factory(seed: u64, size: u64) -> Self {
+        let mut dice = dice(seed, "model", FACTORY.into());
+        let blocks = (0..size).step_by(BLOCK_SIZE).map(|start| {
+            let mut block = vec![0; BLOCK_SIZE.min((size - start) as usize)];
+            dice.fill_bytes(&mut block);
+            block.into()
+        });
+        Self::new(blocks.collect())
+    }
+
+    /// A copy with `delta` bytes replaced, in runs at random places that do not overlap.
+    pub fn changed(&self, seed: u64, version: Version, delta: u64) -> Self {
+        let mut dice = dice(seed, "model", version.into());
+        let size = self.blocks.iter().map(Bytes::len).sum();
+        let mut blocks = self.blocks.clone();
+        for (mut at, end) in runs(size, delta as usize, &mut dice) {
+            while at < end {
+                let (number, offset) = (at / BLOCK_SIZE, at % BLOCK_SIZE);
+                let length = (end - at).min(BLOCK_SIZE - offset);
+                let mut block = blocks[number].to_vec();
+                dice.fill_bytes(&mut block[offset..][..length]);
+                blocks[number] = block.into();
+                at += length;
+            }
+        }
+        Self::new(blocks)
+    }
+
+    pub fn blocks(&self) -> &[Bytes] {
+        &self.blocks
+    }
+
+    /// The BLAKE3 of the file, in hex: what `publish` and `running` lines carry.
+    pub fn hash(&self) -> &str {
+        &self.hash
+    }
+
+    fn new(blocks: Vec<Bytes>) -> Self {
+        Self { hash: hash(&blocks), blocks }
+    }
+}
+
+/// The BLAKE3 of these pieces end to end, in hex.
+pub fn hash(pieces: &[Bytes]) -> String {
+    let mut hasher = blake3::Hasher::new();
+    for piece in pieces {
+        hasher.update(piece);
+    }
+    hasher.finalize().to_string()
+}
+
+/// Starts and ends. Each run goes at a random place among the unchanged bytes, so none can overlap.
+fn runs(size: usize, delta: usize, dice: &mut Dice) -> Vec<(usize, usize)> {
+    let (mut places, mut left) = (Vec::new(), delta);
+    while left > 0 {
+        let length = dice.random_range(1..=LONGEST_RUN).min(left);
+        places.push((dice.random_range(0..=size - delta), length));
+        left -= length;
+    }
+    places.sort_unstable();
+    let mut changed = 0;
+    let place = |(unchanged, length)| {
+        let start = unchanged + changed;
+        changed += length;
+        (start, start + length)
+    };
+    places.into_iter().map(place).collect()
+}

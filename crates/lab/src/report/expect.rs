@@ -1,0 +1,65 @@
+//! Holds a report to the scenario's `[expect]`.
+
+use std::collections::BTreeSet;
+
+use super::{Report, Survivors, first_ran, shown};
+use crate::{
+    scenario::{Deadline, Expect, Exposure},
+    units::{Span, seconds},
+};
+
+/// One line for each expectation that is not met, starting with its key.
+pub(super) fn unmet(expect: &Expect, report: &Report, up: &Survivors) -> Vec<String> {
+    let mut unmet = Vec::new();
+    if let Some(version) = expect.running {
+        let running = report.running.get(&version).copied().unwrap_or(0);
+        if running < up.len() {
+            unmet.push(format!("running: {running} of {} boats end on version {version}", up.len()));
+        }
+    }
+    if let Some(Exposure { version, boats }) = expect.ever_ran_at_most {
+        let ran = up.values().filter_map(|log| first_ran(log, version)).count();
+        if ran > boats {
+            unmet.push(format!("ever_ran_at_most: {ran} boats ran version {version}, over {boats}"));
+        }
+    }
+    if let Some(expected) = &expect.rolled_back {
+        let actual: BTreeSet<_> = report.rollbacks.iter().map(|rollback| rollback.version).collect();
+        if actual != expected.iter().copied().collect() {
+            unmet.push(format!("rolled_back: {:?}, not {expected:?}", Vec::from_iter(actual)));
+        }
+    }
+    unmet.extend(missed_deadlines(expect, report));
+    unmet.extend(excess_copies(expect, report));
+    unmet
+}
+
+fn missed_deadlines(expect: &Expect, report: &Report) -> impl Iterator<Item = String> {
+    let mut deadlines: Vec<(&str, Option<f64>, Span)> = Vec::new();
+    if let Some(Deadline { version, time }) = expect.delivered_within {
+        deadlines.push(("delivered_within", report.release(version).and_then(|r| r.last_s), time));
+    }
+    if let Some(Deadline { version, time }) = expect.running_within {
+        deadlines.push(("running_within", report.release(version).and_then(|r| r.last_running_s), time));
+    }
+    if let Some(time) = expect.rollback_heard_within {
+        deadlines.extend(report.rollbacks.iter().map(|r| ("rollback_heard_within", r.last_heard_s, time)));
+    }
+    if let Some(time) = expect.settled_within {
+        deadlines.push(("settled_within", report.settled_s, time));
+    }
+    let missed =
+        deadlines.into_iter().filter(|(_, took, limit)| took.is_none_or(|took| took > seconds(limit.0)));
+    missed.map(|(key, took, limit)| format!("{key}: {}, against {limit}", shown(took)))
+}
+
+fn excess_copies(expect: &Expect, report: &Report) -> impl Iterator<Item = String> {
+    let limits = [
+        ("copies_per_link", report.air.copies_per_link, expect.copies_per_link),
+        ("busiest_link", report.air.busiest_link, expect.busiest_link),
+        ("copies_sent_per_boat", report.air.copies_sent_per_boat, expect.copies_sent_per_boat),
+    ];
+    limits.into_iter().filter_map(|(key, copies, limit)| {
+        limit.filter(|&limit| copies > limit).map(|limit| format!("{key}: {copies:.3}, over {limit}"))
+    })
+}

@@ -1,0 +1,194 @@
+//! The figures of a run, worked out from its history. Boats that are down at the end are left out.
+
+mod expect;
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    checker::{self, Log, Logs, Violation},
+    history::{Happening, Line},
+    radio::AirUse,
+    scenario::{Scenario, Version},
+    units::{Micros, seconds},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub boats: usize,
+    pub hops: usize,
+    pub seconds: f64,
+    /// From the last event until the fleet settled for good.
+    pub settled_s: Option<f64>,
+    pub violations: Vec<Violation>,
+    pub unmet: Vec<String>,
+    pub running: BTreeMap<Version, usize>,
+    pub releases: Vec<ReleaseFigures>,
+    pub rollbacks: Vec<RollbackFigures>,
+    pub air: AirUse,
+}
+
+/// Times are from `publish`, and `None` if that boat never gets there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseFigures {
+    pub version: Version,
+    pub delta_bytes: u64,
+    pub delivered: usize,
+    /// Unlike the rest, this counts boats that are down at the end too.
+    pub ever_ran: usize,
+    pub median_s: Option<f64>,
+    pub p99_s: Option<f64>,
+    pub last_s: Option<f64>,
+    pub last_running_s: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RollbackFigures {
+    pub version: Version,
+    pub last_heard_s: Option<f64>,
+    pub slowest_revert_s: Option<f64>,
+}
+
+/// What a report needs that is not in the history.
+pub(crate) struct Ending {
+    pub hops: usize,
+    pub air: AirUse,
+    pub settled_after: Option<Micros>,
+    pub unmet: Vec<String>,
+}
+
+/// The boats that are up at the end, each with its log.
+type Survivors<'a> = BTreeMap<&'a str, &'a Log<'a>>;
+
+impl Report {
+    pub(crate) fn new(scenario: &Scenario, history: &[Line], ending: Ending) -> Self {
+        let (logs, silent) = (Logs::new(history), Log::default());
+        let names = scenario.chart.boats().map(|boat| scenario.chart.name(boat));
+        let mut up: Survivors = names.map(|name| (name, logs.boats.get(name).unwrap_or(&silent))).collect();
+        up.retain(|_, log| log.entries.last().is_none_or(|end| end.life.is_up()));
+
+        let mut running = BTreeMap::new();
+        for version in up.values().filter_map(|log| running_at_end(log)) {
+            *running.entry(version).or_default() += 1;
+        }
+        let mut report = Self {
+            boats: scenario.chart.boats().len(),
+            hops: ending.hops,
+            seconds: history.last().map_or(0.0, |line| line.t),
+            settled_s: ending.settled_after.map(seconds),
+            violations: checker::check(history),
+            unmet: ending.unmet,
+            running,
+            releases: history.iter().filter_map(|line| release(line, &logs, &up)).collect(),
+            rollbacks: logs
+                .signed
+                .rollbacks
+                .iter()
+                .map(|(&version, &at)| rollback(version, at, &up))
+                .collect(),
+            air: ending.air,
+        };
+        report.unmet.extend(expect::unmet(&scenario.expect, &report, &up));
+        report
+    }
+
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.unmet.is_empty()
+    }
+
+    pub fn release(&self, version: Version) -> Option<&ReleaseFigures> {
+        self.releases.iter().find(|release| release.version == version)
+    }
+}
+
+fn running_at_end(log: &Log) -> Option<Version> {
+    let mut since_start = log.entries.iter().rev().take_while(|entry| entry.life.is_up());
+    since_start.find_map(|entry| match *entry.event {
+        Happening::Running { version, .. } => Some(version),
+        _ => None,
+    })
+}
+
+fn first_ran(log: &Log, wanted: Version) -> Option<f64> {
+    log.first(|event| matches!(*event, Happening::Running { version, .. } if version == wanted))
+}
+
+fn release(line: &Line, logs: &Logs, up: &Survivors) -> Option<ReleaseFigures> {
+    let Happening::Publish { version, delta, .. } = line.event else { return None };
+    let delivered = up.values().map(|log| log.first(|event| *event == Happening::Delivered { version }));
+    let delivered = Times::new(line.t, delivered);
+    let staged = logs.signed.stages.get(&version).into_iter().flat_map(BTreeMap::keys);
+    let running =
+        Times::new(line.t, staged.filter_map(|boat| up.get(boat)).map(|log| first_ran(log, version)));
+    Some(ReleaseFigures {
+        version,
+        delta_bytes: delta.0,
+        delivered: delivered.finished.len(),
+        ever_ran: logs.boats.values().filter_map(|log| first_ran(log, version)).count(),
+        median_s: delivered.percentile(50),
+        p99_s: delivered.percentile(99),
+        last_s: delivered.percentile(100),
+        last_running_s: running.percentile(100),
+    })
+}
+
+fn rollback(version: Version, signed: f64, up: &Survivors) -> RollbackFigures {
+    let heard = up.values().map(|log| log.first(|event| *event == Happening::HeardRollback { version }));
+    let reverts =
+        up.values().flat_map(|log| checker::reverts(log)).filter(|revert| revert.version == version);
+    // The boats that were not running it took no time.
+    let reverts = reverts.map(|revert| revert.finished.then_some(revert.took)).chain([Some(0.0)]);
+    RollbackFigures {
+        version,
+        last_heard_s: Times::new(signed, heard).percentile(100),
+        slowest_revert_s: Times::new(0.0, reverts).percentile(100),
+    }
+}
+
+/// How long each of some boats took, where some may never have finished.
+struct Times {
+    boats: usize,
+    finished: Vec<f64>,
+}
+
+impl Times {
+    fn new(start: f64, ends: impl Iterator<Item = Option<f64>>) -> Self {
+        let ends: Vec<_> = ends.collect();
+        let to_micros = |time: f64| (time * 1e6).round() / 1e6;
+        let mut finished: Vec<_> = ends.iter().flatten().map(|end| to_micros(end - start)).collect();
+        finished.sort_by(f64::total_cmp);
+        Self { boats: ends.len(), finished }
+    }
+
+    /// By nearest rank.
+    fn percentile(&self, percent: usize) -> Option<f64> {
+        self.finished.get((self.boats * percent).div_ceil(100).checked_sub(1)?).copied()
+    }
+}
+
+fn shown(time: Option<f64>) -> String {
+    time.map_or("never".into(), |time| format!("{time:.1} s"))
+}
+
+/// The one-line summary.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: {} boats", if self.passed() { "pass" } else { "FAIL" }, self.boats)?;
+        for ReleaseFigures { version, delivered, median_s, last_s, ever_ran, .. } in &self.releases {
+            let (median, last) = (shown(*median_s), shown(*last_s));
+            write!(
+                f,
+                "; version {version} held by {delivered} (median {median}, last {last}), run by {ever_ran}"
+            )?;
+        }
+        for RollbackFigures { version, last_heard_s, slowest_revert_s } in &self.rollbacks {
+            let (heard, reverted) = (shown(*last_heard_s), shown(*slowest_revert_s));
+            write!(f, "; rollback of {version} (last heard {heard}, slowest revert {reverted})")?;
+        }
+        let AirUse { copies_per_link, busiest_link, copies_sent_per_boat, control_share } = self.air;
+        write!(f, "; copies {copies_per_link:.2} a link, {busiest_link:.2} busiest")?;
+        write!(f, ", {copies_sent_per_boat:.2} a boat; control {:.1}%", control_share * 100.0)?;
+        write!(f, "; {} violations, {} unmet", self.violations.len(), self.unmet.len())
+    }
+}

@@ -1,0 +1,82 @@
+//! What the commands that run a scenario share: their arguments, their files and their exit codes.
+
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result};
+
+use crate::{
+    director::Outcome,
+    history,
+    scenario::{Override, Scenario},
+};
+
+/// Violations and unmet expectations shown on the terminal. The report has them all.
+const SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    /// The scenario: a TOML file, as docs/scenarios.md describes
+    file: PathBuf,
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "OUT.json")]
+    report: Option<PathBuf>,
+    /// Write the history here, one JSON object a line
+    #[arg(long, value_name = "OUT.jsonl")]
+    history: Option<PathBuf>,
+    /// Use this seed instead of the scenario's
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Change one value of the scenario, such as radio.loss=0.3 or event.0.delta=4MB
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+    /// Show on standard error how far the run has come
+    #[arg(long)]
+    pub progress: bool,
+}
+
+impl RunArgs {
+    /// Loads the scenario, has `run` play it, and writes the results.
+    ///
+    /// Exits with 0 if no promise is broken and every expectation is met, 2 if the file is wrong, else 1.
+    pub fn execute(&self, run: impl FnOnce(&Scenario) -> Result<Outcome>) -> ExitCode {
+        let fail = |error: anyhow::Error, code| {
+            eprintln!("error: {error:#}");
+            ExitCode::from(code)
+        };
+        let scenario = match Scenario::load(&self.file, &self.overrides) {
+            Ok(scenario) => Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
+            Err(error) => return fail(error, 2),
+        };
+        match self.play(&scenario, run) {
+            Ok(passed) => ExitCode::from(u8::from(!passed)),
+            Err(error) => fail(error, 1),
+        }
+    }
+
+    fn play(&self, scenario: &Scenario, run: impl FnOnce(&Scenario) -> Result<Outcome>) -> Result<bool> {
+        // Before the run, so that a mistyped path does not cost it.
+        let report_file = self.report.as_deref().map(create).transpose()?;
+        let history_file = self.history.as_deref().map(create).transpose()?;
+        let Outcome { report, history } = run(scenario)?;
+        if let Some(mut file) = report_file {
+            let json = serde_json::to_string_pretty(&report)?;
+            writeln!(file, "{json}").context("cannot write the report")?;
+        }
+        if let Some(file) = history_file {
+            history::write(&history, BufWriter::new(file)).context("cannot write the history")?;
+        }
+        report.violations.iter().take(SHOWN).for_each(|violation| eprintln!("{violation}"));
+        report.unmet.iter().take(SHOWN).for_each(|unmet| eprintln!("unmet: {unmet}"));
+        println!("{report}");
+        Ok(report.passed())
+    }
+}
+
+fn create(path: &Path) -> Result<File> {
+    File::create(path).with_context(|| format!("cannot create {}", path.display()))
+}
