@@ -1,0 +1,95 @@
+use driftnet_lab::{checker, history};
+
+/// Versions 2 and 3 are staged for `a`, which runs version 1. Nothing is staged for `b`.
+const START: &str = r#"
+{"t":-9,"boat":"shore","event":"install","version":1,"hash":"h1"}
+{"t":-8,"boat":"a","event":"running","version":1,"hash":"h1"}
+{"t":0,"boat":"shore","event":"publish","version":2,"delta":"1MB","base":1,"starts":true,"hash":"h2"}
+{"t":0,"boat":"shore","event":"publish","version":3,"delta":"1MB","base":2,"starts":true,"hash":"h3"}
+{"t":0,"boat":"shore","event":"stage","version":2,"percent":50,"includes":["a"]}
+{"t":0,"boat":"shore","event":"stage","version":3,"percent":50,"includes":["a"]}
+"#;
+
+/// The promises broken by a story of `TIME BOAT EVENT [VERSION [HASH]]`, separated by semicolons.
+fn broken(story: &str) -> Vec<u8> {
+    let mut text = START.to_owned();
+    for line in story.split(';').chain(["1000 shore end"]) {
+        let words: Vec<_> = line.split_whitespace().collect();
+        let (t, boat, event, version) = (words[0], words[1], words[2], words.get(3).unwrap_or(&"0"));
+        let hash = words.get(4).unwrap_or(version);
+        text += &format!(
+            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":""}}"#
+        );
+    }
+    checker::check(&history::read(&text).unwrap()).iter().map(|violation| violation.promise).collect()
+}
+
+const NONE: [u8; 0] = [];
+const ROLLED_BACK: &str = "1 a running 2; 1 a activated 2; 9 shore rollback 2; 10 a heard_rollback 2";
+
+#[test]
+fn wrong_bytes_break_promise_1() {
+    assert_eq!(broken("1 a running 2"), NONE);
+    assert_eq!(broken("1 a running 2 forged"), [1]);
+    assert_eq!(broken("1 a sent_bad 2"), [1]);
+    assert_eq!(broken("1 a false_delivery 2"), [1]);
+}
+
+#[test]
+fn running_a_rolled_back_version_breaks_promise_2() {
+    assert_eq!(broken("9 shore rollback 2; 11 a running 2"), NONE, "it has not heard yet");
+    assert_eq!(broken("9 shore rollback 2; 10 a heard_rollback 2; 11 a running 2"), [2]);
+    assert_eq!(broken(&format!("{ROLLED_BACK}; 11 a kill; 12 a start; 13 a running 2; 14 a running 1")), [2]);
+}
+
+#[test]
+fn a_slow_revert_breaks_promise_2() {
+    assert_eq!(broken(&format!("{ROLLED_BACK}; 40 a running 1")), NONE);
+    assert_eq!(broken(&format!("{ROLLED_BACK}; 41 a running 1")), [2]);
+    assert_eq!(broken(&format!("{ROLLED_BACK}; 35 a heard_rollback 2; 41 a running 1")), [2]);
+    assert_eq!(broken(ROLLED_BACK), [2]);
+}
+
+#[test]
+fn the_revert_clock_runs_only_while_the_boat_is_awake() {
+    for (stop, go) in [("pause", "resume"), ("kill", "start")] {
+        assert_eq!(broken(&format!("{ROLLED_BACK}; 30 a {stop}; 500 a {go}; 509 a running 1")), NONE);
+        assert_eq!(broken(&format!("{ROLLED_BACK}; 30 a {stop}; 500 a {go}; 511 a running 1")), [2]);
+    }
+}
+
+#[test]
+fn having_no_model_breaks_promise_3() {
+    assert_eq!(broken("1 a kill; 2 a start; 9 a running 1"), NONE);
+    assert_eq!(broken("1 a kill; 2 a start"), [3]);
+    assert_eq!(broken("1 a no_fallback"), [3]);
+    assert_eq!(broken("1 a exited"), [3]);
+}
+
+#[test]
+fn running_without_a_stage_breaks_promise_4() {
+    assert_eq!(broken("1 b running 2"), [4]);
+}
+
+#[test]
+fn an_unsigned_step_back_breaks_promise_4() {
+    assert_eq!(broken("1 a running 3; 2 a running 2"), [4]);
+}
+
+#[test]
+fn a_revert_must_stop_at_the_last_known_good_unless_that_is_rolled_back_too() {
+    let on_three = "1 a running 2; 2 a running 3; 3 shore rollback 3";
+    assert_eq!(broken(&format!("{on_three}; 5 a running 2")), NONE);
+    assert_eq!(broken(&format!("{on_three}; 5 a running 1")), [4]);
+    assert_eq!(broken(&format!("{on_three}; 4 shore rollback 2; 5 a running 1")), NONE);
+}
+
+#[test]
+fn only_a_swap_cut_short_may_be_undone_by_a_restart() {
+    let restart = "9 a start; 10 a running 1";
+    assert_eq!(broken(&format!("1 a running 2; 1.01 a kill; {restart}")), NONE);
+    assert_eq!(broken(&format!("1 a running 2; 1.01 a activated 2; 1.02 a kill; {restart}")), [4]);
+    assert_eq!(broken(&format!("1 a running 2; 8 a kill; {restart}")), [4]);
+    let reloaded = "1 a running 2; 1 a activated 2; 2 a kill; 3 a start; 4 a running 2; 4.01 a kill";
+    assert_eq!(broken(&format!("{reloaded}; {restart}")), [4]);
+}

@@ -1,0 +1,221 @@
+mod common;
+
+use driftnet_lab::{
+    radio::{MAX_DATAGRAM, Radio},
+    scenario::{Point, SHORE, Station},
+    units::{HOUR, MILLISECOND, MINUTE, Micros, SECOND},
+};
+
+type TestRadio = Radio<&'static [u8]>;
+
+const FULL: &[u8] = &[0; MAX_DATAGRAM];
+/// Of a full frame, with the default rate and preamble.
+const AIRTIME: Micros = 6100;
+const IDEAL: &str = "loss = 0.0\nlatency = '0s'\njitter = '0s'";
+const NS3: &str = "loss = 0.0\npreamble = '386us'\nwindow = 32";
+
+fn radio(boats: &[Point], settings: &str) -> TestRadio {
+    Radio::new(&common::scenario(boats, &format!("[radio]\n{settings}")))
+}
+
+fn links(boats: usize) -> TestRadio {
+    radio(&vec![[0.1, 0.0]; boats], &format!("kind = 'links'\n{IDEAL}"))
+}
+
+/// Each intact reception, as (when, from, to).
+fn run(radio: &mut TestRadio, until: Micros) -> Vec<(Micros, Station, Station)> {
+    let mut received = Vec::new();
+    radio.run(until, |arrival| {
+        received.extend(arrival.intact.iter().map(|&to| (arrival.at, arrival.from, to)))
+    });
+    received
+}
+
+/// Keeps these senders' queues full of frames for shore.
+fn saturate(radio: &mut TestRadio, senders: &[Station], time: Micros) -> Vec<(Micros, Station, Station)> {
+    let mut received = Vec::new();
+    for now in (0..time).step_by(3000) {
+        received.extend(run(radio, now).into_iter().filter(|&(.., to)| to == SHORE));
+        senders.iter().for_each(|&from| radio.send(from, Some(SHORE), FULL));
+    }
+    received
+}
+
+fn kbits_at_shore(boats: &[Point], settings: &str) -> f64 {
+    let senders: Vec<_> = (1..=boats.len()).collect();
+    let frames = saturate(&mut radio(boats, settings), &senders, 2 * MINUTE).len();
+    (frames * MAX_DATAGRAM * 8) as f64 / 120e3
+}
+
+#[test]
+fn channel_agrees_with_ns3_within_3_percent() {
+    for (senders, ns3) in [(1, 1758.0), (2, 1744.0), (5, 1607.0), (10, 1365.0), (30, 692.0)] {
+        let ours = kbits_at_shore(&vec![[0.1, 0.0]; senders], NS3);
+        println!("{senders} senders: {ours:.0} kbit/s, ns-3 {ns3}");
+        assert!((ours / ns3 - 1.0).abs() < 0.03);
+    }
+}
+
+#[test]
+fn hidden_senders_collide_unless_they_sense_each_other() {
+    let hidden = [[-0.9, 0.0], [0.9, 0.0]];
+    assert!(kbits_at_shore(&hidden, NS3) <= 18.0);
+    assert!(kbits_at_shore(&hidden, &format!("{NS3}\nsense = 2.0")) > 1700.0);
+}
+
+#[test]
+fn a_station_on_the_channel_is_deaf_while_it_sends() {
+    let mut radio = radio(&[[0.5, 0.0]], &format!("{IDEAL}\nwindow = 1"));
+    radio.send(0, None, FULL);
+    radio.send(1, None, FULL);
+    assert_eq!(run(&mut radio, SECOND), []);
+}
+
+#[test]
+fn long_frames_and_those_beyond_the_queue_are_dropped() {
+    let mut radio = links(1);
+    radio.send(1, Some(SHORE), &[0; MAX_DATAGRAM + 1]);
+    assert_eq!(run(&mut radio, 0), []);
+    (0..100).for_each(|_| radio.send(1, Some(SHORE), FULL));
+    assert_eq!(run(&mut radio, SECOND).len(), 1 + 64);
+}
+
+#[test]
+fn a_link_carries_one_frame_at_a_time_in_either_direction() {
+    let mut radio = links(2);
+    radio.send(1, Some(2), FULL);
+    radio.send(2, Some(1), FULL);
+    assert_eq!(run(&mut radio, SECOND), [(AIRTIME, 1, 2), (2 * AIRTIME, 2, 1)]);
+}
+
+#[test]
+fn a_boat_on_links_sends_and_receives_at_once() {
+    let mut radio = links(2);
+    radio.send(0, Some(1), FULL);
+    radio.send(1, Some(2), FULL);
+    assert_eq!(run(&mut radio, SECOND), [(AIRTIME, 0, 1), (AIRTIME, 1, 2)]);
+}
+
+#[test]
+fn a_sender_starts_its_oldest_frame_that_can_go() {
+    let mut radio = links(3);
+    radio.send(0, Some(1), FULL);
+    radio.send(2, Some(1), FULL);
+    radio.send(2, Some(3), FULL);
+    assert_eq!(run(&mut radio, SECOND), [(AIRTIME, 0, 1), (AIRTIME, 2, 3), (2 * AIRTIME, 2, 1)]);
+}
+
+#[test]
+fn senders_on_links_share_a_receiver_fairly() {
+    let received = saturate(&mut links(2), &[1, 2], MINUTE);
+    assert!(received.len().abs_diff((MINUTE / AIRTIME) as usize) <= 1);
+    let share = received.iter().filter(|&&(_, from, _)| from == 1).count() as f64 / received.len() as f64;
+    assert!((share - 0.5).abs() < 0.03, "{share}");
+}
+
+#[test]
+fn a_broadcast_on_links_is_one_frame_for_each_neighbour() {
+    let mut radio = links(3);
+    radio.medium().set_counting(true);
+    radio.send(SHORE, None, FULL);
+    let times: Vec<_> = run(&mut radio, SECOND).iter().map(|&(at, ..)| at).collect();
+    assert_eq!(times, [AIRTIME, 2 * AIRTIME, 3 * AIRTIME]);
+    assert_eq!(radio.medium().air_use(1500).copies_sent_per_boat, 1.0);
+}
+
+#[test]
+fn the_air_count_includes_headers_and_lost_frames_and_only_runs_when_told() {
+    let mut radio = radio(&[[0.5, 0.0], [0.0, 0.5]], "loss = 1.0");
+    radio.send(SHORE, None, FULL);
+    run(&mut radio, SECOND);
+    radio.medium().set_counting(true);
+    radio.send(SHORE, None, FULL);
+    radio.send(1, None, &[0; 472]);
+    run(&mut radio, 2 * SECOND);
+    let air = radio.medium().air_use(1000);
+    assert_eq!((air.copies_per_link, air.busiest_link), (1.0, 1.5));
+    assert_eq!((air.copies_sent_per_boat, air.control_share), (1.0, 0.25));
+}
+
+#[test]
+fn frames_arrive_between_latency_and_latency_plus_jitter_and_overtake() {
+    let received = saturate(&mut radio(&[[0.5, 0.0]], "kind = 'links'\nloss = 0.0"), &[1], 10 * SECOND);
+    let delays = received.iter().zip(1..).map(|(&(at, ..), frame)| at - frame * AIRTIME);
+    assert!(delays.into_iter().all(|delay| (20 * MILLISECOND..=30 * MILLISECOND).contains(&delay)));
+    assert!(!received.is_sorted());
+}
+
+#[test]
+fn fades_keep_the_mean_loss_and_last_as_long_as_they_are_told() {
+    let mut radio = radio(&[[0.5, 0.0]], "kind = 'links'\njitter = '0s'\nloss_burst = '200ms'");
+    let received = saturate(&mut radio, &[1], HOUR);
+    let loss = 1.0 - received.len() as f64 / (HOUR / AIRTIME) as f64;
+    let gaps = received.windows(2).map(|pair| pair[1].0 - pair[0].0 - AIRTIME).filter(|&gap| gap > 0);
+    let mean_fade = gaps.clone().sum::<Micros>() / gaps.count() as Micros;
+    assert!((loss - 0.2).abs() < 0.02, "{loss}");
+    assert!(mean_fade.abs_diff(200 * MILLISECOND) < 20 * MILLISECOND, "{mean_fade}");
+}
+
+#[test]
+fn each_link_has_its_own_loss_and_keeps_it_when_the_mean_changes() {
+    let losses = |mean| {
+        let mut radio = radio(&[[0.5, 0.0]; 20], "loss_spread = 0.1");
+        radio.medium().set_loss(&Vec::from_iter(1..=20), mean);
+        let mut losses = [1.0; 20];
+        for frame in 1..=20_000 {
+            radio.send(SHORE, None, FULL);
+            run(&mut radio, frame * 2 * AIRTIME).iter().for_each(|&(.., to)| losses[to - 1] -= 1.0 / 20e3);
+        }
+        losses
+    };
+    let (calm, rough) = (losses(0.2), losses(0.5));
+    assert!(calm.iter().all(|loss| (0.09..0.31).contains(loss)));
+    assert!(calm.iter().any(|&loss| loss < 0.15) && calm.iter().any(|&loss| loss > 0.25));
+    assert!(calm.iter().zip(rough).all(|(calm, rough): (&f64, f64)| (rough - calm - 0.3).abs() < 0.02));
+}
+
+#[test]
+fn corrupt_frames_differ_from_what_was_sent() {
+    let (mut radio, mut corrupted) = (radio(&[[0.5, 0.0]], "loss = 0.0\ncorrupt = 0.25"), 0);
+    for frame in 1..=4000 {
+        radio.send(1, None, FULL);
+        radio.run(frame * 2 * AIRTIME, |arrival| {
+            corrupted += arrival.corrupted.iter().filter(|(_, flips)| flips.apply(FULL) != FULL).count();
+        });
+    }
+    assert!(corrupted.abs_diff(1000) < 100, "{corrupted}");
+}
+
+#[test]
+fn cuts_add_up_and_heal_one_boat_at_a_time() {
+    let mut radio = links(4);
+    let medium = radio.medium();
+    medium.cut(&[1, 2, 3]);
+    medium.cut(&[3, 4]);
+    assert_eq!([0, 1, 3, 4].map(|station| medium.neighbours(station)), [&[][..], &[2], &[], &[]]);
+    medium.heal(&[1]);
+    assert_eq!([0, 2].map(|station| medium.neighbours(station)), [&[1][..], &[]]);
+}
+
+#[test]
+fn a_sailing_boat_comes_into_range_on_time_and_stops_where_it_was_sent() {
+    let mut radio = radio(&[[3.0, 0.0]], "");
+    radio.medium().sail(&[1], [-3.9, 0.0], 39 * SECOND);
+    let in_range = [19_800, 20_200, 100_000].map(|at| {
+        run(&mut radio, at * MILLISECOND);
+        radio.medium().neighbours(SHORE) == [1]
+    });
+    assert_eq!(in_range, [false, true, true]);
+}
+
+#[test]
+fn drifting_boats_stay_within_half_a_range_of_their_positions() {
+    let mut radio: TestRadio =
+        Radio::new(&common::scenario(&[[0.49, 0.0], [1.0, 0.0], [1.51, 0.0]], "drift = 60.0"));
+    let mut minutes_in_range = [0; 4];
+    for minute in 0..600 {
+        run(&mut radio, minute * MINUTE);
+        radio.medium().neighbours(SHORE).iter().for_each(|&boat| minutes_in_range[boat] += 1);
+    }
+    assert!(matches!(minutes_in_range, [_, 600, 100..500, 0]), "{minutes_in_range:?}");
+}
