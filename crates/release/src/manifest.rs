@@ -13,7 +13,7 @@ use crate::{
 pub const BLOCK_SIZE: usize = 1 << 20;
 
 /// Chunk numbers take 16 bits on the air, and a neighbour's holdings must fit in one frame.
-const MAX_CHUNKS: u64 = 8192;
+pub(crate) const MAX_CHUNKS: u64 = 8192;
 /// A chunk is decoded in memory.
 const MAX_CHUNK_SIZE: u32 = 2 << 20;
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Code, Hash, Symbol};
+use crate::{BLOCK_SIZE, Code, Hash, Symbol};
 
 /// Each answer depends only on the arguments, so an implementation may remember answers. That is what lets
 /// one process simulate a thousand boats on real bytes.
@@ -20,6 +20,19 @@ pub trait Math: Send + Sync {
     /// `_expected` names the chunk that the caller hopes for. It may speed the answer, never change it.
     fn decode(&self, code: Code, symbols: &[Symbol], _expected: Hash) -> Option<Bytes> {
         code.decode(symbols)
+    }
+
+    /// The pieces end to end.
+    fn join(&self, pieces: &[Bytes]) -> Bytes {
+        match pieces {
+            [only] => only.clone(),
+            _ => pieces.concat().into(),
+        }
+    }
+
+    /// Undoes zstd. `None` if the bytes are malformed, or would make more than a block.
+    fn decompress(&self, bytes: &Bytes) -> Option<Bytes> {
+        zstd::bulk::decompress(bytes, BLOCK_SIZE).ok().map(Bytes::from)
     }
 }
 

@@ -1,0 +1,39 @@
+//! A delta makes one model from another, a block at a time, in a few MB of memory.
+//!
+//! It is `format ‖ head length ‖ head ‖ recipes`. The head says how the new index differs from the base's,
+//! and each block that changed has a recipe. The publisher may find recipes in any way it likes: boats only
+//! follow them, and check each block against the index.
+
+mod matcher;
+mod pack;
+mod patch;
+mod recipe;
+
+use serde::{Deserialize, Serialize};
+
+pub use pack::{Packed, pack};
+pub use patch::Patch;
+
+use crate::{Hash, ModelFile};
+
+const FORMAT: u8 = 1;
+
+/// The format byte, and the head's length in four bytes, least significant first.
+const PREFIX_SIZE: u64 = 5;
+
+/// Room for the largest index, with a recipe's length beside each hash.
+const MAX_HEAD_SIZE: u32 = 3 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    /// `None` when they are the base's.
+    files: Option<Vec<ModelFile>>,
+    /// `None` for a block that is the base's block of the same number. That costs one byte.
+    blocks: Vec<Option<Changed>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Changed {
+    hash: Hash,
+    recipe_len: u32,
+}

@@ -1,0 +1,105 @@
+//! A model's index: its files, and the hash of each block. The manifest names the index by its hash.
+//!
+//! Invariant: an `Index` is well formed. Its paths stay inside the model's folder and can all exist at
+//! once, and it has one hash for each block. Equal models have equal indexes, byte for byte.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use crate::{
+    BLOCK_SIZE, Chunk, Hash, Math, Model, ModelError, ModelFile, ModelSource, Verified, manifest::MAX_CHUNKS,
+};
+
+const FORMAT: u8 = 1;
+
+/// Linux's limit on one name. Whole paths get four times that, well within its limit for those.
+const MAX_NAME: usize = 255;
+const MAX_PATH: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Index {
+    files: Vec<ModelFile>,
+    blocks: Vec<Hash>,
+    bytes: Bytes,
+    model: Model,
+}
+
+impl Index {
+    /// Reads the whole model.
+    pub fn of(source: &dyn ModelSource, math: &dyn Math) -> Result<Self, ModelError> {
+        let hashes = (0..block_count(source.files())?).map(|number| Ok(math.hash(&source.block(number)?)));
+        Self::new(source.files().to_vec(), hashes.collect::<Result<_, ModelError>>()?)
+    }
+
+    /// `None` unless `chunk` is a well-formed index of exactly this model.
+    pub fn parse(chunk: &Verified<Chunk>, model: &Model) -> Option<Self> {
+        let (files, blocks) = postcard::from_bytes(chunk.bytes.strip_prefix(&[FORMAT])?).ok()?;
+        Self::checked(files, blocks, model)
+    }
+
+    /// `None` unless these make the index that `model` names.
+    pub(crate) fn checked(files: Vec<ModelFile>, blocks: Vec<Hash>, model: &Model) -> Option<Self> {
+        let whole = usize::from(block_count(&files).ok()?) == blocks.len();
+        whole.then(|| Self::new(files, blocks).ok())?.filter(|index| index.model == *model)
+    }
+
+    /// `files` must have passed [`block_count`], and `blocks` be that many.
+    pub(crate) fn new(files: Vec<ModelFile>, blocks: Vec<Hash>) -> Result<Self, ModelError> {
+        let bytes = postcard::to_extend(&(&files, &blocks), vec![FORMAT]).expect("a Vec always has room");
+        let model = Model {
+            len: files.iter().map(|file| file.len).sum(),
+            index: Hash::of(&bytes),
+            index_len: bytes.len().try_into().map_err(|_| ModelError::TooLarge)?,
+        };
+        model.validate().map_err(|_| ModelError::TooLarge)?;
+        Ok(Self { files, blocks, bytes: bytes.into(), model })
+    }
+
+    pub fn files(&self) -> &[ModelFile] {
+        &self.files
+    }
+
+    pub fn blocks(&self) -> &[Hash] {
+        &self.blocks
+    }
+
+    /// Each block's number and hash.
+    pub fn numbered(&self) -> impl Iterator<Item = (u16, Hash)> + '_ {
+        (0..).zip(self.blocks.iter().copied())
+    }
+
+    /// As it is stored and sent.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// How a manifest or a charter names this model.
+    pub fn model(&self) -> Model {
+        self.model
+    }
+}
+
+/// How many blocks these files make, if they can be a model at all.
+pub(crate) fn block_count(files: &[ModelFile]) -> Result<u16, ModelError> {
+    let mut earlier = BTreeSet::new();
+    for path in files.iter().map(|file| file.path.as_str()) {
+        let in_order = earlier.last().is_none_or(|last| *last < path);
+        let under_a_file = || path.match_indices('/').any(|(at, _)| earlier.contains(&path[..at]));
+        if !is_safe(path) || !in_order || under_a_file() {
+            return Err(ModelError::BadPath(path.to_owned()));
+        }
+        earlier.insert(path);
+    }
+    let len = files.iter().fold(0, |sum: u64, file| sum.saturating_add(file.len));
+    match len.div_ceil(BLOCK_SIZE as u64) {
+        0 => Err(ModelError::Empty),
+        count @ ..=MAX_CHUNKS => Ok(count as u16),
+        _ => Err(ModelError::TooLarge),
+    }
+}
+
+fn is_safe(path: &str) -> bool {
+    let plain = |name: &str| !matches!(name, "" | "." | "..") && name.len() <= MAX_NAME;
+    path.len() <= MAX_PATH && !path.contains('\0') && path.split('/').all(plain)
+}

@@ -1,0 +1,89 @@
+//! Reading a model a piece at a time, wherever it is kept. A model is its files end to end.
+
+use std::{io, ops::Range};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BLOCK_SIZE, Direct, Math};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ModelFile {
+    /// Relative to the model's folder, with `/` between names.
+    pub path: String,
+    pub len: u64,
+    pub executable: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ModelError {
+    #[error("the model could not be read: {0}")]
+    Read(#[from] io::Error),
+    #[error("the model is empty")]
+    Empty,
+    #[error("the model is over 8 GiB, or has too many files")]
+    TooLarge,
+    #[error("{0:?} cannot be a file of a model: paths must be distinct, in order, and inside its folder")]
+    BadPath(String),
+    #[error("the base model on this disk is not the one that was released; let the station mend it first")]
+    WrongBase,
+}
+
+/// The bytes are as found. Whoever needs to trust them checks them against an [`Index`](crate::Index).
+pub trait ModelSource {
+    /// In order of their paths.
+    fn files(&self) -> &[ModelFile];
+
+    /// Exactly these bytes of the model.
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes>;
+
+    fn size(&self) -> u64 {
+        self.files().iter().map(|file| file.len).sum()
+    }
+
+    fn block(&self, number: u16) -> io::Result<Bytes> {
+        self.read(block_range(number, self.size()))
+    }
+}
+
+/// Where a block lies in a model of `size` bytes.
+pub fn block_range(number: u16, size: u64) -> Range<u64> {
+    let start = u64::from(number) * BLOCK_SIZE as u64;
+    start..size.min(start + BLOCK_SIZE as u64)
+}
+
+/// Splits `range` where a run of bytes is cut into pieces of `size`: each piece's number, and the part of it.
+pub(crate) fn split(range: Range<u64>, size: u64) -> impl Iterator<Item = (usize, Range<usize>)> {
+    let pieces = if range.is_empty() { 0..0 } else { range.start / size..range.end.div_ceil(size) };
+    pieces.map(move |number| {
+        let start = number * size;
+        let within = range.start.saturating_sub(start) as usize..(range.end - start).min(size) as usize;
+        (number as usize, within)
+    })
+}
+
+/// A model held in memory. Models that share blocks share their memory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemoryModel {
+    pub files: Vec<ModelFile>,
+    /// Each [`BLOCK_SIZE`] long, but for the last.
+    pub blocks: Vec<Bytes>,
+}
+
+impl MemoryModel {
+    pub fn single(path: &str, blocks: Vec<Bytes>) -> Self {
+        let len = blocks.iter().map(|block| block.len() as u64).sum();
+        Self { files: vec![ModelFile { path: path.to_owned(), len, executable: false }], blocks }
+    }
+}
+
+impl ModelSource for MemoryModel {
+    fn files(&self) -> &[ModelFile] {
+        &self.files
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let pieces = split(range, BLOCK_SIZE as u64).map(|(number, part)| self.blocks[number].slice(part));
+        Ok(Direct.join(&pieces.collect::<Vec<_>>()))
+    }
+}
