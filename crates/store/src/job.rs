@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use driftnet_release::{BitSet, Chunk, Part, Record, Release, Symbol, Verified};
+use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified};
 
 use crate::Mark;
 
@@ -19,7 +19,7 @@ pub enum Job {
     SaveRecords(Vec<Verified<Record>>),
     /// Saves a delta that the operator handed over.
     SaveDelta(Release, Vec<Verified<Chunk>>),
-    /// Decodes a chunk, checks it against its hash and saves it.
+    /// Decodes a chunk, checks it against its hash and saves it. A model's block needs the index first.
     Assemble(ChunkRef, Vec<Symbol>),
     /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
     /// fails the check is removed.
@@ -37,7 +37,8 @@ pub enum Job {
     Swap(Release),
     /// Needs no new space.
     Mark(Release, Mark),
-    /// Removes the version's folder with its `Loaded` mark. Needs no new space.
+    /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
+    /// the factory version. Needs no new space.
     RemoveVersion(Release),
     RemoveDelta(Release),
 }
@@ -92,6 +93,12 @@ pub enum JobError {
     Lacks(Lacks),
     #[error(transparent)]
     Disk(#[from] std::io::Error),
+}
+
+impl From<BadChunk> for JobError {
+    fn from(_: BadChunk) -> Self {
+        Self::Damaged
+    }
 }
 
 /// What a build could not find.

@@ -1,7 +1,26 @@
 //! The crash-safe disk: records, chunks, versions and `current`.
+//!
+//! The protocol asks for [`Job`]s and a [`Store`] runs them on a [`Disk`]. A power cut at any moment leaves
+//! a version that verifies, and loses nothing that a job confirmed. docs/disk.md has the layout.
 
+mod build;
+mod chunks;
 mod contents;
+mod disk;
+mod durable;
+mod files;
 mod job;
+mod log;
+mod parity;
+mod paths;
+mod provision;
+mod records;
+mod store;
+mod versions;
 
-pub use contents::{Contents, Mark, version_folder};
+pub use contents::{Contents, Mark};
+pub use disk::{Disk, Kind, RealDisk};
+pub use files::ModelFiles;
 pub use job::{ChunkRef, Done, Job, JobError, Lacks, Lane};
+pub use paths::{CHUNKS, CURRENT, RECORDS, version_folder};
+pub use store::{Store, StoreError};

@@ -1,0 +1,108 @@
+//! Loose chunks: one file each, for a delta, an index, or a model's block that was fetched whole.
+//!
+//! Invariant: a chunk that has its name was verified and is complete. It is checked again at every read.
+
+use std::{io, ops::Range, path::Path};
+
+use driftnet_release::{BitSet, Chunk, Hash, Index, ModelSource, Part, Release, Symbol, Verified};
+
+use crate::{
+    ChunkRef, JobError, Lacks, Store,
+    durable::or_later,
+    paths::{CHUNKS, chunk_file, chunk_prefix},
+};
+
+impl Store {
+    pub(crate) fn save_delta(&self, release: &Release, chunks: &[Verified<Chunk>]) -> Result<(), JobError> {
+        let named = release.delta.iter().flat_map(|delta| &delta.chunks);
+        if !named.eq(chunks.iter().map(|chunk| &chunk.hash)) {
+            return Err(JobError::Damaged);
+        }
+        for (number, chunk) in (0..).zip(chunks) {
+            self.drafts.place(&*self.disk, &chunk_file(release, Part::Delta, number), &chunk.bytes)?;
+        }
+        Ok(self.disk.sync(Path::new(CHUNKS))?)
+    }
+
+    pub(crate) fn assemble(&self, chunk: &ChunkRef, symbols: &[Symbol]) -> Result<(), JobError> {
+        let ChunkRef { release, part, number } = chunk;
+        let (code, hash) = (release.layout(*part).code(*number), self.hash_of(chunk)?);
+        let decoded = Chunk::decode(symbols, code, hash, &*self.math)?;
+        Ok(self.drafts.save(&*self.disk, &chunk_file(release, *part, *number), &decoded.bytes)?)
+    }
+
+    pub(crate) fn encode(
+        &self,
+        chunk: &ChunkRef,
+        wanted: Range<u16>,
+    ) -> Result<Vec<Verified<Symbol>>, JobError> {
+        let ChunkRef { release, part, number } = chunk;
+        let found = match part {
+            Part::Delta => self.loose(release, *part, *number, self.hash_of(chunk)?)?,
+            Part::Index => self.index_chunk(release)?,
+            Part::Model => {
+                let index = self.index(release)?;
+                let hash = index.blocks()[usize::from(*number)];
+                let built = || self.check(self.files(release, &index).block(*number), hash);
+                self.loose(release, *part, *number, hash).or_else(|_| built())?
+            }
+        };
+        Ok(found.encode(release.layout(*part).code(*number), wanted, &*self.math))
+    }
+
+    fn hash_of(&self, chunk: &ChunkRef) -> Result<Hash, JobError> {
+        let number = usize::from(chunk.number);
+        Ok(match chunk.part {
+            Part::Delta => chunk.release.delta.as_ref().ok_or(JobError::Damaged)?.chunks[number],
+            Part::Index => chunk.release.model.index,
+            Part::Model => self.index(&chunk.release).map_err(lacking_index)?.blocks()[number],
+        })
+    }
+
+    /// Removes the chunk if it has rotted, so that it is not listed again.
+    pub(crate) fn loose(
+        &self,
+        release: &Release,
+        part: Part,
+        number: u16,
+        hash: Hash,
+    ) -> Result<Verified<Chunk>, JobError> {
+        let (file, range) = (chunk_file(release, part, number), release.layout(part).range(number));
+        let read = self.disk.read(&file, 0..range.end - range.start);
+        let absent = read.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
+        let checked = self.check(read, hash);
+        if !absent && matches!(checked, Err(JobError::Damaged)) {
+            or_later(self.disk.remove(&file));
+        }
+        checked
+    }
+
+    pub(crate) fn save_index(&self, release: &Release, index: &Index) -> io::Result<()> {
+        self.drafts.save(&*self.disk, &chunk_file(release, Part::Index, 0), index.bytes())
+    }
+
+    pub(crate) fn remove_chunks(&self, release: &Release, parts: &[Part]) -> io::Result<()> {
+        let names = self.disk.list(Path::new(CHUNKS))?;
+        for part in parts {
+            for number in numbers(&names, release, *part).iter() {
+                self.disk.remove(&chunk_file(release, *part, number))?;
+            }
+        }
+        self.disk.sync(Path::new(CHUNKS))
+    }
+}
+
+/// Without the index a block cannot be checked, which says nothing against whoever sent it.
+fn lacking_index(error: JobError) -> JobError {
+    match error {
+        JobError::Damaged => JobError::Lacks(Lacks::Index),
+        other => other,
+    }
+}
+
+/// Which of a part's chunks are among these file names.
+pub(crate) fn numbers(names: &[String], release: &Release, part: Part) -> BitSet {
+    let (prefix, count) = (chunk_prefix(release, part), release.layout(part).chunks());
+    let numbers = names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
+    numbers.filter(|number| *number < count).collect()
+}

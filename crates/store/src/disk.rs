@@ -1,0 +1,133 @@
+//! The lowest layer: the few file operations that the store is built from.
+
+use std::{
+    fs::{self, File, OpenOptions, Permissions},
+    io::{self, ErrorKind},
+    ops::Range,
+    os::unix::fs::{FileExt, PermissionsExt, symlink},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    File { len: u64, executable: bool },
+    Folder,
+}
+
+/// Paths are relative to the data folder, which is itself the empty path.
+///
+/// A file's bytes survive a power cut once the file is synced, and a name once its folder is. Until then
+/// anything may happen to them, except that a rename happens whole or not at all.
+pub trait Disk: Send + Sync {
+    /// Follows symlinks.
+    fn kind(&self, path: &Path) -> io::Result<Kind>;
+    /// The names in a folder, in order.
+    fn list(&self, folder: &Path) -> io::Result<Vec<String>>;
+    /// Exactly these bytes, or [`ErrorKind::UnexpectedEof`].
+    fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// A new, empty file. It is an error if the name is taken.
+    fn create(&self, file: &Path) -> io::Result<()>;
+    /// Does nothing if the folder exists.
+    fn create_folder(&self, folder: &Path) -> io::Result<()>;
+    fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()>;
+    /// Makes a file read-only.
+    fn seal(&self, file: &Path, executable: bool) -> io::Result<()>;
+    fn sync(&self, path: &Path) -> io::Result<()>;
+
+    fn symlink(&self, target: &Path, link: &Path) -> io::Result<()>;
+    /// A second name for a file, or for a symlink itself.
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()>;
+    /// Replaces any file or symlink at `to`.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Removes a file, a symlink, or a folder with all that it holds. Does nothing if there is none.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+}
+
+/// A folder of the operating system's.
+pub struct RealDisk {
+    root: PathBuf,
+}
+
+impl RealDisk {
+    pub fn new(data_folder: impl Into<PathBuf>) -> Self {
+        Self { root: data_folder.into() }
+    }
+
+    /// Runs `operation` on the full path, and names that path in any error.
+    fn at<T>(&self, path: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let path = self.root.join(path);
+        operation(&path).map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+}
+
+impl Disk for RealDisk {
+    fn kind(&self, path: &Path) -> io::Result<Kind> {
+        self.at(path, |path| match fs::metadata(path)? {
+            about if about.is_dir() => Ok(Kind::Folder),
+            about if about.is_file() => {
+                Ok(Kind::File { len: about.len(), executable: about.permissions().mode() & 0o100 != 0 })
+            }
+            _ => Err(io::Error::other("neither a file nor a folder")),
+        })
+    }
+
+    fn list(&self, folder: &Path) -> io::Result<Vec<String>> {
+        self.at(folder, |folder| {
+            let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into()));
+            let mut names = names.collect::<io::Result<Vec<String>>>()?;
+            names.sort();
+            Ok(names)
+        })
+    }
+
+    fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.at(file, |file| File::open(file)?.read_exact_at(&mut bytes, range.start))?;
+        Ok(bytes.into())
+    }
+
+    fn create(&self, file: &Path) -> io::Result<()> {
+        self.at(file, |file| File::create_new(file).map(drop))
+    }
+
+    fn create_folder(&self, folder: &Path) -> io::Result<()> {
+        self.at(folder, |folder| fs::create_dir_all(folder))
+    }
+
+    fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
+        self.at(file, |file| OpenOptions::new().write(true).open(file)?.write_all_at(bytes, offset))
+    }
+
+    fn seal(&self, file: &Path, executable: bool) -> io::Result<()> {
+        let mode = if executable { 0o555 } else { 0o444 };
+        self.at(file, |file| fs::set_permissions(file, Permissions::from_mode(mode)))
+    }
+
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        self.at(path, |path| File::open(path)?.sync_all())
+    }
+
+    fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {
+        self.at(link, |link| symlink(target, link))
+    }
+
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
+        self.at(link, |link| fs::hard_link(self.root.join(original), link))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.at(to, |to| fs::rename(self.root.join(from), to))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.at(path, |path| match fs::symlink_metadata(path) {
+            Ok(about) if about.is_dir() => fs::remove_dir_all(path),
+            Ok(_) => fs::remove_file(path),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            Err(error) => Err(error),
+        })
+    }
+}

@@ -1,0 +1,131 @@
+//! A model's files on a disk, read and written as one run of bytes.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use driftnet_release::{Direct, Math, ModelFile, ModelSource};
+
+use crate::{Disk, Kind, RealDisk};
+
+pub struct ModelFiles {
+    disk: Arc<dyn Disk>,
+    math: Arc<dyn Math>,
+    folder: PathBuf,
+    files: Vec<ModelFile>,
+}
+
+impl ModelFiles {
+    /// The model in a folder of the operating system's. A lone file counts as a folder with that file.
+    pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::scan(Arc::new(RealDisk::new("")), Arc::new(Direct), path.as_ref())
+    }
+
+    /// As [`Self::open`], on any disk.
+    pub fn scan(disk: Arc<dyn Disk>, math: Arc<dyn Math>, path: &Path) -> io::Result<Self> {
+        let (folder, mut unseen) = match (disk.kind(path)?, path.parent(), path.file_name()) {
+            (Kind::File { .. }, Some(folder), Some(name)) => (folder, vec![name.to_string_lossy().into()]),
+            _ => (path, disk.list(path)?),
+        };
+        let mut files = Vec::new();
+        while let Some(path) = unseen.pop() {
+            let place = folder.join(&path);
+            match disk.kind(&place)? {
+                Kind::File { len, executable } => files.push(ModelFile { path, len, executable }),
+                Kind::Folder => unseen.extend(disk.list(&place)?.iter().map(|name| format!("{path}/{name}"))),
+            }
+        }
+        files.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(Self::new(disk, math, folder.to_owned(), files))
+    }
+
+    pub(crate) fn new(
+        disk: Arc<dyn Disk>,
+        math: Arc<dyn Math>,
+        folder: PathBuf,
+        files: Vec<ModelFile>,
+    ) -> Self {
+        Self { disk, math, folder, files }
+    }
+
+    /// Whether each file is there, with its length and its executable bit.
+    pub(crate) fn has_its_shape(&self) -> io::Result<bool> {
+        for ModelFile { path, len, executable } in &self.files {
+            match self.disk.kind(&self.folder.join(path)) {
+                Ok(kind) if kind == (Kind::File { len: *len, executable: *executable }) => {}
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl ModelSource for ModelFiles {
+    fn files(&self) -> &[ModelFile] {
+        &self.files
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        if range.end > self.size() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let pieces =
+            spans(&self.files, range).map(|(file, part)| self.disk.read(&self.folder.join(file), part));
+        Ok(self.math.join(&pieces.collect::<io::Result<Vec<_>>>()?))
+    }
+}
+
+/// Writes a new folder of read-only files from their blocks, and syncs everything in it.
+pub(crate) fn write_model<E: From<io::Error>>(
+    disk: &dyn Disk,
+    folder: &Path,
+    files: &[ModelFile],
+    blocks: impl Iterator<Item = Result<Bytes, E>>,
+) -> Result<(), E> {
+    fill_folder(disk, folder, files, |_, path| disk.create(path))?;
+    let mut start = 0;
+    for block in blocks {
+        let mut block = block?;
+        let end = start + block.len() as u64;
+        for (file, part) in spans(files, start..end) {
+            disk.write(&folder.join(file), part.start, &block.split_to((part.end - part.start) as usize))?;
+        }
+        start = end;
+    }
+    for file in files {
+        disk.seal(&folder.join(&file.path), file.executable)?;
+        disk.sync(&folder.join(&file.path))?;
+    }
+    Ok(())
+}
+
+/// Makes `folder` and those inside it, has `put` give each file its name there, and syncs those names.
+pub(crate) fn fill_folder(
+    disk: &dyn Disk,
+    folder: &Path,
+    files: &[ModelFile],
+    put: impl Fn(&ModelFile, &Path) -> io::Result<()>,
+) -> io::Result<()> {
+    let inner = files.iter().flat_map(|file| Path::new(&file.path).ancestors().skip(1));
+    let folders: BTreeSet<_> = inner.map(|inner| folder.join(inner)).collect();
+    folders.iter().try_for_each(|folder| disk.create_folder(folder))?;
+    files.iter().try_for_each(|file| put(file, &folder.join(&file.path)))?;
+    folders.iter().try_for_each(|folder| disk.sync(folder))
+}
+
+/// The files that a range of the model lies in, and the part of each.
+fn spans(files: &[ModelFile], range: Range<u64>) -> impl Iterator<Item = (&str, Range<u64>)> {
+    let mut end = 0;
+    files.iter().filter_map(move |file| {
+        let start = end;
+        end += file.len;
+        let part = range.start.clamp(start, end) - start..range.end.clamp(start, end) - start;
+        (!part.is_empty()).then_some((file.path.as_str(), part))
+    })
+}

@@ -1,0 +1,142 @@
+//! An append-only set of entries, kept in two files.
+//!
+//! Invariants:
+//! - An append never touches a sector that holds an earlier entry, and one copy is synced before the other
+//!   is touched. So a torn append loses nothing that was confirmed.
+//! - Each entry has its own checksum and starts a sector, so rot costs only the entries that it hits.
+//! - Each copy is sent whatever it lacks, whether from rot or a failed write. Nothing is ever rewritten.
+//! - Zeros are written ahead of the last entry, so an append needs no new space.
+
+use std::{collections::BTreeSet, io, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use driftnet_release::Hash;
+
+use crate::{
+    Disk,
+    durable::{file_len, or_later, parent},
+    paths::RECORDS,
+};
+
+const SECTOR: usize = 512;
+
+/// An entry is `MAGIC ‖ length ‖ checksum ‖ bytes`, padded with zeros to whole sectors.
+const MAGIC: &[u8; 4] = b"DNL1";
+const HEADER_SIZE: usize = 16;
+
+/// The least room kept ahead, and the step by which it grows. It holds the largest record, or a thousand
+/// rollbacks and marks.
+const RESERVE: u64 = 512 << 10;
+
+pub(crate) struct Log {
+    disk: Arc<dyn Disk>,
+    copies: [LogFile; 2],
+}
+
+struct LogFile {
+    path: &'static Path,
+    /// `None` until the file is known to exist under a synced name.
+    len: Option<u64>,
+    /// Where the next entry goes.
+    end: u64,
+    lacks: Vec<Bytes>,
+}
+
+impl Log {
+    /// Returns every entry that either copy holds, and mends each copy from the other.
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Vec<Bytes>)> {
+        let [first, second] = RECORDS.map(|path| LogFile::open(&*disk, Path::new(path)));
+        let ((mut first, in_first), (mut second, in_second)) = (first?, second?);
+        first.lacks = missing(&in_second, &in_first);
+        second.lacks = missing(&in_first, &in_second);
+        let entries = [in_first, first.lacks.clone()].concat();
+        let mut log = Self { disk, copies: [first, second] };
+        or_later(log.append(&[]));
+        Ok((log, entries))
+    }
+
+    /// `Ok` once both copies are synced. Each is tried even if the other fails.
+    pub fn append(&mut self, entries: &[Bytes]) -> io::Result<()> {
+        let [first, second] = self.copies.each_mut().map(|copy| {
+            copy.lacks.extend(missing(entries, &copy.lacks));
+            copy.catch_up(&*self.disk)?;
+            or_later(copy.reserve(&*self.disk));
+            Ok(())
+        });
+        first.and(second)
+    }
+}
+
+impl LogFile {
+    fn open(disk: &dyn Disk, path: &'static Path) -> io::Result<(Self, Vec<Bytes>)> {
+        let len = file_len(disk, path)?;
+        let size = len.unwrap_or(0);
+        // A copy that cannot be read today may be readable tomorrow, so new entries go after all of it.
+        let unreadable = |_| (Vec::new(), size.next_multiple_of(SECTOR as u64));
+        let (entries, end) = disk.read(path, 0..size).map_or_else(unreadable, |bytes| scan(&bytes));
+        Ok((Self { path, len, end, lacks: Vec::new() }, entries))
+    }
+
+    /// Syncs even with nothing to write: a killed process may have left entries unsynced.
+    fn catch_up(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.len.is_none() {
+            disk.remove(self.path)?;
+            disk.create(self.path)?;
+            disk.sync(parent(self.path))?;
+            self.len = Some(0);
+        }
+        let framed: Bytes = self.lacks.iter().flat_map(|entry| frame(entry)).collect();
+        disk.write(self.path, self.end, &framed)?;
+        disk.sync(self.path)?;
+        self.end += framed.len() as u64;
+        self.lacks.clear();
+        Ok(())
+    }
+
+    fn reserve(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let len = self.len.unwrap_or(0).max(self.end);
+        if len < self.end + RESERVE {
+            let wanted = self.end + 2 * RESERVE;
+            disk.write(self.path, len, &vec![0; (wanted - len) as usize].into())?;
+            disk.sync(self.path)?;
+            self.len = Some(wanted);
+        }
+        Ok(())
+    }
+}
+
+fn missing(entries: &[Bytes], from: &[Bytes]) -> Vec<Bytes> {
+    let held: BTreeSet<_> = from.iter().collect();
+    entries.iter().filter(|entry| !held.contains(entry)).cloned().collect()
+}
+
+fn frame(entry: &[u8]) -> Vec<u8> {
+    let mut framed = [MAGIC, &(entry.len() as u32).to_le_bytes()[..], &checksum(entry), entry].concat();
+    framed.resize(framed.len().next_multiple_of(SECTOR), 0);
+    framed
+}
+
+fn unframe(bytes: &[u8]) -> Option<&[u8]> {
+    let (len, rest) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (sum, rest) = rest.split_first_chunk()?;
+    rest.get(..u32::from_le_bytes(*len) as usize).filter(|entry| checksum(entry) == *sum)
+}
+
+fn checksum(entry: &[u8]) -> [u8; 8] {
+    Hash::of(entry).short().to_be_bytes()
+}
+
+/// The entries that are whole, and where the last of them ends.
+fn scan(bytes: &[u8]) -> (Vec<Bytes>, u64) {
+    let (mut entries, mut at, mut end) = (Vec::new(), 0, 0);
+    while at < bytes.len() {
+        if let Some(entry) = unframe(&bytes[at..]) {
+            entries.push(Bytes::copy_from_slice(entry));
+            at += (HEADER_SIZE + entry.len()).next_multiple_of(SECTOR);
+            end = at;
+        } else {
+            at += SECTOR;
+        }
+    }
+    (entries, end as u64)
+}

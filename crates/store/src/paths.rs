@@ -1,0 +1,44 @@
+//! Where everything is in the data folder. docs/disk.md draws it.
+
+use std::path::PathBuf;
+
+use driftnet_release::{Part, Release};
+
+/// The symlink through which the detector finds its model.
+pub const CURRENT: &str = "current";
+/// The two copies of the log of records and marks.
+pub const RECORDS: [&str; 2] = ["records.a", "records.b"];
+pub const CHUNKS: &str = "chunks";
+
+pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
+pub(crate) const VERSIONS: &str = "versions";
+pub(crate) const FACTORY_INDEX: &str = "factory.index";
+pub(crate) const FACTORY_PARITY: &str = "factory.parity";
+
+/// Where a built version's files are, relative to the data folder.
+pub fn version_folder(release: &Release) -> PathBuf {
+    [VERSIONS, &name(release)].iter().collect()
+}
+
+/// A symlink to the version's folder as seen from `current`, made ahead of time.
+pub(crate) fn spare_link(release: &Release) -> PathBuf {
+    version_folder(release).with_extension("link")
+}
+
+pub(crate) fn chunk_file(release: &Release, part: Part, number: u16) -> PathBuf {
+    [CHUNKS, &format!("{}{number}", chunk_prefix(release, part))].iter().collect()
+}
+
+/// What the names of a part's chunks begin with. The chunk's number follows.
+pub(crate) fn chunk_prefix(release: &Release, part: Part) -> String {
+    let part = match part {
+        Part::Delta => "delta",
+        Part::Index => "index",
+        Part::Model => "model",
+    };
+    format!("{}.{part}.", name(release))
+}
+
+pub(crate) fn name(release: &Release) -> String {
+    format!("{}-{:08x}", release.version, release.id().0.short() >> 32)
+}

@@ -1,0 +1,70 @@
+//! What the log holds: signed records, and this boat's marks. Both must be saved on a full disk.
+
+use std::{collections::BTreeMap, io, sync::Arc};
+
+use bytes::Bytes;
+use driftnet_release::{Record, ReleaseId, Trust, Verified};
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, Mark, log::Log};
+
+/// New kinds go at the end. An entry that this program does not know is kept, and otherwise ignored.
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    Record(Bytes),
+    /// The highest serial number wins, since mending can change the order of entries.
+    Mark {
+        serial: u64,
+        release: ReleaseId,
+        mark: Option<Mark>,
+    },
+}
+
+pub(crate) struct Records {
+    log: Log,
+    marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
+}
+
+impl Records {
+    pub fn open(disk: Arc<dyn Disk>, trust: &Trust) -> io::Result<(Self, Vec<Verified<Record>>)> {
+        let (log, entries) = Log::open(disk)?;
+        let (mut records, mut marks) = (Vec::new(), BTreeMap::new());
+        for entry in entries.iter().filter_map(|entry| postcard::from_bytes(entry).ok()) {
+            match entry {
+                Entry::Record(bytes) => records.extend(trust.verify(bytes).ok()),
+                Entry::Mark { serial, release, mark } => {
+                    if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
+                        marks.insert(release, (serial, mark));
+                    }
+                }
+            }
+        }
+        records.sort_by_key(|record| record.id);
+        records.dedup_by_key(|record| record.id);
+        Ok((Self { log, marks }, records))
+    }
+
+    pub fn save(&mut self, records: &[Verified<Record>]) -> io::Result<()> {
+        self.append(records.iter().map(|record| Entry::Record(record.bytes.clone())))
+    }
+
+    pub fn mark(&self, release: ReleaseId) -> Option<Mark> {
+        self.marks.get(&release)?.1
+    }
+
+    pub fn set_mark(&mut self, release: ReleaseId, mark: Option<Mark>) -> io::Result<()> {
+        let serial = match self.marks.get(&release) {
+            // The same entry again, so that retrying on a failing disk does not pile entries up.
+            Some((serial, last)) if *last == mark => *serial,
+            Some((serial, _)) => serial + 1,
+            None => 0,
+        };
+        self.marks.insert(release, (serial, mark));
+        self.append([Entry::Mark { serial, release, mark }].into_iter())
+    }
+
+    fn append(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
+        let encode = |entry| postcard::to_stdvec(&entry).expect("a Vec always has room").into();
+        self.log.append(&entries.map(encode).collect::<Vec<_>>())
+    }
+}

@@ -1,0 +1,130 @@
+//! Built versions: checking them, pointing `current` at one, and removing them.
+//!
+//! Invariants: `current` changes only by one rename. Swapping and removing need no new space. The factory
+//! version is never removed.
+
+use std::{
+    io::{self, ErrorKind},
+    path::Path,
+};
+
+use bytes::Bytes;
+use driftnet_release::{Chunk, Content, Hash, Index, ModelSource, Part, Release, Verified};
+
+use crate::{
+    Contents, JobError, Mark, ModelFiles, Store,
+    durable::{or_later, parent},
+    paths::{CURRENT, FACTORY_INDEX, VERSIONS, spare_link, version_folder},
+};
+
+impl Store {
+    /// A built version's files, as they are now. [`pack`](driftnet_release::pack) checks them as it reads.
+    pub fn model(&self, release: &Release) -> Result<ModelFiles, JobError> {
+        Ok(self.files(release, &self.index_or_rescan(release)?))
+    }
+
+    /// Points `current` at the newest version that loaded here, is not rolled back and still verifies.
+    /// If it comes to the factory version, that is mended first.
+    pub fn recover(&self, contents: &Contents) -> Result<Release, JobError> {
+        let rolled_back = |release: &Release| {
+            let mut records = contents.records.iter();
+            records.any(|record| matches!(&record.content, Content::Rollback(r) if r.release == release.id()))
+        };
+        let loaded = contents.marks.iter().filter(|(_, mark)| *mark == Mark::Loaded);
+        let mut newest_first = loaded.rev().map(|(release, _)| release);
+        let chosen = match newest_first.find(|release| !rolled_back(release) && self.verify(release).is_ok())
+        {
+            Some(release) => release,
+            None => self.build(&self.factory, None).map(|()| &self.factory)?,
+        };
+        self.swap(chosen)?;
+        Ok(chosen.clone())
+    }
+
+    pub(crate) fn verify(&self, release: &Release) -> Result<(), JobError> {
+        let index = self.index_or_rescan(release)?;
+        let files = self.files(release, &index);
+        if !files.has_its_shape()? {
+            return Err(JobError::Damaged);
+        }
+        index.numbered().try_for_each(|(number, hash)| self.check(files.block(number), hash).map(drop))
+    }
+
+    /// A new symlink would need an inode, so `current` becomes a second name for the version's spare one.
+    pub(crate) fn swap(&self, release: &Release) -> Result<(), JobError> {
+        let (disk, current, folder) = (&*self.disk, Path::new(CURRENT), version_folder(release));
+        disk.kind(&folder).map_err(damage_if_absent)?;
+        self.drafts.with(disk, current, |draft| {
+            disk.hard_link(&spare_link(release), draft).or_else(|_| disk.symlink(&folder, draft))?;
+            disk.rename(draft, current)?;
+            // Renaming one name of a file onto another of its names leaves both.
+            disk.remove(draft)
+        })?;
+        Ok(disk.sync(parent(current))?)
+    }
+
+    /// Every step is tried whatever became of the others, since this may be all that keeps a restart from
+    /// finding a version that is rolled back.
+    pub(crate) fn remove_version(&self, release: &Release) -> Result<(), JobError> {
+        assert!(*release != self.factory, "the factory version is always kept");
+        let (disk, folder) = (&*self.disk, version_folder(release));
+        let unmarked = {
+            let mut records = self.records();
+            let loaded = records.mark(release.id()) == Some(Mark::Loaded);
+            if loaded { records.set_mark(release.id(), None) } else { Ok(()) }
+        };
+        let removed = self.drafts.with(disk, &folder, |draft| {
+            let mut built = self.built();
+            built.retain(|other| other != release);
+            // Renaming first means that a crash cannot leave half a folder under the version's name.
+            disk.rename(&folder, draft).or_else(|_| disk.remove(&folder))?;
+            disk.remove(&spare_link(release))?;
+            disk.sync(Path::new(VERSIONS))?;
+            drop(built);
+            disk.remove(draft)
+        });
+        let swept = self.remove_chunks(release, &[Part::Index, Part::Model]);
+        Ok(removed.and(unmarked).and(swept)?)
+    }
+
+    pub(crate) fn files(&self, release: &Release, index: &Index) -> ModelFiles {
+        ModelFiles::new(self.disk.clone(), self.math.clone(), version_folder(release), index.files().to_vec())
+    }
+
+    pub(crate) fn index(&self, release: &Release) -> Result<Index, JobError> {
+        Index::parse(&self.index_chunk(release)?, &release.model).ok_or(JobError::Damaged)
+    }
+
+    pub(crate) fn index_chunk(&self, release: &Release) -> Result<Verified<Chunk>, JobError> {
+        let model = release.model;
+        match self.loose(release, Part::Index, 0, model.index) {
+            Err(_) if *release == self.factory => {
+                self.check(self.disk.read(Path::new(FACTORY_INDEX), 0..model.index_len.into()), model.index)
+            }
+            found => found,
+        }
+    }
+
+    /// An index that has rotted is no reason to give up a sound folder, which can make it again.
+    pub(crate) fn index_or_rescan(&self, release: &Release) -> Result<Index, JobError> {
+        self.index(release).or_else(|error| {
+            let files = ModelFiles::scan(self.disk.clone(), self.math.clone(), &version_folder(release));
+            let index = files.ok().and_then(|files| Index::of(&files, &*self.math).ok());
+            let index = index.filter(|index| index.model() == release.model).ok_or(error)?;
+            or_later(self.save_index(release, &index));
+            Ok(index)
+        })
+    }
+
+    pub(crate) fn check(&self, read: io::Result<Bytes>, hash: Hash) -> Result<Verified<Chunk>, JobError> {
+        Ok(Chunk::verify(read.map_err(damage_if_absent)?, hash, &*self.math)?)
+    }
+}
+
+/// A file that is gone or cut short is damage. Any other error may pass.
+fn damage_if_absent(error: io::Error) -> JobError {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::UnexpectedEof => JobError::Damaged,
+        _ => JobError::Disk(error),
+    }
+}
