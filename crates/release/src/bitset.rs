@@ -27,6 +27,12 @@ impl BitSet {
         new
     }
 
+    /// Adds every member of `other`.
+    pub fn add(&mut self, other: &Self) {
+        self.0.resize(self.0.len().max(other.0.len()), 0);
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+
     pub fn remove(&mut self, n: u16) {
         if self.contains(n) {
             self.0[usize::from(n / 8)] &= !(1 << (n % 8));

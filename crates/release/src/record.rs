@@ -58,6 +58,17 @@ pub enum Content {
     Rollback(Rollback),
 }
 
+impl Content {
+    /// The version that the record is about.
+    pub fn version(&self) -> Version {
+        match self {
+            Self::Release(release) => release.version,
+            Self::Stage(stage) => stage.version,
+            Self::Rollback(rollback) => rollback.version,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Record {
     pub id: RecordId,

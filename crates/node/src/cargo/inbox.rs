@@ -1,0 +1,77 @@
+//! Symbols of chunks that cannot be decoded yet. They are unverified, so they are never passed on, and they
+//! stay whoever sent them, so a change of provider wastes nothing.
+
+use std::collections::BTreeMap;
+
+use driftnet_release::{BitSet, Code, SYMBOL_SIZE, Symbol};
+
+use crate::wire::ChunkId;
+
+/// A third of the daemon's 32 MB.
+const MAX_SYMBOLS: usize = 10_000_000 / SYMBOL_SIZE;
+
+#[derive(Default)]
+pub(super) struct Inbox {
+    partials: BTreeMap<ChunkId, Partial>,
+    /// In all partials, those being decoded too.
+    total: usize,
+}
+
+struct Partial {
+    needed: u16,
+    length: u16,
+    count: u16,
+    seen: BitSet,
+    symbols: Vec<Symbol>,
+}
+
+impl Inbox {
+    pub fn count(&self, chunk: ChunkId) -> u16 {
+        self.partials.get(&chunk).map_or(0, |partial| partial.count)
+    }
+
+    /// Returns the chunk's symbols once there are enough. It then takes no more until it is removed.
+    pub fn add(&mut self, chunk: ChunkId, symbol: &Symbol, code: impl Fn() -> Code) -> Option<Vec<Symbol>> {
+        if self.total >= MAX_SYMBOLS {
+            self.remove(self.least_useful(chunk)?);
+        }
+        let partial = self.partials.entry(chunk).or_insert_with(|| Partial::new(code()));
+        if partial.is_full() || symbol.number >= partial.length || !partial.seen.insert(symbol.number) {
+            return None;
+        }
+        partial.symbols.push(symbol.clone());
+        partial.count += 1;
+        self.total += 1;
+        partial.is_full().then(|| std::mem::take(&mut partial.symbols))
+    }
+
+    pub fn remove(&mut self, chunk: ChunkId) {
+        self.total -= self.partials.remove(&chunk).map_or(0, |partial| partial.count.into());
+    }
+
+    pub fn retain(&mut self, wanted: impl Fn(ChunkId) -> bool) {
+        self.partials.retain(|&chunk, _| wanted(chunk));
+        self.total = self.partials.values().map(|partial| usize::from(partial.count)).sum();
+    }
+
+    fn least_useful(&self, except: ChunkId) -> Option<ChunkId> {
+        let others = self.partials.iter().filter(|&(&chunk, partial)| chunk != except && !partial.is_full());
+        others.min_by_key(|(_, partial)| partial.count).map(|(&chunk, _)| chunk)
+    }
+}
+
+impl Partial {
+    fn new(code: Code) -> Self {
+        Self {
+            needed: code.needed(),
+            length: code.length(),
+            count: 0,
+            seen: BitSet::default(),
+            symbols: Vec::new(),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.count == self.needed
+    }
+}

@@ -1,0 +1,213 @@
+//! The chunks that this boat holds and wants, whatever the radio.
+//!
+//! A chunk counts as held only once it is verified and synced, and only held chunks are offered or sent.
+
+mod inbox;
+mod supply;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_release::{BitSet, Code, Layout, Part, Release, Symbol, Verified};
+use driftnet_store::{ChunkRef, Job, JobError};
+
+use self::{inbox::Inbox, supply::Supply};
+use crate::{
+    Event, Ledger, Time,
+    io::Io,
+    time::seconds,
+    wire::{ChunkId, StreamId},
+};
+
+/// After the disk refuses a chunk, asking for more at once would only waste air.
+const DISK_REST: Duration = seconds(10);
+
+/// One part of one release.
+pub(crate) struct Stream {
+    pub release: Release,
+    pub part: Part,
+    pub layout: Layout,
+    pub have: BitSet,
+    pub want: BitSet,
+}
+
+/// Chunks to fetch.
+pub(crate) struct Want {
+    pub release: Release,
+    pub part: Part,
+    pub chunks: BitSet,
+}
+
+#[derive(Default)]
+pub(crate) struct Cargo {
+    streams: BTreeMap<StreamId, Stream>,
+    /// The streams with chunks to fetch, most urgent first.
+    wanted: Vec<StreamId>,
+    serving: bool,
+    rest_until: Time,
+    inbox: Inbox,
+    supply: Supply,
+}
+
+/// What the transfer sees.
+impl Cargo {
+    pub fn stream(&self, id: StreamId) -> Option<&Stream> {
+        self.streams.get(&id)
+    }
+
+    pub fn wanted(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
+        self.wanted.iter().map(|id| (*id, &self.streams[id])).filter(|(_, stream)| !stream.want.is_empty())
+    }
+
+    /// What may be advertised and sent of a stream.
+    pub fn offered(&self, id: StreamId) -> Option<&BitSet> {
+        self.stream(id).filter(|_| self.serving).map(|stream| &stream.have)
+    }
+
+    pub fn offers(&self, chunk: ChunkId) -> bool {
+        self.offered(chunk.stream).is_some_and(|have| have.contains(chunk.number))
+    }
+
+    pub fn code(&self, chunk: ChunkId) -> Option<Code> {
+        let layout = self.stream(chunk.stream)?.layout;
+        (chunk.number < layout.chunks()).then(|| layout.code(chunk.number))
+    }
+
+    /// How many more symbols of the chunk are of use: none if it is unwanted, or being decoded.
+    pub fn missing(&self, chunk: ChunkId) -> u16 {
+        match self.stream(chunk.stream).filter(|stream| stream.want.contains(chunk.number)) {
+            Some(stream) => stream.layout.code(chunk.number).needed() - self.inbox.count(chunk),
+            None => 0,
+        }
+    }
+
+    /// A symbol of an offered chunk. If it is not ready, it is prepared: ask again when a job has ended.
+    pub fn symbol(&mut self, io: &mut Io, chunk: ChunkId, number: u16) -> Option<Verified<Symbol>> {
+        let stream = self.streams.get(&chunk.stream).filter(|_| self.offers(chunk))?;
+        self.supply.get(io, stream, chunk, number)
+    }
+}
+
+/// What the rest of the node sees.
+impl Cargo {
+    pub fn held(&self, release: &Release, part: Part) -> Option<&BitSet> {
+        self.stream(StreamId::new(release.id(), part)).map(|stream| &stream.have)
+    }
+
+    /// The chunks of the release's delta that are not here.
+    pub fn lacking(&self, release: &Release) -> BitSet {
+        let all = BitSet::full(release.layout(Part::Delta).chunks());
+        self.held(release, Part::Delta).map_or_else(|| all.clone(), |have| all.without(have).collect())
+    }
+
+    pub fn bytes_lacking(&self, release: &Release) -> u64 {
+        let layout = release.layout(Part::Delta);
+        self.lacking(release).iter().map(|number| layout.code(number).chunk_len() as u64).sum()
+    }
+
+    /// These chunks of the delta are on disk.
+    pub fn hold(&mut self, io: &mut Io, release: &Release, chunks: impl IntoIterator<Item = u16>) {
+        let stream = self.open(release, Part::Delta);
+        let new = chunks.into_iter().filter(|&number| stream.have.insert(number)).count();
+        let (version, held, chunks) = (release.version, stream.have.len() as u16, stream.layout.chunks());
+        if new > 0 {
+            io.event(Event::Progress { version, held, chunks });
+            if held == chunks {
+                io.event(Event::Delivered { version });
+            }
+        }
+    }
+
+    /// These chunks of the delta are no longer on disk.
+    pub fn lose(&mut self, release: &Release, chunks: impl IntoIterator<Item = u16>) {
+        if let Some(stream) = self.streams.get_mut(&StreamId::new(release.id(), Part::Delta)) {
+            chunks.into_iter().for_each(|number| stream.have.remove(number));
+        }
+    }
+
+    /// Sets what to fetch, most urgent first, and what to offer: the deltas in demand, and these `models`.
+    /// Any other delta is rolled back, and is removed.
+    pub fn arrange(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        wants: Vec<Want>,
+        models: &[&Release],
+        serving: bool,
+    ) {
+        let in_demand = ledger.in_demand();
+        self.streams.retain(|_, stream| {
+            stream.want = BitSet::default();
+            let keep = stream.part == Part::Delta && in_demand.contains(&&stream.release);
+            if !keep && stream.part == Part::Delta {
+                io.job(Job::RemoveDelta(stream.release.clone()));
+            }
+            keep
+        });
+        for (release, part) in models.iter().flat_map(|&model| [(model, Part::Index), (model, Part::Model)]) {
+            self.open(release, part).have = BitSet::full(release.layout(part).chunks());
+        }
+        self.wanted.clear();
+        for Want { release, part, chunks } in wants {
+            let id = StreamId::new(release.id(), part);
+            self.open(&release, part).want = chunks;
+            if !self.wanted.contains(&id) {
+                self.wanted.push(id);
+            }
+        }
+        let streams = &self.streams;
+        self.inbox.retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.want.contains(chunk.number)));
+        if io.now < self.rest_until {
+            self.wanted.clear();
+        }
+        self.serving = serving;
+    }
+
+    pub fn handle_symbol(&mut self, io: &mut Io, chunk: ChunkId, symbol: &Symbol) {
+        let Some(stream) = self.streams.get(&chunk.stream).filter(|s| s.want.contains(chunk.number)) else {
+            return;
+        };
+        if let Some(symbols) = self.inbox.add(chunk, symbol, || stream.layout.code(chunk.number)) {
+            io.job(Job::Assemble(stream.chunk(chunk.number), symbols));
+        }
+    }
+
+    pub fn handle_assembled(&mut self, io: &mut Io, chunk: &ChunkRef, result: &Result<(), JobError>) {
+        let id = id_of(chunk);
+        self.inbox.remove(id);
+        match result {
+            Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
+                self.hold(io, &chunk.release, [chunk.number]);
+            }
+            Ok(()) => {}
+            Err(JobError::Disk(error)) => {
+                io.disk_error(error);
+                self.rest_until = io.now + DISK_REST;
+            }
+            Err(_) => io.event(Event::BadSymbols { version: chunk.release.version }),
+        }
+    }
+
+    pub fn handle_encoded(&mut self, chunk: &ChunkRef, symbols: Vec<Verified<Symbol>>) {
+        self.supply.fill(id_of(chunk), symbols);
+    }
+
+    fn open(&mut self, release: &Release, part: Part) -> &mut Stream {
+        self.streams.entry(StreamId::new(release.id(), part)).or_insert_with(|| Stream {
+            release: release.clone(),
+            part,
+            layout: release.layout(part),
+            have: BitSet::default(),
+            want: BitSet::default(),
+        })
+    }
+}
+
+impl Stream {
+    fn chunk(&self, number: u16) -> ChunkRef {
+        ChunkRef { release: self.release.clone(), part: self.part, number }
+    }
+}
+
+fn id_of(chunk: &ChunkRef) -> ChunkId {
+    ChunkId { stream: StreamId::new(chunk.release.id(), chunk.part), number: chunk.number }
+}

@@ -1,0 +1,73 @@
+//! Symbols ready to send. Reading, checking and encoding a chunk is a job, so they are made in batches.
+
+use std::{collections::VecDeque, ops::Range};
+
+use driftnet_release::{SYMBOL_SIZE, Symbol, Verified};
+use driftnet_store::Job;
+
+use super::Stream;
+use crate::{io::Io, wire::ChunkId};
+
+/// A few of the largest batches.
+const MAX_SYMBOLS: usize = 5_000_000 / SYMBOL_SIZE;
+const MAX_BATCHES: usize = 8;
+/// Keeps the disk's queue short whatever the neighbours ask.
+const MAX_PREPARING: usize = 4;
+
+/// Least recently used first.
+#[derive(Default)]
+pub(super) struct Supply(VecDeque<Batch>);
+
+struct Batch {
+    chunk: ChunkId,
+    numbers: Range<u16>,
+    /// Empty while the job runs.
+    symbols: Vec<Verified<Symbol>>,
+}
+
+impl Supply {
+    pub fn get(
+        &mut self,
+        io: &mut Io,
+        stream: &Stream,
+        chunk: ChunkId,
+        number: u16,
+    ) -> Option<Verified<Symbol>> {
+        if let Some(at) = self.0.iter().position(|b| b.chunk == chunk && b.numbers.contains(&number)) {
+            let batch = &self.0[at];
+            let symbol = batch.symbols.get(usize::from(number - batch.numbers.start))?.clone();
+            let batch = self.0.remove(at)?;
+            self.0.push_back(batch);
+            return Some(symbol);
+        }
+        if self.0.iter().filter(|batch| batch.symbols.is_empty()).count() < MAX_PREPARING {
+            // Enough for one listener at a third loss.
+            let code = stream.layout.code(chunk.number);
+            let numbers = number..code.length().min(number + code.needed() * 3 / 2 + 16);
+            io.job(Job::Encode(stream.chunk(chunk.number), numbers.clone()));
+            self.0.push_back(Batch { chunk, numbers, symbols: Vec::new() });
+            self.trim();
+        }
+        None
+    }
+
+    /// The answer to the oldest job for this chunk. Empty if it failed.
+    pub fn fill(&mut self, chunk: ChunkId, symbols: Vec<Verified<Symbol>>) {
+        let at = self.0.iter().position(|batch| batch.chunk == chunk && batch.symbols.is_empty());
+        let at = at.expect("a batch stays until its job ends");
+        if symbols.is_empty() {
+            self.0.remove(at);
+        } else {
+            self.0[at].symbols = symbols;
+        }
+    }
+
+    fn trim(&mut self) {
+        while (self.0.len() > MAX_BATCHES
+            || self.0.iter().map(|b| b.numbers.len()).sum::<usize>() > MAX_SYMBOLS)
+            && let Some(oldest) = self.0.iter().position(|batch| !batch.symbols.is_empty())
+        {
+            self.0.remove(oldest);
+        }
+    }
+}

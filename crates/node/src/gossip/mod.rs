@@ -1,0 +1,173 @@
+//! How neighbours come to hold the same records.
+//!
+//! Every boat says `Hello` with a digest of its records every few seconds. A mismatch sets off inventories,
+//! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked,
+//! so a rollback crosses a hop in one frame.
+
+mod fetches;
+mod neighbours;
+mod replies;
+
+use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+
+use driftnet_release::{BoatId, Record, Verified};
+
+use self::{fetches::Fetches, neighbours::Neighbours, replies::Replies};
+use crate::{
+    Ledger, Time,
+    io::Io,
+    time::{millis, seconds},
+    trickle::Trickle,
+    wire::{Message, PIECE_SIZE, RecordTag},
+};
+
+/// Short enough that a passing boat is noticed within seconds.
+const HELLO_PERIOD: Duration = seconds(4);
+/// In a crowd the period stretches, to keep hellos to this share of the air.
+const HELLO_SHARE: f64 = 0.005;
+const HELLO_SIZE: usize = 34;
+
+/// Trickle's settings. The shortest interval is a few radio latencies; a guess.
+const SHORTEST: Duration = millis(200);
+const LONGEST: Duration = seconds(120);
+const ENOUGH: u32 = 2;
+
+/// How long a record is pushed unasked, and how many are at once.
+const NEWS_FOR: Duration = seconds(3);
+const MAX_NEWS: usize = 4;
+
+/// An inventory lists the records of the newest versions, and a few of the rest in turn.
+const NEWEST_LISTED: usize = 12;
+const OLDER_LISTED: usize = 48;
+
+/// After a start, how long to listen before trusting that the records agree, and how long at most.
+const LISTEN: Duration = seconds(2);
+const GIVE_UP: Duration = seconds(20);
+
+pub(crate) struct Gossip {
+    neighbours: Neighbours,
+    fetches: Fetches,
+    replies: Replies,
+    trickle: Trickle,
+    news: VecDeque<(RecordTag, Time)>,
+    next_listed: usize,
+    hello_at: Time,
+    /// `None` once this boat has compared records with its neighbours, or given up.
+    waking_since: Option<Time>,
+}
+
+impl Gossip {
+    pub fn new(io: &mut Io, ledger: &Ledger) -> Self {
+        let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
+        trickle.disagree(io);
+        Self {
+            neighbours: Neighbours::new(ledger.digest()),
+            fetches: Fetches::default(),
+            replies: Replies::default(),
+            trickle,
+            news: VecDeque::new(),
+            next_listed: 0,
+            hello_at: io.between(Duration::ZERO, HELLO_PERIOD),
+            waking_since: Some(io.now),
+        }
+    }
+
+    /// A boat cannot tell that its disk is old, so until this holds it serves and activates nothing.
+    pub fn awake(&self) -> bool {
+        self.waking_since.is_none()
+    }
+
+    /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
+    pub fn in_doubt(&self, now: Time) -> bool {
+        !self.fetches.is_empty() || self.neighbours.may_know_more(now)
+    }
+
+    /// Call once the ledger holds the record.
+    pub fn learnt(&mut self, io: &mut Io, ledger: &Ledger, record: &Record) {
+        self.neighbours.outgrow(ledger.digest());
+        self.fetches.cancel(record.id.into());
+        if record.bytes.len() <= PIECE_SIZE {
+            self.news.push_front((record.id.into(), io.now + NEWS_FOR));
+            self.news.truncate(MAX_NEWS);
+        }
+        self.trickle.disagree(io);
+    }
+
+    /// Returns a record if this message completes one.
+    pub fn handle(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        sender: BoatId,
+        message: &Message,
+    ) -> Option<Verified<Record>> {
+        match message {
+            Message::Hello(digest) => {
+                self.neighbours.heard(io, sender, *digest);
+                if *digest != ledger.digest() {
+                    self.trickle.disagree(io);
+                }
+            }
+            Message::Inventory(tags) => {
+                if self.neighbours.digest_of(sender) == Some(ledger.digest()) {
+                    self.trickle.agree();
+                }
+                for &tag in tags.iter().filter(|&&tag| ledger.record(tag).is_none()) {
+                    self.fetches.offered(io, sender, tag);
+                }
+            }
+            Message::WantRecord { from, record, have } => match ledger.record(*record) {
+                Some(record) if *from == io.id => self.replies.add(io, sender, record, have),
+                Some(_) => {}
+                None => self.fetches.overheard_want(io, *record),
+            },
+            Message::Piece(piece) if ledger.record(piece.record).is_some() => {
+                self.replies.overheard(io, piece)
+            }
+            Message::Piece(piece) => {
+                return ledger.trust().verify(self.fetches.piece(io, sender, piece)?).ok();
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.hello_at.min(self.trickle.deadline()).min(self.fetches.deadline()).min(self.replies.deadline())
+    }
+
+    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger) {
+        let hello = Message::Hello(ledger.digest());
+        if self.trickle.poll(io) {
+            self.news.retain(|&(_, until)| io.now < until);
+            for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
+                io.send(None, &[replies::piece(record, 0), hello.clone()]);
+            }
+            io.send(None, &[hello.clone(), self.inventory(ledger)]);
+        }
+        if io.now >= self.hello_at {
+            self.neighbours.forget_the_silent(io);
+            io.send(None, &[hello]);
+            let period = (io.radio.airtime(HELLO_SIZE) * io.degree).div_f64(HELLO_SHARE).max(HELLO_PERIOD);
+            self.hello_at = io.between(period * 3 / 4, period * 5 / 4);
+        }
+        self.fetches.poll(io);
+        self.replies.poll(io, ledger);
+    }
+
+    pub fn try_to_wake(&mut self, io: &Io) {
+        if let Some(since) = self.waking_since {
+            let compared = io.now - since >= LISTEN && io.degree > 0 && !self.in_doubt(io.now);
+            self.waking_since = Some(since).filter(|_| !compared && io.now - since < GIVE_UP);
+        }
+    }
+
+    fn inventory(&mut self, ledger: &Ledger) -> Message {
+        let mut records: Vec<_> = ledger.records().collect();
+        records.sort_by_key(|record| Reverse(record.content.version()));
+        let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
+        let turn = older.iter().cycle().skip(self.next_listed).take(OLDER_LISTED.min(older.len()));
+        self.next_listed = (self.next_listed + OLDER_LISTED) % older.len().max(1);
+        Message::Inventory(newest.iter().chain(turn).map(|record| record.id.into()).collect())
+    }
+}

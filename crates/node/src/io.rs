@@ -1,0 +1,80 @@
+//! What every part of the protocol shares: the time, the dice, and the way out.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_release::{BoatId, Symbol, Verified};
+use driftnet_store::Job;
+
+use crate::{
+    Event, Output, Radio, RadioKind, Settings, Time,
+    wire::{ChunkId, Message, Sealer},
+};
+
+pub(crate) struct Io {
+    pub now: Time,
+    pub id: BoatId,
+    pub radio: Radio,
+    pub rng: fastrand::Rng,
+    /// How many boats a broadcast reaches, as far as we know.
+    pub degree: u32,
+    pub outputs: VecDeque<Output>,
+    sealer: Sealer,
+    air_free_at: Time,
+}
+
+impl Io {
+    pub fn new(settings: &Settings, now: Time) -> Self {
+        let mut rng = fastrand::Rng::with_seed(settings.seed);
+        Self {
+            now,
+            id: settings.id,
+            radio: settings.radio,
+            degree: 0,
+            outputs: VecDeque::new(),
+            sealer: Sealer::new(&settings.frame_key, settings.id, rng.u32(..)),
+            rng,
+            air_free_at: now,
+        }
+    }
+
+    /// Sends at once, ahead of any symbols still to come. On a channel, everyone hears it whatever `to` is.
+    pub fn send(&mut self, to: Option<BoatId>, messages: &[Message]) {
+        let datagram = self.sealer.seal_messages(messages);
+        self.transmit(to, datagram);
+    }
+
+    pub fn send_symbol(&mut self, to: Option<BoatId>, chunk: ChunkId, symbol: &Verified<Symbol>) {
+        let datagram = self.sealer.seal_symbol(chunk, symbol);
+        self.transmit(to, datagram);
+    }
+
+    /// When the radio's queue, which we cannot see, should have drained. Symbols wait for it, so that a
+    /// rollback never waits behind them.
+    pub fn air_free_at(&self) -> Time {
+        self.air_free_at
+    }
+
+    pub fn job(&mut self, job: Job) {
+        self.outputs.push_back(Output::Job(job));
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
+    }
+
+    pub fn disk_error(&mut self, error: &impl ToString) {
+        self.event(Event::DiskError { error: error.to_string() });
+    }
+
+    /// A moment between `least` and `most` from now.
+    pub fn between(&mut self, least: Duration, most: Duration) -> Time {
+        Time(self.rng.u64((self.now + least).0..=(self.now + most).0))
+    }
+
+    fn transmit(&mut self, to: Option<BoatId>, datagram: bytes::Bytes) {
+        let links = self.radio.kind == RadioKind::Links;
+        let copies = if links && to.is_none() { self.degree.max(1) } else { 1 };
+        self.air_free_at = self.air_free_at.max(self.now) + self.radio.airtime(datagram.len()) * copies;
+        self.outputs.push_back(Output::Send { to: to.filter(|_| links), datagram });
+    }
+}

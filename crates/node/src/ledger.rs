@@ -1,0 +1,116 @@
+//! The records that a node knows, and what they say.
+//!
+//! The set only grows, and every answer depends on the set alone, so records merge in any order and with
+//! any repeats to the same state. A rollback beats every stage.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftnet_release::{BoatId, Content, Record, Release, ReleaseId, Stage, Trust, Verified, Version};
+
+use crate::wire::{Digest, RecordTag};
+
+pub struct Ledger {
+    trust: Trust,
+    records: BTreeMap<RecordTag, Verified<Record>>,
+    digest: Digest,
+    releases: BTreeMap<ReleaseId, Release>,
+    stages: BTreeMap<ReleaseId, Vec<Stage>>,
+    rolled_back: BTreeSet<ReleaseId>,
+}
+
+impl Ledger {
+    pub fn new(trust: Trust) -> Self {
+        let factory = trust.factory().clone();
+        Self {
+            trust,
+            records: BTreeMap::new(),
+            digest: Digest::default(),
+            releases: BTreeMap::from([(factory.id(), factory)]),
+            stages: BTreeMap::new(),
+            rolled_back: BTreeSet::new(),
+        }
+    }
+
+    /// Returns whether the record is new.
+    pub fn insert(&mut self, record: Verified<Record>) -> bool {
+        let tag = RecordTag::from(record.id);
+        if self.records.contains_key(&tag) {
+            return false;
+        }
+        match &record.content {
+            Content::Release(release) => drop(self.releases.insert(release.id(), release.clone())),
+            Content::Stage(stage) => self.stages.entry(stage.release).or_default().push(stage.clone()),
+            Content::Rollback(rollback) => drop(self.rolled_back.insert(rollback.release)),
+        }
+        self.digest.0 ^= tag.0;
+        self.records.insert(tag, record);
+        true
+    }
+
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn record(&self, tag: RecordTag) -> Option<&Verified<Record>> {
+        self.records.get(&tag)
+    }
+
+    pub fn records(&self) -> impl ExactSizeIterator<Item = &Verified<Record>> {
+        self.records.values()
+    }
+
+    /// Every release, the factory version included, newest first.
+    pub fn releases(&self) -> Vec<&Release> {
+        let mut releases: Vec<_> = self.releases.values().collect();
+        releases.sort_by_key(|release| std::cmp::Reverse((release.version, release.id())));
+        releases
+    }
+
+    /// The releases that are not rolled back, newest first. The last is the factory version.
+    pub fn live(&self) -> impl Iterator<Item = &Release> {
+        self.releases().into_iter().filter(|release| !self.is_rolled_back(release))
+    }
+
+    pub fn release(&self, version: Version) -> Option<&Release> {
+        self.releases().into_iter().find(|release| release.version == version)
+    }
+
+    /// The release that this one's delta applies to, if its manifest is known.
+    pub fn base_of(&self, release: &Release) -> Option<&Release> {
+        self.releases.get(&release.base()?)
+    }
+
+    pub fn is_rolled_back(&self, release: &Release) -> bool {
+        self.rolled_back.contains(&release.id())
+    }
+
+    pub fn stages(&self, release: &Release) -> &[Stage] {
+        self.stages.get(&release.id()).map_or(&[], Vec::as_slice)
+    }
+
+    /// The widest stage so far, or zero.
+    pub fn staged_percent(&self, release: &Release) -> f64 {
+        self.stages(release).iter().map(|stage| stage.percent).fold(0.0, f64::max)
+    }
+
+    /// Whether the records let `boat` activate the release.
+    pub fn allows(&self, release: &Release, boat: BoatId) -> bool {
+        !self.is_rolled_back(release) && self.stages(release).iter().any(|stage| stage.includes(boat))
+    }
+
+    /// The releases whose deltas should move, newest first: the live ones, and their ingredients.
+    pub fn in_demand(&self) -> Vec<&Release> {
+        let mut ingredients = BTreeSet::new();
+        let mut releases = self.releases();
+        releases.retain(|release| {
+            let needed = !self.is_rolled_back(release) || ingredients.contains(&release.id());
+            ingredients.extend(release.base().filter(|_| needed));
+            needed && release.delta.is_some()
+        });
+        releases
+    }
+}

@@ -1,0 +1,33 @@
+//! The Driftnet protocol, with no I/O, clock or global randomness. Start at [`Node`].
+//!
+//! - `wire`: frames and messages.
+//! - `ledger`, `gossip`: the signed records, and how neighbours come to hold the same ones.
+//! - `cargo`: which chunks this boat holds and wants, and the symbols on their way in and out.
+//! - `transfer`: who sends what when, for each kind of radio.
+//! - `rollout`: building, activating and reverting versions.
+//! - [`shore`]: what the operator may sign.
+
+mod cargo;
+mod gossip;
+mod io;
+mod ledger;
+mod node;
+mod output;
+mod radio;
+mod rollout;
+pub mod shore;
+mod status;
+mod submissions;
+mod time;
+mod transfer;
+mod trickle;
+pub mod wire;
+
+pub use ledger::Ledger;
+pub use node::{Node, Settings};
+pub use output::{DetectorCall, Event, Hook, Output};
+pub use radio::{Radio, RadioKind};
+pub use status::{ReleaseStatus, Status};
+pub use submissions::{Bundle, Ticket};
+pub use time::Time;
+pub use wire::Frame;

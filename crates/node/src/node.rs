@@ -1,0 +1,299 @@
+//! One station, boat or shore: the parts of the protocol, wired together.
+
+use std::time::Duration;
+
+use driftnet_release::{BoatId, Content, FrameKey, Part, Record, Release, Verified};
+use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Mark};
+
+use crate::{
+    Bundle, Event, Frame, Hook, Ledger, Output, Radio, ReleaseStatus, Status, Ticket, Time,
+    cargo::Cargo,
+    gossip::Gossip,
+    io::Io,
+    rollout::{Activator, Builder, Shelf},
+    submissions::{self, Submissions},
+    time::seconds,
+    transfer::{self, Transfer},
+    wire::Body,
+};
+
+/// Everything slower than the radio (retries, bounded waits) is looked at this often.
+const REVIEW: Duration = seconds(1);
+const SAVE_AGAIN: Duration = seconds(10);
+
+pub struct Settings {
+    pub id: BoatId,
+    pub frame_key: FrameKey,
+    pub radio: Radio,
+    /// Must differ at every start.
+    pub seed: u64,
+}
+
+/// The protocol, as a state machine.
+///
+/// Call the `handle_*` methods and [`submit`](Self::submit) as things happen. After each, take from
+/// [`poll_output`](Self::poll_output) until it is empty, doing what each output says in order, and then
+/// arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
+pub struct Node {
+    io: Io,
+    ledger: Ledger,
+    gossip: Gossip,
+    cargo: Cargo,
+    transfer: Box<dyn Transfer>,
+    shelf: Shelf,
+    builder: Builder,
+    activator: Activator,
+    submissions: Submissions,
+    /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
+    unheard: Vec<Verified<Record>>,
+    /// Records that the disk refused, and when to try again.
+    unsaved: (Vec<Verified<Record>>, Time),
+    review_at: Time,
+}
+
+impl Node {
+    pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
+        let mut io = Io::new(&settings, now);
+        let mut ledger = Ledger::new(contents.trust);
+        for record in contents.records {
+            // A kill may have come between the save and the saying so.
+            io.event(heard(&record, settings.id));
+            ledger.insert(record);
+        }
+        let mut cargo = Cargo::default();
+        for (release, chunks) in &contents.deltas {
+            cargo.hold(&mut io, release, chunks.iter());
+        }
+        let mut node = Self {
+            gossip: Gossip::new(&mut io, &ledger),
+            transfer: transfer::for_radio(settings.radio.kind),
+            shelf: Shelf::new(contents.built, contents.marks),
+            builder: Builder::new(now),
+            activator: Activator::default(),
+            submissions: Submissions::default(),
+            unheard: Vec::new(),
+            unsaved: (Vec::new(), now),
+            review_at: now,
+            io,
+            ledger,
+            cargo,
+        };
+        node.review();
+        node
+    }
+
+    pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
+        self.io.now = now;
+        match &frame.body {
+            _ if frame.sender == self.io.id => {}
+            Body::Symbol(chunk, symbol) => {
+                self.cargo.handle_symbol(&mut self.io, *chunk, symbol);
+                self.transfer.handle_symbol(&mut self.io, &self.cargo, frame.sender, *chunk, symbol.number);
+            }
+            Body::Messages(messages) => {
+                for message in messages {
+                    if let Some(record) =
+                        self.gossip.handle(&mut self.io, &self.ledger, frame.sender, message)
+                        && self.admit(&record)
+                    {
+                        self.io.job(Job::SaveRecords(vec![record]));
+                    }
+                    self.transfer.handle_message(&mut self.io, &self.cargo, frame.sender, message);
+                }
+            }
+        }
+        if now >= self.transfer.deadline() {
+            self.transfer.poll(&mut self.io, &mut self.cargo);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.io.now = now;
+        if now >= self.gossip.deadline() {
+            self.gossip.poll(&mut self.io, &self.ledger);
+        }
+        if now >= self.review_at {
+            self.review();
+        }
+        if now >= self.transfer.deadline() {
+            self.transfer.poll(&mut self.io, &mut self.cargo);
+        }
+    }
+
+    pub fn handle_done(&mut self, now: Time, done: Done) {
+        self.io.now = now;
+        let Self { io, ledger, cargo, shelf, builder, activator, .. } = self;
+        match done {
+            Done::Encode(chunk, Ok(symbols)) => {
+                cargo.handle_encoded(&chunk, symbols);
+                return self.transfer.poll(io, cargo);
+            }
+            Done::Encode(chunk, Err(error)) => self.handle_unreadable(&chunk, &error),
+            Done::Assemble(chunk, result) => {
+                cargo.handle_assembled(io, &chunk, &result);
+                if result.is_ok() {
+                    builder.handle_fetched(now, &chunk);
+                }
+            }
+            Done::SaveRecords(records, result) => self.handle_saved(records, result),
+            Done::SaveDelta(_, result) => self.submissions.handle_delta_saved(io, result),
+            Done::Build(_, result) => builder.handle_built(io, shelf, cargo, result),
+            Done::Verify(release, result) => {
+                if result.is_err() {
+                    shelf.found_damaged(io, &release);
+                }
+                activator.handle_verified(io, ledger, &release, result.is_ok());
+            }
+            Done::Swap(_, result) => activator.handle_swapped(io, ledger, result),
+            Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
+            Done::Mark(_, Mark::Failed, result)
+            | Done::RemoveVersion(_, result)
+            | Done::RemoveDelta(_, result) => {
+                result.unwrap_or_else(|error| io.disk_error(&error));
+            }
+        }
+        self.review();
+    }
+
+    /// A detector command has ended. With none configured, answer `true` at once.
+    pub fn handle_detector(&mut self, now: Time, hook: Hook, ok: bool) {
+        self.io.now = now;
+        self.activator.handle_detector(&mut self.io, &self.ledger, &mut self.shelf, hook, ok);
+        self.review();
+    }
+
+    /// Takes signed records from the operator. [`Output::Submitted`] answers.
+    pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
+        self.io.now = now;
+        self.submissions.submit(&mut self.io, &self.ledger, bundle)
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.io.outputs.pop_front()
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.review_at.min(self.gossip.deadline()).min(self.transfer.deadline()).max(self.io.now)
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn status(&self) -> Status {
+        let describe = |release: &Release| {
+            let delta_bytes = release.layout(Part::Delta).len;
+            ReleaseStatus {
+                version: release.version,
+                id: release.id().0.to_string(),
+                base: self.ledger.base_of(release).map(|base| base.version),
+                model_bytes: release.model.len,
+                delta_bytes,
+                held_bytes: delta_bytes - self.cargo.bytes_lacking(release),
+                staged_percent: self.ledger.staged_percent(release),
+                allowed: self.ledger.allows(release, self.io.id),
+                rolled_back: self.ledger.is_rolled_back(release),
+                built: self.shelf.has(release),
+                damaged: self.shelf.is_damaged(release),
+                failed: self.shelf.has_failed(release),
+            }
+        };
+        Status {
+            id: self.io.id,
+            running: self.activator.running().map(|release| release.version),
+            awake: self.gossip.awake(),
+            neighbours: self.io.degree,
+            records: self.ledger.records().len(),
+            releases: self.ledger.releases().into_iter().map(describe).collect(),
+        }
+    }
+
+    /// A verified record counts, and spreads, at once. Returns whether it is new.
+    fn admit(&mut self, record: &Verified<Record>) -> bool {
+        let new = self.ledger.insert(record.clone());
+        if new {
+            self.gossip.learnt(&mut self.io, &self.ledger, record);
+            self.activator.interrupt(&mut self.io, &self.ledger);
+            self.unheard.push(record.clone());
+        }
+        new
+    }
+
+    fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
+        let ticket = self.submissions.claim(&records);
+        for record in records {
+            // The operator can try anything else again, but a rollback must not wait for a disk.
+            if ticket.is_some() && (result.is_ok() || matches!(record.content, Content::Rollback(_))) {
+                self.admit(&record);
+                if let Content::Release(release) = &record.content {
+                    self.cargo.hold(&mut self.io, release, 0..release.layout(Part::Delta).chunks());
+                }
+            }
+            if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
+                self.io.event(heard(&self.unheard.swap_remove(at), self.io.id));
+            }
+            if result.is_err() && self.ledger.record(record.id.into()).is_some() {
+                self.unsaved.0.push(record);
+                self.unsaved.1 = self.io.now + SAVE_AGAIN;
+            }
+        }
+        let result = result.inspect_err(|error| self.io.disk_error(error));
+        if let Some(ticket) = ticket {
+            let result = result.map_err(|error| format!("could not save the record: {error}"));
+            submissions::answer(&mut self.io, ticket, result);
+        }
+    }
+
+    fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
+        self.cargo.handle_encoded(chunk, Vec::new());
+        if let JobError::Disk(error) = error {
+            self.io.disk_error(error);
+        }
+        if chunk.part == Part::Delta {
+            self.cargo.lose(&chunk.release, [chunk.number]);
+            self.io.event(Event::Damaged { version: chunk.release.version });
+        } else {
+            self.shelf.found_damaged(&mut self.io, &chunk.release);
+        }
+    }
+
+    /// Brings what the node does into line with what it knows.
+    fn review(&mut self) {
+        let Self { io, ledger, gossip, cargo, shelf, builder, activator, .. } = self;
+        self.review_at = io.now + REVIEW;
+        if io.now >= self.unsaved.1 && !self.unsaved.0.is_empty() {
+            io.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
+        }
+        gossip.try_to_wake(io);
+        activator.interrupt(io, ledger);
+        if self.unheard.is_empty() {
+            let mut goals = shelf.damaged(ledger);
+            if io.id == BoatId::SHORE {
+                // Any live release may be asked for as a base.
+                goals.extend(ledger.live().cloned());
+            } else {
+                activator.poll(io, ledger, shelf, gossip.awake(), gossip.in_doubt(io.now));
+                goals.extend(shelf.target(ledger, io.id).cloned());
+            }
+            let plan = builder.plan(io, ledger, shelf, cargo, &goals);
+            // In mid-change, `current` may point at a version that is about to go.
+            if !activator.is_changing() {
+                shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);
+            }
+            cargo.arrange(io, ledger, plan.wants, &shelf.servable(ledger), gossip.awake());
+            self.transfer.handle_change(io, cargo);
+        }
+        self.transfer.poll(io, cargo);
+    }
+}
+
+fn heard(record: &Record, boat: BoatId) -> Event {
+    let version = record.content.version();
+    match &record.content {
+        Content::Release(_) => Event::HeardRelease { version },
+        Content::Stage(stage) => {
+            Event::HeardStage { version, percent: stage.percent, included: stage.includes(boat) }
+        }
+        Content::Rollback(_) => Event::HeardRollback { version },
+    }
+}

@@ -1,0 +1,98 @@
+//! What a node asks of the world.
+
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use driftnet_release::{BoatId, Version};
+use driftnet_store::Job;
+use serde::{Deserialize, Serialize};
+
+use crate::Ticket;
+
+#[derive(Debug)]
+pub enum Output {
+    /// One datagram, to one neighbour or to all in range.
+    Send {
+        to: Option<BoatId>,
+        datagram: Bytes,
+    },
+    /// Run it on its lane, then call [`Node::handle_done`](crate::Node::handle_done).
+    Job(Job),
+    /// Run the command, then call [`Node::handle_detector`](crate::Node::handle_detector). One at a time.
+    Detector(DetectorCall),
+    /// Stop the running command before handling any further output, and give no answer for it.
+    AbortDetector,
+    /// `Ok` means synced.
+    Submitted {
+        ticket: Ticket,
+        result: Result<(), String>,
+    },
+    Event(Event),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DetectorCall {
+    pub hook: Hook,
+    pub version: Version,
+    /// Relative to the data folder.
+    pub folder: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Hook {
+    /// Is this built model fit to load?
+    Check,
+    /// Load it, and confirm that it loaded.
+    Activate,
+}
+
+/// Worth a line in the log. A record is "heard" once it is verified and its save has ended, which is before
+/// anything is done about it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    HeardRelease {
+        version: Version,
+    },
+    HeardStage {
+        version: Version,
+        percent: f64,
+        included: bool,
+    },
+    HeardRollback {
+        version: Version,
+    },
+    /// This many of the delta's chunks are verified and on disk.
+    Progress {
+        version: Version,
+        held: u16,
+        chunks: u16,
+    },
+    /// The whole delta is verified and on disk. Said again at every start.
+    Delivered {
+        version: Version,
+    },
+    Built {
+        version: Version,
+    },
+    /// The detector loaded it, and a restart will come back to it.
+    Activated {
+        version: Version,
+    },
+    LoadFailed {
+        version: Version,
+        hook: Hook,
+    },
+    /// Bytes of this version rotted on disk.
+    Damaged {
+        version: Version,
+    },
+    /// Symbols from the air decoded to the wrong bytes, and were dropped.
+    BadSymbols {
+        version: Version,
+    },
+    DiskError {
+        error: String,
+    },
+}

@@ -1,0 +1,50 @@
+//! All that a boat is told about its radio.
+
+use std::time::Duration;
+
+use driftnet_release::{Cut, SYMBOL_SIZE};
+use serde::{Deserialize, Serialize};
+
+/// IPv4 and UDP headers.
+const DATAGRAM_OVERHEAD: u64 = 28;
+/// A guess at the preamble and the wait for a free channel.
+const FRAME_GAP: Duration = Duration::from_micros(100);
+const MEAN_BACKOFF: Duration = Duration::from_micros(150);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RadioKind {
+    /// A frame goes to one neighbour, and nobody overhears it.
+    Links,
+    /// One shared frequency: every frame reaches everyone in range.
+    Channel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Radio {
+    pub kind: RadioKind,
+    /// The nominal rate.
+    pub bits_per_second: u64,
+}
+
+impl Radio {
+    /// How long a datagram should hold the air.
+    pub(crate) fn airtime(&self, len: usize) -> Duration {
+        let bits = (len as u64 + DATAGRAM_OVERHEAD) * 8;
+        let backoff = if self.kind == RadioKind::Channel { MEAN_BACKOFF } else { Duration::ZERO };
+        Duration::from_micros(bits * 1_000_000 / self.bits_per_second) + FRAME_GAP + backoff
+    }
+
+    /// How to cut a delta for this radio. A hop waits for a whole chunk, and each chunk has a fixed cost,
+    /// so the best number of chunks grows with the root of the size.
+    pub fn cut(&self, delta_len: u64) -> Cut {
+        let symbols = delta_len.div_ceil(SYMBOL_SIZE as u64).max(1);
+        let (per_root, expansion) = match self.kind {
+            RadioKind::Links => (0.36, 4),
+            RadioKind::Channel => (4.3, 8),
+        };
+        let per_chunk = ((symbols as f64).sqrt() * per_root).clamp(32.0, 1024.0) as u64;
+        let even = symbols.div_ceil(symbols.div_ceil(per_chunk));
+        Cut { chunk_size: even as u32 * SYMBOL_SIZE as u32, expansion }
+    }
+}

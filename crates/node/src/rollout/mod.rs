@@ -1,0 +1,7 @@
+//! From records and chunks to a running model: promises 2, 3 and 4 are kept here.
+
+mod activator;
+mod builder;
+mod shelf;
+
+pub(crate) use self::{activator::Activator, builder::Builder, shelf::Shelf};

@@ -1,0 +1,46 @@
+//! Which streams are worth advertising: those that we want, and those that a neighbour lately wanted. When
+//! nobody wants anything, nothing is said.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{
+    Time,
+    cargo::Cargo,
+    time::seconds,
+    wire::{Advert, StreamId},
+};
+
+/// Longer than the gap between a wanting neighbour's adverts, with a few lost.
+const DEMAND_LASTS: Duration = seconds(20);
+/// A boat that is far behind fetches a few streams at a time.
+const MAX_WANTED: usize = 4;
+const MAX_ADVERTS: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Demand(BTreeMap<StreamId, Time>);
+
+impl Demand {
+    /// Returns whether the demand is new.
+    pub fn note(&mut self, now: Time, cargo: &Cargo, stream: StreamId) -> bool {
+        cargo.stream(stream).is_some()
+            && self.0.insert(stream, now + DEMAND_LASTS).is_none_or(|until| until <= now)
+    }
+
+    pub fn adverts(&mut self, now: Time, cargo: &Cargo) -> Vec<Advert> {
+        self.0.retain(|_, until| now < *until);
+        let mut streams: Vec<_> = cargo.wanted().map(|(id, _)| id).take(MAX_WANTED).collect();
+        let wanted = streams.len();
+        for &id in self.0.keys() {
+            if !streams.contains(&id) && cargo.offered(id).is_some_and(|have| !have.is_empty()) {
+                streams.push(id);
+            }
+        }
+        let advert = |(at, stream)| Advert {
+            stream,
+            have: cargo.offered(stream).cloned().unwrap_or_default(),
+            wants: at < wanted,
+            coming: Vec::new(),
+        };
+        streams.into_iter().take(MAX_ADVERTS).enumerate().map(advert).collect()
+    }
+}

@@ -1,0 +1,198 @@
+//! Plain pull on a shared channel, after Rateless Deluge: advertise, ask, answer with symbols.
+//!
+//! Chunks move in order. A boat keeps quiet while a neighbour is being sent an earlier chunk, and does not
+//! ask while it hears someone else asking for its own. The timers were tuned on a model of the radio.
+
+use std::time::Duration;
+
+use driftnet_release::BoatId;
+
+use super::{Transfer, adverts::Demand};
+use crate::{
+    Time,
+    cargo::Cargo,
+    io::Io,
+    time::{millis, seconds},
+    trickle::Trickle,
+    wire::{Advert, ChunkId, Message},
+};
+
+const SHORTEST_ADVERT: Duration = millis(300);
+const LONGEST_ADVERT: Duration = seconds(8);
+/// An ask waits at random up to this long, so that one boat asks for all.
+const BACKOFF: Duration = millis(200);
+/// A burst is over when nothing of it has been heard for this long.
+const SILENCE: Duration = millis(200);
+/// After traffic for an earlier chunk, how long not to start asking.
+const DEFER: Duration = millis(120);
+const TRIES: u8 = 2;
+/// Symbols sent for each one that is missing.
+const MARGIN: f64 = 1.3;
+/// Timers fire late, so a frame is queued just before the one ahead of it ends.
+const LEAD: Duration = millis(2);
+
+pub(super) struct Channel {
+    trickle: Trickle,
+    demand: Demand,
+    /// How much was held and wanted when the cargo last changed.
+    summary: (usize, usize),
+    asking: Option<Asking>,
+    burst: Option<Burst>,
+    /// The last traffic for our next chunk or an earlier one, and for an earlier one.
+    busy_at: Time,
+    earlier_at: Time,
+}
+
+struct Asking {
+    provider: BoatId,
+    chunk: ChunkId,
+    tries: u8,
+    at: Time,
+}
+
+struct Burst {
+    chunk: ChunkId,
+    next: u16,
+    left: u32,
+    at: Time,
+}
+
+impl Default for Channel {
+    fn default() -> Self {
+        Self {
+            trickle: Trickle::new(SHORTEST_ADVERT, LONGEST_ADVERT, 1),
+            demand: Demand::default(),
+            summary: (0, 0),
+            asking: None,
+            burst: None,
+            busy_at: Time::default(),
+            earlier_at: Time::default(),
+        }
+    }
+}
+
+impl Transfer for Channel {
+    fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) {
+        match *message {
+            Message::Advert(ref advert) => self.heard_advert(io, cargo, sender, advert),
+            Message::Ask { from, chunk, missing } => {
+                self.demand.note(io.now, cargo, chunk.stream);
+                self.heard_traffic(io, cargo, chunk);
+                if from == io.id && cargo.offers(chunk) {
+                    self.answer(io, cargo, chunk, missing);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, _: BoatId, chunk: ChunkId, _: u16) {
+        self.heard_traffic(io, cargo, chunk);
+        if let Some(asking) = self.asking.as_mut().filter(|asking| asking.chunk == chunk) {
+            asking.tries = 0;
+        }
+    }
+
+    fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
+        let summary = cargo.wanted().fold((0, 0), |sum, (_, s)| (sum.0 + s.have.len(), sum.1 + s.want.len()));
+        if std::mem::replace(&mut self.summary, summary) != summary {
+            self.trickle.disagree(io);
+        }
+        self.asking.take_if(|asking| cargo.missing(asking.chunk) == 0);
+    }
+
+    fn deadline(&self) -> Time {
+        let asking = self.asking.as_ref().map_or(Time::NEVER, |asking| asking.at);
+        let burst = self.burst.as_ref().map_or(Time::NEVER, |burst| burst.at);
+        self.trickle.deadline().min(asking).min(burst)
+    }
+
+    fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) {
+        if self.trickle.poll(io) && self.burst.is_none() {
+            for advert in self.demand.adverts(io.now, cargo) {
+                io.send(None, &[Message::Advert(advert)]);
+            }
+        }
+        self.ask(io, cargo);
+        self.send_symbols(io, cargo);
+    }
+}
+
+impl Channel {
+    fn heard_advert(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, advert: &Advert) {
+        let Some(stream) = cargo.stream(advert.stream) else { return };
+        if advert.wants {
+            self.demand.note(io.now, cargo, advert.stream);
+        }
+        let on_offer =
+            stream.want.common(&advert.have).map(|number| ChunkId { stream: advert.stream, number });
+        let next = on_offer.into_iter().find(|&chunk| cargo.missing(chunk) > 0);
+        if next.is_some() || advert.wants && stream.have.without(&advert.have).next().is_some() {
+            self.trickle.disagree(io);
+        } else if advert.have == stream.have && advert.wants != stream.want.is_empty() {
+            self.trickle.agree();
+        }
+        let free = self.asking.is_none() && self.burst.is_none() && io.now - self.earlier_at > DEFER;
+        if let Some(chunk) = next.filter(|_| free) {
+            let at = io.between(Duration::ZERO, BACKOFF);
+            self.asking = Some(Asking { provider: sender, chunk, tries: 0, at });
+        }
+    }
+
+    fn heard_traffic(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId) {
+        let Some(stream) = cargo.stream(chunk.stream) else { return };
+        self.trickle.disagree(io);
+        let next = stream.want.iter().next().unwrap_or(u16::MAX);
+        if chunk.number <= next {
+            self.busy_at = io.now;
+        }
+        if chunk.number < next {
+            self.earlier_at = io.now;
+        }
+    }
+
+    fn answer(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId, missing: u16) {
+        let code = cargo.code(chunk).expect("an offered chunk has a code");
+        let count = (f64::from(missing.min(code.needed())) * MARGIN) as u32 + 3;
+        let start = || Burst { chunk, next: io.rng.u16(..code.length()), left: 0, at: io.now };
+        let burst = self.burst.get_or_insert_with(start);
+        if burst.chunk == chunk {
+            burst.left = burst.left.max(count);
+        }
+    }
+
+    fn ask(&mut self, io: &mut Io, cargo: &Cargo) {
+        let Some(asking) = self.asking.as_mut().filter(|asking| io.now >= asking.at) else { return };
+        asking.at = io.between(SILENCE, SILENCE + BACKOFF);
+        if io.now - self.busy_at <= SILENCE || self.burst.is_some() {
+            return;
+        }
+        let missing = cargo.missing(asking.chunk);
+        if asking.tries == TRIES || missing == 0 {
+            self.asking = None;
+            return;
+        }
+        asking.tries += 1;
+        io.send(None, &[Message::Ask { from: asking.provider, chunk: asking.chunk, missing }]);
+    }
+
+    fn send_symbols(&mut self, io: &mut Io, cargo: &mut Cargo) {
+        while let Some(burst) = &mut self.burst {
+            let Some(code) = cargo.code(burst.chunk).filter(|_| burst.left > 0 && cargo.offers(burst.chunk))
+            else {
+                self.burst = None;
+                return;
+            };
+            let wait = io.air_free_at() - io.now;
+            if wait > LEAD {
+                burst.at = io.now + (wait - LEAD);
+                return;
+            }
+            burst.at = Time::NEVER;
+            let Some(symbol) = cargo.symbol(io, burst.chunk, burst.next) else { return };
+            io.send_symbol(None, burst.chunk, &symbol);
+            burst.next = (burst.next + 1) % code.length();
+            burst.left -= 1;
+        }
+    }
+}

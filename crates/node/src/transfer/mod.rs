@@ -1,0 +1,38 @@
+//! Who sends what when. This is all that differs between the two kinds of radio.
+//!
+//! Nothing here can affect safety: a transfer only chooses among the chunks that [`Cargo`] wants and offers.
+
+mod adverts;
+mod channel;
+mod links;
+
+use driftnet_release::BoatId;
+
+use crate::{
+    RadioKind, Time,
+    cargo::Cargo,
+    io::Io,
+    wire::{ChunkId, Message},
+};
+
+pub(crate) trait Transfer: Send {
+    fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message);
+
+    /// The symbol is already in the cargo, if it was wanted.
+    fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16);
+
+    /// What the cargo holds or wants may have changed. `poll` follows.
+    fn handle_change(&mut self, io: &mut Io, cargo: &Cargo);
+
+    fn deadline(&self) -> Time;
+
+    /// Called at the deadline, and whenever symbols have become ready.
+    fn poll(&mut self, io: &mut Io, cargo: &mut Cargo);
+}
+
+pub(crate) fn for_radio(kind: RadioKind) -> Box<dyn Transfer> {
+    match kind {
+        RadioKind::Links => Box::<links::Links>::default(),
+        RadioKind::Channel => Box::<channel::Channel>::default(),
+    }
+}

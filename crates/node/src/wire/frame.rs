@@ -1,0 +1,136 @@
+//! A frame is one datagram: `format ‖ sender ‖ sequence ‖ sealed body ‖ tag`.
+//!
+//! The seal is AES-256-GCM-SIV with the header as nonce. The sequence starts at random and is never stored,
+//! so no disk can bring an old one back; and if one does recur, SIV reveals only whether the bodies are equal.
+
+use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit, Nonce};
+use bytes::{Buf, BufMut, Bytes};
+use driftnet_release::{BoatId, FrameKey, SYMBOL_SIZE, Symbol, Verified};
+
+use super::{ChunkId, Message, StreamId};
+
+pub const MAX_DATAGRAM: usize = 1472;
+
+const FORMAT: u8 = 1;
+const HEADER_SIZE: usize = 7;
+const TAG_SIZE: usize = 16;
+
+/// The first byte of a body.
+const SYMBOL: u8 = 0;
+const MESSAGES: u8 = 1;
+
+/// A frame from inside the fleet. Any member could have sent it, under any name.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    pub sender: BoatId,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Body {
+    Symbol(ChunkId, Symbol),
+    Messages(Vec<Message>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    #[error("damaged, or not from this fleet")]
+    Foreign,
+    #[error("from this fleet, but not in a format that this program knows")]
+    Malformed,
+}
+
+impl Frame {
+    pub fn open(key: &FrameKey, datagram: &[u8]) -> Result<Self, BadFrame> {
+        let (header, rest) = datagram.split_first_chunk::<HEADER_SIZE>().ok_or(BadFrame::Foreign)?;
+        let (sealed, tag) = rest.split_last_chunk::<TAG_SIZE>().ok_or(BadFrame::Foreign)?;
+        if header[0] != FORMAT || datagram.len() > MAX_DATAGRAM {
+            return Err(BadFrame::Foreign);
+        }
+        let mut body = sealed.to_vec();
+        Aes256GcmSiv::new(&key.0.into())
+            .decrypt_inout_detached(&nonce(header), &[], body.as_mut_slice().into(), &(*tag).into())
+            .map_err(|_| BadFrame::Foreign)?;
+        let sender = BoatId(u16::from_le_bytes([header[1], header[2]]));
+        Ok(Self { sender, body: Body::parse(body.into()).ok_or(BadFrame::Malformed)? })
+    }
+}
+
+impl Body {
+    fn parse(mut bytes: Bytes) -> Option<Self> {
+        match bytes.try_get_u8().ok()? {
+            SYMBOL => {
+                let stream = StreamId(bytes.try_get_u32_le().ok()?);
+                let chunk = ChunkId { stream, number: bytes.try_get_u16_le().ok()? };
+                let number = bytes.try_get_u16_le().ok()?;
+                (bytes.len() == SYMBOL_SIZE).then_some(Self::Symbol(chunk, Symbol { number, bytes }))
+            }
+            MESSAGES => {
+                let (mut rest, mut messages) = (&bytes[..], Vec::new());
+                while !rest.is_empty() {
+                    let message: &[u8];
+                    (message, rest) = postcard::take_from_bytes(rest).ok()?;
+                    // Each has its length in front, so one from a later format can be skipped.
+                    messages.extend(postcard::from_bytes::<Message>(message).ok());
+                }
+                Some(Self::Messages(messages))
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(crate) struct Sealer {
+    cipher: Aes256GcmSiv,
+    sender: BoatId,
+    sequence: u32,
+}
+
+impl Sealer {
+    pub fn new(key: &FrameKey, sender: BoatId, sequence: u32) -> Self {
+        Self { cipher: Aes256GcmSiv::new(&key.0.into()), sender, sequence }
+    }
+
+    pub fn seal_symbol(&mut self, chunk: ChunkId, symbol: &Verified<Symbol>) -> Bytes {
+        let mut frame = self.begin(SYMBOL, MAX_DATAGRAM);
+        frame.put_u32_le(chunk.stream.0);
+        frame.put_u16_le(chunk.number);
+        frame.put_u16_le(symbol.number);
+        frame.put_slice(&symbol.bytes);
+        self.finish(frame)
+    }
+
+    pub fn seal_messages(&mut self, messages: &[Message]) -> Bytes {
+        const FITS: &str = "a message fits in a frame";
+        let (mut frame, mut scratch) = (self.begin(MESSAGES, 128), [0; MAX_DATAGRAM]);
+        for message in messages {
+            let message: &[u8] = postcard::to_slice(message, &mut scratch).expect(FITS);
+            frame = postcard::to_extend(message, frame).expect(FITS);
+        }
+        self.finish(frame)
+    }
+
+    fn begin(&mut self, kind: u8, capacity: usize) -> Vec<u8> {
+        self.sequence = self.sequence.wrapping_add(1);
+        let mut frame = Vec::with_capacity(capacity);
+        frame.put_u8(FORMAT);
+        frame.put_u16_le(self.sender.0);
+        frame.put_u32_le(self.sequence);
+        frame.put_u8(kind);
+        frame
+    }
+
+    fn finish(&self, mut frame: Vec<u8>) -> Bytes {
+        let (header, body) = frame.split_at_mut(HEADER_SIZE);
+        let tag = self.cipher.encrypt_inout_detached(&nonce(header), &[], body.into());
+        frame.extend_from_slice(&tag.expect("a frame is far below the cipher's limit"));
+        assert!(frame.len() <= MAX_DATAGRAM);
+        frame.into()
+    }
+}
+
+fn nonce(header: &[u8]) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[..HEADER_SIZE].copy_from_slice(header);
+    nonce.into()
+}

@@ -1,0 +1,91 @@
+//! Control messages. Nothing in one is believed beyond deciding what to ask for or send next.
+//!
+//! New kinds go at the end of [`Message`], and new fields at the end of their message.
+
+use bytes::Bytes;
+use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId};
+use serde::{Deserialize, Serialize};
+
+/// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
+pub const PIECE_SIZE: usize = 1400;
+
+/// Points at a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordTag(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl From<RecordId> for RecordTag {
+    fn from(id: RecordId) -> Self {
+        Self(id.0.short())
+    }
+}
+
+/// Stands for a set of records: their tags, XORed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Points at one part of one release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamId(#[serde(with = "postcard::fixint::le")] pub u32);
+
+impl StreamId {
+    pub fn new(release: ReleaseId, part: Part) -> Self {
+        Self((release.0.short() >> 32) as u32 & !3 | part as u32)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ChunkId {
+    pub stream: StreamId,
+    pub number: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// I am here, and these are my records.
+    Hello(Digest),
+    /// Some of my records.
+    Inventory(Vec<RecordTag>),
+    /// `from`, send me the pieces of this record that I do not `have`.
+    WantRecord {
+        from: BoatId,
+        record: RecordTag,
+        have: BitSet,
+    },
+    Piece(Piece),
+    Advert(Advert),
+    /// On a channel: `from`, broadcast enough of this chunk for `missing` symbols to reach me.
+    Ask {
+        from: BoatId,
+        chunk: ChunkId,
+        missing: u16,
+    },
+    /// On links: send me the symbols numbered `start..end` (round the code) that you have not sent me yet.
+    Grant {
+        chunk: ChunkId,
+        start: u32,
+        end: u32,
+    },
+    /// On links: not now, ask someone else.
+    Busy(ChunkId),
+    /// On links: I need no more of this chunk.
+    Enough(ChunkId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Piece {
+    pub record: RecordTag,
+    pub number: u8,
+    pub count: u8,
+    pub bytes: Bytes,
+}
+
+/// What the sender has of one stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Advert {
+    pub stream: StreamId,
+    pub have: BitSet,
+    /// Whether it wants more. Holders advertise only while some neighbour does.
+    pub wants: bool,
+    /// Chunks on their way to it.
+    pub coming: Vec<u16>,
+}
