@@ -25,7 +25,7 @@ pub(crate) fn spare_link(release: &Release) -> PathBuf {
     version_folder(release).with_extension("link")
 }
 
-pub(crate) fn chunk_file(release: &Release, part: Part, number: u16) -> PathBuf {
+pub fn chunk_file(release: &Release, part: Part, number: u16) -> PathBuf {
     [CHUNKS, &format!("{}{number}", chunk_prefix(release, part))].iter().collect()
 }
 

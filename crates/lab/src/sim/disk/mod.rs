@@ -1,0 +1,234 @@
+//! A boat's disk in memory, in virtual time. The shipped store runs on it unchanged.
+//!
+//! A job runs all at once, at the moment it starts, and each change that it makes is noted with the time at
+//! which it would have happened. A kill goes back and replays only the changes that were reached.
+
+mod file;
+mod inspect;
+mod tree;
+
+use std::{
+    collections::VecDeque,
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use driftnet_release::Math;
+use driftnet_store::{Disk, Kind};
+
+use self::tree::{Change, Tree};
+use super::math::SharedMath;
+use crate::seed::dice;
+
+/// From the scenarios' contract.
+const SYNC_TIME: Duration = Duration::from_millis(10);
+
+/// Smaller writes are mostly records and marks, which are not worth sharing between boats.
+const LEAST_SHARED: usize = 4096;
+
+/// What a job cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub took: Duration,
+    pub read: u64,
+    pub written: u64,
+    pub syncs: u64,
+}
+
+pub struct MemoryDisk {
+    math: Arc<SharedMath>,
+    bytes_per_second: u64,
+    state: Mutex<State>,
+}
+
+#[derive(Clone)]
+struct State {
+    /// With every change so far. This is what jobs see.
+    live: Tree,
+    /// Without the changes in `journal`.
+    past: Tree,
+    /// Changes that may not have happened yet, in the order that they were made.
+    journal: VecDeque<(Duration, PathBuf, Change)>,
+    /// When the running job began, and what it has cost.
+    job: Option<(Duration, Usage)>,
+    full: bool,
+}
+
+impl MemoryDisk {
+    pub fn new(math: Arc<SharedMath>, bytes_per_second: u64) -> Self {
+        Self { math, bytes_per_second, state: Mutex::new(State::new(Tree::new())) }
+    }
+
+    /// A separate disk with the same contents. The bytes themselves are not copied.
+    pub fn fork(&self) -> Self {
+        self.with_state(self.state().clone())
+    }
+
+    /// Runs a job that starts at `now`. What is done outside of this takes no time, and no kill undoes it.
+    pub fn timed<T>(&self, now: Duration, job: impl FnOnce() -> T) -> (T, Usage) {
+        self.state().settle(now);
+        self.state().job = Some((now, Usage::default()));
+        let outcome = job();
+        (outcome, self.state().job.take().expect("a disk times one job at a time").1)
+    }
+
+    /// Undoes whatever jobs had not reached by `now`.
+    pub fn kill(&self, now: Duration) {
+        let mut state = self.state();
+        *state = State { full: state.full, ..State::new(state.at(now)) };
+    }
+
+    /// As [`Self::kill`], and what was not synced is lost, kept, torn or reordered.
+    pub fn power_cut(&self, now: Duration, seed: u64) {
+        let mut state = self.state();
+        let mut tree = state.at(now);
+        tree.cut_power(Some(&mut dice(seed, "power cut", 0)));
+        *state = State { full: state.full, ..State::new(tree) };
+    }
+
+    /// A separate disk with only what is synced by `now`.
+    pub fn synced(&self, now: Duration) -> Self {
+        let mut tree = self.state().at(now);
+        tree.cut_power(None);
+        self.with_state(State::new(tree))
+    }
+
+    /// While it is full, whatever needs an inode or makes a file longer fails.
+    pub fn set_full(&self, full: bool) {
+        self.state().full = full;
+    }
+
+    /// Rots one byte of a file.
+    pub fn flip(&self, file: &Path, offset: u64) -> io::Result<()> {
+        self.change(file, Change::Flip(offset))
+    }
+
+    fn change(&self, path: &Path, change: Change) -> io::Result<()> {
+        let mut state = self.state();
+        if state.full && state.needs_space(path, &change) {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        state.live.apply(path, &change)?;
+        let at = self.spend(&mut state, |usage| match &change {
+            Change::Write(_, bytes) => usage.written += bytes.len() as u64,
+            Change::Sync => usage.syncs += 1,
+            _ => {}
+        });
+        state.journal.push_back((at, path.to_owned(), change));
+        state.settle(Duration::ZERO);
+        Ok(())
+    }
+
+    /// Charges the running job, if there is one, and returns the time that it has reached.
+    fn spend(&self, state: &mut State, charge: impl FnOnce(&mut Usage)) -> Duration {
+        let Some((start, usage)) = &mut state.job else { return Duration::ZERO };
+        charge(usage);
+        let moving = (usage.read + usage.written) as f64 / self.bytes_per_second as f64;
+        usage.took = Duration::from_micros((moving * 1e6) as u64) + SYNC_TIME * usage.syncs as u32;
+        *start + usage.took
+    }
+
+    fn with_state(&self, state: State) -> Self {
+        Self { math: self.math.clone(), bytes_per_second: self.bytes_per_second, state: Mutex::new(state) }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no disk operation panics")
+    }
+}
+
+impl State {
+    fn new(tree: Tree) -> Self {
+        Self { past: tree.clone(), live: tree, journal: VecDeque::new(), job: None, full: false }
+    }
+
+    fn settle(&mut self, now: Duration) {
+        while self.journal.front().is_some_and(|(at, ..)| *at <= now) {
+            let (_, path, change) = self.journal.pop_front().expect("it has a front");
+            self.past.apply(&path, &change).expect("the same changes in the same order worked before");
+        }
+    }
+
+    fn at(&self, now: Duration) -> Tree {
+        let mut tree = self.past.clone();
+        for (_, path, change) in self.journal.iter().filter(|(at, ..)| *at <= now) {
+            // A change that leaned on a slower job's has not happened either.
+            tree.apply(path, change).ok();
+        }
+        tree
+    }
+
+    fn needs_space(&self, path: &Path, change: &Change) -> bool {
+        match change {
+            Change::Create | Change::Symlink { .. } => true,
+            Change::CreateFolder => self.live.kind(path).is_err(),
+            Change::Write(offset, bytes) => {
+                self.live.file(path).is_ok_and(|file| offset + bytes.len() as u64 > file.len())
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn kind(&self, path: &Path) -> io::Result<Kind> {
+        self.state().live.kind(path)
+    }
+
+    fn list(&self, folder: &Path) -> io::Result<Vec<String>> {
+        self.state().live.list(folder)
+    }
+
+    fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        let mut state = self.state();
+        let file = state.live.file(file)?;
+        if range.end > file.len() {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let bytes = self.math.join(&file.read(range));
+        self.spend(&mut state, |usage| usage.read += bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    fn create(&self, file: &Path) -> io::Result<()> {
+        self.change(file, Change::Create)
+    }
+
+    fn create_folder(&self, folder: &Path) -> io::Result<()> {
+        self.change(folder, Change::CreateFolder)
+    }
+
+    fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
+        // A chunk is shared however small it is, or nothing made from it could be remembered.
+        let shared = bytes.len() >= LEAST_SHARED || offset == 0;
+        self.change(file, Change::Write(offset, if shared { self.math.keep(bytes) } else { bytes.clone() }))
+    }
+
+    fn seal(&self, file: &Path, executable: bool) -> io::Result<()> {
+        self.change(file, Change::Seal { executable })
+    }
+
+    fn sync(&self, path: &Path) -> io::Result<()> {
+        self.change(path, Change::Sync)
+    }
+
+    fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {
+        self.change(link, Change::Symlink { target: target.to_owned() })
+    }
+
+    fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
+        self.change(link, Change::HardLink { original: original.to_owned() })
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.change(to, Change::Rename { from: from.to_owned() })
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.change(path, Change::Remove)
+    }
+}

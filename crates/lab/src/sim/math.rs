@@ -1,0 +1,171 @@
+//! Remembers pure computations, so that a thousand boats working on the same bytes pay for them once.
+//!
+//! Invariant: every answer equals [`Direct`]'s. An answer is remembered under the addresses of its inputs,
+//! and only if they lie inside buffers that are kept here for good. Those can never change or be reused,
+//! so the same address and length are the same bytes. Anything else is computed afresh.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
+};
+
+use bytes::Bytes;
+use driftnet_release::{Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol};
+
+/// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
+const CODEWORD_BUDGET: usize = 1 << 30;
+
+/// An address and a length.
+type Place = (usize, usize);
+
+/// Every symbol of a chunk, made by the first thread to need it.
+type Codeword = Arc<OnceLock<Vec<Bytes>>>;
+
+#[derive(Default)]
+pub struct SharedMath(RwLock<Memory>);
+
+/// The hash maps are only ever looked up, so their order does not matter.
+#[derive(Default)]
+struct Memory {
+    kept: HashMap<Hash, Bytes>,
+    /// The kept buffers' start and end addresses.
+    addresses: BTreeMap<usize, usize>,
+    hashes: HashMap<Place, Hash>,
+    joins: HashMap<Vec<Place>, Bytes>,
+    decompressed: HashMap<Place, Bytes>,
+    codewords: HashMap<(Code, Hash), Codeword>,
+    codeword_bytes: usize,
+}
+
+impl Memory {
+    fn keeps(&self, (start, len): Place) -> bool {
+        self.addresses.range(..=start).next_back().is_some_and(|(_, end)| start + len <= *end)
+    }
+}
+
+impl SharedMath {
+    /// The same bytes, in a buffer that is kept and shared by all who have them.
+    pub fn keep(&self, bytes: &Bytes) -> Bytes {
+        if self.recall().keeps(place(bytes)) {
+            return bytes.clone();
+        }
+        let hash = Hash::of(bytes);
+        let mut memory = self.learn();
+        let kept = memory.kept.entry(hash).or_insert_with(|| bytes.clone()).clone();
+        let (start, len) = place(&kept);
+        let end = memory.addresses.entry(start).or_default();
+        *end = (start + len).max(*end);
+        memory.hashes.insert((start, len), hash);
+        kept
+    }
+
+    /// What an honest boat sends as this symbol. `None` if no boat can have made it.
+    pub fn true_symbol(&self, chunk: Hash, code: Code, number: u16) -> Option<Bytes> {
+        self.with_codeword(code, chunk, |_, codeword| codeword.get(usize::from(number)).cloned())?
+    }
+
+    /// `None` unless a chunk with this hash is kept.
+    fn with_codeword<T>(&self, code: Code, hash: Hash, then: impl FnOnce(Bytes, &[Bytes]) -> T) -> Option<T> {
+        let (chunk, known) = {
+            let memory = self.recall();
+            let chunk = memory.kept.get(&hash).filter(|chunk| chunk.len() == code.chunk_len())?;
+            (chunk.clone(), memory.codewords.get(&(code, hash)).cloned())
+        };
+        let codeword = known.unwrap_or_else(|| self.make_room(code, hash));
+        // A buffer for each symbol, or all threads would contend for one reference count.
+        let own = |symbol: Symbol| Bytes::copy_from_slice(&symbol.bytes);
+        let symbols =
+            codeword.get_or_init(|| code.encode(&chunk, 0..code.length()).into_iter().map(own).collect());
+        Some(then(chunk, symbols))
+    }
+
+    fn make_room(&self, code: Code, hash: Hash) -> Codeword {
+        let mut memory = self.learn();
+        if memory.codeword_bytes > CODEWORD_BUDGET {
+            memory.codewords.clear();
+            memory.codeword_bytes = 0;
+        }
+        if !memory.codewords.contains_key(&(code, hash)) {
+            memory.codeword_bytes += usize::from(code.length()) * SYMBOL_SIZE;
+        }
+        memory.codewords.entry((code, hash)).or_default().clone()
+    }
+
+    fn recall(&self) -> RwLockReadGuard<'_, Memory> {
+        self.0.read().expect("nothing panics while learning")
+    }
+
+    fn learn(&self) -> RwLockWriteGuard<'_, Memory> {
+        self.0.write().expect("nothing panics while learning")
+    }
+}
+
+impl Math for SharedMath {
+    fn hash(&self, bytes: &Bytes) -> Hash {
+        if let Some(hash) = self.recall().hashes.get(&place(bytes)) {
+            return *hash;
+        }
+        let hash = Direct.hash(bytes);
+        if self.recall().keeps(place(bytes)) {
+            let mut memory = self.learn();
+            memory.hashes.insert(place(bytes), hash);
+            memory.kept.entry(hash).or_insert_with(|| bytes.clone());
+        }
+        hash
+    }
+
+    fn encode(&self, code: Code, chunk: &Bytes, wanted: Range<u16>) -> Vec<Symbol> {
+        let symbols = self.with_codeword(code, self.hash(&self.keep(chunk)), |_, codeword| {
+            wanted.map(|number| Symbol { number, bytes: codeword[usize::from(number)].clone() }).collect()
+        });
+        symbols.expect("the chunk was just kept, and is as long as its code says")
+    }
+
+    /// Enough distinct symbols of a codeword can only decode to its chunk, so every byte is compared.
+    fn decode(&self, code: Code, symbols: &[Symbol], expected: Hash) -> Option<Bytes> {
+        let recognised = self.with_codeword(code, expected, |chunk, codeword| {
+            let mut seen = vec![false; codeword.len()];
+            let genuine = symbols.iter().all(|symbol| {
+                let number = usize::from(symbol.number);
+                codeword.get(number) == Some(&symbol.bytes) && !std::mem::replace(&mut seen[number], true)
+            });
+            (genuine && symbols.len() >= usize::from(code.needed())).then_some(chunk)
+        });
+        recognised.flatten().or_else(|| code.decode(symbols))
+    }
+
+    fn join(&self, pieces: &[Bytes]) -> Bytes {
+        if pieces.len() <= 1 {
+            return Direct.join(pieces);
+        }
+        let places: Vec<_> = pieces.iter().map(place).collect();
+        if let Some(joined) = self.recall().joins.get(&places) {
+            return joined.clone();
+        }
+        let joined = Direct.join(pieces);
+        if !places.iter().all(|place| self.recall().keeps(*place)) {
+            return joined;
+        }
+        let joined = self.keep(&joined);
+        self.learn().joins.insert(places, joined.clone());
+        joined
+    }
+
+    fn decompress(&self, bytes: &Bytes) -> Option<Bytes> {
+        if let Some(plain) = self.recall().decompressed.get(&place(bytes)) {
+            return Some(plain.clone());
+        }
+        let plain = Direct.decompress(bytes)?;
+        if !self.recall().keeps(place(bytes)) {
+            return Some(plain);
+        }
+        let plain = self.keep(&plain);
+        self.learn().decompressed.insert(place(bytes), plain.clone());
+        Some(plain)
+    }
+}
+
+fn place(bytes: &Bytes) -> Place {
+    (bytes.as_ptr().addr(), bytes.len())
+}

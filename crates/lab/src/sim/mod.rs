@@ -1,0 +1,4 @@
+//! The whole fleet in one process, in virtual time.
+
+pub mod disk;
+pub mod math;
