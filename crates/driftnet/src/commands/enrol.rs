@@ -1,0 +1,117 @@
+//! Adding boats to the fleet.
+//!
+//! A boat's folder gets its name only after the roster that holds its number is synced. So an enrolment that
+//! fails or is cut short can never lead to two boats with one number.
+
+use std::{collections::BTreeSet, path::PathBuf, thread};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use driftnet_release::{BoatId, Member, Roster, Secret, role};
+
+use super::{
+    fleet::{Fleet, FleetArgs},
+    say,
+};
+use crate::{
+    config,
+    files::{self, DraftFolder},
+    identity::{self, Plate, key_path, random_seed},
+};
+
+/// The time goes on waiting for syncs, which a disk can serve together.
+const THREADS: usize = 16;
+/// As for a host name.
+const MAX_NAME: usize = 63;
+
+#[derive(Args)]
+pub struct Enrol {
+    #[command(flatten)]
+    fleet: FleetArgs,
+    /// Where to make a folder for each boat
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+    /// The new boats' names
+    #[arg(required_unless_present = "count")]
+    names: Vec<String>,
+    /// Enrol this many boats, named by their numbers: boat0001, boat0002, ...
+    #[arg(long, conflicts_with = "names", value_parser = clap::value_parser!(u16).range(1..))]
+    count: Option<u16>,
+}
+
+struct Recruit {
+    plate: Plate,
+    key: Secret<role::Boat>,
+}
+
+impl Enrol {
+    pub fn run(self) -> Result<()> {
+        let fleet = self.fleet.open()?;
+        let root = identity::read_key(&key_path::<role::Root>(&fleet.folder), &fleet.trust().charter().root)?;
+        let mut roster = Roster::clone(&*identity::read_roster(&fleet.folder, fleet.trust())?);
+        let recruits = self.recruits(&roster)?;
+        let folders = self.draft_folders(&fleet, &recruits)?;
+
+        roster.boats.extend(recruits.iter().map(|Recruit { plate, key }| Member {
+            id: plate.number,
+            name: plate.name.clone(),
+            key: key.public(),
+        }));
+        let roster_path = identity::roster_path(&fleet.folder);
+        files::replace(&roster_path, &roster.sign(&root, fleet.trust()))?;
+        // Each is finished even if another cannot be: the roster holds their keys now.
+        let finished: Vec<_> = folders.into_iter().map(DraftFolder::finish).collect();
+        finished.into_iter().collect::<Result<()>>()?;
+        say(format_args!(
+            "Enrolled {} in {}; the fleet has {}. Give each boat its folder, and set its radio in {}.\n\
+             If shore exists already, copy {} into its identity folder and restart it.",
+            recruits.len(),
+            self.out.display(),
+            roster.boats.len(),
+            config::FILE_NAME,
+            roster_path.display()
+        ))
+    }
+
+    fn recruits(&self, roster: &Roster) -> Result<Vec<Recruit>> {
+        let last = roster.boats.last().map_or(BoatId::SHORE, |boat| boat.id);
+        let mut taken: BTreeSet<_> = roster.boats.iter().map(|boat| boat.name.clone()).collect();
+        taken.insert(Plate::shore().name);
+        let recruit = |place: usize| {
+            let number = u16::try_from(usize::from(last.0) + 1 + place).ok();
+            let number = number.context("a fleet has room for 65,535 boats; found another")?;
+            let name = self.names.get(place).cloned().unwrap_or_else(|| format!("boat{number:04}"));
+            ensure!(
+                is_name(&name),
+                "{name:?} cannot name a boat; use up to {MAX_NAME} letters, digits, - and _"
+            );
+            ensure!(taken.insert(name.clone()), "{name} is already in the fleet; choose another name");
+            Ok(Recruit {
+                plate: Plate { number: BoatId(number), name },
+                key: Secret::from_seed(random_seed()),
+            })
+        };
+        (0..self.count.map_or(self.names.len(), usize::from)).map(recruit).collect()
+    }
+
+    fn draft_folders(&self, fleet: &Fleet, recruits: &[Recruit]) -> Result<Vec<DraftFolder>> {
+        let draft = |Recruit { plate, key }: &Recruit| {
+            fleet.draft_station(&self.out.join(&plate.name), |folder| {
+                identity::write_key(folder, key)?;
+                plate.write(folder)
+            })
+        };
+        thread::scope(|scope| {
+            let shares = recruits.chunks(recruits.len().div_ceil(THREADS));
+            let threads: Vec<_> = shares
+                .map(|share| scope.spawn(move || share.iter().map(draft).collect::<Vec<_>>()))
+                .collect();
+            threads.into_iter().flat_map(|thread| thread.join().expect("drafting does not panic")).collect()
+        })
+    }
+}
+
+fn is_name(name: &str) -> bool {
+    (1..=MAX_NAME).contains(&name.len())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+}

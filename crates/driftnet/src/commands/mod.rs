@@ -1,0 +1,114 @@
+//! The command line. A command that exits 0 has had its effect synced to disk.
+
+mod enrol;
+mod fleet;
+mod publish;
+mod rollout;
+mod station;
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser, Subcommand};
+use driftnet_store::ModelFiles;
+use serde::Serialize;
+
+use crate::{
+    config::{self, Config},
+    daemon::{self, Role},
+};
+
+/// Signed model updates for a fleet of boats on a lossy radio mesh.
+#[derive(Parser)]
+#[command(name = "driftnet", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a fleet's keys, and name the model that its boats leave the factory with
+    NewFleet(fleet::NewFleet),
+    /// Add boats to the fleet, and make a ready folder for each
+    Enrol(enrol::Enrol),
+    /// Make the shore station's folder, for the boats enrolled so far
+    NewShore(fleet::NewShore),
+    /// Run a boat's daemon
+    Boat(Station),
+    /// Run the shore station
+    Shore(Station),
+    /// Sign a new model and start sending it to every boat. None runs it until it is staged
+    Publish(publish::Publish),
+    /// Let a share of the fleet run a version
+    Stage(rollout::Stage),
+    /// Forbid a version for good, and return its boats to their last good one
+    Rollback(rollout::Rollback),
+    /// Hand a station what `publish --out` or `rollback --out` wrote. It spreads from there
+    Import(station::Import),
+    /// Show what a running station knows, holds and runs
+    Status(station::Status),
+    /// Point `current` at the right model, with no radio. Run it before the detector starts
+    Recover(Station),
+}
+
+impl Cli {
+    pub fn run(self) -> Result<()> {
+        match self.command {
+            Command::NewFleet(command) => command.run(),
+            Command::Enrol(command) => command.run(),
+            Command::NewShore(command) => command.run(),
+            Command::Boat(station) => daemon::run(&station.config()?, Role::Boat),
+            Command::Shore(station) => daemon::run(&station.config()?, Role::Shore),
+            Command::Publish(command) => command.run(),
+            Command::Stage(command) => command.run(),
+            Command::Rollback(command) => command.run(),
+            Command::Import(command) => command.run(),
+            Command::Status(command) => command.run(),
+            Command::Recover(station) => station::recover(&station.config()?),
+        }
+    }
+}
+
+#[derive(Args)]
+struct Station {
+    /// The station's config file
+    #[arg(long, value_name = "FILE", default_value = config::FILE_NAME)]
+    config: PathBuf,
+}
+
+impl Station {
+    fn config(&self) -> Result<Config> {
+        Config::load(&self.config)
+    }
+}
+
+#[derive(Args)]
+struct Format {
+    /// Print one JSON object, for programs
+    #[arg(long)]
+    json: bool,
+}
+
+impl Format {
+    fn print(&self, result: &(impl Serialize + Display)) -> Result<()> {
+        if self.json { say(serde_json::to_string(result)?) } else { say(result) }
+    }
+}
+
+fn open_model(path: &Path) -> Result<ModelFiles> {
+    ModelFiles::open(path)
+        .with_context(|| format!("cannot read {}; name the model's file or folder", path.display()))
+}
+
+/// Unlike `println!`, this does not mind a reader that has left, as `head` does.
+fn say(text: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,109 @@
+//! Making a release. The delta is packed and signed here, so the station never sees the release key.
+
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use driftnet_node::shore;
+use driftnet_release::{BoatId, Epoch, Manifest, Release, Version, pack};
+use driftnet_store::{ModelFiles, version_folder};
+use serde::Serialize;
+
+use super::{Format, Station, open_model, station::Destination};
+use crate::{Parcel, control::Client, identity, report::Size};
+
+/// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
+const BUILD_PATIENCE: Duration = Duration::from_secs(600);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+pub struct Publish {
+    /// The model: a file or a folder
+    model: PathBuf,
+    /// Higher than every version so far
+    #[arg(long)]
+    version: u32,
+    /// The version to send the differences from [default: the newest that is not rolled back]
+    #[arg(long, value_name = "VERSION")]
+    base: Option<u32>,
+    /// The fleet's release.key
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    #[command(flatten)]
+    station: Station,
+    #[command(flatten)]
+    destination: Destination,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Publish {
+    pub fn run(self) -> Result<()> {
+        let config = self.station.config()?;
+        let station = Client::new(&config);
+        ensure!(
+            station.status()?.status.id == BoatId::SHORE,
+            "only shore can publish; name its config with --config"
+        );
+        let ledger = station.ledger()?;
+        let key = identity::read_key(&self.key, &ledger.trust().charter().release)?;
+        let version = Version(self.version);
+        let base = shore::base_for(&ledger, version, self.base.map(Version))?;
+        let model = open_model(&self.model)?;
+
+        let base_model = wait_for_build(&station, &config.data, base)?;
+        let radio = config.radio.nominal();
+        let packed = pack(base, &base_model, &model, |len| radio.cut(len), |_, _| ())
+            .with_context(|| format!("cannot make a delta from version {}", base.version))?;
+        let published = Published {
+            version,
+            base: base.version,
+            delta_bytes: packed.delta.len,
+            chunks: packed.chunks.len(),
+        };
+        let manifest =
+            Manifest { version, epoch: Epoch::FIRST, model: packed.model, delta: Some(packed.delta) };
+        let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
+
+        let chunks = packed.chunks.into_iter().map(|chunk| chunk.bytes.clone()).collect();
+        self.destination.deliver(Parcel { records: vec![record.bytes.clone()], chunks }, &station)?;
+        self.format.print(&published)
+    }
+}
+
+fn wait_for_build(station: &Client, data: &Path, base: &Release) -> Result<ModelFiles> {
+    let (folder, version, start) = (data.join(version_folder(base)), base.version, Instant::now());
+    if !folder.exists() {
+        eprintln!("Waiting for the station to build version {version}...");
+    }
+    while !folder.exists() {
+        ensure!(
+            start.elapsed() < BUILD_PATIENCE,
+            "the station has not built version {version}; see its log, or choose another --base"
+        );
+        station.status()?;
+        thread::sleep(LOOK_EVERY);
+    }
+    open_model(&folder)
+}
+
+#[derive(Serialize)]
+struct Published {
+    version: Version,
+    base: Version,
+    delta_bytes: u64,
+    chunks: usize,
+}
+
+impl fmt::Display for Published {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { version, base, delta_bytes, .. } = *self;
+        writeln!(f, "Signed version {version}, as a delta of {} from version {base}.", Size(delta_bytes))?;
+        write!(f, "No boat runs it until `driftnet stage {version} --percent N`.")
+    }
+}

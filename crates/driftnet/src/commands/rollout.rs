@@ -1,0 +1,83 @@
+//! Deciding who runs a release: stages and rollbacks.
+
+use std::{fmt, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use driftnet_node::shore;
+use driftnet_release::{Version, role};
+use serde::Serialize;
+
+use super::{Format, Station, say, station::Destination};
+use crate::{Parcel, control::Client, identity};
+
+/// Enough to list the canaries of a thousand boats.
+const NAMES_SHOWN: usize = 30;
+
+#[derive(Args)]
+pub struct Stage {
+    version: u32,
+    /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
+    #[arg(long)]
+    percent: f64,
+    #[command(flatten)]
+    station: Station,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Stage {
+    pub fn run(self) -> Result<()> {
+        let version = Version(self.version);
+        let boats = Client::new(&self.station.config()?).stage(version, self.percent)?;
+        self.format.print(&Staged { version, percent: self.percent, boats })
+    }
+}
+
+#[derive(Serialize)]
+struct Staged {
+    version: Version,
+    percent: f64,
+    boats: Vec<String>,
+}
+
+impl fmt::Display for Staged {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Staged version {} to {}% of the fleet: ", self.version, self.percent)?;
+        match self.boats.len() {
+            1..=NAMES_SHOWN => write!(f, "{}.", self.boats.join(", ")),
+            count => write!(f, "{count} boats."),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Rollback {
+    version: u32,
+    /// The fleet's rollout.key, to roll back from a boat [default: the shore station's own]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    station: Station,
+    #[command(flatten)]
+    destination: Destination,
+}
+
+impl Rollback {
+    /// Signed here and not by the station, so that it works the same at shore and on an island.
+    pub fn run(self) -> Result<()> {
+        let config = self.station.config()?;
+        let station = Client::new(&config);
+        let ledger = station.ledger()?;
+        let path = self.key.unwrap_or_else(|| identity::key_path::<role::Rollout>(&config.identity));
+        let key = identity::read_key(&path, &ledger.trust().charter().rollout)
+            .context("a rollback needs the rollout key; name it with --key")?;
+        let record = shore::rollback(&key, &ledger, Version(self.version))?;
+        self.destination
+            .deliver(Parcel { records: vec![record.bytes.clone()], chunks: Vec::new() }, &station)?;
+        say(format_args!(
+            "Signed the rollback of version {}. Each boat reverts as it hears of it.",
+            self.version
+        ))
+    }
+}

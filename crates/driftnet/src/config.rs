@@ -1,0 +1,192 @@
+//! A station's config file. docs/operating.md describes every key.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddrV4},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use driftnet_node::RadioKind;
+use serde::Deserialize;
+
+/// What `enrol` and `new-shore` write, for the operator to edit.
+pub const STARTER: &str = include_str!("starter.toml");
+pub const FILE_NAME: &str = "driftnet.toml";
+pub const DATA: &str = "data";
+pub const IDENTITY: &str = "identity";
+
+/// Any unprivileged port would do, as long as the whole fleet uses the same.
+const PORT: u16 = 7474;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// Where the file lies. Once it is loaded, every path here is absolute.
+    #[serde(skip)]
+    pub folder: PathBuf,
+    #[serde(default = "default_data")]
+    pub data: PathBuf,
+    #[serde(default = "default_identity")]
+    pub identity: PathBuf,
+    pub radio: Radio,
+    #[serde(default)]
+    pub detector: Detector,
+    #[serde(default)]
+    pub log: Log,
+}
+
+fn default_data() -> PathBuf {
+    DATA.into()
+}
+
+fn default_identity() -> PathBuf {
+    IDENTITY.into()
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| {
+            format!("cannot read {}; name the station's config with --config", path.display())
+        })?;
+        let mut config = Self::parse(&text).with_context(|| format!("correct {}", path.display()))?;
+        let path = std::path::absolute(path)?;
+        config.folder = path.parent().expect("a file lies in a folder").canonicalize()?;
+        config.data = config.folder.join(&config.data);
+        config.identity = config.folder.join(&config.identity);
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text)?;
+        let radio = &config.radio;
+        ensure!(
+            radio.broadcast().is_some() || !radio.neighbours.is_empty(),
+            "[radio] does not say where frames go: set `interface`, `broadcast` or `neighbours`"
+        );
+        ensure!(
+            radio.kind == RadioKind::Links || radio.neighbours.is_empty(),
+            "`neighbours` is only for kind = \"links\": on a channel one broadcast reaches them all"
+        );
+        Ok(config)
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Radio {
+    pub kind: RadioKind,
+    pub rate: Rate,
+    pub interface: Option<String>,
+    #[serde(default = "default_bind")]
+    pub bind: SocketAddrV4,
+    broadcast: Option<SocketAddrV4>,
+    #[serde(default)]
+    pub neighbours: Vec<SocketAddrV4>,
+}
+
+fn default_bind() -> SocketAddrV4 {
+    SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, PORT)
+}
+
+impl Radio {
+    /// Where a frame for everyone goes. Never guessed without an interface, since the default route may be a
+    /// satellite link.
+    pub fn broadcast(&self) -> Option<SocketAddrV4> {
+        let on_interface = self.interface.is_some() && self.neighbours.is_empty();
+        self.broadcast.or(on_interface.then(|| SocketAddrV4::new(Ipv4Addr::BROADCAST, self.bind.port())))
+    }
+
+    pub fn nominal(&self) -> driftnet_node::Radio {
+        driftnet_node::Radio { kind: self.kind, bits_per_second: self.rate.0 }
+    }
+}
+
+/// Bits a second.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Rate(u64);
+
+impl TryFrom<String> for Rate {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        [("Mbps", 1e6), ("kbps", 1e3), ("bps", 1.0)]
+            .into_iter()
+            .find_map(|(unit, scale)| Some(text.strip_suffix(unit)?.trim().parse::<f64>().ok()? * scale))
+            .filter(|rate| (1e4..=1e9).contains(rate))
+            .map(|rate| Self(rate as u64))
+            .ok_or("write a rate such as \"2Mbps\", between 10kbps and 1000Mbps")
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Detector {
+    pub check: Option<CommandLine>,
+    pub activate: Option<CommandLine>,
+    #[serde(with = "humantime_serde")]
+    pub check_limit: Duration,
+    #[serde(with = "humantime_serde")]
+    pub activate_limit: Duration,
+}
+
+impl Default for Detector {
+    fn default() -> Self {
+        Self {
+            check: None,
+            activate: None,
+            // A guess: room to run a test set on a small computer.
+            check_limit: Duration::from_secs(300),
+            // A revert has 30 s, and must first verify the model that it returns to.
+            activate_limit: Duration::from_secs(20),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub struct CommandLine {
+    pub program: String,
+    pub arguments: Vec<String>,
+}
+
+impl TryFrom<toml::Value> for CommandLine {
+    type Error = &'static str;
+
+    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        let words = match value {
+            toml::Value::String(script) => vec!["/bin/sh".into(), "-c".into(), script],
+            list => list.try_into().unwrap_or_default(),
+        };
+        let (program, arguments) = words.split_first().ok_or(
+            "write a shell command as a string, or a program and its arguments as a list of strings",
+        )?;
+        Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
+    }
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Log {
+    pub format: LogFormat,
+    pub level: LogLevel,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogLevel {
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}

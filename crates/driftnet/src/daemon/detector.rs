@@ -1,0 +1,134 @@
+//! Runs the detector's `check` and `activate` commands, one at a time, without blocking the protocol.
+//!
+//! Every call gets exactly one answer, unless it is aborted. Nothing that a command starts outlives it.
+
+use std::{
+    io,
+    path::PathBuf,
+    process::{Command, ExitStatus, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use driftnet_node::{DetectorCall, Hook};
+use driftnet_store::CURRENT;
+
+use super::inbox::{Letter, Post};
+use crate::{
+    Group,
+    config::{self, CommandLine, Config},
+};
+
+pub struct Detector {
+    commands: config::Detector,
+    boat: String,
+    working_folder: PathBuf,
+    data: PathBuf,
+    post: Post,
+    /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
+    serial: u64,
+    running: Option<Running>,
+}
+
+struct Running {
+    call: DetectorCall,
+    group: Group,
+    /// `None` once the command has been killed for missing it.
+    deadline: Option<Instant>,
+}
+
+pub struct Exit {
+    serial: u64,
+    status: io::Result<ExitStatus>,
+}
+
+impl Detector {
+    pub fn new(config: &Config, boat: &str, post: Post) -> Self {
+        Self {
+            commands: config.detector.clone(),
+            boat: boat.to_owned(),
+            working_folder: config.folder.clone(),
+            data: config.data.clone(),
+            post,
+            serial: 0,
+            running: None,
+        }
+    }
+
+    /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes by post.
+    pub fn start(&mut self, call: DetectorCall) -> Option<bool> {
+        assert!(self.running.is_none(), "the node makes one call at a time");
+        self.serial += 1;
+        let (line, limit) = match call.hook {
+            Hook::Check => (&self.commands.check, self.commands.check_limit),
+            Hook::Activate => (&self.commands.activate, self.commands.activate_limit),
+        };
+        let Some(line) = line else { return Some(true) };
+        match self.spawn(line, &call) {
+            Ok(group) => {
+                self.running = Some(Running { call, group, deadline: Instant::now().checked_add(limit) });
+                None
+            }
+            Err(error) => {
+                complain(&call, &format!("cannot run {}: {error}", line.program));
+                Some(false)
+            }
+        }
+    }
+
+    fn spawn(&self, line: &CommandLine, call: &DetectorCall) -> io::Result<Group> {
+        let mut command = Command::new(&line.program);
+        command
+            .args(&line.arguments)
+            .current_dir(&self.working_folder)
+            .env("DRIFTNET_BOAT", &self.boat)
+            .env("DRIFTNET_VERSION", call.version.to_string())
+            .env("DRIFTNET_MODEL", self.data.join(&call.folder))
+            .env("DRIFTNET_CURRENT", self.data.join(CURRENT))
+            .stdin(Stdio::null())
+            // Stderr is the log, which programs read.
+            .stderr(io::stdout());
+        let group = Group::new()?;
+        let mut child = group.spawn(&mut command)?;
+        let (post, serial) = (self.post.clone(), self.serial);
+        let wait = move || post.send(Letter::Detector(Exit { serial, status: child.wait() }));
+        thread::Builder::new().name("detector".into()).spawn(wait)?;
+        Ok(group)
+    }
+
+    pub fn abort(&mut self) {
+        self.running = None;
+    }
+
+    pub fn time_left(&self) -> Duration {
+        let deadline = self.running.as_ref().and_then(|running| running.deadline);
+        deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+
+    /// Kills a command that is overdue. Its exit still decides: it may have succeeded while this daemon was
+    /// paused.
+    pub fn enforce_limit(&mut self) {
+        if let Some(running) = &mut self.running
+            && running.deadline.take_if(|deadline| *deadline <= Instant::now()).is_some()
+        {
+            running.group.kill();
+        }
+    }
+
+    /// The answer for the node, unless the command was aborted.
+    pub fn finish(&mut self, exit: Exit) -> Option<(Hook, bool)> {
+        let Running { call, deadline, .. } = self.running.take_if(|_| exit.serial == self.serial)?;
+        let failure = match exit.status {
+            Ok(status) if status.success() => return Some((call.hook, true)),
+            _ if deadline.is_none() => "it ran past its time limit".to_owned(),
+            Ok(status) => status.to_string(),
+            Err(error) => error.to_string(),
+        };
+        complain(&call, &failure);
+        Some((call.hook, false))
+    }
+}
+
+fn complain(call: &DetectorCall, reason: &str) {
+    tracing::warn!(hook = ?call.hook, version = call.version.0, reason, "the detector's command failed");
+}

@@ -1,0 +1,78 @@
+//! How the other threads reach the protocol loop, and how that loop sleeps.
+
+use std::{
+    io,
+    os::fd::{AsFd, OwnedFd},
+    sync::{Arc, mpsc},
+    time::Duration,
+};
+
+use driftnet_store::Done;
+use rustix::{
+    event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
+    io::Errno,
+};
+
+use super::{desk::Call, detector::Exit};
+
+/// One turn of the loop takes at most this many letters, and a sender that finds the inbox full waits.
+const CAPACITY: usize = 64;
+
+pub enum Letter {
+    Done(Done),
+    Detector(Exit),
+    Operator(Call),
+    Stop,
+}
+
+pub struct Inbox {
+    letters: mpsc::Receiver<Letter>,
+    bell: Arc<OwnedFd>,
+}
+
+#[derive(Clone)]
+pub struct Post {
+    letters: mpsc::SyncSender<Letter>,
+    bell: Arc<OwnedFd>,
+}
+
+/// What ended a sleep. Neither, if it was the timeout.
+pub struct Ready {
+    pub datagram: bool,
+    pub letters: bool,
+}
+
+pub fn open() -> io::Result<(Post, Inbox)> {
+    let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
+    let (sender, receiver) = mpsc::sync_channel(CAPACITY);
+    Ok((Post { letters: sender, bell: bell.clone() }, Inbox { letters: receiver, bell }))
+}
+
+impl Post {
+    /// A letter posted while the daemon stops is dropped.
+    pub fn send(&self, letter: Letter) {
+        if self.letters.send(letter).is_ok() {
+            rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).expect("an eventfd counts to 2^64");
+        }
+    }
+}
+
+impl Inbox {
+    /// This is `ppoll`, whose timeout is not rounded to milliseconds: a frame lasts only six.
+    pub fn sleep(&self, socket: &impl AsFd, timeout: Duration) -> io::Result<Ready> {
+        let mut fds = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
+        match poll(&mut fds, Timespec::try_from(timeout).ok().as_ref()) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let [datagram, letters] = fds.map(|fd| !fd.revents().is_empty());
+        Ok(Ready { datagram, letters })
+    }
+
+    /// Call this only when [`Ready::letters`] says so. A letter left behind was posted after the bell was
+    /// silenced, and so rings it again.
+    pub fn collect(&self) -> io::Result<Vec<Letter>> {
+        rustix::io::read(&self.bell, &mut [0; 8])?;
+        Ok(self.letters.try_iter().take(CAPACITY).collect())
+    }
+}

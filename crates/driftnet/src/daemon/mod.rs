@@ -1,0 +1,111 @@
+//! The daemon: one thread runs the protocol, and everything slow happens on another.
+//!
+//! ```text
+//!   udp ⇄ ┌───────────────┐ → workers (the disk)      ┐
+//!         │ protocol loop │ → detector (its commands) ├→ inbox → the loop
+//!   log ← └───────────────┘ → desk (the operator)     ┘
+//! ```
+//!
+//! There is no shutdown to get right. The store is safe against a kill at any moment, so stopping is just leaving.
+
+mod desk;
+mod detector;
+mod inbox;
+mod log;
+mod operator;
+mod station;
+mod udp;
+mod workers;
+
+use std::{mem, panic, process, thread};
+
+use anyhow::{Context, Result};
+use driftnet_node::{Node, Settings, shore::Shore};
+use driftnet_release::{Trust, role};
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    iterator::Signals,
+};
+
+use self::{
+    detector::Detector,
+    inbox::{Letter, Post},
+    operator::Operator,
+    station::{Clock, Station},
+    udp::Udp,
+    workers::Workers,
+};
+use crate::{
+    config::Config,
+    data::Data,
+    identity::{self, Plate},
+};
+
+pub enum Role {
+    Boat,
+    Shore,
+}
+
+pub fn run(config: &Config, role: Role) -> Result<()> {
+    log::start(&config.log);
+    die_with_any_thread();
+    let (post, inbox) = inbox::open()?;
+    stop_on_signal(post.clone())?;
+
+    let Data { lock, store, contents } = Data::open(&config.data)?;
+    let (plate, shore) = match role {
+        Role::Boat => (Plate::read(&config.identity)?, None),
+        Role::Shore => (Plate::shore(), Some(open_shore(config, &contents.trust)?)),
+    };
+    let frame_key = identity::read_frame_key(&config.identity)?;
+    let udp = Udp::open(&config.radio)?;
+    match (desk::open(&lock, &contents.trust, &post), role) {
+        // On a full disk, a boat must still hear a rollback.
+        (Err(error), Role::Boat) => tracing::warn!(%error, "running without a control socket"),
+        (result, _) => result.context("cannot make the control socket in the data folder")?,
+    }
+
+    let seed = getrandom::u64()?;
+    let settings =
+        Settings { id: plate.number, frame_key: frame_key.clone(), radio: config.radio.nominal(), seed };
+    let clock = Clock::start();
+    let station = Station {
+        node: Node::new(settings, contents, clock.now()),
+        id: plate.number,
+        frame_key,
+        clock,
+        udp,
+        workers: Workers::start(store, &post)?,
+        detector: Detector::new(config, &plate.name, post),
+        operator: Operator::new(plate.name.clone(), shore),
+    };
+    tracing::info!(event = "started", name = plate.name, number = plate.number.0);
+    let result = station.run(&inbox);
+    desk::close(&lock);
+    tracing::info!(event = "stopped");
+    // A worker may still be writing, so the lock must last until the process is gone.
+    mem::forget(lock);
+    result
+}
+
+fn open_shore(config: &Config, trust: &Trust) -> Result<Shore> {
+    let key =
+        identity::read_key(&identity::key_path::<role::Rollout>(&config.identity), &trust.charter().rollout)?;
+    Ok(Shore::new(key, identity::read_roster(&config.identity, trust)?))
+}
+
+/// A daemon that had lost a worker would look alive and never finish a job.
+fn die_with_any_thread() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+}
+
+fn stop_on_signal(post: Post) -> Result<()> {
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let watch = move || signals.forever().for_each(|_| post.send(Letter::Stop));
+    thread::Builder::new().name("signals".into()).spawn(watch)?;
+    Ok(())
+}

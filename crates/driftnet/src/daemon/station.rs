@@ -1,0 +1,112 @@
+//! The protocol loop. It feeds the node datagrams, letters and time, and carries out its outputs in order.
+//!
+//! It never waits for anything but the next of those. A frame costs it one `ppoll` and one `recvfrom`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use driftnet_node::{Frame, Node, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_release::{BoatId, FrameKey};
+
+use super::{
+    detector::Detector,
+    inbox::{Inbox, Letter},
+    log,
+    operator::Operator,
+    udp::Udp,
+    workers::Workers,
+};
+
+pub struct Station {
+    pub node: Node,
+    pub id: BoatId,
+    pub frame_key: FrameKey,
+    pub clock: Clock,
+    pub udp: Udp,
+    pub workers: Workers,
+    pub detector: Detector,
+    pub operator: Operator,
+}
+
+impl Station {
+    /// Returns when a signal asks it to.
+    pub fn run(mut self, inbox: &Inbox) -> Result<()> {
+        self.carry_out();
+        loop {
+            let timeout = self.clock.until(self.node.poll_timeout()).min(self.detector.time_left());
+            let ready = inbox.sleep(&self.udp, timeout)?;
+            if ready.datagram {
+                self.receive();
+            }
+            for letter in if ready.letters { inbox.collect()? } else { Vec::new() } {
+                match letter {
+                    Letter::Done(done) => self.node.handle_done(self.clock.now(), done),
+                    Letter::Detector(exit) => {
+                        if let Some((hook, ok)) = self.detector.finish(exit) {
+                            self.node.handle_detector(self.clock.now(), hook, ok);
+                        }
+                    }
+                    Letter::Operator(call) => self.operator.serve(call, &mut self.node, self.clock.now()),
+                    Letter::Stop => return Ok(()),
+                }
+                self.carry_out();
+            }
+            self.detector.enforce_limit();
+            let now = self.clock.now();
+            if now >= self.node.poll_timeout() {
+                self.node.handle_timeout(now);
+                self.carry_out();
+            }
+        }
+    }
+
+    fn receive(&mut self) {
+        let mut buffer = [0; MAX_DATAGRAM];
+        let Some((datagram, from)) = self.udp.receive(&mut buffer) else { return };
+        match Frame::open(&self.frame_key, datagram) {
+            // The kernel hands a broadcast back to its sender.
+            Ok(frame) if frame.sender == self.id => {}
+            Ok(frame) => {
+                self.udp.learn(frame.sender, from);
+                self.node.handle_frame(self.clock.now(), &frame);
+                self.carry_out();
+            }
+            Err(error) => tracing::debug!(%from, %error, "dropped a datagram"),
+        }
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Send { to, datagram } => self.udp.send(to, &datagram),
+                Output::Job(job) => self.workers.run(job),
+                Output::Detector(call) => {
+                    let hook = call.hook;
+                    if let Some(ok) = self.detector.start(call) {
+                        self.node.handle_detector(self.clock.now(), hook, ok);
+                    }
+                }
+                Output::AbortDetector => self.detector.abort(),
+                Output::Submitted { ticket, result } => self.operator.confirm(ticket, result),
+                Output::Event(event) => log::event(&event),
+            }
+        }
+    }
+}
+
+/// Monotonic: setting the wall clock changes nothing but the log's timestamps.
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn now(&self) -> Time {
+        Time(0) + self.0.elapsed()
+    }
+
+    fn until(&self, time: Time) -> Duration {
+        time - self.now()
+    }
+}

@@ -1,0 +1,129 @@
+//! The radio, as one UDP socket. Nothing here blocks, and once it is open no error ends the daemon: to the
+//! protocol, a frame that could not be sent is one more lost frame.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    os::fd::{AsFd, BorrowedFd},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use driftnet_node::RadioKind;
+use driftnet_release::BoatId;
+use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
+
+use crate::config;
+
+/// About two seconds of a 2 Mbps radio, the kernel's bookkeeping included. The kernel may grant less.
+const RECEIVE_BUFFER: usize = 1 << 20;
+/// Far more than any boat has in range. A captured boat can send under every name, so there must be a bound.
+const MAX_ADDRESSES: usize = 1024;
+/// Soon enough for a rollback, and seldom enough for the log.
+const RECOVER_EVERY: Duration = Duration::from_secs(5);
+
+pub struct Udp {
+    socket: UdpSocket,
+    radio: config::Radio,
+    /// Where a frame for everyone goes.
+    everyone: Vec<SocketAddr>,
+    addresses: BTreeMap<BoatId, Heard>,
+    failed: Option<Instant>,
+}
+
+struct Heard {
+    from: SocketAddr,
+    at: Instant,
+}
+
+impl Udp {
+    pub fn open(radio: &config::Radio) -> Result<Self> {
+        let everyone = radio.broadcast().iter().chain(&radio.neighbours).map(|&to| to.into()).collect();
+        Ok(Self {
+            socket: bind(radio)?,
+            radio: radio.clone(),
+            everyone,
+            addresses: BTreeMap::new(),
+            failed: None,
+        })
+    }
+
+    /// A datagram longer than `buffer` is cut short, and so fails its MAC.
+    pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], SocketAddr)> {
+        match self.socket.recv_from(buffer) {
+            Ok((len, from)) => return Some((&buffer[..len], from)),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            Err(error) => self.recover(&error),
+        }
+        None
+    }
+
+    /// Call this only for a frame that passed its MAC.
+    pub fn learn(&mut self, sender: BoatId, from: SocketAddr) {
+        self.addresses.insert(sender, Heard { from, at: Instant::now() });
+        if self.addresses.len() > MAX_ADDRESSES {
+            let stalest = self.addresses.iter().min_by_key(|(_, heard)| heard.at).map(|(&boat, _)| boat);
+            self.addresses.remove(&stalest.expect("the table is full"));
+        }
+    }
+
+    pub fn send(&mut self, to: Option<BoatId>, datagram: &[u8]) {
+        // On a channel every frame is a broadcast, so that others overhear it and the radio does not retry.
+        let heard =
+            to.filter(|_| self.radio.kind == RadioKind::Links).and_then(|boat| self.addresses.get(&boat));
+        let addresses = heard.map_or(&self.everyone[..], |heard| std::slice::from_ref(&heard.from));
+        let mut failure = None;
+        for address in addresses {
+            failure = self.socket.send_to(datagram, address).err().or(failure);
+        }
+        if let Some(error) = failure {
+            self.recover(&error);
+        }
+    }
+
+    fn recover(&mut self, error: &io::Error) {
+        if self.failed.is_some_and(|at| at.elapsed() < RECOVER_EVERY) {
+            return;
+        }
+        self.failed = Some(Instant::now());
+        tracing::warn!(%error, "frames are being lost before the radio; is its interface up?");
+        // A radio that was unplugged returns as a new interface with the old name, which needs a new socket.
+        // While the interface is still the same, the old socket holds the port and this fails.
+        if let Ok(socket) = bind(&self.radio) {
+            self.socket = socket;
+        }
+    }
+}
+
+fn bind(radio: &config::Radio) -> Result<UdpSocket> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_broadcast(true)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER)?;
+    if let Some(name) = &radio.interface {
+        socket
+            .bind_device(Some(name.as_bytes()))
+            .with_context(|| format!("cannot use interface {name}; set `interface` to one in `ip link`"))?;
+    }
+    socket.bind(&radio.bind.into()).with_context(|| {
+        format!("cannot listen on {}; stop what uses that port, or change `bind`", radio.bind)
+    })?;
+    if let Some(group) = radio.broadcast().map(|address| *address.ip()).filter(Ipv4Addr::is_multicast) {
+        join(&socket, group).with_context(|| format!("cannot join {group}; set `interface`"))?;
+    }
+    Ok(socket.into())
+}
+
+fn join(socket: &Socket, group: Ipv4Addr) -> io::Result<()> {
+    let interface = socket.device_index_v4()?.map_or(0, u32::from);
+    socket.set_multicast_ttl_v4(1)?;
+    socket.set_multicast_loop_v4(false)?;
+    socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface))
+}
+
+impl AsFd for Udp {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}

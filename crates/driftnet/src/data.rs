@@ -1,0 +1,27 @@
+//! Opening a data folder. One process at a time, because opening clears away unfinished work.
+
+use std::{fs::File, path::Path, sync::Arc};
+
+use anyhow::{Context, Result};
+use driftnet_release::Direct;
+use driftnet_store::{Contents, RealDisk, Store};
+
+use crate::files;
+
+const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
+
+pub struct Data {
+    /// The folder itself. Keep it for as long as the store is in use.
+    pub lock: File,
+    pub store: Store,
+    pub contents: Contents,
+}
+
+impl Data {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let lock = files::lock(folder, ADVICE)?;
+        let (store, contents) = Store::open(Arc::new(RealDisk::new(folder)), Arc::new(Direct))
+            .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
+        Ok(Self { lock, store, contents })
+    }
+}

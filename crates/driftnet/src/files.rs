@@ -1,0 +1,95 @@
+//! Files and folders that the commands make: whole or not at all, synced, and never in place of a key.
+
+use std::{
+    fs::{self, File, Permissions, TryLockError},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use tempfile::{NamedTempFile, TempDir};
+
+pub const SECRET: u32 = 0o600;
+pub const PUBLIC: u32 = 0o644;
+
+pub fn create(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
+    ensure_free(path)?;
+    let create = || {
+        draft(path, bytes, mode)?.persist_noclobber(path)?;
+        sync_parent(path)
+    };
+    create().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Leaves either the old file or the new one.
+pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    let replace = || {
+        draft(path, bytes, PUBLIC)?.persist(path)?;
+        sync_parent(path)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// An empty folder is free too.
+pub fn ensure_free(path: &Path) -> Result<()> {
+    let free = !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
+    ensure!(free, "{} exists and will not be overwritten; choose another name", path.display());
+    Ok(())
+}
+
+fn draft(path: &Path, bytes: &[u8], mode: u32) -> io::Result<NamedTempFile> {
+    let mut file =
+        tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
+    file.write_all(bytes)?;
+    file.as_file().sync_all()?;
+    Ok(file)
+}
+
+/// A folder that is filled under a temporary name, and vanishes unless it is finished.
+pub struct DraftFolder {
+    draft: TempDir,
+    target: PathBuf,
+}
+
+impl DraftFolder {
+    pub fn new(target: &Path) -> Result<Self> {
+        ensure_free(target)?;
+        let draft = fs::create_dir_all(parent(target)).and_then(|()| tempfile::tempdir_in(parent(target)));
+        let draft = draft.with_context(|| format!("cannot make {}", target.display()))?;
+        Ok(Self { draft, target: target.to_owned() })
+    }
+
+    pub fn path(&self) -> &Path {
+        self.draft.path()
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let draft = self.draft.keep();
+        let finish = fs::rename(&draft, &self.target).and_then(|()| sync_parent(&self.target));
+        finish.with_context(|| {
+            format!("cannot move {} to {}; do it by hand", draft.display(), self.target.display())
+        })
+    }
+}
+
+/// Holds the folder against other Driftnet processes until the file is dropped or this process dies.
+pub fn lock(folder: &Path, advice_if_missing: &str) -> Result<File> {
+    let name = folder.display();
+    let file = File::open(folder).with_context(|| format!("cannot open {name}; {advice_if_missing}"))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => {
+            bail!("another driftnet is already running on {name}; stop it first")
+        }
+        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
+    }
+}
+
+fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(parent(path))?.sync_all()
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

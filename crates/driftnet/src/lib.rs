@@ -1,0 +1,19 @@
+//! The shipped `driftnet` program: the boat's daemon, the shore station and the operator's commands.
+//!
+//! The protocol is in `driftnet-node` and the disk in `driftnet-store`. This crate gives them a clock, a socket,
+//! threads and a command line.
+
+mod commands;
+mod config;
+mod control;
+mod daemon;
+mod data;
+mod files;
+mod group;
+mod identity;
+mod parcel;
+mod report;
+
+pub use commands::Cli;
+pub use group::Group;
+pub use parcel::Parcel;

@@ -1,0 +1,74 @@
+//! A station's status, as `driftnet status` prints it.
+
+use std::fmt;
+
+use driftnet_node::{ReleaseStatus, Status};
+use driftnet_release::{BoatId, Version};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub struct Report {
+    pub name: String,
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { name, status } = self;
+        match status.running {
+            _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
+            Some(version) => writeln!(f, "Boat {name} (number {}) runs version {version}.", status.id)?,
+            None => writeln!(f, "Boat {name} (number {}) has no model loaded yet.", status.id)?,
+        }
+        writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
+        if !status.awake {
+            writeln!(f, "It has just started, and is comparing records with its neighbours.")?;
+        }
+        write!(f, "\nVERSION  BASE      MODEL      DELTA  HELD  STAGED  STATE")?;
+        for release in &status.releases {
+            let [base, delta, held, staged] = delta_columns(release);
+            let (version, model) = (release.version.0, Size(release.model_bytes));
+            let state = state(release, status);
+            write!(f, "\n{version:7}  {base:>4}  {model:>9}  {delta:>9}  {held:>4}  {staged:>6}  {state}")?;
+        }
+        Ok(())
+    }
+}
+
+fn delta_columns(release: &ReleaseStatus) -> [String; 4] {
+    if release.version == Version::FACTORY {
+        return ["-"; 4].map(String::from);
+    }
+    [
+        release.base.map_or("?".into(), |base| base.to_string()),
+        Size(release.delta_bytes).to_string(),
+        format!("{}%", release.held_bytes * 100 / release.delta_bytes),
+        format!("{}%", release.staged_percent),
+    ]
+}
+
+fn state(release: &ReleaseStatus, station: &Status) -> &'static str {
+    match release {
+        ReleaseStatus { rolled_back: true, .. } => "rolled back",
+        ReleaseStatus { damaged: true, .. } => "damaged on disk; being mended",
+        ReleaseStatus { failed: true, .. } => "the detector refused it",
+        _ if station.running == Some(release.version) => "running",
+        _ if release.version == Version::FACTORY => "factory model",
+        ReleaseStatus { built: true, .. } => "built",
+        _ if station.running > Some(release.version) => "superseded",
+        _ if release.held_bytes < release.delta_bytes => "downloading",
+        _ if release.allowed || station.id == BoatId::SHORE => "to be built",
+        _ => "waiting for a stage",
+    }
+}
+
+/// Bytes, in powers of ten.
+pub struct Size(pub u64);
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (scale, unit) = if self.0 < 1_000_000 { (1e3, "kB") } else { (1e6, "MB") };
+        f.pad(&format!("{:.1} {unit}", self.0 as f64 / scale))
+    }
+}
