@@ -14,3 +14,4 @@ pub mod scenario;
 pub mod seed;
 pub mod sim;
 pub mod units;
+pub mod witness;

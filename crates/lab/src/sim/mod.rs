@@ -1,4 +1,62 @@
-//! The whole fleet in one process, in virtual time.
+//! Runs a scenario in virtual time, in one process, on the shipped protocol and store. Only the clock, the
+//! radio and the disk's lowest layer are simulated.
+//!
+//! Time passes in windows no longer than the radio's latency. Nothing sent in a window can arrive within
+//! it, so the boats go through it side by side, and then the radio does. Boats share nothing but remembered
+//! answers to pure computations, so the history depends on the seed and never on the number of threads.
 
+mod audit;
+mod boat;
+mod clock;
+mod daemon;
 pub mod disk;
+mod fleet;
 pub mod math;
+mod operator;
+mod packet;
+mod world;
+
+use std::num::NonZero;
+
+use anyhow::Result;
+
+use self::fleet::SimFleet;
+use crate::{
+    director::{Director, Outcome},
+    scenario::Scenario,
+    units::{Micros, SECOND},
+};
+
+/// Virtual time between two lines of progress.
+const PROGRESS_EVERY: Micros = 30 * SECOND;
+/// With fewer boats than this each, threads spend more on meeting after every window than they save.
+const BOATS_PER_THREAD: usize = 50;
+
+#[derive(Clone, Copy, Default)]
+pub struct Options {
+    /// By default, as many as the fleet and the machine make worth while.
+    pub threads: Option<NonZero<usize>>,
+    /// Whether to show on standard error how far the run has come.
+    pub progress: bool,
+}
+
+pub fn run(scenario: &Scenario, options: Options) -> Result<Outcome> {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let useful = (scenario.chart.boats().len() / BOATS_PER_THREAD).clamp(1, cores);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(useful, NonZero::get));
+    pool.build()?.install(|| play(scenario, options.progress))
+}
+
+fn play(scenario: &Scenario, progress: bool) -> Result<Outcome> {
+    let mut director = Director::new(scenario);
+    let mut fleet = SimFleet::new(scenario, director.factory())?;
+    let mut next_progress = 0;
+    while let Some(until) = director.step(fleet.now(), &mut fleet) {
+        fleet.run(until, |at, station, event| director.record(at, station, event));
+        if progress && fleet.now() >= next_progress {
+            eprintln!("{}", director.progress(fleet.now()));
+            next_progress = fleet.now() + PROGRESS_EVERY;
+        }
+    }
+    Ok(director.finish(fleet.now(), &mut fleet))
+}

@@ -1,0 +1,231 @@
+//! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+
+use driftnet_node::{Bundle, Event, Frame, Output, Settings, Time};
+use driftnet_release::{BoatId, Version};
+use driftnet_store::Done;
+use rand::RngExt;
+
+use super::{
+    audit::Audit,
+    clock::Clock,
+    daemon::{Daemon, Work},
+    disk::MemoryDisk,
+    packet::{Incoming, Outgoing, Packet},
+    world::World,
+};
+use crate::{
+    history::{Happening, Life},
+    scenario::{Scenario, Station},
+    seed::{Dice, dice},
+    units::Micros,
+    witness,
+};
+
+/// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
+const SOCKET_BUFFER: usize = 92;
+
+pub(super) struct Boat {
+    pub station: Station,
+    /// What it sent, and its lines for the history, since they were last taken.
+    pub sent: Vec<Outgoing>,
+    pub lines: Vec<(Micros, Happening)>,
+    now: Micros,
+    clock: Clock,
+    disk: Arc<MemoryDisk>,
+    audit: Audit,
+    daemon: Option<Daemon>,
+    /// The node's deadline, and the true time at which its timer will fire.
+    timer: Option<(Time, Micros)>,
+    paused_at: Option<Micros>,
+    /// In all its pauses that have ended.
+    paused_for: Micros,
+    /// From the operator, who waits for each to be confirmed and tries again after a restart.
+    bundles: VecDeque<Bundle>,
+    seeds: Dice,
+}
+
+impl Boat {
+    /// It is down until it is started.
+    pub fn new(scenario: &Scenario, station: Station, disk: MemoryDisk) -> Self {
+        let disk = Arc::new(disk);
+        Self {
+            station,
+            sent: Vec::new(),
+            lines: Vec::new(),
+            now: 0,
+            clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
+            audit: Audit::new(disk.clone()),
+            disk,
+            daemon: None,
+            timer: None,
+            paused_at: None,
+            paused_for: 0,
+            bundles: VecDeque::new(),
+            seeds: dice(scenario.seed, "node", station as u64),
+        }
+    }
+
+    pub fn set_life(&mut self, now: Micros, from: Life, to: Life, world: &World) {
+        self.now = now;
+        self.paused_for += self.paused_at.take().map_or(0, |since| now - since);
+        match (from, to) {
+            (_, Life::Paused) => self.paused_at = Some(now),
+            (_, Life::Down) => self.kill(),
+            (Life::Down, Life::Awake) => self.start(world),
+            (_, Life::Awake) => {}
+        }
+    }
+
+    pub fn hand_over(&mut self, bundle: Bundle) {
+        self.bundles.push_back(bundle);
+    }
+
+    pub fn holds(&self, version: Version) -> f64 {
+        let releases = self.daemon.iter().flat_map(|daemon| daemon.node.status().releases);
+        let mut held = releases.filter(|release| release.version == version);
+        held.next().map_or(0.0, |release| release.held_bytes as f64 / release.delta_bytes as f64)
+    }
+
+    /// Goes through everything that happens to it in the window, and returns when the next thing does.
+    pub fn run(&mut self, window: Range<Micros>, inbox: &mut Vec<Incoming>, world: &World) -> Micros {
+        self.now = window.start;
+        inbox.sort_by_key(|incoming| incoming.at);
+        if self.paused_at.is_some() {
+            inbox.truncate(SOCKET_BUFFER);
+            return Micros::MAX;
+        }
+        let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
+        let frames = inbox.drain(..arriving);
+        let own_turn = self.daemon.take().map(|mut daemon| {
+            self.react(&mut daemon, world);
+            for Incoming { at, packet, flips } in frames {
+                self.catch_up(&mut daemon, at, world);
+                self.now = self.now.max(at);
+                let (datagram, frame) = &*packet.0;
+                match flips.map(|flips| Frame::open(&world.frame_key, &flips.apply(datagram))) {
+                    None => daemon.node.handle_frame(self.time(), frame),
+                    Some(Ok(frame)) => daemon.node.handle_frame(self.time(), &frame),
+                    Some(Err(_)) => {}
+                }
+                self.react(&mut daemon, world);
+            }
+            let next = self.catch_up(&mut daemon, window.end, world);
+            self.daemon = Some(daemon);
+            next
+        });
+        inbox.first().map(|incoming| incoming.at).into_iter().chain(own_turn).min().unwrap_or(Micros::MAX)
+    }
+
+    fn start(&mut self, world: &World) {
+        let (id, frame_key) = (BoatId(self.station as u16), world.frame_key.clone());
+        let settings = Settings { id, frame_key, radio: world.radio, seed: self.seeds.random() };
+        match Daemon::start(settings, &self.disk, self.time(), world) {
+            Ok(daemon) => self.daemon = Some(daemon),
+            Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
+        }
+    }
+
+    fn kill(&mut self) {
+        self.disk.kill(self.disk_time());
+        self.timer = None;
+        if let Some(daemon) = self.daemon.take() {
+            self.note(self.audit.fallbacks(self.disk_time(), daemon.node.ledger()));
+        }
+    }
+
+    /// Ends the work and fires the timers that are due before `until`. Returns when the next one is due.
+    fn catch_up(&mut self, daemon: &mut Daemon, until: Micros, world: &World) -> Micros {
+        loop {
+            let timer = self.timer.map_or(Micros::MAX, |(_, fires)| fires);
+            let next = daemon.next_end().map_or(timer, |awake| timer.min(awake + self.paused_for));
+            if next >= until {
+                return next;
+            }
+            self.now = self.now.max(next);
+            match daemon.finish(self.awake()) {
+                Some(Work::Job(_, done)) => {
+                    if matches!(done, Done::RemoveVersion(..) | Done::Build(..)) {
+                        self.note(self.audit.fallbacks(self.disk_time(), daemon.node.ledger()));
+                    }
+                    daemon.node.handle_done(self.time(), done);
+                }
+                Some(Work::Detector { hook, ok, line }) => {
+                    self.note(line);
+                    daemon.node.handle_detector(self.time(), hook, ok);
+                }
+                None => {
+                    self.timer = None;
+                    daemon.node.handle_timeout(self.time());
+                }
+            }
+            self.react(daemon, world);
+        }
+    }
+
+    /// Does what the node asks for, and sets its timer.
+    fn react(&mut self, daemon: &mut Daemon, world: &World) {
+        self.submit(daemon);
+        while let Some(output) = daemon.node.poll_output() {
+            match output {
+                Output::Send { to, datagram } => {
+                    let frame = Frame::open(&world.frame_key, &datagram).expect("a node sends sound frames");
+                    self.note(world.codewords.check(&frame, &*world.math));
+                    let (to, packet) = (to.map(|to| to.0.into()), Packet(Arc::new((datagram, frame))));
+                    self.sent.push(Outgoing { at: self.now, from: self.station, to, packet });
+                }
+                Output::Job(job) => daemon.queue(self.awake(), job),
+                Output::Detector(call) => daemon.call_detector(self.awake(), call, world),
+                Output::AbortDetector => daemon.abort_detector(),
+                Output::Submitted { result, .. } => {
+                    // The operator checked it against the same records, bar a rollback handed in elsewhere.
+                    result.unwrap_or_else(|error| eprintln!("warning: shore refused a record: {error}"));
+                    self.bundles.pop_front();
+                    daemon.submitting = false;
+                    self.submit(daemon);
+                }
+                Output::Event(event) => self.witness(&event, daemon),
+            }
+        }
+        let deadline = daemon.node.poll_timeout();
+        if self.timer.is_none_or(|(set_for, _)| set_for != deadline) {
+            self.timer = Some((deadline, self.clock.fires(self.now, deadline.0)));
+        }
+    }
+
+    fn submit(&mut self, daemon: &mut Daemon) {
+        while let Some(bundle) = self.bundles.front().filter(|_| !daemon.submitting) {
+            let ledger = daemon.node.ledger();
+            if bundle.records.iter().all(|record| ledger.record(record.id.into()).is_some()) {
+                self.bundles.pop_front();
+            } else {
+                daemon.node.submit(self.time(), bundle.clone());
+                daemon.submitting = true;
+            }
+        }
+    }
+
+    fn witness(&mut self, event: &Event, daemon: &Daemon) {
+        let finding = self.audit.event(self.disk_time(), daemon.node.ledger(), event);
+        self.note(witness::happening(event).into_iter().chain(finding));
+    }
+
+    fn note(&mut self, events: impl IntoIterator<Item = Happening>) {
+        self.lines.extend(events.into_iter().map(|event| (self.now, event)));
+    }
+
+    /// The present, on its own clock.
+    fn time(&self) -> Time {
+        Time(self.clock.read(self.now))
+    }
+
+    /// The present, on a clock that stands still while it is paused.
+    fn awake(&self) -> Micros {
+        self.now - self.paused_for
+    }
+
+    fn disk_time(&self) -> Duration {
+        Duration::from_micros(self.awake())
+    }
+}

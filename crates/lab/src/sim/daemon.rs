@@ -1,0 +1,104 @@
+//! A node and its store, with the work that they have under way: all that a kill takes with it.
+//!
+//! Work is timed on the boat's *awake* clock, which stands still during a pause.
+
+use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+
+use driftnet_node::{DetectorCall, Hook, Node, Settings, Time};
+use driftnet_store::{CURRENT, Done, Job, Lane, Store, StoreError};
+
+use super::{disk::MemoryDisk, world::World};
+use crate::{history::Happening, units::Micros};
+
+pub(super) struct Daemon {
+    pub node: Node,
+    /// Whether the first of the operator's bundles has been submitted.
+    pub submitting: bool,
+    store: Store,
+    disk: Arc<MemoryDisk>,
+    /// Jobs that wait for their lane.
+    queued: VecDeque<Job>,
+    /// At most one for each lane, and one for the detector.
+    under_way: Vec<(Micros, Work)>,
+}
+
+pub(super) enum Work {
+    Job(Lane, Done),
+    /// The stand-in's answer, and the `running` line if it loaded a model.
+    Detector {
+        hook: Hook,
+        ok: bool,
+        line: Option<Happening>,
+    },
+}
+
+impl Daemon {
+    pub fn start(
+        settings: Settings,
+        disk: &Arc<MemoryDisk>,
+        now: Time,
+        world: &World,
+    ) -> Result<Self, StoreError> {
+        let (store, contents) = Store::open(disk.clone(), world.math.clone())?;
+        let node = Node::new(settings, contents, now);
+        Ok(Self {
+            node,
+            submitting: false,
+            store,
+            disk: disk.clone(),
+            queued: VecDeque::new(),
+            under_way: Vec::new(),
+        })
+    }
+
+    /// A job runs as it starts, and the disk dates each of its effects, so that a kill can undo the later ones.
+    pub fn queue(&mut self, awake: Micros, job: Job) {
+        let lane = job.lane();
+        if self.under_way.iter().any(|(_, work)| matches!(work, Work::Job(busy, _) if *busy == lane)) {
+            return self.queued.push_back(job);
+        }
+        let (done, usage) = self.disk.timed(Duration::from_micros(awake), || self.store.run(job));
+        let took = usage.took.as_nanos().div_ceil(1000) as Micros;
+        self.under_way.push((awake + took, Work::Job(lane, done)));
+    }
+
+    /// The stand-in for the detector has no `check`. To activate, it opens `current` and hashes what it finds.
+    pub fn call_detector(
+        &mut self,
+        awake: Micros,
+        DetectorCall { hook, version, .. }: DetectorCall,
+        world: &World,
+    ) {
+        if hook == Hook::Check {
+            return self.under_way.push((awake, Work::Detector { hook, ok: true, line: None }));
+        }
+        let opened = self.disk.model_hash(Path::new(CURRENT)).filter(|_| !world.duds.contains(&version));
+        let line = opened.map(|index| {
+            let hash = world.hashes.get(&index).cloned().unwrap_or_else(|| index.to_string());
+            Happening::Running { version: version.0, hash }
+        });
+        self.under_way.push((awake + world.load_time, Work::Detector { hook, ok: line.is_some(), line }));
+    }
+
+    pub fn abort_detector(&mut self) {
+        self.under_way.retain(|(_, work)| matches!(work, Work::Job(..)));
+    }
+
+    /// When the next piece of work ends.
+    pub fn next_end(&self) -> Option<Micros> {
+        self.under_way.iter().map(|&(ends, _)| ends).min()
+    }
+
+    /// Takes a piece of work that has ended, and starts the next job of its lane.
+    pub fn finish(&mut self, awake: Micros) -> Option<Work> {
+        let ended = self.under_way.iter().position(|&(ends, _)| ends <= awake)?;
+        let (_, work) = self.under_way.remove(ended);
+        if let Work::Job(lane, _) = work
+            && let Some(next) = self.queued.iter().position(|job| job.lane() == lane)
+        {
+            let job = self.queued.remove(next).expect("just found");
+            self.queue(awake, job);
+        }
+        Some(work)
+    }
+}

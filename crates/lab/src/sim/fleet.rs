@@ -1,0 +1,162 @@
+//! The simulated boats and their radio, moved on one window at a time.
+
+use anyhow::Result;
+use driftnet_release::{Part, Version};
+use driftnet_store::Store;
+use rayon::prelude::*;
+
+use super::{
+    boat::Boat,
+    disk::MemoryDisk,
+    operator::Operator,
+    packet::{Incoming, Outgoing, Packet},
+    world::World,
+};
+use crate::{
+    director::Fleet,
+    history::{Happening, Life},
+    model::Model,
+    radio::{Arrival, Medium, Radio},
+    scenario::{SHORE, Scenario, Station},
+    units::Micros,
+};
+
+/// Boats that one thread takes at a time. Handing out fewer costs more than it evens out.
+const BATCH: usize = 4;
+
+pub(super) struct SimFleet {
+    now: Micros,
+    /// The radio's latency, or one tick if it has none.
+    window: Micros,
+    radio: Radio<Packet>,
+    world: World,
+    operator: Operator,
+    boats: Vec<Boat>,
+    /// In step with `boats`, but apart, since the radio writes to them millions of times a second.
+    inboxes: Vec<Vec<Incoming>>,
+    /// When each boat next has something to do.
+    due: Vec<Micros>,
+    sent: Vec<Outgoing>,
+}
+
+impl SimFleet {
+    pub fn new(scenario: &Scenario, factory: &Model) -> Result<Self> {
+        let mut world = World::new(scenario);
+        let operator = Operator::new(scenario, factory, &*world.math)?;
+        let files = operator.model(Version::FACTORY);
+        world.add_model(operator.trust().factory(), files, factory.hash())?;
+        let disk = MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0);
+        Store::provision(&disk, operator.trust(), files)?;
+
+        let stations = scenario.chart.stations();
+        let boats = stations.clone().into_par_iter().map(|station| {
+            let mut boat = Boat::new(scenario, station, disk.fork());
+            boat.set_life(0, Life::Down, Life::Awake, &world);
+            boat
+        });
+        Ok(Self {
+            now: 0,
+            window: scenario.radio.latency.0.max(1),
+            radio: Radio::new(scenario),
+            boats: boats.collect(),
+            inboxes: stations.clone().map(|_| Vec::new()).collect(),
+            due: vec![0; stations.len()],
+            sent: Vec::new(),
+            world,
+            operator,
+        })
+    }
+
+    pub fn now(&self) -> Micros {
+        self.now
+    }
+
+    /// Moves time on to `until`, skipping the windows in which nothing happens.
+    pub fn run(&mut self, until: Micros, mut record: impl FnMut(Micros, Station, Happening)) {
+        while self.now < until {
+            let next = self.due.iter().copied().chain(self.radio.next_change()).min();
+            let start = next.map_or(until, |next| next.clamp(self.now, until));
+            self.now = until.min(start + self.window);
+            self.run_boats(start, &mut record);
+            self.run_radio();
+        }
+    }
+
+    fn run_boats(&mut self, start: Micros, record: &mut impl FnMut(Micros, Station, Happening)) {
+        let (window, world) = (start..self.now, &self.world);
+        let all = self.boats.iter_mut().zip(&mut self.inboxes).zip(&mut self.due);
+        let mut busy: Vec<_> = all.filter(|(_, due)| **due < window.end).collect();
+        busy.par_iter_mut().with_min_len(BATCH).for_each(|((boat, inbox), due)| {
+            **due = boat.run(window.clone(), inbox, world);
+        });
+        for ((boat, _), _) in busy {
+            self.sent.append(&mut boat.sent);
+            boat.lines.drain(..).for_each(|(at, event)| record(at, boat.station, event));
+        }
+    }
+
+    fn run_radio(&mut self) {
+        let mut deliver = |Arrival { at, frame, intact, corrupted, .. }: Arrival<Packet>| {
+            let corrupted = corrupted.iter().map(|&(to, flips)| (to, Some(flips)));
+            let packets = std::iter::repeat_n(frame, intact.len() + corrupted.len());
+            for ((to, flips), packet) in intact.iter().map(|&to| (to, None)).chain(corrupted).zip(packets) {
+                self.inboxes[to].push(Incoming { at, packet, flips });
+                self.due[to] = self.due[to].min(at);
+            }
+        };
+        self.sent.sort_by_key(|sent| sent.at);
+        for Outgoing { at, from, to, packet } in self.sent.drain(..) {
+            self.radio.run(at, &mut deliver);
+            self.radio.send(from, to, packet);
+        }
+        self.radio.run(self.now, &mut deliver);
+    }
+
+    /// For a change from outside: the boat gets a turn in the next window to act on it.
+    fn disturb(&mut self, station: Station) -> (&mut Boat, &World) {
+        self.due[station] = self.now;
+        (&mut self.boats[station], &self.world)
+    }
+}
+
+impl Fleet for SimFleet {
+    fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T {
+        act(self.radio.medium())
+    }
+
+    fn publish(&mut self, version: u32, base: u32, model: &Model, starts: bool) -> Result<()> {
+        let version = Version(version);
+        let (release, bundle) = self.operator.publish(version, Version(base), model, self.world.radio)?;
+        self.world.add_model(&release, self.operator.model(version), model.hash())?;
+        self.world.codewords.add(
+            &release,
+            Part::Delta,
+            bundle.chunks.iter().map(|chunk| chunk.bytes.clone()),
+        );
+        self.world.duds.extend((!starts).then_some(version));
+        self.disturb(SHORE).0.hand_over(bundle);
+        Ok(())
+    }
+
+    fn stage(&mut self, version: u32, percent: f64) -> Result<Vec<Station>> {
+        let (included, bundle) = self.operator.stage(Version(version), percent)?;
+        self.disturb(SHORE).0.hand_over(bundle);
+        Ok(included)
+    }
+
+    fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
+        let bundle = self.operator.rollback(Version(version), via)?;
+        self.disturb(via).0.hand_over(bundle);
+        Ok(())
+    }
+
+    fn set_life(&mut self, station: Station, from: Life, to: Life) {
+        let now = self.now;
+        let (boat, world) = self.disturb(station);
+        boat.set_life(now, from, to, world);
+    }
+
+    fn holds(&mut self, station: Station, version: u32) -> f64 {
+        self.boats[station].holds(Version(version))
+    }
+}

@@ -1,0 +1,111 @@
+//! The person with the keys: founds the fleet, and signs releases, stages and rollbacks.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use driftnet_node::{
+    Bundle, Ledger, Radio,
+    shore::{self, Shore},
+};
+use driftnet_release::{
+    BoatId, Charter, Content, Epoch, Index, Manifest, Math, Member, MemoryModel, Packed, Record, Release,
+    Role, Roster, Secret, Trust, Verified, Version, pack, role,
+};
+use rand::RngExt;
+
+use crate::{
+    model::Model,
+    scenario::{SHORE, Scenario, Station},
+    seed::dice,
+};
+
+pub(super) struct Operator {
+    release_key: Secret<role::Release>,
+    shore: Shore,
+    /// What has been handed to shore, whether or not shore is up to take it.
+    ledger: Ledger,
+    models: BTreeMap<Version, MemoryModel>,
+}
+
+impl Operator {
+    pub fn new(scenario: &Scenario, factory: &Model, math: &dyn Math) -> Result<Self> {
+        let (seed, chart, factory) = (scenario.seed, &scenario.chart, as_file(factory));
+        let (root, release_key, rollout_key) = (key(seed, SHORE), key(seed, SHORE), key(seed, SHORE));
+        let charter = Charter {
+            root: root.public(),
+            release: release_key.public(),
+            rollout: rollout_key.public(),
+            factory: Index::of(&factory, math)?.model(),
+        };
+        let trust = charter.sign(&root)?;
+        let member = |boat| {
+            Ok(Member {
+                id: BoatId(u16::try_from(boat)?),
+                name: chart.name(boat).into(),
+                key: key(seed, boat).public(),
+            })
+        };
+        let roster = Roster { boats: chart.boats().map(member).collect::<Result<_>>()? };
+        Ok(Self {
+            release_key,
+            shore: Shore::new(rollout_key, Roster::verify(&roster.sign(&root, &trust), &trust)?),
+            ledger: Ledger::new(trust),
+            models: BTreeMap::from([(Version::FACTORY, factory)]),
+        })
+    }
+
+    pub fn trust(&self) -> &Trust {
+        self.ledger.trust()
+    }
+
+    pub fn model(&self, version: Version) -> &MemoryModel {
+        &self.models[&version]
+    }
+
+    pub fn publish(
+        &mut self,
+        version: Version,
+        base: Version,
+        model: &Model,
+        radio: Radio,
+    ) -> Result<(Release, Bundle)> {
+        let (base, files) = (shore::base_for(&self.ledger, version, Some(base))?, as_file(model));
+        let Packed { model, delta, chunks } =
+            pack(base, self.model(base.version), &files, |len| radio.cut(len), |_, _| {})?;
+        let manifest = Manifest { version, epoch: Epoch::FIRST, model, delta: Some(delta) };
+        let record = manifest.sign(&self.release_key, self.trust())?;
+        let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };
+        self.models.insert(version, files);
+        Ok((release, Bundle { chunks, ..self.for_shore(record) }))
+    }
+
+    /// Also returns the boats that the stage includes.
+    pub fn stage(&mut self, version: Version, percent: f64) -> Result<(Vec<Station>, Bundle)> {
+        let record = self.shore.stage(&self.ledger, version, percent)?;
+        let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
+        let included = self.shore.roster().boats.iter().filter(|boat| stage.includes(boat.id));
+        Ok((included.map(|boat| boat.id.0.into()).collect(), self.for_shore(record)))
+    }
+
+    pub fn rollback(&mut self, version: Version, via: Station) -> Result<Bundle> {
+        let record = self.shore.rollback(&self.ledger, version)?;
+        Ok(if via == SHORE { self.for_shore(record) } else { bundle(record) })
+    }
+
+    fn for_shore(&mut self, record: Verified<Record>) -> Bundle {
+        self.ledger.insert(record.clone());
+        bundle(record)
+    }
+}
+
+fn bundle(record: Verified<Record>) -> Bundle {
+    Bundle { records: vec![record], chunks: Vec::new() }
+}
+
+fn key<R: Role>(seed: u64, station: Station) -> Secret<R> {
+    Secret::from_seed(dice(seed, R::NAME, station as u64).random())
+}
+
+fn as_file(model: &Model) -> MemoryModel {
+    MemoryModel::single("model.bin", model.blocks().to_vec())
+}

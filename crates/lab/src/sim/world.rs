@@ -1,0 +1,61 @@
+//! What every simulated boat can read. It changes only between windows.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use anyhow::Result;
+use driftnet_node::{Radio, RadioKind};
+use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, Version};
+use rand::RngExt;
+
+use super::math::SharedMath;
+use crate::{
+    scenario::{self, Scenario},
+    seed::dice,
+    units::{Micros, SECOND},
+    witness::Codewords,
+};
+
+pub(super) struct World {
+    pub frame_key: FrameKey,
+    /// What boats are told of their radio.
+    pub radio: Radio,
+    pub math: Arc<SharedMath>,
+    /// How long the detector takes to read a model.
+    pub load_time: Micros,
+    /// The versions that the detector fails to load.
+    pub duds: BTreeSet<Version>,
+    pub codewords: Codewords,
+    /// Each published model's hash as the history gives it, by the hash of its index. Both cover every
+    /// byte, but the index is made of block hashes, which are remembered across boats.
+    pub hashes: BTreeMap<Hash, String>,
+}
+
+impl World {
+    pub fn new(scenario: &Scenario) -> Self {
+        let kind = match scenario.radio.kind {
+            scenario::RadioKind::Channel => RadioKind::Channel,
+            scenario::RadioKind::Links => RadioKind::Links,
+        };
+        Self {
+            frame_key: FrameKey(dice(scenario.seed, "frame key", 0).random()),
+            radio: Radio { kind, bits_per_second: scenario.radio.nominal_rate().0 },
+            math: Arc::default(),
+            load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,
+            duds: BTreeSet::new(),
+            codewords: Codewords::default(),
+            hashes: BTreeMap::new(),
+        }
+    }
+
+    /// Learns a model's true bytes, to hold the boats to.
+    pub fn add_model(&mut self, release: &Release, model: &MemoryModel, hash: &str) -> Result<()> {
+        let index = Index::of(model, &*self.math)?;
+        self.hashes.insert(index.model().index, hash.to_owned());
+        self.codewords.add(release, Part::Index, [index.bytes().clone()]);
+        self.codewords.add(release, Part::Model, model.blocks.iter().cloned());
+        Ok(())
+    }
+}

@@ -1,0 +1,61 @@
+//! What the lab makes of a boat's events and frames, in the simulator and the rig alike.
+
+use std::{collections::BTreeMap, sync::OnceLock};
+
+use bytes::Bytes;
+use driftnet_node::{
+    Event, Frame,
+    wire::{Body, StreamId},
+};
+use driftnet_release::{Code, Math, Part, Release, Symbol};
+
+use crate::{history::Happening, scenario::Version};
+
+/// The history's line for a node's event, if it has one.
+pub fn happening(event: &Event) -> Option<Happening> {
+    Some(match *event {
+        Event::HeardStage { version, percent, .. } => Happening::HeardStage { version: version.0, percent },
+        Event::HeardRollback { version } => Happening::HeardRollback { version: version.0 },
+        Event::Delivered { version } => Happening::Delivered { version: version.0 },
+        Event::Activated { version } => Happening::Activated { version: version.0 },
+        Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
+        _ => return None,
+    })
+}
+
+/// The true symbols of everything published, worked out from the publisher's own bytes when first needed.
+#[derive(Default)]
+pub struct Codewords {
+    streams: BTreeMap<StreamId, (Version, Vec<Codeword>)>,
+}
+
+struct Codeword {
+    chunk: Bytes,
+    code: Code,
+    symbols: OnceLock<Vec<Symbol>>,
+}
+
+impl Codewords {
+    pub fn add(&mut self, release: &Release, part: Part, chunks: impl IntoIterator<Item = Bytes>) {
+        let layout = release.layout(part);
+        let codeword =
+            |(chunk, number)| Codeword { chunk, code: layout.code(number), symbols: OnceLock::new() };
+        let codewords = chunks.into_iter().zip(0..).map(codeword).collect();
+        self.streams.insert(StreamId::new(release.id(), part), (release.version.0, codewords));
+    }
+
+    /// `sent_bad`, if the frame carries a symbol that is not the true one. A symbol of nothing that was
+    /// ever published counts as version 0.
+    pub fn check(&self, frame: &Frame, math: &dyn Math) -> Option<Happening> {
+        let Body::Symbol(chunk, symbol) = &frame.body else { return None };
+        let Some((version, codewords)) = self.streams.get(&chunk.stream) else {
+            return Some(Happening::SentBad { version: 0 });
+        };
+        let truth = codewords.get(usize::from(chunk.number)).and_then(|Codeword { chunk, code, symbols }| {
+            symbols
+                .get_or_init(|| math.encode(*code, chunk, 0..code.length()))
+                .get(usize::from(symbol.number))
+        });
+        (truth != Some(symbol)).then_some(Happening::SentBad { version: *version })
+    }
+}

@@ -1,0 +1,105 @@
+//! Kills, pauses and partitions may cost time, never a promise.
+
+mod common;
+mod simulated;
+
+use driftnet_lab::history::Happening;
+use simulated::{RADIOS, Run, event, release};
+
+#[test]
+fn a_download_resumes_after_a_kill() {
+    let big = event("at = '0s'", "publish", "version = 2\ndelta = '3MB'");
+    for radio in RADIOS {
+        let after_restart = |trigger| {
+            let kill = event(trigger, "kill", "boats = 'boat12'");
+            let run =
+                Run::passing(radio, &[big.clone(), kill, event("at = '10m'", "start", "boats = 'same'")], "");
+            run.times(Some("boat12"), |event| *event == Happening::Delivered { version: 2 })[0] - 600.0
+        };
+        let afresh = after_restart("at = '0s'");
+        let resumed = after_restart("when = { version = 2, boats = 'boat12', hold = 0.6 }");
+        assert!(resumed < afresh * 0.8, "{resumed} s against {afresh} s");
+    }
+}
+
+#[test]
+fn a_boat_that_missed_versions_catches_up() {
+    for radio in RADIOS {
+        let mut events = vec![event("at = '0s'", "kill", "boats = ['boat1', 'boat12']")];
+        events.extend([2, 3, 4].map(|version| release("after = '3m'", version, "")));
+        events.push(event("after = '3m'", "start", "boats = 'same'"));
+        Run::passing(radio, &events, "running = 4");
+    }
+}
+
+#[test]
+fn an_island_lags_and_catches_up_after_healing() {
+    for radio in RADIOS {
+        let events = [
+            event("at = '0s'", "cut", "boats = 'group:east'"),
+            release("at = '0s'", 2, ""),
+            event("at = '5m'", "heal", ""),
+        ];
+        let run = Run::passing(radio, &events, "running = 2\nsettled_within = '3m'");
+        let delivered = run.times(None, |event| *event == Happening::Delivered { version: 2 });
+        assert_eq!(delivered.iter().filter(|&&t| t > 300.0).count(), 6);
+    }
+}
+
+#[test]
+fn a_stale_island_reverts_soon_after_contact() {
+    for radio in RADIOS {
+        for [leave, rejoin] in [["cut", "heal"], ["pause", "resume"], ["kill", "start"]] {
+            let events = [
+                release("at = '0s'", 2, ""),
+                event("at = '4m'", leave, "boats = 'group:east'"),
+                event("at = '5m'", "rollback", "version = 2"),
+                event("at = '15m'", rejoin, "boats = 'same'"),
+            ];
+            Run::passing(radio, &events, "running = 1\nsettled_within = '30s'");
+        }
+    }
+}
+
+#[test]
+fn a_boat_that_sails_in_is_served() {
+    for radio in RADIOS {
+        let events = [
+            event("at = '0s'", "move", "boats = 'boat12'\nby = [0, 5]\nover = '0s'"),
+            release("at = '0s'", 2, ""),
+            event("at = '4m'", "move", "boats = 'same'\nby = [0, -5]\nover = '50s'"),
+        ];
+        let run = Run::passing(radio, &events, "running = 2");
+        assert!(run.report.releases[0].last_s.unwrap() > 275.0);
+    }
+}
+
+#[test]
+fn the_fleet_finishes_without_shore_and_its_busiest_relay() {
+    for radio in RADIOS {
+        let one_copy = "when = { version = 2, boats = 'group:east', hold = 1.0 }";
+        let events = [release("at = '0s'", 2, ""), event(one_copy, "kill", "boats = ['shore', 'busiest:1']")];
+        assert_eq!(Run::passing(radio, &events, "running = 2").report.running[&2], 11);
+    }
+}
+
+/// Each boat is killed 25 ms later than the one before, counted from `trigger`. All boats hold the delta by
+/// then and are one hop from each other's news, so over the offsets the kills land on every step of a swap.
+fn kills_after(trigger: String, offset_ms: u32) -> Vec<String> {
+    let kill = |boat, ms| event(&format!("after = '{ms}ms'"), "kill", &format!("boats = 'boat{boat}'"));
+    let mut events = vec![trigger, kill(1, offset_ms)];
+    events.extend((2..=12).map(|boat| kill(boat, 25)));
+    events.push(event("after = '5s'", "start", "boats = 'all'"));
+    events
+}
+
+#[test]
+fn a_kill_at_any_moment_of_a_swap_or_a_revert_breaks_nothing() {
+    for offset_ms in (0..600).step_by(15) {
+        let mut events = vec![event("at = '0s'", "publish", "version = 2\ndelta = '100kB'")];
+        events.extend(kills_after(event("at = '1m'", "stage", "version = 2\npercent = 100"), offset_ms));
+        events.extend(kills_after(event("after = '1m'", "rollback", "version = 2"), offset_ms));
+        let run = Run::passing(RADIOS[0], &events, "running = 1");
+        assert_eq!(run.report.releases[0].ever_ran, 12, "offset {offset_ms} ms");
+    }
+}
