@@ -61,7 +61,7 @@ impl Transfer for Links {
     fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
         self.swarm.tidy(io.now, cargo);
         self.downloads.look_again(io.now);
-        if self.advertised.is_empty() && cargo.wanted().next().is_some() {
+        if self.advertised.is_empty() && !self.demand.adverts(io.now, cargo).is_empty() {
             self.advert_at = self.advert_at.min(io.between(Duration::ZERO, SHORTEST_ADVERT));
         }
     }
