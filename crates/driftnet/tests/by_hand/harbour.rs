@@ -1,0 +1,221 @@
+//! A small fleet in a temporary folder: shore and its boats in a line, each hearing only the next.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::{Ipv4Addr, SocketAddrV4},
+    path::{Path, PathBuf},
+    process::{self, Child, Command, ExitStatus, Output, Stdio},
+    sync::atomic::{AtomicU8, Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+
+use driftnet::Group;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+pub const DRIFTNET: &str = env!("CARGO_BIN_EXE_driftnet");
+/// Ends a test that hangs. It is no measure of speed.
+const GIVE_UP: Duration = Duration::from_secs(120);
+
+pub struct Harbour {
+    /// First, so that the daemons end before their folder goes.
+    pub group: Group,
+    daemons: BTreeMap<String, Child>,
+    stations: Vec<String>,
+    number: u8,
+    root: TempDir,
+}
+
+impl Harbour {
+    /// Nothing runs yet. Each station's folder has its name.
+    pub fn new(boats: &[&str]) -> Self {
+        static HARBOURS: AtomicU8 = AtomicU8::new(0);
+        let harbour = Self {
+            group: Group::new().unwrap(),
+            daemons: BTreeMap::new(),
+            stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
+            number: HARBOURS.fetch_add(1, Ordering::Relaxed) + 1,
+            root: tempfile::tempdir().unwrap(),
+        };
+        harbour.write_model(1);
+        harbour.ok("new-fleet fleet --model model1");
+        harbour.ok(&format!("enrol --fleet fleet --out . {}", boats.join(" ")));
+        harbour.ok("new-shore --fleet fleet --out shore");
+        harbour.stations.iter().for_each(|station| harbour.configure(station, ""));
+        harbour
+    }
+
+    pub fn running(boats: &[&str]) -> Self {
+        let mut harbour = Self::new(boats);
+        harbour.start_all();
+        harbour
+    }
+
+    pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
+        self.root.path().join(relative)
+    }
+
+    /// A loopback address that no other test uses, in this process or another.
+    pub fn address(&self, station: &str) -> SocketAddrV4 {
+        let [high, low] = (process::id() as u16).to_be_bytes();
+        SocketAddrV4::new(
+            Ipv4Addr::new(127, high | 128, low, self.number),
+            17474 + self.place(station) as u16,
+        )
+    }
+
+    fn place(&self, station: &str) -> usize {
+        self.stations.iter().position(|name| name == station).unwrap()
+    }
+
+    pub fn configure(&self, station: &str, more: &str) {
+        let beside =
+            self.stations.iter().filter(|other| self.place(other).abs_diff(self.place(station)) == 1);
+        let neighbours: Vec<_> = beside.map(|other| self.address(other).to_string()).collect();
+        let radio =
+            format!("kind = 'links'\nbind = '{}'\nneighbours = {neighbours:?}", self.address(station));
+        self.configure_radio(station, &format!("{radio}\n{more}"));
+    }
+
+    pub fn configure_radio(&self, station: &str, radio: &str) {
+        let config = format!("[log]\nformat = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n");
+        fs::write(self.path(station).join("driftnet.toml"), config).unwrap();
+    }
+
+    /// A folder whose head is new in each version.
+    pub fn write_model(&self, version: u32) {
+        self.write_model_with_head(version, 200_000);
+    }
+
+    pub fn write_model_with_head(&self, version: u32, len: usize) {
+        let folder = self.path(format!("model{version}"));
+        fs::create_dir_all(folder.join("weights")).unwrap();
+        fs::write(folder.join("name"), version.to_string()).unwrap();
+        fs::write(folder.join("weights/backbone"), noise(0, 1_500_000)).unwrap();
+        fs::write(folder.join("weights/head"), noise(version, len)).unwrap();
+    }
+
+    pub fn publish(&self, version: u32) {
+        self.write_model(version);
+        self.at_shore(&format!("publish model{version} --version {version} --key fleet/release.key"));
+    }
+
+    /// Publishes a version and stages it to every boat.
+    pub fn release(&self, version: u32) {
+        self.publish(version);
+        self.at_shore(&format!("stage {version} --percent 100"));
+    }
+
+    pub fn at_shore(&self, line: &str) -> String {
+        self.ok(&format!("{line} --config shore/driftnet.toml"))
+    }
+
+    /// Returns stdout.
+    pub fn ok(&self, line: &str) -> String {
+        let output = self.run(line);
+        assert!(output.status.success(), "`{line}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub fn refused(&self, line: &str, hints: &[&str]) {
+        let output = self.run(line);
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(1), "`{line}` should fail cleanly: {error}");
+        assert!(hints.iter().all(|hint| error.contains(hint)), "`{line}` should mention {hints:?}: {error}");
+    }
+
+    fn run(&self, line: &str) -> Output {
+        Command::new(DRIFTNET).args(line.split_whitespace()).current_dir(&self.root).output().unwrap()
+    }
+
+    pub fn start_all(&mut self) {
+        self.stations.clone().iter().for_each(|station| self.start(station));
+    }
+
+    pub fn start(&mut self, station: &str) {
+        self.start_with(station, Command::new(DRIFTNET));
+    }
+
+    /// Each start begins a new log.
+    pub fn start_with(&mut self, station: &str, mut driftnet: Command) {
+        driftnet.arg(if station == "shore" { "shore" } else { "boat" }).current_dir(self.path(station));
+        driftnet.stdout(Stdio::null()).stderr(File::create(self.path(station).join("log")).unwrap());
+        self.daemons.insert(station.into(), self.group.spawn(&mut driftnet).unwrap());
+        self.wait_until(&format!("{station} starts"), || !self.events(station, "started").is_empty());
+    }
+
+    pub fn stop(&mut self, station: &str, signal: Signal) -> ExitStatus {
+        let mut daemon = self.daemons.remove(station).unwrap();
+        kill_process(Pid::from_child(&daemon), signal).unwrap();
+        daemon.wait().unwrap()
+    }
+
+    pub fn status(&self, station: &str) -> Value {
+        serde_json::from_str(&self.ok(&format!("status --json --config {station}/driftnet.toml"))).unwrap()
+    }
+
+    /// Empty if there is no such file.
+    pub fn read(&self, relative: &str) -> String {
+        fs::read_to_string(self.path(relative)).unwrap_or_default()
+    }
+
+    pub fn events(&self, station: &str, event: &str) -> Vec<Value> {
+        let log = self.read(&format!("{station}/log"));
+        let whole_lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        let entries = whole_lines.map(|line| serde_json::from_str::<Value>(line).expect(line));
+        entries.filter(|entry| entry["event"] == event).collect()
+    }
+
+    pub fn count(&self, station: &str, event: &str, version: u32) -> usize {
+        self.events(station, event).iter().filter(|entry| entry["version"] == version).count()
+    }
+
+    pub fn wait_for(&self, station: &str, event: &str, version: u32) {
+        self.wait_until(&format!("{station} logs {event} {version}"), || {
+            self.count(station, event, version) > 0
+        });
+    }
+
+    /// Whether `current/` holds exactly the bytes that were published.
+    pub fn is_current(&self, boat: &str, version: u32) -> bool {
+        let (current, published) =
+            (self.path(boat).join("data/current"), self.path(format!("model{version}")));
+        ["name", "weights/backbone", "weights/head"]
+            .iter()
+            .all(|file| fs::read(current.join(file)).ok() == Some(fs::read(published.join(file)).unwrap()))
+    }
+
+    pub fn wait_running(&self, boat: &str, version: u32) {
+        self.wait_until(&format!("{boat} runs version {version}"), || {
+            self.status(boat)["running"] == version && self.is_current(boat, version)
+        });
+    }
+
+    pub fn wait_until(&self, what: &str, mut done: impl FnMut() -> bool) {
+        let start = Instant::now();
+        while !done() {
+            assert!(start.elapsed() < GIVE_UP, "gave up waiting until {what}");
+            thread::sleep(Duration::from_millis(25));
+        }
+    }
+}
+
+impl Drop for Harbour {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            for station in &self.stations {
+                eprintln!("--- {station}\n{}", self.read(&format!("{station}/log")));
+            }
+        }
+    }
+}
+
+/// Incompressible bytes, the same for the same seed.
+pub fn noise(seed: u32, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}

@@ -1,0 +1,100 @@
+use std::{fs, os::unix::fs::MetadataExt};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harbour::{Harbour, noise};
+
+#[test]
+fn bytes_reach_every_boat_but_only_staged_boats_run_them() {
+    let boats = ["auk", "brant", "coot", "dunlin"];
+    let harbour = Harbour::running(&boats);
+    harbour.publish(2);
+    boats.iter().for_each(|boat| harbour.wait_for(boat, "delivered", 2));
+
+    let stage: Value = serde_json::from_str(&harbour.at_shore("stage 2 --percent 25 --json")).unwrap();
+    let [canary] = &stage["boats"].as_array().unwrap()[..] else { panic!("25% of four is one: {stage}") };
+    harbour.wait_running(canary.as_str().unwrap(), 2);
+    for boat in boats.iter().filter(|boat| canary != *boat) {
+        harbour.wait_for(boat, "heard_stage", 2);
+        harbour.wait_running(boat, 1);
+    }
+
+    harbour.at_shore("stage 2 --percent 100");
+    boats.iter().for_each(|boat| harbour.wait_running(boat, 2));
+    assert!(harbour.at_shore("status").contains("100%"));
+}
+
+#[test]
+fn a_rollback_returns_boats_to_the_last_good_version_and_the_next_release_builds_on_that() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_running("brant", version);
+    }
+    harbour.at_shore("rollback 3");
+    harbour.wait_running("brant", 2);
+    harbour.release(4);
+    harbour.wait_running("brant", 4);
+}
+
+#[test]
+fn a_boat_that_missed_versions_catches_up() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    (2..=4).for_each(|version| harbour.release(version));
+    harbour.start("auk");
+    harbour.wait_running("auk", 4);
+}
+
+#[test]
+fn a_crew_rolls_an_island_back_without_shore() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.wait_running("brant", 2);
+    harbour.stop("shore", Signal::TERM);
+
+    harbour.ok("rollback 2 --key fleet/rollout.key --config brant/driftnet.toml");
+    harbour.wait_running("auk", 1);
+    harbour.wait_running("brant", 1);
+    harbour.start("shore");
+    harbour.wait_for("shore", "heard_rollback", 2);
+}
+
+#[test]
+fn records_signed_to_a_file_take_effect_wherever_they_are_imported() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out release.parcel");
+    assert_eq!(harbour.count("shore", "heard_release", 2), 0);
+    harbour.ok("import release.parcel --config brant/driftnet.toml");
+    harbour.wait_for("shore", "delivered", 2);
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_running("auk", 2);
+
+    harbour.at_shore("rollback 2 --out rollback.parcel");
+    assert_eq!(harbour.count("shore", "heard_rollback", 2), 0);
+    harbour.ok("import rollback.parcel --config brant/driftnet.toml");
+    harbour.wait_running("auk", 1);
+}
+
+#[test]
+fn a_model_can_be_one_file() {
+    let harbour = Harbour::running(&["auk"]);
+    fs::write(harbour.path("detector.onnx"), noise(9, 100_000)).unwrap();
+    harbour.at_shore("publish detector.onnx --version 2 --key fleet/release.key");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_for("auk", "activated", 2);
+    assert!(fs::read(harbour.path("auk/data/current/detector.onnx")).unwrap() == noise(9, 100_000));
+}
+
+#[test]
+fn boats_enrolled_in_bulk_get_new_numbers_and_can_share_the_factory_model() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.ok("enrol --fleet fleet --out more --count 20 --link");
+    assert!(harbour.read("more/boat0021/identity/boat.toml").contains("number = 21"));
+    assert!(harbour.is_current("more/boat0021", 1));
+    let links = |boat| fs::metadata(harbour.path(boat).join("data/current/weights/head")).unwrap().nlink();
+    assert_eq!((links("auk"), links("more/boat0002")), (1, 21));
+}

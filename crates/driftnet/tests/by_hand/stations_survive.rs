@@ -1,0 +1,103 @@
+use std::{
+    fs,
+    io::{Read, Write},
+    net::{Shutdown, UdpSocket},
+    os::unix::net::UnixStream,
+};
+
+use rustix::process::Signal;
+
+use crate::harbour::{Harbour, noise};
+
+fn bytes_held(harbour: &Harbour, boat: &str) -> u64 {
+    let status = harbour.status(boat);
+    let release = status["releases"].as_array().unwrap().iter().find(|release| release["version"] == 2);
+    release.map_or(0, |release| release["held_bytes"].as_u64().unwrap())
+}
+
+#[test]
+fn a_download_resumes_after_a_kill() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.write_model_with_head(2, 4_000_000);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key");
+    harbour.wait_until("auk holds a chunk", || bytes_held(&harbour, "auk") > 0);
+    let held = bytes_held(&harbour, "auk");
+    harbour.stop("auk", Signal::KILL);
+    harbour.stop("shore", Signal::KILL);
+
+    harbour.start("auk");
+    assert!(bytes_held(&harbour, "auk") >= held);
+    harbour.start("shore");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn what_shore_confirmed_outlives_a_kill() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.release(2);
+    harbour.release(3);
+    harbour.at_shore("rollback 3");
+    harbour.stop("shore", Signal::KILL);
+
+    harbour.start_all();
+    harbour.wait_for("auk", "heard_rollback", 3);
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn a_signal_stops_a_daemon_cleanly_and_it_restarts_into_the_same_version() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    assert!(harbour.stop("shore", Signal::INT).success());
+    assert!(harbour.stop("auk", Signal::TERM).success());
+    harbour.start("auk");
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn recover_passes_over_a_rotten_model_and_restores_a_lost_link() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("auk", Signal::KILL);
+
+    fs::remove_file(harbour.path("auk/data/current")).unwrap();
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 2));
+
+    fs::remove_file(harbour.path("auk/data/current/weights/head")).unwrap();
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 1));
+}
+
+#[test]
+fn garbage_on_the_air_and_on_the_control_socket_does_no_harm() {
+    let harbour = Harbour::running(&["auk"]);
+    let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for len in (0..1600).chain([9000, 65_507]) {
+        stranger.send_to(&noise(len as u32, len), harbour.address("auk")).unwrap();
+    }
+    for len in 0..100 {
+        let mut stream = UnixStream::connect(harbour.path("auk/data/control.sock")).unwrap();
+        stream.write_all(&[&[len as u8 % 5][..], &noise(len as u32, len)].concat()).unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        stream.read_to_end(&mut Vec::new()).unwrap();
+    }
+    let _stalled = UnixStream::connect(harbour.path("auk/data/control.sock")).unwrap();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn a_data_folder_may_lie_deeper_than_a_socket_path_allows() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let deep = "deep".repeat(40);
+    fs::rename(harbour.path("auk/data"), harbour.path("auk").join(&deep)).unwrap();
+    let config = format!("data = '{deep}'\n{}", harbour.read("auk/driftnet.toml"));
+    fs::write(harbour.path("auk/driftnet.toml"), config).unwrap();
+    harbour.start("auk");
+    assert_eq!(harbour.status("auk")["name"], "auk");
+}
