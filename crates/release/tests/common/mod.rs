@@ -1,0 +1,103 @@
+//! A small fleet's keys and releases. The store's tests use this too.
+
+#![allow(dead_code, reason = "each test file uses its own share")]
+
+use bytes::Bytes;
+use driftnet_release::*;
+
+pub struct Fleet {
+    pub root: Secret<role::Root>,
+    pub release_key: Secret<role::Release>,
+    pub rollout_key: Secret<role::Rollout>,
+    pub trust: Trust,
+    pub factory: Published,
+}
+
+#[derive(Clone)]
+pub struct Published {
+    pub release: Release,
+    pub model: MemoryModel,
+    /// Empty for the factory version, like `chunks`.
+    pub records: Vec<Verified<Record>>,
+    pub chunks: Vec<Verified<Chunk>>,
+}
+
+impl Fleet {
+    pub fn new(model: MemoryModel) -> Self {
+        Self::with_root(Secret::from_seed([1; 32]), model)
+    }
+
+    pub fn with_root(root: Secret<role::Root>, model: MemoryModel) -> Self {
+        let (release_key, rollout_key) = (Secret::from_seed([2; 32]), Secret::from_seed([3; 32]));
+        let charter = Charter {
+            root: root.public(),
+            release: release_key.public(),
+            rollout: rollout_key.public(),
+            factory: Index::of(&model, &Direct).unwrap().model(),
+        };
+        let trust = charter.sign(&root).unwrap();
+        let factory = Published { release: trust.factory().clone(), model, records: vec![], chunks: vec![] };
+        Self { root, release_key, rollout_key, trust, factory }
+    }
+
+    /// The version after `base`.
+    pub fn publish(&self, base: &Published, model: MemoryModel) -> Published {
+        let cut = |_| Cut { chunk_size: 64_000, expansion: 2 };
+        let Packed { model: named, delta, chunks } =
+            pack(&base.release, &base.model, &model, cut, |_, _| {}).unwrap();
+        let version = Version(base.release.version.0 + 1);
+        let (release, record) =
+            self.sign(&Manifest { version, epoch: Epoch::FIRST, model: named, delta: Some(delta) });
+        Published { release, model, records: vec![record], chunks }
+    }
+
+    pub fn sign(&self, manifest: &Manifest) -> (Release, Verified<Record>) {
+        let record = manifest.sign(&self.release_key, &self.trust).unwrap();
+        let Content::Release(release) = &record.content else { unreachable!() };
+        (release.clone(), record)
+    }
+
+    pub fn stage(&self, release: &Release, percent: f64) -> Verified<Record> {
+        let stage = Stage {
+            release: release.id(),
+            version: release.version,
+            epoch: Epoch::FIRST,
+            percent,
+            boats: None,
+        };
+        stage.sign(&self.rollout_key, &self.trust).unwrap()
+    }
+
+    pub fn rollback(&self, release: &Release) -> Verified<Record> {
+        let rollback = Rollback { release: release.id(), version: release.version, epoch: Epoch::FIRST };
+        rollback.sign(&self.rollout_key, &self.trust).unwrap()
+    }
+}
+
+/// Incompressible bytes.
+pub fn noise(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+/// `bytes` with `len` of them replaced by noise at `at`.
+pub fn overwritten(bytes: &[u8], at: usize, len: usize) -> Vec<u8> {
+    [&bytes[..at], &noise((at + len) as u64 + 1000, len), &bytes[at + len..]].concat()
+}
+
+/// Paths must be in order. Those under `bin/` are executable.
+pub fn model(files: &[(&str, &[u8])]) -> MemoryModel {
+    let bytes = Bytes::from(files.iter().map(|(_, bytes)| *bytes).collect::<Vec<_>>().concat());
+    let describe = |(path, bytes): &(&str, &[u8])| ModelFile {
+        path: path.to_string(),
+        len: bytes.len() as u64,
+        executable: path.starts_with("bin/"),
+    };
+    let blocks = bytes.chunks(BLOCK_SIZE).map(|block| bytes.slice_ref(block)).collect();
+    MemoryModel { files: files.iter().map(describe).collect(), blocks }
+}
+
+pub fn one_file(bytes: &[u8]) -> MemoryModel {
+    model(&[("model.bin", bytes)])
+}

@@ -1,0 +1,122 @@
+mod common;
+
+use std::fs;
+
+use common::*;
+use driftnet_release::*;
+use driftnet_store::*;
+
+#[test]
+fn a_rotten_chunk_is_never_served_and_is_no_longer_listed() {
+    let mut boat = Boat::new();
+    boat.run_all(download(&SECOND));
+    boat.rot(chunk_file(&SECOND.release, Part::Delta, 1), 5);
+    assert!(matches!(boat.run(Job::Encode(chunk(&SECOND, Part::Delta, 1), 0..1)), Err(JobError::Damaged)));
+    assert_eq!(boat.restart().deltas[0].1, BitSet::from_iter([0, 2]));
+    boat.rot(chunk_file(&SECOND.release, Part::Delta, 2), 5);
+    assert_eq!(boat.lacks(build(&SECOND, Some(&FLEET.factory))), Lacks::Delta(BitSet::from_iter([1, 2])));
+}
+
+#[test]
+fn a_rotten_version_is_mended_by_fetching_only_what_no_other_version_has() {
+    let boat = Boat::new();
+    boat.run_all(upgrade(&SECOND, &FLEET.factory));
+    boat.rot_block(&SECOND, 1);
+    boat.rot_block(&SECOND, 2);
+    assert!(matches!(boat.run(Job::Verify(SECOND.release.clone())), Err(JobError::Damaged)));
+    assert!(matches!(boat.run(Job::Encode(chunk(&SECOND, Part::Model, 1), 0..1)), Err(JobError::Damaged)));
+    assert_eq!(boat.lacks(build(&SECOND, None)), Lacks::Blocks(BitSet::from_iter([1])));
+    boat.run_all([receive(&SECOND, Part::Model, 1), build(&SECOND, None)]);
+    assert!(boat.runs(&SECOND));
+}
+
+#[test]
+fn a_rotten_base_costs_only_the_blocks_that_need_it() {
+    let boat = Boat::new();
+    boat.run_all(download(&SECOND));
+    boat.rot_block(&FLEET.factory, 2);
+    assert_eq!(boat.lacks(build(&SECOND, Some(&FLEET.factory))), Lacks::Blocks(BitSet::from_iter([2])));
+}
+
+#[test]
+fn a_missing_or_longer_file_is_damage_too() {
+    let boat = Boat::new();
+    let empty = boat.path(CURRENT).join("empty");
+    for longer in [false, true] {
+        fs::remove_file(&empty).unwrap();
+        if longer {
+            fs::write(&empty, b"more").unwrap();
+        }
+        assert!(matches!(boat.run(Job::Verify(FLEET.factory.release.clone())), Err(JobError::Damaged)));
+        boat.run_all([build(&FLEET.factory, None)]);
+        assert!(boat.runs(&FLEET.factory));
+    }
+}
+
+#[test]
+fn a_rotten_index_is_made_again_from_the_folder() {
+    let mut boat = Boat::new();
+    boat.run_all(upgrade(&SECOND, &FLEET.factory));
+    boat.rot(chunk_file(&SECOND.release, Part::Index, 0), 5);
+    assert_eq!(boat.recover().unwrap(), Version(2));
+    boat.run_all([Job::Encode(chunk(&SECOND, Part::Index, 0), 0..1)]);
+}
+
+#[test]
+fn with_every_version_rotten_the_factory_one_comes_back_from_parity() {
+    for blocks in [[0, 3], [1, 2]] {
+        let mut boat = Boat::new();
+        boat.run_all(upgrade(&SECOND, &FLEET.factory));
+        boat.rot(chunk_file(&FLEET.factory.release, Part::Index, 0), 5);
+        for block in blocks {
+            boat.rot_block(&FLEET.factory, block);
+            boat.rot_block(&SECOND, block);
+        }
+        assert_eq!(boat.recover().unwrap(), Version::FACTORY);
+        assert!(boat.runs(&FLEET.factory));
+    }
+}
+
+#[test]
+fn rotten_parity_is_skipped_and_too_much_rot_is_reported() {
+    let mut boat = Boat::new();
+    boat.rot("factory.parity", 100);
+    boat.rot_block(&FLEET.factory, 1);
+    assert_eq!(boat.recover().unwrap(), Version::FACTORY);
+    boat.rot_block(&FLEET.factory, 1);
+    boat.rot_block(&FLEET.factory, 2);
+    assert_eq!(boat.lacks(build(&FLEET.factory, None)), Lacks::Blocks(BitSet::from_iter([1, 2])));
+}
+
+#[test]
+fn each_copy_of_the_records_mends_the_other() {
+    let mut boat = Boat::new();
+    boat.run_all([Job::SaveRecords(vec![FLEET.rollback(&SECOND.release), FLEET.rollback(&THIRD.release)])]);
+    boat.rot(RECORDS[0], 40);
+    boat.rot(RECORDS[1], 512 + 40);
+    boat.rot("charter.a", 40);
+    assert_eq!(boat.restart().records.len(), 2);
+    for lost in [RECORDS[0], RECORDS[1], "charter.b", "charter.a"] {
+        fs::remove_file(boat.path(lost)).unwrap();
+        assert_eq!(boat.restart().records.len(), 2);
+    }
+}
+
+#[test]
+fn a_mended_old_mark_does_not_undo_a_newer_one() {
+    let mut boat = Boat::new();
+    boat.run_all([Mark::Failed, Mark::Loaded].map(|mark| Job::Mark(SECOND.release.clone(), mark)));
+    boat.run_all([download(&SECOND), vec![build(&SECOND, Some(&FLEET.factory))]].concat());
+    boat.rot(RECORDS[0], 20);
+    assert_eq!(boat.restart().marks[1], (SECOND.release.clone(), Mark::Loaded));
+}
+
+#[test]
+fn a_boat_that_lost_both_copies_starts_and_finds_its_versions_again() {
+    let mut boat = Boat::new();
+    boat.run_all(upgrade(&SECOND, &FLEET.factory));
+    RECORDS.iter().for_each(|copy| fs::write(boat.path(copy), b"garbage").unwrap());
+    assert_eq!(boat.recover().unwrap(), Version::FACTORY);
+    boat.run_all([Job::SaveRecords(SECOND.records.clone()), build(&SECOND, None)]);
+    assert_eq!(boat.restart().built.len(), 2);
+}
