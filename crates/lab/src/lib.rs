@@ -4,11 +4,13 @@
 //! [`checker`] and the [`report`] read that history.
 
 pub mod checker;
+pub mod demo;
 pub mod director;
 pub mod history;
 pub mod model;
 pub mod radio;
 pub mod report;
+pub mod rig;
 pub mod run;
 pub mod scenario;
 pub mod seed;

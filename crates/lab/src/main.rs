@@ -1,7 +1,11 @@
 use std::{num::NonZero, process::ExitCode};
 
 use clap::Parser;
-use driftnet_lab::{run::RunArgs, sim};
+use driftnet_lab::{
+    demo, rig,
+    run::{self, RunArgs},
+    sim,
+};
 
 // Frames are made on one thread and freed on another, millions a second.
 #[global_allocator]
@@ -19,6 +23,18 @@ enum Command {
         #[arg(long, value_name = "N")]
         threads: Option<NonZero<usize>>,
     },
+    /// Run a scenario in real time, with one `driftnet` process for each station
+    Rig {
+        #[command(flatten)]
+        args: RunArgs,
+        #[command(flatten)]
+        options: rig::Options,
+    },
+    /// Watch a few dozen real processes take one release, and roll another back
+    Demo(rig::Options),
+    /// The detector that the rig gives its boats
+    #[command(hide = true)]
+    StandIn(rig::StandIn),
 }
 
 fn main() -> ExitCode {
@@ -26,5 +42,10 @@ fn main() -> ExitCode {
         Command::Sim { args, threads } => {
             args.execute(|scenario| sim::run(scenario, sim::Options { threads, progress: args.progress }))
         }
+        Command::Rig { args, options } => {
+            args.execute(|scenario| rig::run(scenario, &options, args.progress))
+        }
+        Command::Demo(options) => run::exit_code(demo::run(&options)),
+        Command::StandIn(stand_in) => run::exit_code(stand_in.load()),
     }
 }

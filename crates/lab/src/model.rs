@@ -1,7 +1,7 @@
 //! The scenario's models: incompressible bytes, the same for the same seed.
 
 use bytes::Bytes;
-use driftnet_release::BLOCK_SIZE;
+use driftnet_release::{BLOCK_SIZE, MemoryModel};
 use rand::{Rng, RngExt};
 
 use crate::{
@@ -9,6 +9,8 @@ use crate::{
     seed::{Dice, dice},
 };
 
+/// The name of every model's one file.
+pub const MODEL_FILE: &str = "model.bin";
 /// The longest run of changed bytes, from the contract.
 const LONGEST_RUN: usize = 1_000_000;
 
@@ -50,6 +52,10 @@ impl Model {
 
     pub fn blocks(&self) -> &[Bytes] {
         &self.blocks
+    }
+
+    pub fn as_file(&self) -> MemoryModel {
+        MemoryModel::single(MODEL_FILE, self.blocks.clone())
     }
 
     /// The BLAKE3 of the file, in hex: what `publish` and `running` lines carry.

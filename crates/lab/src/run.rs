@@ -44,18 +44,11 @@ impl RunArgs {
     ///
     /// Exits with 0 if no promise is broken and every expectation is met, 2 if the file is wrong, else 1.
     pub fn execute(&self, run: impl FnOnce(&Scenario) -> Result<Outcome>) -> ExitCode {
-        let fail = |error: anyhow::Error, code| {
-            eprintln!("error: {error:#}");
-            ExitCode::from(code)
-        };
         let scenario = match Scenario::load(&self.file, &self.overrides) {
             Ok(scenario) => Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
-            Err(error) => return fail(error, 2),
+            Err(error) => return fail(&error, 2),
         };
-        match self.play(&scenario, run) {
-            Ok(passed) => ExitCode::from(u8::from(!passed)),
-            Err(error) => fail(error, 1),
-        }
+        exit_code(self.play(&scenario, run))
     }
 
     fn play(&self, scenario: &Scenario, run: impl FnOnce(&Scenario) -> Result<Outcome>) -> Result<bool> {
@@ -75,6 +68,16 @@ impl RunArgs {
         println!("{report}");
         Ok(report.passed())
     }
+}
+
+/// 0 for a pass, else 1.
+pub fn exit_code(passed: Result<bool>) -> ExitCode {
+    passed.map_or_else(|error| fail(&error, 1), |passed| ExitCode::from(u8::from(!passed)))
+}
+
+fn fail(error: &anyhow::Error, code: u8) -> ExitCode {
+    eprintln!("error: {error:#}");
+    ExitCode::from(code)
 }
 
 fn create(path: &Path) -> Result<File> {

@@ -24,7 +24,7 @@ pub(super) struct Progress {
 
 impl Director<'_> {
     /// Fires every event that is due, in file order, and says whether there was any.
-    pub(super) fn fire_due(&mut self, now: Micros, fleet: &mut impl Fleet) -> bool {
+    pub(super) fn fire_due(&mut self, mut now: Micros, fleet: &mut impl Fleet) -> bool {
         let mut any = false;
         for (index, event) in self.scenario.events.iter().enumerate() {
             let due = match &event.trigger {
@@ -34,6 +34,7 @@ impl Director<'_> {
             };
             if due {
                 any = true;
+                now = fleet.now(now);
                 self.events[index].fired = Some(now);
                 if let Err(refusal) = self.fire(now, index, fleet) {
                     self.refusals.push(format!("event {} was refused: {refusal:#}", index + 1));
@@ -124,10 +125,13 @@ impl Director<'_> {
         });
         for &station in stations {
             let life = self.knowledge.stations[station].life;
-            self.record(now, station, event.clone());
-            if life.after(event) != life {
-                fleet.set_life(station, life, life.after(event));
+            let (before, next) = (fleet.now(now), life.after(event));
+            if next != life {
+                fleet.set_life(station, life, next);
             }
+            // So that nothing a station did can seem to have been done while it was down or paused.
+            let at = if next == Life::Awake { before } else { fleet.now(now) };
+            self.record(at, station, event.clone());
         }
     }
 
@@ -143,6 +147,8 @@ impl Director<'_> {
         let base = base.unwrap_or_else(|| self.knowledge.newest_live());
         let model = self.models.get(&base).with_context(|| format!("version {base} is not published yet"))?;
         let model = model.changed(self.scenario.seed, version, delta.0);
+        fleet.prepare(version, base, &model)?;
+        let now = fleet.now(now);
         fleet.publish(version, base, &model, starts)?;
         self.record(
             now,

@@ -10,7 +10,7 @@ use crate::{
     scenario::{Chart, FACTORY, SHORE, Station, Version},
 };
 
-pub(super) struct Knowledge {
+pub(crate) struct Knowledge {
     pub stations: Vec<State>,
     pub releases: BTreeMap<Version, Release>,
     /// Each rolled-back version, and the stations that its rollback was handed to.
@@ -18,7 +18,7 @@ pub(super) struct Knowledge {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct State {
+pub(crate) struct State {
     pub life: Life,
     pub running: Option<Version>,
     pub holds: BTreeSet<Version>,
@@ -27,7 +27,7 @@ pub(super) struct State {
     pub rollbacks: BTreeSet<Version>,
 }
 
-pub(super) struct Release {
+pub(crate) struct Release {
     pub base: Version,
     pub starts: bool,
     /// In the order of signing, each with its percent.

@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 
-use self::{events::Progress, knowledge::Knowledge};
+use self::events::Progress;
+pub(crate) use self::knowledge::Knowledge;
 use crate::{
     history::{Happening, Life, Line},
     model::Model,
@@ -18,19 +19,27 @@ use crate::{
     report::{Ending, Report},
     scenario::{FACTORY, SHORE, Scenario, Station, Version},
     seed::{Dice, dice},
-    units::{MINUTE, Micros, SECOND},
+    units::{Micros, SECOND},
 };
 
 /// How often the director looks at whether the fleet has settled. It also looks after every event.
 const REVIEW_EVERY: Micros = SECOND;
-/// How long the fleet must stay settled, from the contract.
-const SETTLED_FOR: Micros = MINUTE;
 
 /// The boats and the shore station, real or simulated. An error is the system's refusal to sign: the event
 /// is listed as unmet, and the run goes on.
 pub trait Fleet {
     /// Lends the radio's medium, with its time brought up to the present.
     fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T;
+
+    /// The present, during a step that began at `step`. A real fleet's commands take time.
+    fn now(&self, step: Micros) -> Micros {
+        step
+    }
+
+    /// Whatever must be done before a release can be published, and is no part of its time.
+    fn prepare(&mut self, _version: Version, _base: Version, _model: &Model) -> Result<()> {
+        Ok(())
+    }
 
     /// Signs a release at shore. Unless it `starts`, the detector must fail to load it.
     fn publish(&mut self, version: Version, base: Version, model: &Model, starts: bool) -> Result<()>;
@@ -116,8 +125,17 @@ impl<'a> Director<'a> {
         }
         let quiet_since =
             self.settled_since.zip(self.last_event()).map(|(settled, event)| settled.max(event));
-        let end = quiet_since.map_or(limit, |since| limit.min(since + SETTLED_FOR));
+        let end = quiet_since.map_or(limit, |since| limit.min(since + self.scenario.settled_for.0));
         (now < end).then(|| self.next_due(now).min(self.next_review).min(end))
+    }
+
+    /// In the order recorded, which is not quite the order of time.
+    pub(crate) fn history(&self) -> &[Line] {
+        &self.history
+    }
+
+    pub(crate) fn knowledge(&self) -> &Knowledge {
+        &self.knowledge
     }
 
     /// One line on how far the run has come.
@@ -152,7 +170,7 @@ impl<'a> Director<'a> {
         self.settled_since = (review.settled && !still_gaining).then(|| self.settled_since.unwrap_or(now));
     }
 
-    fn since_zero(&self, at: Micros) -> f64 {
+    pub(crate) fn since_zero(&self, at: Micros) -> f64 {
         (at as f64 - self.scenario.warm_up.0 as f64) / SECOND as f64
     }
 }

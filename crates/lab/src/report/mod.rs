@@ -10,6 +10,7 @@ use crate::{
     checker::{self, Log, Logs, Violation},
     history::{Happening, Line},
     radio::AirUse,
+    rig::RigFigures,
     scenario::{Scenario, Version},
     units::{Micros, seconds},
 };
@@ -27,6 +28,8 @@ pub struct Report {
     pub releases: Vec<ReleaseFigures>,
     pub rollbacks: Vec<RollbackFigures>,
     pub air: AirUse,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rig: Option<RigFigures>,
 }
 
 /// Times are from `publish`, and `None` if that boat never gets there.
@@ -88,6 +91,7 @@ impl Report {
                 .map(|(&version, &at)| rollback(version, at, &up))
                 .collect(),
             air: ending.air,
+            rig: None,
         };
         report.unmet.extend(expect::unmet(&scenario.expect, &report, &up));
         report
@@ -167,7 +171,7 @@ impl Times {
     }
 }
 
-fn shown(time: Option<f64>) -> String {
+pub(crate) fn shown(time: Option<f64>) -> String {
     time.map_or("never".into(), |time| format!("{time:.1} s"))
 }
 
@@ -189,6 +193,9 @@ impl fmt::Display for Report {
         let AirUse { copies_per_link, busiest_link, copies_sent_per_boat, control_share } = self.air;
         write!(f, "; copies {copies_per_link:.2} a link, {busiest_link:.2} busiest")?;
         write!(f, ", {copies_sent_per_boat:.2} a boat; control {:.1}%", control_share * 100.0)?;
+        if let Some(rig) = &self.rig {
+            write!(f, "; {rig}")?;
+        }
         write!(f, "; {} violations, {} unmet", self.violations.len(), self.unmet.len())
     }
 }

@@ -1,6 +1,6 @@
 //! The positions file: who is in the fleet, and where.
 
-use std::{collections::BTreeMap, ops::Range, path::Path};
+use std::{collections::BTreeMap, fs::File, io::Read, ops::Range, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
@@ -29,11 +29,13 @@ pub struct Chart {
 
 impl Chart {
     pub fn load(path: &Path) -> Result<Self> {
-        let read = || {
-            let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_path(path)?;
-            Self::new(reader.deserialize().collect::<Result<_, _>>()?)
-        };
+        let read = || Self::read(File::open(path)?);
         read().with_context(|| format!("cannot read positions (name,x,y,group) from {}", path.display()))
+    }
+
+    pub fn read(csv: impl Read) -> Result<Self> {
+        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(csv);
+        Self::new(reader.deserialize().collect::<Result<_, _>>()?)
     }
 
     pub fn new(mut places: Vec<Place>) -> Result<Self> {

@@ -31,6 +31,9 @@ pub struct Scenario {
     pub warm_up: Span,
     /// Counted from time zero, which is the end of the warm-up.
     pub limit: Span,
+    /// How long the fleet must stay settled for the run to end before its limit.
+    #[serde(default = "default_settled_for")]
+    pub settled_for: Span,
     pub fleet: FleetSettings,
     #[serde(default)]
     pub radio: RadioSettings,
@@ -72,6 +75,10 @@ fn default_seed() -> u64 {
 
 fn default_warm_up() -> Span {
     Span(2 * MINUTE)
+}
+
+fn default_settled_for() -> Span {
+    Span(MINUTE)
 }
 
 fn default_disk() -> ByteRate {

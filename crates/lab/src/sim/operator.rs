@@ -29,7 +29,7 @@ pub(super) struct Operator {
 
 impl Operator {
     pub fn new(scenario: &Scenario, factory: &Model, math: &dyn Math) -> Result<Self> {
-        let (seed, chart, factory) = (scenario.seed, &scenario.chart, as_file(factory));
+        let (seed, chart, factory) = (scenario.seed, &scenario.chart, factory.as_file());
         let (root, release_key, rollout_key) = (key(seed, SHORE), key(seed, SHORE), key(seed, SHORE));
         let charter = Charter {
             root: root.public(),
@@ -69,7 +69,7 @@ impl Operator {
         model: &Model,
         radio: Radio,
     ) -> Result<(Release, Bundle)> {
-        let (base, files) = (shore::base_for(&self.ledger, version, Some(base))?, as_file(model));
+        let (base, files) = (shore::base_for(&self.ledger, version, Some(base))?, model.as_file());
         let Packed { model, delta, chunks } =
             pack(base, self.model(base.version), &files, |len| radio.cut(len), |_, _| {})?;
         let manifest = Manifest { version, epoch: Epoch::FIRST, model, delta: Some(delta) };
@@ -104,8 +104,4 @@ fn bundle(record: Verified<Record>) -> Bundle {
 
 fn key<R: Role>(seed: u64, station: Station) -> Secret<R> {
     Secret::from_seed(dice(seed, R::NAME, station as u64).random())
-}
-
-fn as_file(model: &Model) -> MemoryModel {
-    MemoryModel::single("model.bin", model.blocks().to_vec())
 }

@@ -1,0 +1,208 @@
+//! Checks the daemons' word against what they send and what is on their disks.
+//!
+//! Disks are read on a thread of their own, a moment after the claim, and never written to. The page cache
+//! hides whether a file was synced: only the simulator can tell that.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc, RwLock,
+        mpsc::{Receiver, Sender, channel},
+    },
+    thread,
+};
+
+use anyhow::Result;
+use bytes::Bytes;
+use driftnet_node::Frame;
+use driftnet_release::{Direct, FrameKey, Index, Part, Release};
+use driftnet_store::{chunk_file, version_folder};
+
+use super::{radio::Sent, stand_in::hash_file};
+use crate::{
+    history::Happening,
+    model::{MODEL_FILE, Model},
+    scenario::{FACTORY, Station, Version},
+    units::Micros,
+    witness::Codewords,
+};
+
+pub type Finding = (Micros, Station, Happening);
+
+const UNPOISONED: &str = "nothing panics while it holds the lock";
+
+pub struct Audit {
+    published: Arc<RwLock<Published>>,
+    /// For each station, the versions that it has loaded and not heard a rollback for.
+    good: Vec<BTreeSet<Version>>,
+    found: Sender<Finding>,
+    findings: Receiver<Finding>,
+    inspector: Option<(Sender<Check>, thread::JoinHandle<()>)>,
+}
+
+/// What was really published.
+pub struct Truth {
+    release: Release,
+    delta: Vec<Bytes>,
+    index: Bytes,
+    model: Model,
+}
+
+impl Truth {
+    pub fn new(release: &Release, delta: Vec<Bytes>, model: &Model) -> Result<Self> {
+        let index = Index::of(&model.as_file(), &Direct)?.bytes().clone();
+        Ok(Self { release: release.clone(), delta, index, model: model.clone() })
+    }
+}
+
+#[derive(Default)]
+struct Published {
+    codewords: Codewords,
+    releases: BTreeMap<Version, Arc<Truth>>,
+    rolled_back: BTreeSet<Version>,
+}
+
+type Check = (Micros, Station, Claim);
+
+enum Claim {
+    Delta(Version),
+    /// At least one of these versions is whole.
+    Fallback(BTreeSet<Version>),
+}
+
+impl Audit {
+    /// `data` is each station's data folder.
+    pub fn start(data: Vec<PathBuf>) -> io::Result<Self> {
+        let (published, (claims, inbox), (found, findings)) = (Arc::default(), channel(), channel());
+        let good = vec![BTreeSet::from([FACTORY]); data.len()];
+        let mut inspector = Inspector { published: Arc::clone(&published), hashes: BTreeMap::new() };
+        let report = found.clone();
+        let inspector = thread::Builder::new().name("audit".into()).spawn(move || {
+            for (at, station, claim) in inbox {
+                let data: &PathBuf = &data[station];
+                if inspector
+                    .refute(data, claim)
+                    .is_some_and(|fault| report.send((at, station, fault)).is_err())
+                {
+                    return;
+                }
+            }
+        })?;
+        Ok(Self { published, good, found, findings, inspector: Some((claims, inspector)) })
+    }
+
+    pub fn publish(&self, truth: Truth) {
+        let Truth { release, delta, index, model } = &truth;
+        let mut published = self.published.write().expect(UNPOISONED);
+        published.codewords.add(release, Part::Delta, delta.iter().cloned());
+        published.codewords.add(release, Part::Index, [index.clone()]);
+        published.codewords.add(release, Part::Model, model.blocks().iter().cloned());
+        published.releases.insert(release.version.0, Arc::new(truth));
+    }
+
+    pub fn roll_back(&self, version: Version) {
+        self.published.write().expect(UNPOISONED).rolled_back.insert(version);
+    }
+
+    /// Something to show every datagram to. It reports a station's first wrong symbol of each version.
+    pub fn wiretap(&self, key: FrameKey) -> impl FnMut(&Sent) + Clone + Send + use<> {
+        let (published, found, mut caught) = (self.published.clone(), self.found.clone(), BTreeSet::new());
+        move |sent| {
+            let Ok(frame) = Frame::open(&key, &sent.datagram) else { return };
+            let fault = published.read().expect(UNPOISONED).codewords.check(&frame, &Direct);
+            if let Some(Happening::SentBad { version }) = fault
+                && caught.insert((sent.from, version))
+            {
+                // Nobody is listening only if the run has been abandoned.
+                let _ = found.send((sent.at, sent.from, Happening::SentBad { version }));
+            }
+        }
+    }
+
+    /// Looks at the station's disk if this is a claim about it, or a moment when its fallback could be lost.
+    pub fn note(&mut self, at: Micros, station: Station, event: &Happening) {
+        let good = &mut self.good[station];
+        let claim = match *event {
+            Happening::Delivered { version } => Claim::Delta(version),
+            Happening::Activated { version } => {
+                good.insert(version);
+                Claim::Fallback(good.clone())
+            }
+            Happening::HeardRollback { version } => {
+                good.remove(&version);
+                Claim::Fallback(good.clone())
+            }
+            Happening::Kill => Claim::Fallback(good.clone()),
+            _ => return,
+        };
+        let (claims, _) = self.inspector.as_ref().expect("the audit is not finished");
+        claims.send((at, station, claim)).expect("the inspector does not panic");
+    }
+
+    pub fn findings(&self) -> impl Iterator<Item = Finding> {
+        self.findings.try_iter()
+    }
+
+    /// Waits for the checks that are still to do.
+    pub fn finish(&mut self) -> Vec<Finding> {
+        if let Some((claims, inspector)) = self.inspector.take() {
+            drop(claims);
+            inspector.join().expect("the inspector does not panic");
+        }
+        self.findings().collect()
+    }
+}
+
+struct Inspector {
+    published: Arc<RwLock<Published>>,
+    /// By inode and time of last write, so that a factory model shared by a thousand boats is read once.
+    hashes: BTreeMap<(u64, i64, i64), String>,
+}
+
+impl Inspector {
+    fn refute(&mut self, data: &Path, claim: Claim) -> Option<Happening> {
+        match claim {
+            Claim::Delta(version) => {
+                (!self.holds_delta(data, version)).then_some(Happening::FalseDelivery { version })
+            }
+            Claim::Fallback(good) => {
+                let whole = good.into_iter().any(|version| self.holds_model(data, version).unwrap_or(false));
+                (!whole).then_some(Happening::NoFallback)
+            }
+        }
+    }
+
+    fn truth(&self, version: Version) -> Option<Arc<Truth>> {
+        self.published.read().expect(UNPOISONED).releases.get(&version).cloned()
+    }
+
+    fn holds_delta(&self, data: &Path, version: Version) -> bool {
+        let Some(truth) = self.truth(version) else { return false };
+        (0..).zip(&truth.delta).all(|(number, chunk)| {
+            match fs::read(data.join(chunk_file(&truth.release, Part::Delta, number))) {
+                Ok(bytes) => bytes == *chunk,
+                Err(_) => self.may_be_removed(version),
+            }
+        })
+    }
+
+    /// A boat may have cleared away any delta but the newest live one, in the moment since it spoke.
+    fn may_be_removed(&self, version: Version) -> bool {
+        let published = self.published.read().expect(UNPOISONED);
+        published.rolled_back.contains(&version) || published.releases.keys().next_back() != Some(&version)
+    }
+
+    fn holds_model(&mut self, data: &Path, version: Version) -> io::Result<bool> {
+        let Some(truth) = self.truth(version) else { return Ok(false) };
+        let path = data.join(version_folder(&truth.release)).join(MODEL_FILE);
+        let file = fs::metadata(&path)?;
+        let key = (file.ino(), file.mtime(), file.mtime_nsec());
+        if let Entry::Vacant(unknown) = self.hashes.entry(key) {
+            unknown.insert(hash_file(&path)?);
+        }
+        Ok(self.hashes[&key] == truth.model.hash())
+    }
+}

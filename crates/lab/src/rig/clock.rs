@@ -1,0 +1,56 @@
+//! The run's time. The kernel and the daemons stamp things with the wall clock, which converts to it.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use crate::units::Micros;
+
+/// Counts from the start of the warm-up.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    start: Instant,
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { start: Instant::now() }
+    }
+
+    pub fn now(&self) -> Micros {
+        self.start.elapsed().as_micros() as Micros
+    }
+
+    /// How to read the wall clock's stamps just now. Take a fresh one often: the wall clock may be set.
+    pub fn wall(&self) -> Wall {
+        // A thread that is preempted between the readings would skew every stamp, so it reads again.
+        loop {
+            let (before, wall, after) = (self.now(), wall_clock(), self.now());
+            if after - before <= WALL_ERROR {
+                return Wall { at_start: wall.saturating_sub(after) };
+            }
+        }
+    }
+
+    pub fn until(&self, moment: Micros) -> Duration {
+        Duration::from_micros(moment.saturating_sub(self.now()))
+    }
+}
+
+/// One backoff slot. Three readings of the clock take a hundredth of that.
+const WALL_ERROR: Micros = 20;
+
+#[derive(Clone, Copy)]
+pub struct Wall {
+    at_start: Micros,
+}
+
+impl Wall {
+    /// `stamp` counts from 1970.
+    pub fn moment(self, stamp: Micros) -> Micros {
+        stamp.saturating_sub(self.at_start)
+    }
+}
+
+/// Microseconds since 1970.
+pub fn wall_clock() -> Micros {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as Micros
+}

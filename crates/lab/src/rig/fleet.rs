@@ -1,0 +1,191 @@
+//! The director's [`Fleet`], made of real processes.
+
+use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use driftnet_release::{Content, Trust};
+
+use super::{
+    audit::{Audit, Finding, Truth},
+    clock::Clock,
+    daemon::Daemon,
+    log::Entry,
+    operator::{Operator, Parcel},
+    radio::{Antennas, LiveRadio},
+    stand_in::StandIn,
+    usage::RigFigures,
+};
+use crate::{
+    director::Fleet,
+    history::{Happening, Life},
+    model::Model,
+    radio::Medium,
+    scenario::{SHORE, Scenario, Station, Version},
+    units::{MINUTE, Micros},
+};
+
+/// For a daemon to open its sockets. It takes milliseconds, unless a thousand others are starting too.
+const START_PATIENCE: Micros = MINUTE;
+const START_LOOK_EVERY: Duration = Duration::from_millis(2);
+
+/// Dropping it ends every process and thread.
+pub struct Processes<'a> {
+    scenario: &'a Scenario,
+    pub clock: Clock,
+    daemons: Vec<Daemon>,
+    operator: Operator<'a>,
+    radio: LiveRadio,
+    audit: Audit,
+    trust: Trust,
+    /// Releases that are signed and not yet handed to shore, by version and base.
+    packed: BTreeMap<(Version, Version), (Parcel, Truth)>,
+    /// What has happened and is not in the history yet.
+    news: Vec<Finding>,
+}
+
+impl<'a> Processes<'a> {
+    /// Provisions every station, then starts the clock and the radio. The stations are all down.
+    pub fn new(scenario: &'a Scenario, operator: Operator<'a>, factory: &Model) -> Result<Self> {
+        let stations = scenario.chart.stations();
+        let antennas = Antennas::raise(stations.len()).context("cannot open the radio's sockets")?;
+        operator.provision(factory)?;
+        operator.configure(scenario, &antennas, &StandIn::command_line(scenario)?)?;
+        let daemons =
+            stations.clone().map(|station| Daemon::new(station, &operator)).collect::<Result<_, _>>()?;
+        let audit = Audit::start(stations.map(|station| operator.data(station)).collect())?;
+        let trust = operator.trust()?;
+        audit.publish(Truth::new(trust.factory(), Vec::new(), factory)?);
+        let clock = Clock::start();
+        let radio =
+            LiveRadio::start(scenario, Arc::new(antennas), clock, audit.wiretap(operator.frame_key()?))?;
+        let (packed, news) = Default::default();
+        Ok(Self { scenario, clock, daemons, operator, radio, audit, trust, packed, news })
+    }
+
+    pub fn radio_is_broken(&self) -> bool {
+        self.radio.is_broken()
+    }
+
+    pub fn held_share(&self, station: Station, version: Version) -> f64 {
+        self.daemons[station].holds(version)
+    }
+
+    /// Everything that has happened since the last call.
+    pub fn take_news(&mut self) -> Result<Vec<Finding>> {
+        self.scenario.chart.stations().try_for_each(|station| self.catch_up(station))?;
+        Ok(self.news.drain(..).chain(self.audit.findings()).collect())
+    }
+
+    /// Stops every daemon, and returns the last of the news.
+    pub fn halt(&mut self) -> Result<Vec<Finding>> {
+        // Frozen first, so that none outlives the others by the time that killing them all takes.
+        self.daemons.iter_mut().for_each(|daemon| daemon.set_paused(true));
+        let news = self.take_news()?;
+        self.daemons.iter_mut().for_each(Daemon::kill);
+        Ok(news.into_iter().chain(self.audit.finish()).collect())
+    }
+
+    pub fn into_figures(self) -> Result<RigFigures> {
+        let names =
+            self.scenario.chart.stations().map(|station| self.scenario.chart.name(station).to_owned());
+        Ok(RigFigures::new(self.radio.stop()?, names.zip(self.daemons.iter().map(Daemon::usage)).collect()))
+    }
+
+    fn catch_up(&mut self, station: Station) -> Result<()> {
+        let (daemon, wall) = (&mut self.daemons[station], self.clock.wall());
+        // Before the log is read, so that its last words are in it.
+        let exit = daemon.exited()?;
+        while let Some(Entry { time_us, said }) = daemon.next_entry()? {
+            if let Some(event) = said.happening() {
+                self.audit.note(wall.moment(time_us), station, &event);
+                self.news.push((wall.moment(time_us), station, event));
+            }
+        }
+        if let Some(status) = exit {
+            let reason = format!("{status}; it last said: {}", daemon.last_words());
+            self.news.push((self.clock.now(), station, Happening::Exited { reason }));
+        }
+        Ok(())
+    }
+
+    /// Waits until the station can take a command. One that is down or paused refuses.
+    fn reach(&mut self, station: Station) -> Result<()> {
+        let (name, deadline) = (self.scenario.chart.name(station), self.clock.now() + START_PATIENCE);
+        while self.clock.now() < deadline {
+            self.catch_up(station)?;
+            ensure!(self.daemons[station].is_awake(), "{name} is down or paused");
+            if self.daemons[station].is_listening() {
+                return Ok(());
+            }
+            thread::sleep(START_LOOK_EVERY);
+        }
+        bail!("{name} has not finished starting")
+    }
+}
+
+impl Fleet for Processes<'_> {
+    fn now(&self, _: Micros) -> Micros {
+        self.clock.now()
+    }
+
+    fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T {
+        act(self.radio.model().medium())
+    }
+
+    fn prepare(&mut self, version: Version, base: Version, model: &Model) -> Result<()> {
+        if self.packed.contains_key(&(version, base)) {
+            return Ok(());
+        }
+        self.reach(SHORE)?;
+        let parcel = self.operator.pack(version, base, model)?;
+        let driftnet::Parcel { records, chunks } = self.operator.read(&parcel)?;
+        let manifest = self.trust.verify(records.into_iter().next().context("the parcel is empty")?)?;
+        let Content::Release(release) = &manifest.content else { bail!("the parcel has no manifest") };
+        self.packed.insert((version, base), (parcel, Truth::new(release, chunks, model)?));
+        Ok(())
+    }
+
+    fn publish(&mut self, version: Version, base: Version, _: &Model, _: bool) -> Result<()> {
+        let (parcel, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
+        self.reach(SHORE)?;
+        self.audit.publish(truth);
+        self.operator.import(&parcel, SHORE)
+    }
+
+    fn stage(&mut self, version: Version, percent: f64) -> Result<Vec<Station>> {
+        self.reach(SHORE)?;
+        self.operator.stage(version, percent)
+    }
+
+    fn rollback(&mut self, version: Version, via: Station) -> Result<()> {
+        self.reach(via)?;
+        // Shore knows every release. Without it the operator must go by what the boat knows.
+        let signer = if self.reach(SHORE).is_ok() { SHORE } else { via };
+        let parcel = self.operator.sign_rollback(version, signer)?;
+        self.audit.roll_back(version);
+        self.operator.import(&parcel, via)
+    }
+
+    fn set_life(&mut self, station: Station, from: Life, to: Life) {
+        // A log that cannot be read now cannot be read by `take_news` either, which ends the run.
+        let _ = self.catch_up(station);
+        let daemon = &mut self.daemons[station];
+        match (from, to) {
+            (_, Life::Down) => {
+                daemon.kill();
+                self.audit.note(self.clock.now(), station, &Happening::Kill);
+            }
+            (Life::Down, _) => {
+                if let Err(error) = daemon.start(&self.operator) {
+                    let reason = format!("it could not be started: {error:#}");
+                    self.news.push((self.clock.now(), station, Happening::Exited { reason }));
+                }
+            }
+            _ => daemon.set_paused(to == Life::Paused),
+        }
+    }
+
+    fn holds(&mut self, station: Station, version: Version) -> f64 {
+        self.held_share(station, version)
+    }
+}

@@ -1,0 +1,60 @@
+//! Whether this machine can hold a scenario. Found out before anything starts, not an hour into the run.
+
+use std::{collections::BTreeMap, path::Path};
+
+use anyhow::{Result, ensure};
+use nix::sys::{
+    resource::{Resource, getrlimit, setrlimit},
+    statvfs::statvfs,
+};
+
+use crate::scenario::{Action, Scenario};
+
+/// A station's keys, log and folders, and the room that its store reserves for records.
+const STATION_OVERHEAD: u64 = 2_000_000;
+/// Besides the factory version, a station has built at most its running model, its fallback and the next one.
+const MOST_BUILT: u64 = 3;
+/// An antenna and a log for each station, and these for the radio's threads and the operator's commands.
+const SPARE_FILES: u64 = 256;
+
+pub fn check_space(scenario: &Scenario, folder: &Path) -> Result<()> {
+    let disk = statvfs(folder)?;
+    let (free, needed) = (disk.blocks_available() as f64 * disk.fragment_size() as f64, space(scenario));
+    ensure!(
+        needed <= free,
+        "not enough space: this scenario may need {:.1} GB, and {} has {:.1} GB free; \
+         give --data a folder on a larger disk",
+        needed / 1e9,
+        folder.display(),
+        free / 1e9,
+    );
+    Ok(())
+}
+
+/// An upper bound, in bytes. Stations share the factory model by hard link.
+fn space(scenario: &Scenario) -> f64 {
+    let (boats, model) = (scenario.chart.boats().len() as u64, scenario.fleet.model.0 as f64);
+    let mut staged = BTreeMap::new();
+    for event in &scenario.events {
+        match event.action {
+            Action::Publish { version, .. } => _ = staged.insert(version, 0),
+            Action::Stage { version, percent } => {
+                let included = (boats as f64 * percent / 100.0).ceil() as u64;
+                staged.entry(version).and_modify(|most| *most = included.max(*most));
+            }
+            _ => {}
+        }
+    }
+    let on_boats = staged.values().sum::<u64>().min(boats * MOST_BUILT);
+    // Shore builds every release. The factory model, its parity and the file being published make three more.
+    let models = on_boats + staged.len() as u64 + 3;
+    // Every station holds each delta, and so does the parcel that brings it to shore.
+    models as f64 * model + (boats + 2) as f64 * (scenario.total_delta() + STATION_OVERHEAD) as f64
+}
+
+pub fn raise_file_limit(scenario: &Scenario) -> Result<()> {
+    let needed = 2 * scenario.chart.stations().len() as u64 + SPARE_FILES;
+    let (soft, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    ensure!(needed <= hard, "this fleet needs {needed} open files and `ulimit -Hn` is {hard}; raise it");
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, soft.max(needed), hard)?)
+}

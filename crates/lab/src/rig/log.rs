@@ -1,0 +1,90 @@
+//! A station's log file, which its daemon and its stand-in detector both append to, and the rig follows.
+//!
+//! A file and not a pipe: the rig can be busy without ever blocking a daemon, and `--data` keeps the evidence.
+
+use std::{
+    fs::File,
+    io::{self, BufRead, BufReader},
+    path::{Path, PathBuf},
+};
+
+use driftnet_node::Event;
+use serde::{Deserialize, Serialize};
+
+use crate::{history::Happening, scenario::Version, units::Micros, witness};
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    /// By the writer's own reading of the wall clock.
+    pub time_us: Micros,
+    #[serde(flatten)]
+    pub said: Said,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Said {
+    /// The daemon's sockets are listening.
+    Started,
+    /// The stand-in detector has begun to read a model.
+    Loading { version: Version, pid: i32 },
+    /// It has read the whole model.
+    Running { version: Version, hash: String },
+    #[serde(untagged)]
+    Node(Event),
+}
+
+impl Said {
+    pub fn happening(self) -> Option<Happening> {
+        match self {
+            Self::Started | Self::Loading { .. } => None,
+            Self::Running { version, hash } => Some(Happening::Running { version, hash }),
+            Self::Node(event) => witness::happening(&event),
+        }
+    }
+}
+
+pub struct Log {
+    path: PathBuf,
+    reader: BufReader<File>,
+    /// A line whose end has not been written yet.
+    line: Vec<u8>,
+    /// The last line that was not for programs. If the daemon exits, this is likely to say why.
+    last_words: String,
+}
+
+impl Log {
+    pub fn create(folder: &Path) -> io::Result<Self> {
+        let path = folder.join("log.jsonl");
+        File::create(&path)?;
+        Ok(Self {
+            reader: BufReader::new(File::open(&path)?),
+            path,
+            line: Vec::new(),
+            last_words: String::new(),
+        })
+    }
+
+    pub fn writer(&self) -> io::Result<File> {
+        File::options().append(true).open(&self.path)
+    }
+
+    pub fn last_words(&self) -> &str {
+        &self.last_words
+    }
+
+    /// The next entry that the rig has a use for, among those written so far.
+    pub fn next_entry(&mut self) -> io::Result<Option<Entry>> {
+        while self.reader.read_until(b'\n', &mut self.line)? > 0 && self.line.ends_with(b"\n") {
+            let line = std::mem::take(&mut self.line);
+            if let Ok(entry) = serde_json::from_slice(&line) {
+                return Ok(Some(entry));
+            }
+            let line = String::from_utf8_lossy(&line);
+            if !line.contains(r#""event":"#) && !line.starts_with("note: ") {
+                self.last_words = line.trim().to_owned();
+            }
+        }
+        Ok(None)
+    }
+}

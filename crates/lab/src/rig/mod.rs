@@ -1,0 +1,156 @@
+//! Plays a scenario on real processes: one shipped `driftnet` for each station, behind the lab's radio in
+//! real time. docs/rig.md says how to use it.
+//!
+//! - `operator`, `daemon`, `fleet`: set the stations up and command them, as a person would.
+//! - `radio`: carries their datagrams over loopback.
+//! - `log`, `stand_in`, `audit`: find out what they did.
+
+mod audit;
+mod binary;
+mod clock;
+mod daemon;
+mod fleet;
+mod host;
+mod log;
+mod operator;
+mod radio;
+mod stand_in;
+mod usage;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use anyhow::{Context, Result, ensure};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use self::{fleet::Processes, operator::Operator};
+pub use self::{
+    radio::Lag,
+    stand_in::StandIn,
+    usage::{RigFigures, Usage},
+};
+use crate::{
+    director::{Director, Fleet, Outcome},
+    history::Life,
+    scenario::{Action, FACTORY, Scenario, Station, Version},
+    units::{MILLISECOND, Micros, SECOND},
+};
+
+/// How often the logs are read. Their lines carry their own times, so this only delays a `when`.
+const READ_EVERY: Micros = 20 * MILLISECOND;
+const PROGRESS_EVERY: Micros = 5 * SECOND;
+
+#[derive(clap::Args, Default)]
+pub struct Options {
+    /// An empty or new folder for the stations' data and logs, which is kept [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// The program to run [default: the one beside this one, built if need be]
+    #[arg(long, value_name = "PATH")]
+    driftnet: Option<PathBuf>,
+}
+
+/// A run under way.
+pub struct View<'a> {
+    pub now: Micros,
+    pub director: &'a Director<'a>,
+    fleet: &'a Processes<'a>,
+}
+
+impl View<'_> {
+    pub fn held_share(&self, station: Station, version: Version) -> f64 {
+        self.fleet.held_share(station, version)
+    }
+}
+
+pub fn run(scenario: &Scenario, options: &Options, progress: bool) -> Result<Outcome> {
+    let mut next = 0;
+    let mut outcome = watch(scenario, options, |view| {
+        if progress && view.now >= next {
+            eprintln!("{}", view.director.progress(view.now));
+            next += PROGRESS_EVERY;
+        }
+        Ok(())
+    })?;
+    outcome.report.unmet.extend(outcome.report.rig.as_ref().and_then(|rig| rig.lag.complaint()));
+    Ok(outcome)
+}
+
+/// Shows the run to `watcher` many times a second. The radio's lag is reported, and not judged.
+pub fn watch(
+    scenario: &Scenario,
+    options: &Options,
+    mut watcher: impl FnMut(&View) -> Result<()>,
+) -> Result<Outcome> {
+    host::raise_file_limit(scenario)?;
+    let binary = options.driftnet.clone().map_or_else(binary::find, Ok)?;
+    let interrupted = catch_signals()?;
+    let temporary;
+    let root = match &options.data {
+        Some(folder) => claim(folder)?,
+        None => {
+            temporary = tempfile::Builder::new().prefix("driftnet-rig-").tempdir()?;
+            temporary.path()
+        }
+    };
+    host::check_space(scenario, root)?;
+
+    let mut director = Director::new(scenario);
+    let operator = Operator::new(&binary, root, &scenario.chart)?;
+    let mut fleet = Processes::new(scenario, operator, director.factory())?;
+    scenario.chart.stations().for_each(|station| fleet.set_life(station, Life::Down, Life::Awake));
+    prepare_first_release(scenario, &director, &mut fleet);
+    while !fleet.radio_is_broken() {
+        ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");
+        fleet.take_news()?.into_iter().for_each(|(at, station, event)| director.record(at, station, event));
+        let now = fleet.clock.now();
+        let Some(next) = director.step(now, &mut fleet) else { break };
+        watcher(&View { now, director: &director, fleet: &fleet })?;
+        thread::sleep(fleet.clock.until(next.min(now + READ_EVERY)));
+    }
+    let end = fleet.clock.now();
+    // What the boats do while they are being stopped is no part of the run.
+    for (at, station, event) in fleet.halt()?.into_iter().filter(|&(at, ..)| at <= end) {
+        director.record(at, station, event);
+    }
+    let mut outcome = director.finish(end, &mut fleet);
+    outcome.report.rig = Some(fleet.into_figures()?);
+    Ok(outcome)
+}
+
+/// Packing 600 MB takes seconds, which would put off the events at time zero. Later releases are packed when
+/// they are due, because only then is their base known.
+fn prepare_first_release(scenario: &Scenario, director: &Director, fleet: &mut Processes) {
+    let first = scenario.events.iter().find_map(|event| match event.action {
+        Action::Publish { version, delta, .. } => Some((version, delta)),
+        _ => None,
+    });
+    if let Some((version, delta)) = first {
+        // If shore refuses it will do so again when the event is due, and that goes in the report.
+        let _ = fleet.prepare(version, FACTORY, &director.factory().changed(scenario.seed, version, delta.0));
+    }
+}
+
+fn claim(folder: &Path) -> Result<&Path> {
+    let name = folder.display();
+    fs::create_dir_all(folder).with_context(|| format!("cannot create {name}"))?;
+    ensure!(fs::read_dir(folder)?.next().is_none(), "{name} is not empty; empty it, or give --data another");
+    Ok(folder)
+}
+
+/// The first signal lets the rig remove its folder. A second ends it at once. Its processes end either way.
+fn catch_signals() -> Result<Arc<AtomicBool>> {
+    let interrupted = Arc::new(AtomicBool::new(false));
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    Ok(interrupted)
+}

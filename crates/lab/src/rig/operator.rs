@@ -1,0 +1,175 @@
+//! Sets a fleet up and runs it as an operator would: with the shipped binary's commands and config files.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use driftnet::Group;
+use driftnet_release::{Direct, FrameKey, Trust};
+use driftnet_store::{RealDisk, Store};
+use serde::Deserialize;
+
+use super::radio::Antennas;
+use crate::{
+    model::{MODEL_FILE, Model},
+    scenario::{Chart, RadioKind, SHORE, Scenario, Station, Version},
+};
+
+const FLEET: &str = "fleet";
+const STATIONS: &str = "stations";
+const RELEASE_KEY: &str = "fleet/release.key";
+const ROLLOUT_KEY: &str = "fleet/rollout.key";
+
+pub struct Operator<'a> {
+    binary: PathBuf,
+    /// Every command runs here.
+    root: PathBuf,
+    chart: &'a Chart,
+    /// Every process is in this group, which is killed when it is dropped or the rig dies, by whatever means.
+    group: Group,
+}
+
+impl<'a> Operator<'a> {
+    pub fn new(binary: &Path, root: &Path, chart: &'a Chart) -> Result<Self> {
+        let binary = binary.canonicalize().with_context(|| format!("cannot find {}", binary.display()))?;
+        Ok(Self { binary, root: root.canonicalize()?, chart, group: Group::new()? })
+    }
+
+    pub fn trust(&self) -> Result<Trust> {
+        let factory = RealDisk::new(self.root.join(FLEET).join("factory"));
+        Ok(Store::open(Arc::new(factory), Arc::new(Direct))?.1.trust)
+    }
+
+    pub fn frame_key(&self) -> Result<FrameKey> {
+        Ok(FrameKey::from_text(&fs::read_to_string(self.root.join(FLEET).join("frame.key"))?)?)
+    }
+
+    pub fn folder(&self, station: Station) -> PathBuf {
+        self.root.join(STATIONS).join(self.chart.name(station))
+    }
+
+    pub fn data(&self, station: Station) -> PathBuf {
+        self.folder(station).join("data")
+    }
+
+    /// Boats are enrolled in the chart's order, so a station's index is its number in the fleet.
+    pub fn provision(&self, factory: &Model) -> Result<()> {
+        self.with_file(factory, |file| self.run(&["new-fleet", FLEET, "--model", file]))?;
+        let mut enrol = vec!["enrol", "--fleet", FLEET, "--out", STATIONS, "--link", "--"];
+        enrol.extend(self.chart.boats().map(|boat| self.chart.name(boat)));
+        self.run(&enrol)?;
+        self.run(&["new-shore", "--fleet", FLEET, "--out", &format!("{STATIONS}/shore"), "--link"]).map(drop)
+    }
+
+    pub fn configure(&self, scenario: &Scenario, antennas: &Antennas, activate: &[String]) -> Result<()> {
+        let kind = match scenario.radio.kind {
+            RadioKind::Channel => "channel",
+            RadioKind::Links => "links",
+        };
+        for station in self.chart.stations() {
+            let (rate, activate) = (scenario.radio.nominal_rate().to_string(), activate.to_vec());
+            let bind = antennas.daemon_address(station).to_string();
+            let broadcast = antennas.broadcast_address(station).to_string();
+            let mut config = toml::toml! {
+                [radio]
+                kind = kind
+                rate = rate
+                bind = bind
+                broadcast = broadcast
+                [log]
+                format = "json"
+            };
+            if station != SHORE {
+                config.insert("detector".into(), toml::toml!(activate = activate).into());
+            }
+            fs::write(self.root.join(self.config(station)), config.to_string())?;
+        }
+        Ok(())
+    }
+
+    /// The daemon's log and what its detector commands print both go to `log`.
+    pub fn start(&self, station: Station, log: File) -> Result<Child> {
+        let role = if station == SHORE { "shore" } else { "boat" };
+        let mut command = self.command(&[role, "--config", &self.config(station)]);
+        Ok(self.group.spawn(command.stdout(log.try_clone()?).stderr(log))?)
+    }
+
+    /// Packs and signs a release. Nobody knows of it until the parcel is imported.
+    pub fn pack(&self, version: Version, base: Version, model: &Model) -> Result<Parcel> {
+        let (name, version, base) = (format!("release-{version}"), version.to_string(), base.to_string());
+        self.with_file(model, |file| {
+            let publish = ["publish", file, "--version", &version, "--base", &base];
+            self.run_at(SHORE, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name]].concat())
+        })?;
+        Ok(Parcel(name))
+    }
+
+    pub fn read(&self, Parcel(name): &Parcel) -> Result<driftnet::Parcel> {
+        driftnet::Parcel::from_bytes(&fs::read(self.root.join(name))?)
+    }
+
+    pub fn import(&self, Parcel(name): &Parcel, station: Station) -> Result<()> {
+        self.run_at(station, &["import", name]).map(drop)
+    }
+
+    pub fn stage(&self, version: Version, percent: f64) -> Result<Vec<Station>> {
+        #[derive(Deserialize)]
+        struct Staged {
+            boats: Vec<String>,
+        }
+        let (version, percent) = (version.to_string(), percent.to_string());
+        let json = self.run_at(SHORE, &["stage", &version, "--percent", &percent, "--json"])?;
+        let Staged { boats } = serde_json::from_slice(&json)?;
+        let find = |name: &String| self.chart.find(name).with_context(|| format!("{name} is no boat"));
+        boats.iter().map(find).collect()
+    }
+
+    /// Signs a rollback of a release that `signer` knows. Nobody hears of it until the parcel is imported.
+    pub fn sign_rollback(&self, version: Version, signer: Station) -> Result<Parcel> {
+        let (name, version) = (format!("rollback-{version}"), version.to_string());
+        self.run_at(signer, &["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name])?;
+        Ok(Parcel(name))
+    }
+
+    fn config(&self, station: Station) -> String {
+        format!("{STATIONS}/{}/driftnet.toml", self.chart.name(station))
+    }
+
+    fn with_file<T>(&self, model: &Model, act: impl FnOnce(&str) -> Result<T>) -> Result<T> {
+        let path = self.root.join(MODEL_FILE);
+        let mut file = File::create(&path)?;
+        model.blocks().iter().try_for_each(|block| file.write_all(block))?;
+        let result = act(MODEL_FILE);
+        fs::remove_file(path)?;
+        result
+    }
+
+    fn command(&self, arguments: &[&str]) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).current_dir(&self.root).stdin(Stdio::null());
+        command
+    }
+
+    fn run_at(&self, station: Station, arguments: &[&str]) -> Result<Vec<u8>> {
+        self.run(&[arguments, &["--config", &self.config(station)]].concat())
+    }
+
+    /// Returns what the command printed.
+    fn run(&self, arguments: &[&str]) -> Result<Vec<u8>> {
+        let mut command = self.command(arguments);
+        let child = self.group.spawn(command.stdout(Stdio::piped()).stderr(Stdio::piped()));
+        let output =
+            child.with_context(|| format!("cannot run {}", self.binary.display()))?.wait_with_output()?;
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`driftnet {}` failed: {}", arguments[0], complaint.trim());
+        Ok(output.stdout)
+    }
+}
+
+/// A file of signed records, by its name in the run's folder.
+pub struct Parcel(String);

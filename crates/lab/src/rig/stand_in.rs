@@ -1,0 +1,69 @@
+//! The stand-in for the detector: every boat's `activate` command.
+//!
+//! It opens the model that it is given and hashes it, so the history's `running` lines never rest on the
+//! daemon's word.
+
+use std::{
+    env,
+    fs::File,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    process,
+};
+
+use anyhow::{Context, Result};
+
+use super::{
+    clock::wall_clock,
+    log::{Entry, Said},
+};
+use crate::{
+    model::MODEL_FILE,
+    scenario::{Action, Scenario, Version},
+};
+
+#[derive(clap::Args)]
+pub struct StandIn {
+    /// Fail to load this version
+    #[arg(long)]
+    refuse: Vec<Version>,
+    #[arg(long, env = "DRIFTNET_VERSION")]
+    version: Version,
+    #[arg(long, env = "DRIFTNET_MODEL")]
+    model: PathBuf,
+}
+
+impl StandIn {
+    pub(super) fn command_line(scenario: &Scenario) -> Result<Vec<String>> {
+        let lab = env::current_exe()?.to_str().context("the lab's path is not UTF-8; move it")?.to_owned();
+        let refusals = scenario.events.iter().filter_map(|event| match event.action {
+            Action::Publish { version, starts: Some(false), .. } => Some(format!("--refuse={version}")),
+            _ => None,
+        });
+        Ok([lab, "stand-in".into()].into_iter().chain(refusals).collect())
+    }
+
+    /// Returns whether the model loaded.
+    pub fn load(&self) -> Result<bool> {
+        let version = self.version;
+        say(Said::Loading { version, pid: process::id() as i32 })?;
+        if self.refuse.contains(&version) {
+            return Ok(false);
+        }
+        // A model that is not there is no better than a wrong one, and the checker should hear of both.
+        let hash =
+            hash_file(&self.model.join(MODEL_FILE)).unwrap_or_else(|error| format!("unreadable: {error}"));
+        say(Said::Running { version, hash })?;
+        Ok(true)
+    }
+}
+
+pub fn hash_file(path: &Path) -> io::Result<String> {
+    Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
+}
+
+/// In one write, because the daemon appends to the same file.
+fn say(said: Said) -> io::Result<()> {
+    let line = serde_json::to_string(&Entry { time_us: wall_clock(), said })? + "\n";
+    io::stdout().write_all(line.as_bytes())
+}

@@ -1,0 +1,76 @@
+//! What each daemon cost the machine, as the kernel counted it. Its detector commands are not included.
+
+use std::{collections::BTreeMap, fmt};
+
+use procfs::{ProcResult, process::Process};
+use serde::{Deserialize, Serialize};
+
+use super::radio::Lag;
+
+/// The part of a report that only real processes have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RigFigures {
+    pub lag: Lag,
+    /// Over the boats, figure by figure. Shore is left out.
+    pub median: Usage,
+    pub worst: Usage,
+    pub daemons: BTreeMap<String, Usage>,
+}
+
+/// Over every time that a station's daemon was started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub peak_rss_bytes: u64,
+    pub cpu_s: f64,
+    /// Sent towards the disk, the log included. Always zero on a file system in memory.
+    pub written_bytes: u64,
+}
+
+impl Usage {
+    /// Adds the whole life so far of a process that is about to be killed.
+    pub(super) fn add(&mut self, pid: i32) -> ProcResult<()> {
+        let process = Process::new(pid)?;
+        let stat = process.stat()?;
+        self.cpu_s += (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+        self.peak_rss_bytes = self.peak_rss_bytes.max(process.status()?.vmhwm.unwrap_or(0) * 1024);
+        self.written_bytes += process.io()?.write_bytes;
+        Ok(())
+    }
+
+    /// The `rank`-th smallest of each figure.
+    fn ranked(boats: &mut [Self], rank: usize) -> Self {
+        Self {
+            peak_rss_bytes: boats
+                .select_nth_unstable_by_key(rank, |boat| boat.peak_rss_bytes)
+                .1
+                .peak_rss_bytes,
+            cpu_s: boats.select_nth_unstable_by(rank, |a, b| a.cpu_s.total_cmp(&b.cpu_s)).1.cpu_s,
+            written_bytes: boats.select_nth_unstable_by_key(rank, |boat| boat.written_bytes).1.written_bytes,
+        }
+    }
+}
+
+impl RigFigures {
+    /// Shore comes first.
+    pub(super) fn new(lag: Lag, daemons: Vec<(String, Usage)>) -> Self {
+        let mut boats: Vec<_> = daemons[1..].iter().map(|(_, usage)| *usage).collect();
+        let (middle, last) = (boats.len() / 2, boats.len() - 1);
+        let (median, worst) = (Usage::ranked(&mut boats, middle), Usage::ranked(&mut boats, last));
+        Self { lag, median, worst, daemons: daemons.into_iter().collect() }
+    }
+}
+
+impl fmt::Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (memory, written) = (self.peak_rss_bytes as f64 / 1e6, self.written_bytes as f64 / 1e6);
+        write!(f, "{memory:.0} MB of memory, {:.1} s of CPU, {written:.0} MB written", self.cpu_s)
+    }
+}
+
+impl fmt::Display for RigFigures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Lag { median_ms, p99_ms, worst_ms, .. } = self.lag;
+        write!(f, "median daemon {}; worst {}; ", self.median, self.worst)?;
+        write!(f, "radio late by {median_ms:.2} ms (p99 {p99_ms:.2}, worst {worst_ms:.1})")
+    }
+}

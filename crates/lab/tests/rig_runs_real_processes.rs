@@ -1,0 +1,189 @@
+//! The rig, run as a user runs it, on three boats in a line.
+
+use std::{
+    fs,
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use driftnet_lab::{
+    history::{self, Happening},
+    report::Report,
+};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use procfs::process::{Process, all_processes};
+use tempfile::TempDir;
+
+/// Only so that a broken test ends.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+const FAULTS: &str = r#"
+    event = [
+        { at = "0s", do = "publish", version = 2, delta = "300kB" },
+        { after = "0s", do = "stage", version = 2, percent = 100 },
+        { when = { version = 2, boats = "near", hold = 0.3 }, do = "kill", boats = "near" },
+        { after = "0s", do = "pause", boats = "far" },
+        { after = "500ms", do = "start", boats = "near" },
+        { when = { version = 2, boats = "middle", hold = 1.0 }, do = "resume", boats = "far" },
+        { after = "0s", do = "publish", version = 3, delta = "100kB" },
+        { after = "0s", do = "stage", version = 3, percent = 100 },
+        { when = { version = 3, boats = "far", hold = 1.0 }, do = "rollback", version = 3, via = "far" },
+        { after = "0s", do = "publish", version = 4, delta = "50kB", starts = false },
+        { after = "0s", do = "stage", version = 4, percent = 100 },
+    ]
+    expect = { running = 2, rolled_back = [3], ever_ran_at_most = { version = 4, boats = 0 } }
+"#;
+
+struct Rig {
+    folder: TempDir,
+    child: Child,
+}
+
+impl Rig {
+    fn start(kind: &str, model: &str, events: &str) -> Self {
+        let folder = TempDir::new().unwrap();
+        let positions = "name,x,y,group\nshore,0,0,a\nnear,0.8,0,a\nmiddle,1.6,0,a\nfar,2.4,0,a\n";
+        let scenario = format!(
+            "warm_up = '1s'\nlimit = '8m'\nsettled_for = '1s'\n\
+             fleet = {{ positions = 'line.csv', model = '{model}' }}\n\
+             radio = {{ kind = '{kind}' }}\n{events}"
+        );
+        fs::write(folder.path().join("line.csv"), positions).unwrap();
+        fs::write(folder.path().join("line.toml"), scenario).unwrap();
+        fs::create_dir(folder.path().join("tmp")).unwrap();
+        let child = Command::new(env!("CARGO_BIN_EXE_driftnet-lab"))
+            .args(["rig", "line.toml", "--report", "report.json", "--history", "history.jsonl"])
+            .current_dir(&folder)
+            .env("TMPDIR", folder.path().join("tmp"))
+            .stdout(Stdio::null())
+            .stderr(fs::File::create(folder.path().join("stderr")).unwrap())
+            .spawn()
+            .unwrap();
+        Self { folder, child }
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join(name)).unwrap()
+    }
+
+    fn temporary(&self) -> PathBuf {
+        self.folder.path().canonicalize().unwrap().join("tmp")
+    }
+
+    /// Every process that the rig started, at first or second hand, has inherited its `TMPDIR`.
+    fn processes(&self) -> Vec<Process> {
+        let temporary = self.folder.path().join("tmp").into_os_string();
+        let is_ours = |process: &Process| {
+            process.environ().is_ok_and(|environment| environment.values().any(|value| *value == temporary))
+        };
+        all_processes().unwrap().flatten().filter(is_ours).collect()
+    }
+
+    fn daemons(&self) -> Vec<Process> {
+        let mut processes = self.processes();
+        let is_role = |role: &String| role == "boat" || role == "shore";
+        processes.retain(|process| process.cmdline().is_ok_and(|line| line.get(1).is_some_and(is_role)));
+        processes
+    }
+
+    fn wait_until(&self, what: &str, condition: impl Fn(&Self) -> bool) {
+        let start = Instant::now();
+        while !condition(self) {
+            assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}\n{}", self.read("stderr"));
+            thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    fn wait_for_daemons(&self) {
+        self.wait_until("the daemons run", |rig| {
+            assert!(!rig.read("stderr").contains("error:"), "{}", rig.read("stderr"));
+            rig.daemons().len() == 4
+        });
+    }
+
+    fn report(&mut self) -> Report {
+        self.child.wait().unwrap();
+        serde_json::from_str(&self.read("report.json")).unwrap_or_else(|_| panic!("{}", self.read("stderr")))
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+fn signal(pid: i32, signal: Signal) {
+    kill(Pid::from_raw(pid), signal).unwrap();
+}
+
+fn rides_out_faults_and_a_rollback(kind: &str) {
+    let mut rig = Rig::start(kind, "2MB", FAULTS);
+    let report = rig.report();
+    let figures = report.rig.as_ref().unwrap();
+    // A busy machine may make the radio late, and that is all that it may do.
+    assert_eq!(report.unmet, Vec::from_iter(figures.lag.complaint()), "{report:#?}");
+    assert!(report.violations.is_empty() && report.settled_s.is_some(), "{report:#?}");
+    assert_eq!(rig.child.wait().unwrap().success(), report.passed());
+    assert_eq!(report.release(4).unwrap().delivered, 3);
+    assert!(figures.daemons.values().all(|daemon| daemon.peak_rss_bytes > 0));
+
+    let history = history::read(&rig.read("history.jsonl")).unwrap();
+    let when = |boat: &str, event: Happening| {
+        history.iter().position(|line| line.boat == boat && line.event == event).unwrap()
+    };
+    assert!(when("far", Happening::Resume) < when("far", Happening::Delivered { version: 2 }));
+    let heard = |boat| when(boat, Happening::HeardRollback { version: 3 });
+    assert!(heard("far") < heard("middle") && heard("middle") < heard("shore"));
+    assert_eq!(fs::read_dir(rig.temporary()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_fleet_on_links_rides_out_faults_and_a_rollback() {
+    rides_out_faults_and_a_rollback("links");
+}
+
+#[test]
+fn a_fleet_on_a_channel_rides_out_faults_and_a_rollback() {
+    rides_out_faults_and_a_rollback("channel");
+}
+
+#[test]
+fn nothing_is_left_running_however_the_rig_is_ended() {
+    let events = "event = [{ at = '0s', do = 'pause', boats = 'far' }, { at = '7m', do = 'heal' }]";
+    for ending in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGKILL] {
+        let mut rig = Rig::start("links", "1MB", events);
+        rig.wait_for_daemons();
+        let is_paused = |daemon: &Process| daemon.stat().is_ok_and(|stat| stat.state == 'T');
+        rig.wait_until("a boat is paused", |rig| rig.daemons().iter().any(is_paused));
+        signal(rig.child.id() as i32, ending);
+        assert!(!rig.child.wait().unwrap().success());
+        rig.wait_until("nothing is left", |rig| rig.processes().is_empty());
+        assert!(ending == Signal::SIGKILL || fs::read_dir(rig.temporary()).unwrap().count() == 0);
+    }
+}
+
+#[test]
+fn a_daemon_that_exits_unasked_is_a_violation() {
+    // The run cannot end until `far` holds the delta, so it cannot end before the test has acted.
+    let events = "event = [{ at = '0s', do = 'publish', version = 2, delta = '100MB' }]";
+    let mut rig = Rig::start("links", "100MB", events);
+    rig.wait_for_daemons();
+    let is_boat = |daemon: &Process| daemon.cmdline().unwrap()[1] == "boat";
+    rig.daemons().into_iter().filter(is_boat).for_each(|boat| signal(boat.pid, Signal::SIGKILL));
+    let violations = rig.report().violations;
+    assert!(violations.len() == 3 && violations.iter().all(|fault| fault.what.contains("exited unasked")));
+}
+
+#[test]
+fn a_scenario_that_the_disk_cannot_hold_is_refused_before_anything_starts() {
+    let mut rig = Rig::start("links", "900000000GB", "");
+    assert_eq!(rig.child.wait().unwrap().code(), Some(1));
+    assert!(rig.read("stderr").contains("not enough space"), "{}", rig.read("stderr"));
+}
