@@ -4,7 +4,7 @@
 
 use std::{
     fs::File,
-    io::{self, BufWriter, Read},
+    io::{self, Read, Write},
     net::Shutdown,
     os::{fd::AsRawFd, unix::net::UnixStream},
     path::{Path, PathBuf},
@@ -20,16 +20,21 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Parcel, config::Config, report::Report};
 
 /// A delta this large would take over an hour on the air at 2 Mbps.
-const MAX_MESSAGE: u64 = 1 << 30;
+const MAX_MESSAGE: usize = 1 << 30;
 /// Time to sync the largest delta on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
+const MISMATCH: &str = "the station runs another version of driftnet; restart it";
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Status,
     Records,
-    Stage { version: Version, percent: f64 },
-    Submit(Parcel),
+    Stage {
+        version: Version,
+        percent: f64,
+    },
+    /// With a [`Parcel`] attached.
+    Submit,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,18 +59,20 @@ pub fn socket_path(data: &File) -> PathBuf {
     format!("/proc/self/fd/{}/control.sock", data.as_raw_fd()).into()
 }
 
-pub fn send(stream: &UnixStream, message: &impl Serialize) -> Result<()> {
-    postcard::to_io(message, BufWriter::new(stream))?;
+pub fn send(mut stream: &UnixStream, message: &impl Serialize, attachment: &[u8]) -> Result<()> {
+    stream.write_all(&postcard::to_stdvec(message)?)?;
+    stream.write_all(attachment)?;
     Ok(stream.shutdown(Shutdown::Write)?)
 }
 
-pub fn receive<T: DeserializeOwned>(stream: &UnixStream) -> Result<T> {
+/// The message and its attachment.
+pub fn receive<T: DeserializeOwned>(stream: &UnixStream) -> Result<(T, Bytes)> {
     let mut bytes = Vec::new();
-    stream.take(MAX_MESSAGE).read_to_end(&mut bytes)?;
+    stream.take(MAX_MESSAGE as u64).read_to_end(&mut bytes)?;
     ensure!(!bytes.is_empty(), "the connection was closed");
-    postcard::from_bytes(&bytes)
-        .ok()
-        .context("the message is over 1 GiB, or from another version of driftnet")
+    let bytes = Bytes::from(bytes);
+    let (message, attachment) = postcard::take_from_bytes(&bytes).ok().context(MISMATCH)?;
+    Ok((message, bytes.slice_ref(attachment)))
 }
 
 /// The command's end of the socket.
@@ -79,12 +86,12 @@ impl<'a> Client<'a> {
     }
 
     pub fn status(&self) -> Result<Report> {
-        let Reply::Status { name, status } = self.ask(&Request::Status)? else { bail!(MISMATCH) };
+        let Reply::Status { name, status } = self.ask(&Request::Status, &[])? else { bail!(MISMATCH) };
         Ok(Report { name, status })
     }
 
     pub fn ledger(&self) -> Result<Ledger> {
-        let Reply::Records { charter, records } = self.ask(&Request::Records)? else { bail!(MISMATCH) };
+        let Reply::Records { charter, records } = self.ask(&Request::Records, &[])? else { bail!(MISMATCH) };
         let mut ledger = Ledger::new(Trust::from_bytes(charter)?);
         for record in records {
             ledger.insert(ledger.trust().verify(record)?);
@@ -93,21 +100,27 @@ impl<'a> Client<'a> {
     }
 
     pub fn stage(&self, version: Version, percent: f64) -> Result<Vec<String>> {
-        let Reply::Staged(boats) = self.ask(&Request::Stage { version, percent })? else { bail!(MISMATCH) };
+        let Reply::Staged(boats) = self.ask(&Request::Stage { version, percent }, &[])? else {
+            bail!(MISMATCH)
+        };
         Ok(boats)
     }
 
-    pub fn submit(&self, parcel: Parcel) -> Result<()> {
-        let Reply::Submitted = self.ask(&Request::Submit(parcel))? else { bail!(MISMATCH) };
+    pub fn submit(&self, parcel: &Parcel) -> Result<()> {
+        ensure!(
+            parcel.0.len() < MAX_MESSAGE,
+            "a station takes no delta over 1 GiB; publish a smaller change"
+        );
+        let Reply::Submitted = self.ask(&Request::Submit, &parcel.0)? else { bail!(MISMATCH) };
         Ok(())
     }
 
-    fn ask(&self, request: &Request) -> Result<Reply> {
+    fn ask(&self, request: &Request, attachment: &[u8]) -> Result<Reply> {
         let stream = self.connect()?;
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        let reply = send(&stream, request).and_then(|()| receive(&stream));
-        match reply.context("the station did not confirm; see with `driftnet status` what took effect")? {
+        let reply = send(&stream, request, attachment).and_then(|()| receive(&stream));
+        match reply.context("the station did not confirm; see with `driftnet status` what took effect")?.0 {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),
         }
@@ -126,5 +139,3 @@ impl<'a> Client<'a> {
         })
     }
 }
-
-const MISMATCH: &str = "the station runs another version of driftnet; restart it";

@@ -1,51 +1,43 @@
-//! Signed records on their way to a station by hand: over the control socket, or in a file.
+//! A signed record on its way to a station by hand: over the control socket, or in a file.
+//!
+//! It is `label ‖ the record's length ‖ the record`, and after a manifest, the whole delta.
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet_node::Bundle;
-use driftnet_release::{Chunk, Content, Direct, Trust};
-use serde::{Deserialize, Serialize};
+use driftnet_release::{Chunk, Content, Direct, Record, Trust, Verified};
 
 const LABEL: &[u8] = b"driftnet parcel 1\n";
+const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
 
 /// Nothing in a parcel is believed until [`Parcel::verify`] has passed it.
-#[derive(Serialize, Deserialize)]
-pub struct Parcel {
-    pub records: Vec<Bytes>,
-    /// The whole delta of the manifest among the records, if there is one.
-    pub chunks: Vec<Bytes>,
-}
+pub struct Parcel(pub Bytes);
 
 impl Parcel {
-    pub fn to_bytes(&self) -> Vec<u8> {
-        postcard::to_extend(self, LABEL.to_vec()).expect("a Vec always has room")
+    pub fn new(record: &Verified<Record>, delta: &[Verified<Chunk>]) -> Self {
+        let record: &[u8] = &record.bytes;
+        let mut bytes = postcard::to_extend(record, LABEL.to_vec()).expect("a Vec always has room");
+        delta.iter().for_each(|chunk| bytes.extend_from_slice(&chunk.bytes));
+        Self(bytes.into())
     }
 
-    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let body =
-            bytes.strip_prefix(LABEL).context("it was not written by `publish --out` or `rollback --out`")?;
-        postcard::from_bytes(body).ok().context("it is damaged or cut short; copy it again")
-    }
-
-    pub fn verify(self, trust: &Trust) -> Result<Bundle> {
-        let records = self.records.into_iter().map(|record| trust.verify(record));
-        let records: Vec<_> = records.collect::<Result<_, _>>().context("the station refuses the record")?;
-        let hashes: Vec<_> = records
-            .iter()
-            .filter_map(|record| match &record.content {
-                Content::Release(release) => release.delta.as_ref(),
-                _ => None,
-            })
-            .flat_map(|delta| &delta.chunks)
-            .collect();
-        ensure!(
-            hashes.len() == self.chunks.len(),
-            "the parcel does not hold the whole delta; publish it again"
-        );
-        let chunks =
-            self.chunks.into_iter().zip(hashes).map(|(chunk, &hash)| Chunk::verify(chunk, hash, &Direct));
-        let chunks =
-            chunks.collect::<Result<_, _>>().context("the delta is damaged; copy or publish it again")?;
-        Ok(Bundle { records, chunks })
+    /// The chunks share the parcel's memory, which so returns to the system in one piece once they are saved.
+    /// The record is copied, because it stays.
+    pub fn verify(&self, trust: &Trust) -> Result<Bundle> {
+        let body = self.0.strip_prefix(LABEL);
+        let body = body.context("it was not written by `publish --out` or `rollback --out`")?;
+        let (record, rest) = postcard::take_from_bytes::<&[u8]>(body).ok().context(CUT_SHORT)?;
+        let record =
+            trust.verify(Bytes::copy_from_slice(record)).context("the station refuses the record")?;
+        let mut chunks = Vec::new();
+        if let Content::Release(release) = &record.content
+            && let Some(delta) = &release.delta
+        {
+            ensure!(rest.len() as u64 == delta.len, CUT_SHORT);
+            for (bytes, &hash) in rest.chunks(delta.cut.chunk_size as usize).zip(&delta.chunks) {
+                chunks.push(Chunk::verify(self.0.slice_ref(bytes), hash, &Direct).context(CUT_SHORT)?);
+            }
+        }
+        Ok(Bundle { records: vec![record], chunks })
     }
 }

@@ -12,8 +12,8 @@ use crate::Symbol;
 pub const SYMBOL_SIZE: usize = 1436;
 
 /// The coder's work space is the whole code, up to 23 MB. Columns are independent, so it takes this many
-/// bytes of every symbol at a time. A multiple of the library's 64-byte lanes.
-const STRIPE: usize = 384;
+/// bytes of every symbol at a time. A multiple of the library's 64-byte lanes; twice this cost a relay 2 MB more.
+const STRIPE: usize = 192;
 
 const FITS: &str = "a manifest's limits keep the code within the library's";
 

@@ -70,8 +70,7 @@ impl Publish {
             Manifest { version, epoch: Epoch::FIRST, model: packed.model, delta: Some(packed.delta) };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
 
-        let chunks = packed.chunks.into_iter().map(|chunk| chunk.bytes.clone()).collect();
-        self.destination.deliver(Parcel { records: vec![record.bytes.clone()], chunks }, &station)?;
+        self.destination.deliver(&Parcel::new(&record, &packed.chunks), &station)?;
         self.format.print(&published)
     }
 }

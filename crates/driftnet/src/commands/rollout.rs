@@ -73,8 +73,7 @@ impl Rollback {
         let key = identity::read_key(&path, &ledger.trust().charter().rollout)
             .context("a rollback needs the rollout key; name it with --key")?;
         let record = shore::rollback(&key, &ledger, Version(self.version))?;
-        self.destination
-            .deliver(Parcel { records: vec![record.bytes.clone()], chunks: Vec::new() }, &station)?;
+        self.destination.deliver(&Parcel::new(&record, &[]), &station)?;
         say(format_args!(
             "Signed the rollback of version {}. Each boat reverts as it hears of it.",
             self.version

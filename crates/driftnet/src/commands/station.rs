@@ -17,9 +17,9 @@ pub struct Destination {
 }
 
 impl Destination {
-    pub fn deliver(&self, parcel: Parcel, station: &Client) -> Result<()> {
+    pub fn deliver(&self, parcel: &Parcel, station: &Client) -> Result<()> {
         let Some(path) = &self.out else { return station.submit(parcel) };
-        files::create(path, &parcel.to_bytes(), files::SECRET)?;
+        files::create(path, &parcel.0, files::SECRET)?;
         eprintln!("No station has this until `driftnet import {}`.", path.display());
         Ok(())
     }
@@ -35,8 +35,8 @@ pub struct Import {
 impl Import {
     pub fn run(self) -> Result<()> {
         let name = || format!("cannot import {}", self.file.display());
-        let parcel = Parcel::from_bytes(&fs::read(&self.file).with_context(name)?).with_context(name)?;
-        Client::new(&self.station.config()?).submit(parcel).with_context(name)?;
+        let parcel = Parcel(fs::read(&self.file).with_context(name)?.into());
+        Client::new(&self.station.config()?).submit(&parcel).with_context(name)?;
         say("The station has saved it, and is passing it on.")
     }
 }

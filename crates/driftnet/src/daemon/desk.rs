@@ -18,6 +18,7 @@ use driftnet_release::{Trust, Version};
 
 use super::inbox::{Letter, Post};
 use crate::{
+    Parcel,
     control::{self, Reply, Request},
     files,
 };
@@ -83,7 +84,7 @@ impl Clerk {
                 continue;
             };
             let reply = self.serve(&stream).unwrap_or_else(|error| Reply::Refused(format!("{error:#}")));
-            if let Err(error) = control::send(&stream, &reply) {
+            if let Err(error) = control::send(&stream, &reply, &[]) {
                 tracing::debug!(%error, "a command left before its reply");
             }
         }
@@ -92,11 +93,12 @@ impl Clerk {
     fn serve(&self, stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        let errand = match control::receive(stream)? {
+        let (request, attachment) = control::receive(stream)?;
+        let errand = match request {
             Request::Status => Errand::Status,
             Request::Records => Errand::Records,
             Request::Stage { version, percent } => Errand::Stage { version, percent },
-            Request::Submit(parcel) => Errand::Submit(parcel.verify(&self.trust)?),
+            Request::Submit => Errand::Submit(Parcel(attachment).verify(&self.trust)?),
         };
         let (caller, reply) = mpsc::sync_channel(1);
         self.post.send(Letter::Operator(Call { errand, caller: Caller(caller) }));

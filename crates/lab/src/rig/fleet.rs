@@ -138,8 +138,9 @@ impl Fleet for Processes<'_> {
         }
         self.reach(SHORE)?;
         let parcel = self.operator.pack(version, base, model)?;
-        let driftnet::Parcel { records, chunks } = self.operator.read(&parcel)?;
-        let manifest = self.trust.verify(records.into_iter().next().context("the parcel is empty")?)?;
+        let bundle = self.operator.read(&parcel)?.verify(&self.trust)?;
+        let manifest = bundle.records.first().context("the parcel is empty")?;
+        let chunks = bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
         let Content::Release(release) = &manifest.content else { bail!("the parcel has no manifest") };
         self.packed.insert((version, base), (parcel, Truth::new(release, chunks, model)?));
         Ok(())

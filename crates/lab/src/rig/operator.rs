@@ -110,7 +110,7 @@ impl<'a> Operator<'a> {
     }
 
     pub fn read(&self, Parcel(name): &Parcel) -> Result<driftnet::Parcel> {
-        driftnet::Parcel::from_bytes(&fs::read(self.root.join(name))?)
+        Ok(driftnet::Parcel(fs::read(self.root.join(name))?.into()))
     }
 
     pub fn import(&self, Parcel(name): &Parcel, station: Station) -> Result<()> {
