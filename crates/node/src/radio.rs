@@ -11,6 +11,12 @@ const DATAGRAM_OVERHEAD: u64 = 28;
 const FRAME_GAP: Duration = Duration::from_micros(100);
 const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
+/// Symbols in a chunk, for each root of the symbols in the delta: 64 and 760 for 45 MB.
+const LINKS_CHUNK: f64 = 0.36;
+const CHANNEL_CHUNK: f64 = 4.3;
+const FEWEST_SYMBOLS: f64 = 36.0;
+const MOST_SYMBOLS: f64 = 1024.0;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RadioKind {
@@ -40,10 +46,10 @@ impl Radio {
     pub fn cut(&self, delta_len: u64) -> Cut {
         let symbols = delta_len.div_ceil(SYMBOL_SIZE as u64).max(1);
         let (per_root, expansion) = match self.kind {
-            RadioKind::Links => (0.36, 4),
-            RadioKind::Channel => (4.3, 8),
+            RadioKind::Links => (LINKS_CHUNK, 4),
+            RadioKind::Channel => (CHANNEL_CHUNK, 8),
         };
-        let per_chunk = ((symbols as f64).sqrt() * per_root).clamp(32.0, 1024.0) as u64;
+        let per_chunk = ((symbols as f64).sqrt() * per_root).clamp(FEWEST_SYMBOLS, MOST_SYMBOLS) as u64;
         let even = symbols.div_ceil(symbols.div_ceil(per_chunk));
         Cut { chunk_size: even as u32 * SYMBOL_SIZE as u32, expansion }
     }

@@ -17,16 +17,16 @@ use crate::{
 /// While one download waits for an answer, another keeps the radio busy.
 const AT_ONCE: usize = 3;
 /// Symbols granted and not yet seen: a round trip's worth at 2 Mbps, with room for a lost grant.
-const WINDOW: u32 = 20;
+const WINDOW: u32 = 14;
 /// A grant is renewed after this many symbols.
-const RENEW_EVERY: u32 = 6;
+const RENEW_EVERY: u32 = 4;
 /// Symbols granted for each one that is missing. Too few costs a round trip, too many wastes air.
 const MARGIN: f64 = 1.2;
 /// Silence for this long means that the grant, or the rest of the window, was lost.
-const PATIENCE: Duration = millis(150);
+const PATIENCE: Duration = millis(180);
 const TRIES: u8 = 8;
 /// How long to leave alone a provider that is busy, and one that does not answer.
-const BUSY_FOR: Duration = millis(600);
+const BUSY_FOR: Duration = millis(1200);
 const DEAF_FOR: Duration = seconds(5);
 /// How soon to look for a provider again, having found none.
 const LOOK_EVERY: Duration = millis(100);
@@ -131,7 +131,7 @@ impl Downloads {
                 |chunk| self.active.iter().all(|d| d.chunk != chunk) && cargo.missing(chunk) > 0;
             let Some((provider, chunk)) = swarm.choose(io, cargo, boat_is_free, chunk_is_free) else {
                 if cargo.wanted().next().is_some() {
-                    self.look_at = io.now + BUSY_FOR / 2;
+                    self.look_at = io.now + LOOK_EVERY * 3;
                 }
                 return;
             };

@@ -17,7 +17,7 @@ const AT_ONCE: usize = 3;
 /// No grant is believed beyond this.
 const MAX_WINDOW: u32 = 32;
 /// An upload with nothing granted for this long is over: its `Enough` was lost.
-const IDLE: Duration = millis(250);
+const IDLE: Duration = millis(400);
 /// How far ahead of the air to fill the radio's queue, so that it can pass over a receiver that is busy.
 const LEAD: Duration = millis(8);
 
@@ -45,7 +45,9 @@ impl Uploads {
         if let Some(upload) = self.active.iter_mut().find(|upload| upload.to == to) {
             upload.granted = upload.granted.start.max(granted.start)..granted.end;
             upload.active_at = io.now;
-        } else if self.active.len() < AT_ONCE && cargo.offers(chunk) {
+        } else if self.active.iter().filter(|upload| !upload.granted.is_empty()).count() < AT_ONCE
+            && cargo.offers(chunk)
+        {
             self.active.push(Upload { to, chunk, granted, active_at: io.now });
         } else {
             io.send(Some(to), &[Message::Busy(chunk)]);
