@@ -82,6 +82,9 @@ fn check(disk: MemoryDisk, confirmed: usize) {
     );
 
     let (store, contents) = open(disk.clone()).unwrap();
+    // What a restart reports must outlast a power cut, even if a killed process left it unsynced.
+    let (_, lasting) = open(Arc::new(disk.synced(NOW))).unwrap();
+    assert_eq!(format!("{lasting:?}"), format!("{contents:?}"));
     run_all(&store, contents.built.iter().cloned().map(Job::Verify));
     for (release, held) in &contents.deltas {
         let chunk = |number| ChunkRef { release: release.clone(), part: Part::Delta, number };
@@ -228,6 +231,26 @@ fn a_rollback_needs_no_space() {
     run_all(&store, reverting.iter().cloned());
     assert!(matches!(outcome(store.run(receive(&THIRD, Part::Delta, 0))), Err(JobError::Disk(_))));
     check(disk.synced(NOW), LIFE.len());
+}
+
+#[test]
+fn room_for_records_outlasts_a_power_cut() {
+    let disk = Arc::new(provisioned());
+    open(disk.clone()).unwrap();
+    let disk = Arc::new(disk.synced(NOW));
+    disk.set_full(true);
+    run_all(&open(disk).unwrap().0, [Job::SaveRecords(vec![FLEET.rollback(&SECOND.release)])]);
+}
+
+#[test]
+fn a_mend_that_is_confirmed_on_a_retry_is_synced() {
+    let disk = provisioned();
+    disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();
+    at_every_step(&disk, 1, ErrorKind::Other, |faulty, _| {
+        let Ok((store, _)) = open(faulty.clone()) else { return };
+        assert!((0..2).any(|_| outcome(store.run(build(&FLEET.factory, None))).is_ok()));
+        assert!(faulty.inner.has_fallback(NOW, |_| true));
+    });
 }
 
 #[test]

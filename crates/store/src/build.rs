@@ -19,11 +19,8 @@ use crate::{
 
 impl Store {
     pub(crate) fn build(&self, release: &Release, base: Option<&Release>) -> Result<(), JobError> {
-        let built = if self.verify(release).is_ok() {
-            self.install(release, |_| Ok(()))
-        } else {
-            self.write_version(release, base)
-        };
+        let whole = self.verify(release).is_ok();
+        let built = if whole { self.adopt(release) } else { self.write_version(release, base) };
         match built {
             Ok(()) => {
                 or_later(self.remove_chunks(release, &[Part::Model]));
@@ -36,6 +33,17 @@ impl Store {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// The folder is whole, but a job that failed or was killed may have left its names unsynced.
+    fn adopt(&self, release: &Release) -> Result<(), JobError> {
+        let index = self.index_or_rescan(release)?;
+        self.install(release, |exists| {
+            if !exists {
+                return Err(io::ErrorKind::NotFound.into());
+            }
+            fill_folder(&*self.disk, &version_folder(release), index.files(), |_, _| Ok(()))
+        })
     }
 
     fn write_version(&self, release: &Release, base: Option<&Release>) -> Result<(), JobError> {
