@@ -11,7 +11,7 @@ use crate::{BLOCK_SIZE, Math};
 pub(super) const MAX_RECIPE_SIZE: u32 = BLOCK_SIZE as u32 + 1024;
 
 /// See journal/06-deltas.md for what other levels cost and save.
-const ZSTD_LEVEL: i32 = 3;
+const ZSTD_LEVEL: i32 = 9;
 
 /// New kinds of step go at the end. A boat that does not know one fetches that block whole.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
