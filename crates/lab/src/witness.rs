@@ -46,8 +46,10 @@ impl Codewords {
 
     /// `sent_bad`, if the frame carries a symbol that is not the true one. A symbol of nothing that was
     /// ever published counts as version 0.
-    pub fn check(&self, frame: &Frame, math: &dyn Math) -> Option<Happening> {
-        let Body::Symbol(chunk, symbol) = &frame.body else { return None };
+    ///
+    /// A true symbol is left pointing at the one shared copy of its bytes, for those who keep the frame.
+    pub fn check(&self, frame: &mut Frame, math: &dyn Math) -> Option<Happening> {
+        let Body::Symbol(chunk, symbol) = &mut frame.body else { return None };
         let Some((version, codewords)) = self.streams.get(&chunk.stream) else {
             return Some(Happening::SentBad { version: 0 });
         };
@@ -56,6 +58,10 @@ impl Codewords {
                 .get_or_init(|| math.encode(*code, chunk, 0..code.length()))
                 .get(usize::from(symbol.number))
         });
-        (truth != Some(symbol)).then_some(Happening::SentBad { version: *version })
+        let Some(truth) = truth.filter(|&truth| truth == symbol) else {
+            return Some(Happening::SentBad { version: *version });
+        };
+        symbol.clone_from(truth);
+        None
     }
 }

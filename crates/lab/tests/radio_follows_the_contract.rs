@@ -6,9 +6,9 @@ use driftnet_lab::{
     units::{HOUR, MILLISECOND, MINUTE, Micros, SECOND},
 };
 
-type TestRadio = Radio<&'static [u8]>;
+type TestRadio = Radio<()>;
 
-const FULL: &[u8] = &[0; MAX_DATAGRAM];
+const FULL: usize = MAX_DATAGRAM;
 /// Of a full frame, with the default rate and preamble.
 const AIRTIME: Micros = 6100;
 const IDEAL: &str = "loss = 0.0\nlatency = '0s'\njitter = '0s'";
@@ -36,7 +36,7 @@ fn saturate(radio: &mut TestRadio, senders: &[Station], time: Micros) -> Vec<(Mi
     let mut received = Vec::new();
     for now in (0..time).step_by(3000) {
         received.extend(run(radio, now).into_iter().filter(|&(.., to)| to == SHORE));
-        senders.iter().for_each(|&from| radio.send(from, Some(SHORE), FULL));
+        senders.iter().for_each(|&from| radio.send(from, Some(SHORE), FULL, ()));
     }
     received
 }
@@ -44,7 +44,7 @@ fn saturate(radio: &mut TestRadio, senders: &[Station], time: Micros) -> Vec<(Mi
 fn kbits_at_shore(boats: &[Point], settings: &str) -> f64 {
     let senders: Vec<_> = (1..=boats.len()).collect();
     let frames = saturate(&mut radio(boats, settings), &senders, 2 * MINUTE).len();
-    (frames * MAX_DATAGRAM * 8) as f64 / 120e3
+    (frames * FULL * 8) as f64 / 120e3
 }
 
 #[test]
@@ -66,42 +66,42 @@ fn hidden_senders_collide_unless_they_sense_each_other() {
 #[test]
 fn a_station_on_the_channel_is_deaf_while_it_sends() {
     let mut radio = radio(&[[0.5, 0.0]], &format!("{IDEAL}\nwindow = 1"));
-    radio.send(0, None, FULL);
-    radio.send(1, None, FULL);
+    radio.send(0, None, FULL, ());
+    radio.send(1, None, FULL, ());
     assert_eq!(run(&mut radio, SECOND), []);
 }
 
 #[test]
 fn long_frames_and_those_beyond_the_queue_are_dropped() {
     let mut radio = links(1);
-    radio.send(1, Some(SHORE), &[0; MAX_DATAGRAM + 1]);
+    radio.send(1, Some(SHORE), FULL + 1, ());
     assert_eq!(run(&mut radio, 0), []);
-    (0..100).for_each(|_| radio.send(1, Some(SHORE), FULL));
+    (0..100).for_each(|_| radio.send(1, Some(SHORE), FULL, ()));
     assert_eq!(run(&mut radio, SECOND).len(), 1 + 64);
 }
 
 #[test]
 fn a_link_carries_one_frame_at_a_time_in_either_direction() {
     let mut radio = links(2);
-    radio.send(1, Some(2), FULL);
-    radio.send(2, Some(1), FULL);
+    radio.send(1, Some(2), FULL, ());
+    radio.send(2, Some(1), FULL, ());
     assert_eq!(run(&mut radio, SECOND), [(AIRTIME, 1, 2), (2 * AIRTIME, 2, 1)]);
 }
 
 #[test]
 fn a_boat_on_links_sends_and_receives_at_once() {
     let mut radio = links(2);
-    radio.send(0, Some(1), FULL);
-    radio.send(1, Some(2), FULL);
+    radio.send(0, Some(1), FULL, ());
+    radio.send(1, Some(2), FULL, ());
     assert_eq!(run(&mut radio, SECOND), [(AIRTIME, 0, 1), (AIRTIME, 1, 2)]);
 }
 
 #[test]
 fn a_sender_starts_its_oldest_frame_that_can_go() {
     let mut radio = links(3);
-    radio.send(0, Some(1), FULL);
-    radio.send(2, Some(1), FULL);
-    radio.send(2, Some(3), FULL);
+    radio.send(0, Some(1), FULL, ());
+    radio.send(2, Some(1), FULL, ());
+    radio.send(2, Some(3), FULL, ());
     assert_eq!(run(&mut radio, SECOND), [(AIRTIME, 0, 1), (AIRTIME, 2, 3), (2 * AIRTIME, 2, 1)]);
 }
 
@@ -117,7 +117,7 @@ fn senders_on_links_share_a_receiver_fairly() {
 fn a_broadcast_on_links_is_one_frame_for_each_neighbour() {
     let mut radio = links(3);
     radio.medium().set_counting(true);
-    radio.send(SHORE, None, FULL);
+    radio.send(SHORE, None, FULL, ());
     let times: Vec<_> = run(&mut radio, SECOND).iter().map(|&(at, ..)| at).collect();
     assert_eq!(times, [AIRTIME, 2 * AIRTIME, 3 * AIRTIME]);
     assert_eq!(radio.medium().air_use(1500).copies_sent_per_boat, 1.0);
@@ -126,11 +126,11 @@ fn a_broadcast_on_links_is_one_frame_for_each_neighbour() {
 #[test]
 fn the_air_count_includes_headers_and_lost_frames_and_only_runs_when_told() {
     let mut radio = radio(&[[0.5, 0.0], [0.0, 0.5]], "loss = 1.0");
-    radio.send(SHORE, None, FULL);
+    radio.send(SHORE, None, FULL, ());
     run(&mut radio, SECOND);
     radio.medium().set_counting(true);
-    radio.send(SHORE, None, FULL);
-    radio.send(1, None, &[0; 472]);
+    radio.send(SHORE, None, FULL, ());
+    radio.send(1, None, 472, ());
     run(&mut radio, 2 * SECOND);
     let air = radio.medium().air_use(1000);
     assert_eq!((air.copies_per_link, air.busiest_link), (1.0, 1.5));
@@ -163,7 +163,7 @@ fn each_link_has_its_own_loss_and_keeps_it_when_the_mean_changes() {
         radio.medium().set_loss(&Vec::from_iter(1..=20), mean);
         let mut losses = [1.0; 20];
         for frame in 1..=20_000 {
-            radio.send(SHORE, None, FULL);
+            radio.send(SHORE, None, FULL, ());
             run(&mut radio, frame * 2 * AIRTIME).iter().for_each(|&(.., to)| losses[to - 1] -= 1.0 / 20e3);
         }
         losses
@@ -178,9 +178,10 @@ fn each_link_has_its_own_loss_and_keeps_it_when_the_mean_changes() {
 fn corrupt_frames_differ_from_what_was_sent() {
     let (mut radio, mut corrupted) = (radio(&[[0.5, 0.0]], "loss = 0.0\ncorrupt = 0.25"), 0);
     for frame in 1..=4000 {
-        radio.send(1, None, FULL);
+        radio.send(1, None, FULL, ());
         radio.run(frame * 2 * AIRTIME, |arrival| {
-            corrupted += arrival.corrupted.iter().filter(|(_, flips)| flips.apply(FULL) != FULL).count();
+            corrupted +=
+                arrival.corrupted.iter().filter(|(_, flips)| flips.apply(&[0; FULL]) != [0; FULL]).count();
         });
     }
     assert!(corrupted.abs_diff(1000) < 100, "{corrupted}");

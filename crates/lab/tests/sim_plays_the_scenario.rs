@@ -3,32 +3,36 @@
 mod common;
 mod simulated;
 
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use driftnet_lab::{
     history::{self, Happening},
     report::Report,
-    scenario::Scenario,
+    scenario::{Chart, Scenario},
     sim,
 };
 use simulated::{RADIOS, Run, event, release, scenario};
 
 #[test]
 fn the_seed_decides_the_history_whatever_the_threads() {
+    // A dozen boats are too few to be shared out between threads.
+    let bay = Chart::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/bay.csv")).unwrap();
     for radio in RADIOS {
         let events = [
-            release("at = '0s'", 2, ""),
+            event("at = '0s'", "publish", "version = 2\ndelta = '300kB'"),
+            event("at = '0s'", "stage", "version = 2\npercent = 50"),
             event("at = '5s'", "kill", "boats = 'random:25%'"),
             event("at = '9s'", "start", "boats = 'same'"),
         ];
         let play = |seed, threads: usize| {
-            let scenario = Scenario { seed, ..scenario(radio, &events, "") };
+            let scenario = Scenario { seed, chart: bay.clone(), ..scenario(radio, &events, "") };
             let options = sim::Options { threads: threads.try_into().ok(), progress: false };
             let outcome = sim::run(&scenario, options).unwrap();
             (outcome.history, outcome.report)
         };
-        assert!(play(1, 1) == play(1, 4));
-        assert!(play(1, 1) != play(2, 1));
+        let alone = play(1, 1);
+        assert!(alone == play(1, 4));
+        assert!(alone != play(2, 1));
     }
 }
 

@@ -63,7 +63,6 @@ fn remembered_decoding_differs_from_real_decoding_in_nothing() {
     let (code, hash) = (Code::new(chunk.len(), 2), Hash::of(&chunk));
     let symbols = math.encode(code, &chunk, 3..3 + code.needed());
     assert_eq!(symbols, Direct.encode(code, &chunk, 3..3 + code.needed()));
-    assert_eq!(math.true_symbol(hash, code, 3), Some(symbols[0].bytes.clone()));
 
     let nearly = [&symbols[0].bytes[..SYMBOL_SIZE - 1], &[!symbols[0].bytes[SYMBOL_SIZE - 1]]].concat();
     let beyond = Symbol { number: u16::MAX, bytes: symbols[0].bytes.clone() };

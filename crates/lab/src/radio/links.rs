@@ -118,7 +118,7 @@ impl<F: Clone> Links<F> {
     /// A frame for a station out of range can always go: it takes its sender's time and nobody else's.
     fn can_go(&self, medium: &Medium, from: Station, to: Station) -> bool {
         let free = self.receiving[to].is_none() && self.receiving[from] != Some(to);
-        free || medium.hearers[from].binary_search(&to).is_err()
+        free || !medium.in_range(from, to)
     }
 
     fn start(&mut self, medium: &Medium, from: Station, to: Station, place: usize) {
@@ -130,7 +130,7 @@ impl<F: Clone> Links<F> {
             }
             _ => port.queue.remove(place).expect("the frame is queued").1,
         };
-        if medium.hearers[from].binary_search(&to).is_ok() {
+        if medium.in_range(from, to) {
             self.receiving[to] = Some(from);
         }
         self.agenda.push(Reverse((medium.now + medium.airtime(frame.length), from)));

@@ -140,6 +140,10 @@ impl Medium {
         }
     }
 
+    pub(super) fn in_range(&self, a: Station, b: Station) -> bool {
+        self.sea.are_within(1.0, a, b)
+    }
+
     pub(super) fn airtime(&self, length: usize) -> Micros {
         self.settings.preamble.0 + ((length + HEADERS) as u64 * 8 * SECOND).div_ceil(self.settings.rate.0)
     }

@@ -35,7 +35,7 @@ pub struct Arrival<'a, F> {
     pub corrupted: &'a [(Station, Flips)],
 }
 
-/// Carries frames of any type `F` that has a datagram's bytes.
+/// Carries frames of any type `F`: it never looks inside one.
 ///
 /// Call [`run`](Self::run) up to a moment, then [`send`](Self::send) what was sent at that moment.
 pub struct Radio<F> {
@@ -49,7 +49,7 @@ enum Access<F> {
     Links(Links<F>),
 }
 
-impl<F: AsRef<[u8]> + Clone> Radio<F> {
+impl<F: Clone> Radio<F> {
     pub fn new(scenario: &Scenario) -> Self {
         let stations = scenario.chart.stations().len();
         let access = match scenario.radio.kind {
@@ -59,9 +59,9 @@ impl<F: AsRef<[u8]> + Clone> Radio<F> {
         Self { medium: Medium::new(scenario), access }
     }
 
-    /// Queues a frame, or drops it silently. `to` is `None` for a broadcast, and `channel` ignores it.
-    pub fn send(&mut self, from: Station, to: Option<Station>, frame: F) {
-        let length = frame.as_ref().len();
+    /// Queues a datagram of `length` bytes, or drops it silently. `to` is `None` for a broadcast, and
+    /// `channel` ignores it.
+    pub fn send(&mut self, from: Station, to: Option<Station>, length: usize, frame: F) {
         if length > MAX_DATAGRAM {
             return;
         }
@@ -97,7 +97,6 @@ impl<F: AsRef<[u8]> + Clone> Radio<F> {
     }
 }
 
-/// A frame with its length at hand, so that scheduling never follows a pointer to the bytes.
 #[derive(Clone)]
 struct Queued<F> {
     frame: F,

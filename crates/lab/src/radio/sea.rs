@@ -12,6 +12,8 @@ use crate::{
 
 /// How far a drifting boat may stray from its position, in ranges.
 const DRIFT_RADIUS: f64 = 0.5;
+/// Rounding must not part boats that the file puts exactly one range apart.
+const ROUNDING: f64 = 1e-9;
 /// How often moving boats are placed anew. A boat that crosses a range in a minute goes 0.002 in one step.
 const SAILING_STEP: Micros = 100 * MILLISECOND;
 /// The same when boats only drift, which is a hundred times slower.
@@ -21,6 +23,8 @@ pub(super) struct Sea {
     /// Each station's position, moves included and drift aside.
     anchors: Vec<Point>,
     wanderers: Vec<Wanderer>,
+    /// Anchor and drift together.
+    points: Vec<Point>,
     voyages: Vec<Voyage>,
     /// Stations hear each other only if these are equal. Zero is the side that no cut has named.
     sides: Vec<usize>,
@@ -47,7 +51,16 @@ struct Voyage {
 impl Sea {
     pub fn new(anchors: Vec<Point>, drift: f64, dice: Dice) -> Self {
         let (wanderers, sides) = (vec![Wanderer::default(); anchors.len()], vec![0; anchors.len()]);
-        Self { anchors, wanderers, voyages: Vec::new(), sides, drift, placed_at: 0, dice }
+        Self {
+            points: anchors.clone(),
+            anchors,
+            wanderers,
+            voyages: Vec::new(),
+            sides,
+            drift,
+            placed_at: 0,
+            dice,
+        }
     }
 
     pub fn cut(&mut self, stations: &[Station]) {
@@ -96,21 +109,27 @@ impl Sea {
         self.voyages.retain(|voyage| voyage.ends > now);
         let way = self.drift * (now - before) as f64 / HOUR as f64;
         self.wanderers[SHORE + 1..].iter_mut().for_each(|boat| boat.wander(way, &mut self.dice));
-    }
-
-    /// For each station, in rising order, the others that are at most `range` away and not cut off.
-    pub fn within(&self, range: f64) -> Vec<Vec<Station>> {
-        // Rounding must not part boats that the file puts exactly one range apart.
-        let range = range + 1e-9;
         let points =
             self.anchors.iter().zip(&self.wanderers).map(|(&at, boat)| shifted(at, boat.offset, 1.0));
-        let mut west_to_east: Vec<(Station, Point)> = points.enumerate().collect();
-        west_to_east.sort_by(|a, b| a.1[0].total_cmp(&b.1[0]));
+        self.points = points.collect();
+    }
+
+    /// Whether two different stations are at most `range` apart and not cut off from each other.
+    pub fn are_within(&self, range: f64, a: Station, b: Station) -> bool {
+        let [east, north] = shifted(self.points[a], self.points[b], -1.0);
+        east * east + north * north <= (range + ROUNDING).powi(2) && self.sides[a] == self.sides[b] && a != b
+    }
+
+    /// For each station, in rising order, the others that it is within `range` of.
+    pub fn within(&self, range: f64) -> Vec<Vec<Station>> {
+        let x = |station: Station| self.points[station][0];
+        let mut west_to_east = Vec::from_iter(0..self.points.len());
+        west_to_east.sort_by(|&a, &b| x(a).total_cmp(&x(b)));
 
         let mut near = vec![Vec::new(); west_to_east.len()];
-        for (rank, &(a, [ax, ay])) in west_to_east.iter().enumerate() {
-            for &(b, [bx, by]) in west_to_east[rank + 1..].iter().take_while(|(_, b)| b[0] - ax <= range) {
-                if (ax - bx).powi(2) + (ay - by).powi(2) <= range * range && self.sides[a] == self.sides[b] {
+        for (rank, &a) in west_to_east.iter().enumerate() {
+            for &b in west_to_east[rank + 1..].iter().take_while(|&&b| x(b) - x(a) <= range + ROUNDING) {
+                if self.are_within(range, a, b) {
                     near[a].push(b);
                     near[b].push(a);
                 }

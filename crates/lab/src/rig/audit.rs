@@ -111,8 +111,8 @@ impl Audit {
     pub fn wiretap(&self, key: FrameKey) -> impl FnMut(&Sent) + Clone + Send + use<> {
         let (published, found, mut caught) = (self.published.clone(), self.found.clone(), BTreeSet::new());
         move |sent| {
-            let Ok(frame) = Frame::open(&key, &sent.datagram) else { return };
-            let fault = published.read().expect(UNPOISONED).codewords.check(&frame, &Direct);
+            let Ok(mut frame) = Frame::open(&key, &sent.datagram) else { return };
+            let fault = published.read().expect(UNPOISONED).codewords.check(&mut frame, &Direct);
             if let Some(Happening::SentBad { version }) = fault
                 && caught.insert((sent.from, version))
             {

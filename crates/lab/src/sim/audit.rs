@@ -1,21 +1,27 @@
-//! Holds what a simulated boat says against what is synced on its disk.
+//! Holds what a simulated boat says against what is synced on its disk, and what it sends against the truth.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use driftnet_node::{Event, Ledger};
+use driftnet_node::{Event, Frame, Ledger};
 use driftnet_release::Version;
 
-use super::disk::MemoryDisk;
+use super::{disk::MemoryDisk, world::World};
 use crate::history::Happening;
 
 pub(super) struct Audit {
     disk: Arc<MemoryDisk>,
     activated: BTreeSet<Version>,
+    sent_bad: bool,
 }
 
 impl Audit {
     pub fn new(disk: Arc<MemoryDisk>) -> Self {
-        Self { disk, activated: BTreeSet::new() }
+        Self { disk, activated: BTreeSet::new(), sent_bad: false }
+    }
+
+    /// A finding for its first wrong symbol only, since one fault can spoil millions.
+    pub fn frame(&mut self, frame: &mut Frame, world: &World) -> Option<Happening> {
+        world.codewords.check(frame, &*world.math).filter(|_| !std::mem::replace(&mut self.sent_bad, true))
     }
 
     /// A finding, if the disk does not bear the event out.

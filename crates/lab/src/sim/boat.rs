@@ -1,7 +1,14 @@
 //! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
 
+use bytes::Bytes;
 use driftnet_node::{Bundle, Event, Frame, Output, Settings, Time};
 use driftnet_release::{BoatId, Version};
 use driftnet_store::Done;
@@ -35,7 +42,7 @@ pub(super) struct Boat {
     clock: Clock,
     disk: Arc<MemoryDisk>,
     audit: Audit,
-    daemon: Option<Daemon>,
+    daemon: Option<Box<Daemon>>,
     /// The node's deadline, and the true time at which its timer will fire.
     timer: Option<(Time, Micros)>,
     paused_at: Option<Micros>,
@@ -89,6 +96,7 @@ impl Boat {
     }
 
     /// Goes through everything that happens to it in the window, and returns when the next thing does.
+    /// A panic ends only this daemon, as it would at sea, and goes into the history.
     pub fn run(&mut self, window: Range<Micros>, inbox: &mut Vec<Incoming>, world: &World) -> Micros {
         self.now = window.start;
         inbox.sort_by_key(|incoming| incoming.at);
@@ -98,31 +106,39 @@ impl Boat {
         }
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
         let frames = inbox.drain(..arriving);
-        let own_turn = self.daemon.take().map(|mut daemon| {
-            self.react(&mut daemon, world);
-            for Incoming { at, packet, flips } in frames {
-                self.catch_up(&mut daemon, at, world);
-                self.now = self.now.max(at);
-                let (datagram, frame) = &*packet.0;
-                match flips.map(|flips| Frame::open(&world.frame_key, &flips.apply(datagram))) {
-                    None => daemon.node.handle_frame(self.time(), frame),
-                    Some(Ok(frame)) => daemon.node.handle_frame(self.time(), &frame),
-                    Some(Err(_)) => {}
-                }
-                self.react(&mut daemon, world);
-            }
-            let next = self.catch_up(&mut daemon, window.end, world);
-            self.daemon = Some(daemon);
-            next
+        let own_turn = catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world)));
+        let own_turn = own_turn.unwrap_or_else(|_| {
+            self.kill();
+            self.note([Happening::Exited { reason: "it panicked; see standard error".into() }]);
+            Micros::MAX
         });
-        inbox.first().map(|incoming| incoming.at).into_iter().chain(own_turn).min().unwrap_or(Micros::MAX)
+        inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at))
+    }
+
+    fn serve(&mut self, frames: impl Iterator<Item = Incoming>, until: Micros, world: &World) -> Micros {
+        let Some(mut daemon) = self.daemon.take() else { return Micros::MAX };
+        self.react(&mut daemon, world);
+        for Incoming { at, packet, flips } in frames {
+            self.catch_up(&mut daemon, at, world);
+            self.now = self.now.max(at);
+            let damaged = flips.zip(packet.datagram.as_ref()).map(|(flips, sent)| flips.apply(sent));
+            match damaged.map(|damaged| Frame::open(&world.frame_key, &damaged)) {
+                None => daemon.node.handle_frame(self.time(), &packet.frame),
+                Some(Ok(frame)) => daemon.node.handle_frame(self.time(), &frame),
+                Some(Err(_)) => {}
+            }
+            self.react(&mut daemon, world);
+        }
+        let next = self.catch_up(&mut daemon, until, world);
+        self.daemon = Some(daemon);
+        next
     }
 
     fn start(&mut self, world: &World) {
         let (id, frame_key) = (BoatId(self.station as u16), world.frame_key.clone());
         let settings = Settings { id, frame_key, radio: world.radio, seed: self.seeds.random() };
         match Daemon::start(settings, &self.disk, self.time(), world) {
-            Ok(daemon) => self.daemon = Some(daemon),
+            Ok(daemon) => self.daemon = Some(Box::new(daemon)),
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
         }
     }
@@ -169,12 +185,7 @@ impl Boat {
         self.submit(daemon);
         while let Some(output) = daemon.node.poll_output() {
             match output {
-                Output::Send { to, datagram } => {
-                    let frame = Frame::open(&world.frame_key, &datagram).expect("a node sends sound frames");
-                    self.note(world.codewords.check(&frame, &*world.math));
-                    let (to, packet) = (to.map(|to| to.0.into()), Packet(Arc::new((datagram, frame))));
-                    self.sent.push(Outgoing { at: self.now, from: self.station, to, packet });
-                }
+                Output::Send { to, datagram } => self.send(to, datagram, world),
                 Output::Job(job) => daemon.queue(self.awake(), job),
                 Output::Detector(call) => daemon.call_detector(self.awake(), call, world),
                 Output::AbortDetector => daemon.abort_detector(),
@@ -192,6 +203,15 @@ impl Boat {
         if self.timer.is_none_or(|(set_for, _)| set_for != deadline) {
             self.timer = Some((deadline, self.clock.fires(self.now, deadline.0)));
         }
+    }
+
+    fn send(&mut self, to: Option<BoatId>, datagram: Bytes, world: &World) {
+        let mut frame = Frame::open(&world.frame_key, &datagram).expect("a node sends sound frames");
+        let finding = self.audit.frame(&mut frame, world);
+        self.note(finding);
+        let (to, length) = (to.map(|to| to.0.into()), datagram.len());
+        let packet = Arc::new(Packet { frame, datagram: world.corrupts.then_some(datagram) });
+        self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
     }
 
     fn submit(&mut self, daemon: &mut Daemon) {

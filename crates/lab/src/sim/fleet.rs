@@ -1,5 +1,7 @@
 //! The simulated boats and their radio, moved on one window at a time.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use driftnet_release::{Part, Version};
 use driftnet_store::Store;
@@ -21,14 +23,14 @@ use crate::{
     units::Micros,
 };
 
-/// Boats that one thread takes at a time. Handing out fewer costs more than it evens out.
-const BATCH: usize = 4;
+/// The fewest boats that a thread takes at a time, so that a quiet window wakes no other thread.
+const BATCH: usize = 16;
 
 pub(super) struct SimFleet {
     now: Micros,
     /// The radio's latency, or one tick if it has none.
     window: Micros,
-    radio: Radio<Packet>,
+    radio: Radio<Arc<Packet>>,
     world: World,
     operator: Operator,
     boats: Vec<Boat>,
@@ -96,7 +98,7 @@ impl SimFleet {
     }
 
     fn run_radio(&mut self) {
-        let mut deliver = |Arrival { at, frame, intact, corrupted, .. }: Arrival<Packet>| {
+        let mut deliver = |Arrival { at, frame, intact, corrupted, .. }: Arrival<Arc<Packet>>| {
             let corrupted = corrupted.iter().map(|&(to, flips)| (to, Some(flips)));
             let packets = std::iter::repeat_n(frame, intact.len() + corrupted.len());
             for ((to, flips), packet) in intact.iter().map(|&to| (to, None)).chain(corrupted).zip(packets) {
@@ -105,9 +107,9 @@ impl SimFleet {
             }
         };
         self.sent.sort_by_key(|sent| sent.at);
-        for Outgoing { at, from, to, packet } in self.sent.drain(..) {
+        for Outgoing { at, from, to, length, packet } in self.sent.drain(..) {
             self.radio.run(at, &mut deliver);
-            self.radio.send(from, to, packet);
+            self.radio.send(from, to, length, packet);
         }
         self.radio.run(self.now, &mut deliver);
     }

@@ -60,11 +60,6 @@ impl SharedMath {
         kept
     }
 
-    /// What an honest boat sends as this symbol. `None` if no boat can have made it.
-    pub fn true_symbol(&self, chunk: Hash, code: Code, number: u16) -> Option<Bytes> {
-        self.with_codeword(code, chunk, |_, codeword| codeword.get(usize::from(number)).cloned())?
-    }
-
     /// `None` unless a chunk with this hash is kept.
     fn with_codeword<T>(&self, code: Code, hash: Hash, then: impl FnOnce(Bytes, &[Bytes]) -> T) -> Option<T> {
         let (chunk, known) = {
@@ -128,7 +123,10 @@ impl Math for SharedMath {
             let mut seen = vec![false; codeword.len()];
             let genuine = symbols.iter().all(|symbol| {
                 let number = usize::from(symbol.number);
-                codeword.get(number) == Some(&symbol.bytes) && !std::mem::replace(&mut seen[number], true)
+                codeword
+                    .get(number)
+                    .is_some_and(|truth| place(truth) == place(&symbol.bytes) || *truth == symbol.bytes)
+                    && !std::mem::replace(&mut seen[number], true)
             });
             (genuine && symbols.len() >= usize::from(code.needed())).then_some(chunk)
         });

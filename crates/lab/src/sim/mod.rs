@@ -30,7 +30,7 @@ use crate::{
 /// Virtual time between two lines of progress.
 const PROGRESS_EVERY: Micros = 30 * SECOND;
 /// With fewer boats than this each, threads spend more on meeting after every window than they save.
-const BOATS_PER_THREAD: usize = 50;
+const BOATS_PER_THREAD: usize = 100;
 
 #[derive(Clone, Copy, Default)]
 pub struct Options {

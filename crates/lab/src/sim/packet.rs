@@ -8,24 +8,23 @@ use driftnet_node::Frame;
 use crate::{radio::Flips, scenario::Station, units::Micros};
 
 /// A datagram, opened once for all of its receivers.
-#[derive(Clone)]
-pub(super) struct Packet(pub Arc<(Bytes, Frame)>);
-
-impl AsRef<[u8]> for Packet {
-    fn as_ref(&self) -> &[u8] {
-        &self.0.0
-    }
+pub(super) struct Packet {
+    pub frame: Frame,
+    /// Kept only if the radio can flip its bits. Memory that is freed at once is reused while it is still
+    /// in the processor's cache.
+    pub datagram: Option<Bytes>,
 }
 
 pub(super) struct Outgoing {
     pub at: Micros,
     pub from: Station,
     pub to: Option<Station>,
-    pub packet: Packet,
+    pub length: usize,
+    pub packet: Arc<Packet>,
 }
 
 pub(super) struct Incoming {
     pub at: Micros,
-    pub packet: Packet,
+    pub packet: Arc<Packet>,
     pub flips: Option<Flips>,
 }

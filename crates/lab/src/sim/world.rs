@@ -22,6 +22,8 @@ pub(super) struct World {
     pub frame_key: FrameKey,
     /// What boats are told of their radio.
     pub radio: Radio,
+    /// Whether the radio ever flips bits.
+    pub corrupts: bool,
     pub math: Arc<SharedMath>,
     /// How long the detector takes to read a model.
     pub load_time: Micros,
@@ -42,6 +44,7 @@ impl World {
         Self {
             frame_key: FrameKey(dice(scenario.seed, "frame key", 0).random()),
             radio: Radio { kind, bits_per_second: scenario.radio.nominal_rate().0 },
+            corrupts: scenario.radio.corrupt.0 > 0.0,
             math: Arc::default(),
             load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,
             duds: BTreeSet::new(),

@@ -143,7 +143,7 @@ fn replay(
         for sent in waiting.drain(..waiting.partition_point(|sent| sent.at <= horizon)) {
             // The kernel stamps a datagram just before it can be read, so a sweep can miss one narrowly.
             model.run(sent.at.max(now), |arrival| address(&arrival, &mut batches));
-            model.send(sent.from, sent.to, sent.datagram);
+            model.send(sent.from, sent.to, sent.datagram.len(), sent.datagram);
         }
         model.run(horizon, |arrival| address(&arrival, &mut batches));
         drop(model);
