@@ -62,6 +62,7 @@ fn the_revert_clock_runs_only_while_the_boat_is_awake() {
 fn having_no_model_breaks_promise_3() {
     assert_eq!(broken("1 a kill; 2 a start; 9 a running 1"), NONE);
     assert_eq!(broken("1 a kill; 2 a start"), [3]);
+    assert_eq!(broken("1 shore kill; 2 shore start"), NONE, "shore runs no model");
     assert_eq!(broken("1 a no_fallback"), [3]);
     assert_eq!(broken("1 a exited"), [3]);
 }

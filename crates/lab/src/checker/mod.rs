@@ -42,7 +42,7 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
         let breaches = [
             integrity::check(log, &signed),
             rollback::check(log),
-            fallback::check(log),
+            fallback::check(boat, log),
             staging::check(boat, log, &signed),
         ];
         for (promise, breaches) in (1..).zip(breaches) {

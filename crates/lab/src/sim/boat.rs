@@ -38,6 +38,8 @@ pub(super) struct Boat {
     /// What it sent, and its lines for the history, since they were last taken.
     pub sent: Vec<Outgoing>,
     pub lines: Vec<(Micros, Happening)>,
+    /// Why it turned bundles down: other records reached it between their signing and their turn.
+    pub refusals: Vec<String>,
     now: Micros,
     clock: Clock,
     disk: Arc<MemoryDisk>,
@@ -61,6 +63,7 @@ impl Boat {
             station,
             sent: Vec::new(),
             lines: Vec::new(),
+            refusals: Vec::new(),
             now: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             audit: Audit::new(disk.clone()),
@@ -190,8 +193,7 @@ impl Boat {
                 Output::Detector(call) => daemon.call_detector(self.awake(), call, world),
                 Output::AbortDetector => daemon.abort_detector(),
                 Output::Submitted { result, .. } => {
-                    // The operator checked it against the same records, bar a rollback handed in elsewhere.
-                    result.unwrap_or_else(|error| eprintln!("warning: shore refused a record: {error}"));
+                    self.refusals.extend(result.err());
                     self.bundles.pop_front();
                     daemon.submitting = false;
                     self.submit(daemon);

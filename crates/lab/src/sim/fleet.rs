@@ -73,6 +73,10 @@ impl SimFleet {
         self.now
     }
 
+    pub fn refusals(&self) -> impl Iterator<Item = String> {
+        self.boats.iter().flat_map(|boat| &boat.refusals).map(|why| format!("a record was refused: {why}"))
+    }
+
     /// Moves time on to `until`, skipping the windows in which nothing happens.
     pub fn run(&mut self, until: Micros, mut record: impl FnMut(Micros, Station, Happening)) {
         while self.now < until {

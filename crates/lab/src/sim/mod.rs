@@ -58,5 +58,7 @@ fn play(scenario: &Scenario, progress: bool) -> Result<Outcome> {
             next_progress = fleet.now() + PROGRESS_EVERY;
         }
     }
-    Ok(director.finish(fleet.now(), &mut fleet))
+    let mut outcome = director.finish(fleet.now(), &mut fleet);
+    outcome.report.unmet.extend(fleet.refusals());
+    Ok(outcome)
 }
