@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     thread,
     time::{Duration, Instant},
@@ -17,7 +17,7 @@ use nix::{
     unistd::Pid,
 };
 use procfs::process::{Process, all_processes};
-use tempfile::TempDir;
+use tempfile::{NamedTempFile, TempDir};
 
 /// Only so that a broken test ends.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -39,6 +39,14 @@ const FAULTS: &str = r#"
     expect = { running = 2, rolled_back = [3], ever_ran_at_most = { version = 4, boats = 0 } }
 "#;
 
+/// The real program, except that its boats throw their models away and claim to have the release.
+const LIAR: &str = r#"#!/bin/sh
+    [ "$1" = boat ] || exec 'DRIFTNET' "$@"
+    rm -rf "$(dirname "$3")/data/versions"
+    until grep -q heard_release stations/shore/log.jsonl; do sleep 0.1; done
+    printf '{"time_us":%s,"event":"%s","version":%s}\n' $(date +%s%6N) activated 1 $(date +%s%6N) delivered 2
+"#;
+
 struct Rig {
     folder: TempDir,
     child: Child,
@@ -46,6 +54,10 @@ struct Rig {
 
 impl Rig {
     fn start(kind: &str, model: &str, events: &str) -> Self {
+        Self::start_with(kind, model, events, &[])
+    }
+
+    fn start_with(kind: &str, model: &str, events: &str, options: &[&str]) -> Self {
         let folder = TempDir::new().unwrap();
         let positions = "name,x,y,group\nshore,0,0,a\nnear,0.8,0,a\nmiddle,1.6,0,a\nfar,2.4,0,a\n";
         let scenario = format!(
@@ -58,6 +70,7 @@ impl Rig {
         fs::create_dir(folder.path().join("tmp")).unwrap();
         let child = Command::new(env!("CARGO_BIN_EXE_driftnet-lab"))
             .args(["rig", "line.toml", "--report", "report.json", "--history", "history.jsonl"])
+            .args(options)
             .current_dir(&folder)
             .env("TMPDIR", folder.path().join("tmp"))
             .stdout(Stdio::null())
@@ -172,13 +185,34 @@ fn nothing_is_left_running_however_the_rig_is_ended() {
 #[test]
 fn a_daemon_that_exits_unasked_is_a_violation() {
     // The run cannot end until `far` holds the delta, so it cannot end before the test has acted.
-    let events = "event = [{ at = '0s', do = 'publish', version = 2, delta = '100MB' }]";
-    let mut rig = Rig::start("links", "100MB", events);
+    let events = "event = [{ at = '0s', do = 'publish', version = 2, delta = '30MB' }]";
+    let mut rig = Rig::start("links", "30MB", events);
     rig.wait_for_daemons();
     let is_boat = |daemon: &Process| daemon.cmdline().unwrap()[1] == "boat";
     rig.daemons().into_iter().filter(is_boat).for_each(|boat| signal(boat.pid, Signal::SIGKILL));
     let violations = rig.report().violations;
     assert!(violations.len() == 3 && violations.iter().all(|fault| fault.what.contains("exited unasked")));
+}
+
+#[test]
+fn a_daemon_is_not_taken_at_its_word() {
+    // This also has the real binary built.
+    assert!(Rig::start("links", "1MB", "").report().violations.is_empty());
+    let lab = Path::new(env!("CARGO_BIN_EXE_driftnet-lab"));
+    let liar = NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap().into_temp_path();
+    // Written by another process: a file that one of this one's threads has open for writing cannot be run.
+    let script = LIAR.replace("DRIFTNET", lab.with_file_name("driftnet").to_str().unwrap());
+    let mut write = Command::new("sh");
+    write.args(["-c", r#"printf %s "$1" > "$0" && chmod +x "$0""#]).arg(&liar).arg(script);
+    assert!(write.status().unwrap().success());
+
+    let events = "event = [{ at = '0s', do = 'publish', version = 2, delta = '100kB' }]";
+    let mut rig = Rig::start_with("links", "1MB", events, &["--driftnet", liar.to_str().unwrap()]);
+    assert!(!rig.report().passed());
+    let history = history::read(&rig.read("history.jsonl")).unwrap();
+    for fault in [Happening::FalseDelivery { version: 2 }, Happening::NoFallback] {
+        assert_eq!(history.iter().filter(|line| line.event == fault).count(), 3, "{history:#?}");
+    }
 }
 
 #[test]

@@ -37,8 +37,11 @@ impl Story {
 fn opening(scenario: &Scenario) -> Vec<String> {
     let (boats, rate, loss) = (scenario.chart.boats().len(), scenario.radio.rate, scenario.radio.loss.0);
     vec![
-        format!("{boats} boats and a shore station, each a real `driftnet` process, share a {rate} radio"),
-        format!("that loses {:.0}% of its frames. Most boats are out of shore's range.\n", loss * 100.0),
+        format!("{boats} boats and a shore station, each a real `driftnet` process, share a"),
+        format!(
+            "{rate} radio that loses {:.0}% of its frames. Most are out of shore's range.\n",
+            loss * 100.0
+        ),
     ]
 }
 

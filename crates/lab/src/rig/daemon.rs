@@ -49,7 +49,7 @@ impl Daemon {
     /// Returns once the process is gone, and its folder and port are free.
     pub fn kill(&mut self) {
         if let Some(mut live) = self.live.take() {
-            // Both fail only for a process that has just ended by itself.
+            // A figure that the kernel does not keep, or a process that has just ended, adds nothing.
             let _ = self.usage.add(live.pid());
             live.signal(Signal::SIGKILL);
             let _ = live.child.wait();

@@ -25,6 +25,11 @@ const STATIONS: &str = "stations";
 const RELEASE_KEY: &str = "fleet/release.key";
 const ROLLOUT_KEY: &str = "fleet/rollout.key";
 
+/// In a larger fleet the daemons run in the kernel's idle class, or the radio's threads would queue behind
+/// hundreds of them (see the journal). A small fleet has no such need, and other programs could starve it there.
+/// The line is a guess between 101 stations, which were fine without, and 1,001, which were not.
+const CROWD: usize = 200;
+
 pub struct Operator<'a> {
     binary: PathBuf,
     /// Every command runs here.
@@ -95,8 +100,13 @@ impl<'a> Operator<'a> {
     /// The daemon's log and what its detector commands print both go to `log`.
     pub fn start(&self, station: Station, log: File) -> Result<Child> {
         let role = if station == SHORE { "shore" } else { "boat" };
-        let mut command = self.command(&[role, "--config", &self.config(station)]);
-        Ok(self.group.spawn(command.stdout(log.try_clone()?).stderr(log))?)
+        let mut command = Command::new(&self.binary);
+        if self.chart.stations().len() > CROWD {
+            command = Command::new("chrt");
+            command.args(["--idle", "0"]).arg(&self.binary);
+        }
+        command.args([role, "--config", &self.config(station)]);
+        self.spawn(command.stdout(log.try_clone()?).stderr(log))
     }
 
     /// Packs and signs a release. Nobody knows of it until the parcel is imported.
@@ -149,10 +159,9 @@ impl<'a> Operator<'a> {
         result
     }
 
-    fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(&self.binary);
-        command.args(arguments).current_dir(&self.root).stdin(Stdio::null());
-        command
+    fn spawn(&self, command: &mut Command) -> Result<Child> {
+        let child = self.group.spawn(command.current_dir(&self.root).stdin(Stdio::null()));
+        child.with_context(|| format!("cannot run {}", command.get_program().display()))
     }
 
     fn run_at(&self, station: Station, arguments: &[&str]) -> Result<Vec<u8>> {
@@ -161,10 +170,9 @@ impl<'a> Operator<'a> {
 
     /// Returns what the command printed.
     fn run(&self, arguments: &[&str]) -> Result<Vec<u8>> {
-        let mut command = self.command(arguments);
-        let child = self.group.spawn(command.stdout(Stdio::piped()).stderr(Stdio::piped()));
-        let output =
-            child.with_context(|| format!("cannot run {}", self.binary.display()))?.wait_with_output()?;
+        let mut command = Command::new(&self.binary);
+        command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let output = self.spawn(&mut command)?.wait_with_output()?;
         let complaint = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`driftnet {}` failed: {}", arguments[0], complaint.trim());
         Ok(output.stdout)

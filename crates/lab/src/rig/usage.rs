@@ -22,6 +22,8 @@ pub struct RigFigures {
 pub struct Usage {
     pub peak_rss_bytes: u64,
     pub cpu_s: f64,
+    /// How long its protocol thread was ready to run and had no core. A real boat has a machine to itself.
+    pub waited_s: f64,
     /// Sent towards the disk, the log included. Always zero on a file system in memory.
     pub written_bytes: u64,
 }
@@ -34,6 +36,7 @@ impl Usage {
         self.cpu_s += (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
         self.peak_rss_bytes = self.peak_rss_bytes.max(process.status()?.vmhwm.unwrap_or(0) * 1024);
         self.written_bytes += process.io()?.write_bytes;
+        self.waited_s += process.schedstat()?.run_delay as f64 / 1e9;
         Ok(())
     }
 
@@ -45,6 +48,7 @@ impl Usage {
                 .1
                 .peak_rss_bytes,
             cpu_s: boats.select_nth_unstable_by(rank, |a, b| a.cpu_s.total_cmp(&b.cpu_s)).1.cpu_s,
+            waited_s: boats.select_nth_unstable_by(rank, |a, b| a.waited_s.total_cmp(&b.waited_s)).1.waited_s,
             written_bytes: boats.select_nth_unstable_by_key(rank, |boat| boat.written_bytes).1.written_bytes,
         }
     }

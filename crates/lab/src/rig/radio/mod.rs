@@ -41,7 +41,8 @@ use crate::{
     scenario::{RadioSettings, Scenario},
 };
 
-/// A busy station sends and gets about 160 frames a second, and each costs a few microseconds.
+/// A busy station sends and gets about 160 frames a second. This many took a sixth of a core for each
+/// courier, and half that for each listener.
 const STATIONS_PER_THREAD: usize = 128;
 /// About a second of sweeps. A thread that is further behind holds up the one before it.
 const BACKLOG: usize = 1024;
