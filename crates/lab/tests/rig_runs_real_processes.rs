@@ -30,13 +30,14 @@ const FAULTS: &str = r#"
         { after = "0s", do = "pause", boats = "far" },
         { after = "500ms", do = "start", boats = "near" },
         { when = { version = 2, boats = "middle", hold = 1.0 }, do = "resume", boats = "far" },
-        { after = "0s", do = "publish", version = 3, delta = "100kB" },
+        { after = "0s", do = "publish", version = 3, delta = "50kB", starts = false },
         { after = "0s", do = "stage", version = 3, percent = 100 },
-        { when = { version = 3, boats = "far", hold = 1.0 }, do = "rollback", version = 3, via = "far" },
-        { after = "0s", do = "publish", version = 4, delta = "50kB", starts = false },
+        { when = { version = 3, boats = "far", hold = 1.0 }, do = "publish", version = 4, delta = "100kB" },
         { after = "0s", do = "stage", version = 4, percent = 100 },
+        { when = { version = 4, boats = "far", hold = 1.0 }, do = "cut", boats = "shore" },
+        { after = "1s", do = "rollback", version = 4, via = "far" },
     ]
-    expect = { running = 2, rolled_back = [3], ever_ran_at_most = { version = 4, boats = 0 } }
+    expect = { running = 2, rolled_back = [4], ever_ran_at_most = { version = 3, boats = 0 } }
 "#;
 
 /// The real program, except that its boats throw their models away and claim to have the release.
@@ -144,16 +145,18 @@ fn rides_out_faults_and_a_rollback(kind: &str) {
     assert_eq!(report.unmet, Vec::from_iter(figures.lag.complaint()), "{report:#?}");
     assert!(report.violations.is_empty() && report.settled_s.is_some(), "{report:#?}");
     assert_eq!(rig.child.wait().unwrap().success(), report.passed());
-    assert_eq!(report.release(4).unwrap().delivered, 3);
+    assert_eq!(report.release(3).unwrap().delivered, 3);
     assert!(figures.daemons.values().all(|daemon| daemon.peak_rss_bytes > 0));
 
     let history = history::read(&rig.read("history.jsonl")).unwrap();
     let when = |boat: &str, event: Happening| {
-        history.iter().position(|line| line.boat == boat && line.event == event).unwrap()
+        history.iter().position(|line| line.boat == boat && line.event == event)
     };
-    assert!(when("far", Happening::Resume) < when("far", Happening::Delivered { version: 2 }));
-    let heard = |boat| when(boat, Happening::HeardRollback { version: 3 });
-    assert!(heard("far") < heard("middle") && heard("middle") < heard("shore"));
+    assert!(
+        when("far", Happening::Resume).unwrap() < when("far", Happening::Delivered { version: 2 }).unwrap()
+    );
+    let heard = |boat| when(boat, Happening::HeardRollback { version: 4 }).is_some();
+    assert_eq!(["shore", "near", "middle", "far"].map(heard), [false, true, true, true]);
     assert_eq!(fs::read_dir(rig.temporary()).unwrap().count(), 0);
 }
 
