@@ -156,11 +156,12 @@ impl Download {
     }
 
     fn grant(&mut self, io: &mut Io, missing: u16) {
+        let first = self.granted == self.next;
         self.granted = self.granted.max(self.end(missing));
         self.retry_at = io.now + PATIENCE;
-        io.send(
-            Some(self.provider),
-            &[Message::Grant { chunk: self.chunk, start: self.next, end: self.granted }],
-        );
+        // A lost grant in mid-chunk is covered by the next. At either end nothing covers it, so say it twice.
+        let copies = if first || self.granted - self.next < WINDOW { 2 } else { 1 };
+        let grant = [Message::Grant { chunk: self.chunk, start: self.next, end: self.granted }];
+        (0..copies).for_each(|_| io.send(Some(self.provider), &grant));
     }
 }

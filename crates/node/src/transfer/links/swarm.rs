@@ -13,6 +13,8 @@ use crate::{
 };
 
 const MAX_PEERS: usize = 256;
+/// A chunk with this many copies nearby is not rare. Ranking beyond it only herds boats onto the same chunks.
+const PLENTY: u16 = 3;
 /// Several repeats of an advert.
 const FORGET_AFTER: Duration = seconds(30);
 
@@ -93,8 +95,10 @@ impl Swarm {
             providers.iter().for_each(|(_, peer)| on_offer.add(&peer.have));
             let mut best = None;
             for number in stream.want.common(&on_offer) {
-                let (rank, chunk) =
-                    ((copies[usize::from(number)], io.rng.u32(..)), ChunkId { stream: id, number });
+                let (rank, chunk) = (
+                    (copies[usize::from(number)].min(PLENTY), io.rng.u32(..)),
+                    ChunkId { stream: id, number },
+                );
                 if best.is_none_or(|(best, _)| rank < best) && chunk_is_free(chunk) {
                     best = Some((rank, chunk));
                 }
