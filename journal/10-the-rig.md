@@ -34,6 +34,9 @@ with the first plain transfer.
 | `bay-links` | 103.5 s | 101.0 s | 0.10, 4.6, 76 ms |
 | `bay-channel` | 334 s | 330.3 s | 0.16, 1.5, 35 ms |
 
+Once the plain transfer on `links` had been tuned, `bay-links` took 99.8 s in the rig (0.09, 0.24, 40 ms late): inside its
+100 s on one run, with next to no margin.
+
 With 1,000 daemons the first try failed its own bound, by a long way: median 979 ms, p99 8.3 s. No thread of the radio
 used more than a quarter of a core; they were waiting for one, among hundreds of daemons that they had just woken. The
 wrong guess was that eight threads of each kind would be enough by themselves. The first 35 s of `open-water-links` with a
