@@ -1,0 +1,28 @@
+"""The stand-in detector: `detector.py HOOK SEED`. It says what it was given, then passes, fails or hangs.
+
+The answer depends only on the seed, the boat, the version and the hook, so a version that has loaded loads again.
+"""
+
+import json
+import os
+import random
+import sys
+import time
+
+from record import digest
+
+hook, seed = sys.argv[1:]
+version = int(os.environ["DRIFTNET_VERSION"])
+
+
+def say(event, **fields):
+    line = {"time_us": time.time() * 1e6, "event": event, "hook": hook, "version": version, **fields}
+    os.write(1, json.dumps(line).encode() + b"\n")
+
+
+dice = random.Random(f"{seed} {os.environ['DRIFTNET_BOAT']} {version} {hook}")
+answer = "pass" if version == 1 else dice.choices(["pass", "fail", "hang"], [90, 6, 4])[0]
+say("called", model=digest(os.environ["DRIFTNET_MODEL"]), current=digest(os.environ["DRIFTNET_CURRENT"]))
+time.sleep(600 if answer == "hang" else dice.uniform(0, 0.8))
+say("answered", ok=answer == "pass")
+sys.exit(answer != "pass")

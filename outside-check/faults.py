@@ -1,0 +1,98 @@
+"""What goes wrong: kills at random and at the worst moments, pauses, partitions and rot."""
+
+import random
+import threading
+import time
+
+# A log line, the moment that it announces, and the chance of a kill within 30 ms of it.
+AIMS = {
+    "progress": ("download", 0.02),
+    "heard_stage": ("build", 0.02),
+    "delivered": ("build", 0.02),
+    "called": ("detector", 0.04),
+    "answered": ("swap", 0.08),
+    "heard_rollback": ("revert", 0.03),
+}
+MEAN_GAP = 1.5
+
+
+class Faults:
+    def __init__(self, fleet, seed):
+        self.fleet, self.dice, self.aim_dice = fleet, random.Random(f"{seed} faults"), random.Random(f"{seed} aims")
+        self.rotted = set()
+
+    def run(self, until):
+        """Returns with every station running and the mesh whole."""
+        self.fleet.on_line = self.aim
+        while time.time() < until:
+            time.sleep(self.dice.expovariate(1 / MEAN_GAP))
+            station = self.fleet.shore if self.dice.random() < 0.08 else self.dice.choice(self.fleet.boats)
+            fault, dice = self.dice.choice([self.crash, self.crash, self.pause, None]), self.fork(self.dice)
+            if fault:
+                self.inflict(fault, station, dice)
+            else:
+                self.partition(dice)
+        self.fleet.on_line = lambda station, line: None
+        self.fleet.relay.cut_off = set()
+        for station in self.fleet.stations:
+            station.busy.acquire()
+        self.fleet.record.add("sea", "healed")
+
+    def fork(self, dice):
+        return random.Random(dice.random())
+
+    def aim(self, station, line):
+        moment, chance = AIMS.get(line["what"], (None, 0))
+        if station.role == "boat" and self.aim_dice.random() < chance:
+            self.inflict(self.crash, station, self.fork(self.aim_dice), moment)
+
+    def inflict(self, fault, station, *arguments):
+        def work():
+            fault(station, *arguments)
+            station.busy.release()
+
+        if station.busy.acquire(blocking=False):
+            threading.Thread(target=work, daemon=True).start()
+
+    def crash(self, station, dice, moment=None):
+        time.sleep(0.03 * dice.random() ** 2)
+        station.kill(moment)
+        if station.role == "boat":
+            station.look()
+            if dice.random() < 0.3:
+                self.rot(station, dice)
+            if dice.random() < 0.5 and station.command("recover", ["recover"]):
+                station.look("recovered")
+        time.sleep(dice.choice([0, 0, 1, 3, 20 if station.role == "boat" else 3]))
+        station.start()
+        # A start repeats old log lines, which are not worth aiming at.
+        time.sleep(dice.choice([0.02, 1]))
+
+    def pause(self, station, dice):
+        station.pause(dice.uniform(0.5, 12))
+
+    def partition(self, dice):
+        """Heals, cuts the grid in two, or cuts off a scattering of boats."""
+        boats = self.fleet.boats
+        sides = [[], [], boats[dice.randrange(len(boats)) :], dice.sample(boats, len(boats) // 4)]
+        self.fleet.relay.cut_off = {boat.name for boat in dice.choice(sides)}
+        self.fleet.record.add("sea", "partition", cut_off=sorted(self.fleet.relay.cut_off))
+
+    def rot(self, station, dice):
+        """Flips a bit in a chunk, one copy of the records, or (once for each boat) a model."""
+        patterns = ["chunks/*", "chunks/*.index.*", "records.a"]
+        patterns += [] if station.name in self.rotted else ["current/weights", "versions/*/weights"]
+        files = [file for file in sorted(station.data.glob(dice.choice(patterns))) if ".draft" not in str(file)]
+        if not files:
+            return
+        file = dice.choice(files).resolve()
+        if file.name == "weights":
+            self.rotted.add(station.name)
+        name = file.parent.name if file.name == "weights" else file.name
+        version = int(name.split("-")[0]) if name[0].isdigit() else None
+        station.note("rot", file=file.name, version=version)
+        contents, mode = bytearray(file.read_bytes()), file.stat().st_mode
+        contents[dice.randrange(len(contents.rstrip(b"\0")) or 1)] ^= 1
+        file.chmod(0o600)
+        file.write_bytes(contents)
+        file.chmod(mode)

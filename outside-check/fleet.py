@@ -1,0 +1,131 @@
+"""Real `driftnet` daemons, set up and driven as docs/operating.md says. Everything they say goes on record."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from record import digest
+
+ROWS = 3
+DETECTOR = Path(__file__).resolve().with_name("detector.py")
+# Loopback has room for each run to take addresses of its own.
+SUBNET = f"127.{128 + os.getpid() // 256 % 100}.{os.getpid() % 256}"
+
+
+class Fleet:
+    """Shore at one end of a grid of boats. At the other is a stranger: the shore of another fleet, which has
+    stolen this fleet's frame key."""
+
+    def __init__(self, binary, folder, record, relay, options, factory):
+        self.binary, self.folder, self.record, self.relay, self.options = binary, folder, record, relay, options
+        self.on_line = lambda station, line: None
+        names = [f"boat{number:02}" for number in range(1, options.boats + 1)]
+        for arguments in (
+            ["new-fleet", "fleet", "--model", factory],
+            ["enrol", "--fleet", "fleet", "--out", ".", *names],
+            ["new-shore", "--fleet", "fleet", "--out", "shore"],
+            ["new-fleet", "strangers", "--model", factory],
+            ["enrol", "--fleet", "strangers", "--out", "stranger-boats", "--count", "1"],
+            ["new-shore", "--fleet", "strangers", "--out", "stranger"],
+        ):
+            subprocess.run([binary, *arguments], cwd=folder, check=True, capture_output=True)
+        shutil.move(shutil.copy(folder / "fleet/frame.key", folder), folder / "stranger/identity/frame.key")
+
+        self.shore = Station(self, "shore", "shore", complex(-1, 1))
+        self.boats = [Station(self, name, "boat", complex(*divmod(at, ROWS))) for at, name in enumerate(names)]
+        self.stranger = Station(self, "stranger", "shore", self.boats[-1].place + 1)
+        self.stations = [self.shore, *self.boats]
+
+
+class Station:
+    def __init__(self, fleet, name, role, place):
+        self.fleet, self.name, self.role, self.place = fleet, name, role, place
+        self.config, self.data = fleet.folder / name / "driftnet.toml", fleet.folder / name / "data"
+        self.process = self.reader = None
+        # Held by whichever fault has this station.
+        self.busy = threading.Lock()
+        address = (f"{SUBNET}.{len(fleet.relay.places) + 1}", 17474)
+        fleet.relay.join(name, address, place)
+        hook = lambda hook: json.dumps([sys.executable, "-BS", str(DETECTOR), hook, str(fleet.options.seed)])
+        self.config.write_text(
+            f"""
+            [radio]
+            kind = "{fleet.options.radio}"
+            rate = "2Mbps"
+            bind = "{address[0]}:{address[1]}"
+            broadcast = "127.0.0.1:{fleet.relay.hub.getsockname()[1]}"
+            [detector]
+            check = {hook("check")}
+            activate = {hook("activate")}
+            check_limit = "8s"
+            activate_limit = "8s"
+            [log]
+            format = "json"
+            """
+        )
+
+    def note(self, what, **fields):
+        return self.fleet.record.add(self.name, what, **fields)
+
+    def start(self):
+        self.note("start")
+        command = [self.fleet.binary, self.role, "--config", self.config]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        self.reader = threading.Thread(target=self.read, args=[self.process], daemon=True)
+        self.reader.start()
+
+    def read(self, process):
+        """Ends only when the daemon and all its detector's commands have."""
+        for text in process.stdout:
+            try:
+                fields = json.loads(text)
+                line = self.note(fields.pop("event", "message"), t=fields.pop("time_us") / 1e6, **fields)
+            except ValueError:
+                line = self.note("unreadable", text=text)
+            self.fleet.on_line(self, line)
+        self.note("exit", code=process.wait())
+
+    def kill(self, aim=None):
+        self.process.kill()
+        self.note("kill", aim=aim)
+        self.reader.join(10)
+        if self.reader.is_alive():
+            self.note("outlived")
+
+    def pause(self, seconds):
+        self.note("pause")
+        self.process.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self.process.send_signal(signal.SIGCONT)
+        self.note("resume")
+
+    def run(self, *arguments):
+        """Runs an operator's command. Returns whether it succeeded, and its answer."""
+        command = [self.fleet.binary, *map(str, arguments), "--config", self.config]
+        done = subprocess.run(command, cwd=self.fleet.folder, capture_output=True, text=True)
+        if done.returncode not in (0, 1):
+            self.note("unreadable", text=done.stderr)
+        if done.returncode != 0:
+            return False, done.stderr
+        return True, json.loads(done.stdout) if "--json" in arguments else done.stdout
+
+    def command(self, what, arguments, **meaning):
+        """The same, on record: once before it can have any effect, and once with its answer."""
+        self.note("ask", command=what, arguments=list(map(str, arguments)), **meaning)
+        ok, answer = self.run(*arguments)
+        self.note("answer", command=what, ok=ok, answer=answer, **meaning)
+        return ok
+
+    def look(self, what="current"):
+        """Notes what `current/` holds, unless it moved while it was read."""
+        began, link = time.time(), self.data / "current"
+        before = os.path.realpath(link)
+        model = digest(before)
+        if os.path.realpath(link) == before:
+            self.note(what, t=began, model=model, folder=os.path.basename(before))

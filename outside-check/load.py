@@ -1,0 +1,88 @@
+"""The operator, who keeps releases, stages and rollbacks flowing whatever state the fleet is in."""
+
+import random
+import time
+
+from record import digest
+
+WEIGHTS_SIZE = 2_500_000
+
+
+class Models:
+    """Each version is a folder, made by rewriting a stretch of the last one's weights."""
+
+    def __init__(self, folder, record, seed):
+        self.folder, self.record, self.dice = folder / "models", record, random.Random(f"{seed} models")
+        self.weights = bytearray(self.dice.randbytes(WEIGHTS_SIZE))
+
+    def make(self, version, owner="shore"):
+        size = self.dice.choice([2_000, 60_000, 200_000, 500_000])
+        at = self.dice.randrange(WEIGHTS_SIZE - size)
+        self.weights[at : at + size] = self.dice.randbytes(size)
+        folder = self.folder / f"{owner}-{version}"
+        (folder / "meta").mkdir(parents=True)
+        (folder / "weights").write_bytes(self.weights)
+        (folder / "meta" / f"labels-{version % 3}").write_text(f"{owner} {version}")
+        self.record.add(owner, "model", version=version, model=digest(folder))
+        return folder
+
+
+class Operator:
+    def __init__(self, fleet, models, seed):
+        self.fleet, self.shore, self.models = fleet, fleet.shore, models
+        self.dice = random.Random(f"{seed} operator")
+        self.version = 1
+        self.live = []
+
+    def run(self, until):
+        while time.time() < until:
+            self.publish()
+            for percent in self.dice.choice([[10, 50, 100], [30, 100], [100], [100], [40]]):
+                time.sleep(self.dice.uniform(0, 5))
+                if self.live:
+                    arguments = ["stage", self.live[-1], "--percent", percent, "--json"]
+                    self.shore.command("stage", arguments, version=self.live[-1], percent=percent)
+            time.sleep(self.dice.uniform(0, 8))
+            # Not always the newest, so that fallbacks and the bases of live releases are rolled back too.
+            if len(self.live) > 1 and self.dice.random() < 0.6:
+                self.roll_back(self.dice.choice(self.live[-3:]))
+
+    def publish(self):
+        self.version += 1
+        version = self.version
+        base = ["--base", self.dice.choice([1, *self.live[-3:]])] if self.dice.random() < 0.25 else []
+        arguments = ["publish", self.models.make(version), "--version", version, "--key", "fleet/release.key"]
+        if self.shore.command("publish", arguments + base, version=version):
+            self.live.append(version)
+        self.meddle(version)
+
+    def roll_back(self, version):
+        boat, parcel = self.dice.choice(self.fleet.boats), self.fleet.folder / f"rollback-{version}"
+        way = self.dice.choice(["shore", "key", "parcel"])
+        if way == "key":
+            ok = boat.command("rollback", ["rollback", version, "--key", "fleet/rollout.key"], version=version)
+        elif way == "parcel" and self.shore.run("rollback", version, "--out", parcel)[0]:
+            damaged = bytearray(parcel.read_bytes())
+            damaged[self.dice.randrange(len(damaged))] ^= 1
+            parcel.with_suffix(".damaged").write_bytes(damaged)
+            boat.command("bad", ["import", parcel.with_suffix(".damaged")])
+            ok = boat.command("rollback", ["import", parcel], version=version)
+        else:
+            ok = self.shore.command("rollback", ["rollback", version], version=version)
+        if ok:
+            self.live.remove(version)
+
+    def meddle(self, version):
+        """The stranger signs records with the same numbers, and shore is asked for what it must refuse."""
+        stranger, model = self.fleet.stranger, self.models.make(version, "stranger")
+        stranger.run("publish", model, "--version", version, "--key", "strangers/release.key")
+        stranger.run("stage", version, "--percent", 100)
+        if version % 2:
+            stranger.run("rollback", version)
+        bad = [
+            ["rollback", 1],
+            ["publish", model, "--version", version + 1, "--key", "strangers/release.key"],
+            ["publish", model, "--version", max(self.live, default=1), "--key", "fleet/release.key"],
+            ["stage", version + 1, "--percent", 100],
+        ]
+        self.shore.command("bad", self.dice.choice(bad))

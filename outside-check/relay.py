@@ -1,0 +1,68 @@
+"""A lossy radio on loopback, for stations on a grid. It models range, loss and cuts, but not airtime.
+
+Each station has a stand-in socket here. What it sends reaches its neighbours from that socket, and what they send to
+that socket reaches it. What is sent to the hub reaches everyone in range.
+"""
+
+import random
+import selectors
+import socket
+
+LOSS = 0.2
+RANGE = 1.5
+# The share of datagrams that are followed by a bad one.
+NOISE = 0.02
+KEPT_FOR_REPLAY = 4096
+
+
+class Relay:
+    def __init__(self, seed):
+        self.dice = random.Random(f"{seed} relay")
+        self.selector = selectors.DefaultSelector()
+        self.hub = self.listen(None)
+        self.stand_ins, self.names, self.addresses, self.places = {}, {}, {}, {}
+        self.in_range = {}
+        self.cut_off = set()
+        self.overheard = []
+        self.carried = self.forged = 0
+
+    def listen(self, name):
+        antenna = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        antenna.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        antenna.bind(("127.0.0.1", 0))
+        self.selector.register(antenna, selectors.EVENT_READ, name)
+        return antenna
+
+    def join(self, name, address, place):
+        self.stand_ins[name], self.addresses[name], self.names[address] = self.listen(name), address, name
+        self.in_range[name] = [other for other, at in self.places.items() if abs(at - place) <= RANGE]
+        for other in self.in_range[name]:
+            self.in_range[other].append(name)
+        self.places[name] = place
+
+    def run(self):
+        while True:
+            for key, _ in self.selector.select():
+                datagram, source = key.fileobj.recvfrom(65536)
+                if source in self.names:
+                    self.carry(self.names[source], key.data, datagram)
+
+    def carry(self, sender, to, datagram):
+        for name in self.in_range[sender]:
+            same_side = (name in self.cut_off) == (sender in self.cut_off)
+            if to in (None, name) and same_side and self.dice.random() >= LOSS:
+                self.stand_ins[sender].sendto(datagram, self.addresses[name])
+                self.carried += 1
+                if self.dice.random() < NOISE:
+                    self.stand_ins[sender].sendto(self.forge(datagram), self.addresses[name])
+                    self.forged += 1
+
+    def forge(self, datagram):
+        """Noise, a damaged copy, or a true frame from another time and place."""
+        self.overheard.append(datagram)
+        del self.overheard[:-KEPT_FOR_REPLAY]
+        at = self.dice.randrange(len(datagram))
+        flipped = datagram[:at] + bytes([datagram[at] ^ 1 << at % 8]) + datagram[at + 1 :]
+        noise = self.dice.randbytes(self.dice.choice([0, 1, 23, 24, 1472, 9000]))
+        replayed = self.dice.choice(self.overheard)
+        return self.dice.choice([noise, datagram[:7] + noise, datagram[:at], flipped, datagram, replayed])

@@ -1,0 +1,115 @@
+#!/usr/bin/env python3
+"""Runs real driftnet daemons under load and faults, then checks the record against each promise."""
+
+import argparse
+import collections
+import json
+import os
+import shutil
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from faults import Faults
+from fleet import Fleet
+from load import Models, Operator
+from promises import breaches, the_fleet_catches_up_and_loses_nothing as caught_up
+from record import Record
+from relay import Relay
+
+# Time to move every delta of a run across the grid, several times over.
+CATCH_UP_LIMIT = 240
+SHOWN = 5
+
+
+def background(work, *arguments):
+    thread = threading.Thread(target=work, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+def watch(fleet):
+    while True:
+        for boat in fleet.boats:
+            boat.look()
+            time.sleep(1 / len(fleet.boats))
+
+
+def settle(fleet):
+    deadline = time.time() + CATCH_UP_LIMIT
+    while True:
+        time.sleep(3)
+        for station in fleet.stations:
+            ok, answer = station.run("status", "--json")
+            station.note("status", ok=ok, answer=answer)
+        if not any(breaches(list(fleet.record.lines), [caught_up]).values()) or time.time() > deadline:
+            return list(fleet.record.lines)
+
+
+def play(options, folder):
+    record, relay = Record(folder / "record.jsonl"), Relay(options.seed)
+    models = Models(folder, record, options.seed)
+    fleet = Fleet(options.binary.resolve(), folder, record, relay, options, models.make(1))
+    background(relay.run)
+    background(watch, fleet)
+    everyone = [*fleet.stations, fleet.stranger]
+    # A thread that died would leave a gentler run, which might pass.
+    threading.excepthook = lambda failure: (sys.excepthook(*failure[:3]), os.kill(os.getpid(), 2))
+    try:
+        for station in everyone:
+            station.start()
+        time.sleep(2)
+        until = time.time() + options.seconds
+        faults = background(Faults(fleet, options.seed).run, until)
+        Operator(fleet, models, options.seed).run(until)
+        faults.join()
+        lines = settle(fleet)
+        print(f"The relay carried {relay.carried} datagrams and forged {relay.forged}.")
+        return lines
+    finally:
+        for station in everyone:
+            if station.process:
+                station.process.kill()
+
+
+def judge(lines):
+    def label(line):
+        detail = line.get("aim") or (line.get("command") if line.get("ok") else None)
+        return f"{line['what']}:{detail}" if detail else line["what"]
+
+    counts = collections.Counter(label(line) for line in lines if line["station"] != "stranger")
+    print(", ".join(f"{count} {what}" for what, count in sorted(counts.items())))
+    healed = next(line["t"] for line in lines if line["what"] == "healed")
+    print(f"The record ends {lines[-1]['t'] - healed:.0f} s after healing.")
+    verdicts = breaches(lines)
+    for promise, found in verdicts.items():
+        print(f"{f'BROKEN x{len(found)}' if found else 'kept':11} {promise.replace('_', ' ')}")
+        for line, why in found[:SHOWN]:
+            print(f"    {why}: {json.dumps(line)}")
+    return not any(verdicts.values())
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path, help="the driftnet program, or a record.jsonl to judge again")
+    parser.add_argument("seed", type=int, nargs="?", default=1)
+    parser.add_argument("--radio", choices=["links", "channel"], help="default: links if the seed is odd")
+    parser.add_argument("--boats", type=int, default=30)
+    parser.add_argument("--seconds", type=float, default=150, help="how long load and faults go on")
+    parser.add_argument("--keep", action="store_true", help="keep the record and the disks of a run that passes")
+    options = parser.parse_args()
+    if options.binary.suffix == ".jsonl":
+        return judge([json.loads(text) for text in options.binary.read_text().splitlines()])
+    options.radio = options.radio or ["channel", "links"][options.seed % 2]
+    folder = Path(tempfile.mkdtemp(prefix="outside-check-"))
+    print(f"Seed {options.seed}, {options.boats} boats on {options.radio}, in {folder}", flush=True)
+    passed = judge(play(options, folder))
+    if passed and not options.keep:
+        shutil.rmtree(folder, ignore_errors=True)
+    return passed
+
+
+if __name__ == "__main__":
+    sys.exit(not main())
