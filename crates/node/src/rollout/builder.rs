@@ -18,6 +18,8 @@ use crate::{
 
 /// With no delta arriving for this long, perhaps no neighbour has it: ask for the model's blocks as well.
 const STARVED_AFTER: Duration = seconds(180);
+/// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
+const LOOK_AGAIN: Duration = seconds(180);
 /// After the disk fails a build.
 const RETRY: Duration = seconds(30);
 
@@ -35,6 +37,7 @@ struct Shortfall {
     chunks: BitSet,
     /// Whether that build had the delta and its base. If not, one that has them may do better.
     had_base: bool,
+    stale_at: Time,
 }
 
 #[derive(Default)]
@@ -101,6 +104,7 @@ impl Builder {
             self.fed_at = now;
         } else if let Some(lacks) = self.lacks.get_mut(&chunk.release.id()).filter(|l| l.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
+            lacks.stale_at = now + LOOK_AGAIN;
         }
     }
 
@@ -129,7 +133,8 @@ impl Builder {
                 return io.disk_error(&error);
             }
         };
-        self.lacks.insert(release.id(), Shortfall { part, chunks, had_base: base.is_some() });
+        let (had_base, stale_at) = (base.is_some(), io.now + LOOK_AGAIN);
+        self.lacks.insert(release.id(), Shortfall { part, chunks, had_base, stale_at });
         // A whole delta on a sound base lacks nothing, so the base has probably rotted.
         if let Some(base) = base {
             io.job(Job::Verify(base));
@@ -137,7 +142,7 @@ impl Builder {
     }
 
     fn build(&mut self, io: &mut Io, release: &Release, base: Option<&Release>) {
-        let lacks = self.lacks.get(&release.id());
+        let lacks = self.lacks.get(&release.id()).filter(|lacks| io.now < lacks.stale_at);
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
         if self.building.is_none() && io.now >= self.retry_at && !futile {
