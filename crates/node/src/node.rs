@@ -146,9 +146,11 @@ impl Node {
             }
             Done::Swap(_, result) => activator.handle_swapped(io, ledger, result),
             Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
-            Done::Mark(_, Mark::Failed, result)
-            | Done::RemoveVersion(_, result)
-            | Done::RemoveDelta(_, result) => {
+            Done::RemoveVersion(_, result) => {
+                shelf.handle_removed();
+                result.unwrap_or_else(|error| io.disk_error(&error));
+            }
+            Done::Mark(_, Mark::Failed, result) | Done::RemoveDelta(_, result) => {
                 result.unwrap_or_else(|error| io.disk_error(&error));
             }
         }

@@ -78,15 +78,15 @@ impl Builder {
             if let Some(&(first, base)) = chain.first() {
                 plan.ingredients.push(base.clone());
                 if cargo.lacking(first).is_empty() {
-                    self.build(io, first, Some(base));
+                    self.build(io, shelf, first, Some(base));
                     plan.wants.extend(self.want(first));
                 }
             }
             if chain.is_empty() || cost > goal.model.len || shelf.is_damaged(goal) && cost > 0 {
-                self.build(io, goal, None);
+                self.build(io, shelf, goal, None);
                 plan.wants.extend(self.want(goal));
             } else if cost > 0 && io.now - self.fed_at >= STARVED_AFTER {
-                self.build(io, goal, None);
+                self.build(io, shelf, goal, None);
                 last_resort.extend(self.want(goal));
             }
             plan.wants.extend(chain.iter().map(|(release, _)| delta(cargo, release)));
@@ -141,11 +141,11 @@ impl Builder {
         }
     }
 
-    fn build(&mut self, io: &mut Io, release: &Release, base: Option<&Release>) {
+    fn build(&mut self, io: &mut Io, shelf: &Shelf, release: &Release, base: Option<&Release>) {
         let lacks = self.lacks.get(&release.id()).filter(|lacks| io.now < lacks.stale_at);
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
-        if self.building.is_none() && io.now >= self.retry_at && !futile {
+        if self.building.is_none() && io.now >= self.retry_at && !futile && !shelf.is_clearing() {
             self.building = Some((release.clone(), base.cloned()));
             io.job(Job::Build { release: release.clone(), base: base.cloned() });
         }

@@ -13,6 +13,8 @@ const KEPT: usize = 3;
 pub(crate) struct Shelf {
     built: BTreeMap<(Version, ReleaseId), Built>,
     failed: BTreeSet<ReleaseId>,
+    /// Removals that have not ended.
+    removing: usize,
 }
 
 struct Built {
@@ -28,7 +30,8 @@ impl Shelf {
         let entry = |release: Release| {
             (key(&release), Built { release, loaded: false, damaged: false, made_at: None })
         };
-        let mut shelf = Self { built: built.into_iter().map(entry).collect(), failed: BTreeSet::new() };
+        let mut shelf =
+            Self { built: built.into_iter().map(entry).collect(), failed: BTreeSet::new(), removing: 0 };
         marks.iter().for_each(|(release, mark)| shelf.mark(release, *mark));
         shelf
     }
@@ -119,9 +122,19 @@ impl Shelf {
                 || ingredients.contains(release) && !forbidden;
             if !keep {
                 io.job(Job::RemoveVersion(release.clone()));
+                self.removing += 1;
             }
             keep
         });
+    }
+
+    pub fn handle_removed(&mut self) {
+        self.removing -= 1;
+    }
+
+    /// Removals run in another lane than builds, so a build begun now could adopt a folder that is about to go.
+    pub fn is_clearing(&self) -> bool {
+        self.removing > 0
     }
 
     /// Newest first.
