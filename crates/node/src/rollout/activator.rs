@@ -190,7 +190,10 @@ impl Activator {
             Step::Activate => Output::Detector(call(Hook::Activate)),
             Step::Mark => Output::Job(Job::Mark(release, Mark::Loaded)),
         });
-        self.confirmed &= change.step != Step::Swap;
+        if change.step == Step::Swap {
+            // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
+            (self.confirmed, self.retry_at) = (false, io.now);
+        }
         self.change = Some(change);
     }
 }
