@@ -39,9 +39,11 @@ impl Store {
         let ChunkRef { release, part, number } = chunk;
         let found = match part {
             Part::Delta => self.loose(release, *part, *number, self.hash_of(chunk)?)?,
-            Part::Index => self.index_chunk(release)?,
+            Part::Index => {
+                self.check(Ok(self.index_or_rescan(release)?.bytes().clone()), release.model.index)?
+            }
             Part::Model => {
-                let index = self.index(release)?;
+                let index = self.index_or_rescan(release)?;
                 let hash = index.blocks()[usize::from(*number)];
                 let built = || self.check(self.files(release, &index).block(*number), hash);
                 self.loose(release, *part, *number, hash).or_else(|_| built())?

@@ -120,3 +120,13 @@ fn a_boat_that_lost_both_copies_starts_and_finds_its_versions_again() {
     boat.run_all([Job::SaveRecords(SECOND.records.clone()), build(&SECOND, None)]);
     assert_eq!(boat.restart().built.len(), 2);
 }
+
+#[test]
+fn a_sound_version_is_served_though_its_index_has_rotted() {
+    let boat = Boat::new();
+    boat.run_all(upgrade(&SECOND, &FLEET.factory));
+    for part in [Part::Index, Part::Model] {
+        boat.rot(chunk_file(&SECOND.release, Part::Index, 0), 5);
+        boat.run_all([Job::Encode(chunk(&SECOND, part, 0), 0..1)]);
+    }
+}
