@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftnet_release::{BoatId, Content, Record, Release, ReleaseId, Stage, Trust, Verified, Version};
+use driftnet_release::{
+    BoatId, Content, Record, Release, ReleaseId, Rollback, Stage, Trust, Verified, Version,
+};
 
 use crate::wire::{Digest, RecordTag};
 
@@ -15,7 +17,7 @@ pub struct Ledger {
     digest: Digest,
     releases: BTreeMap<ReleaseId, Release>,
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
-    rolled_back: BTreeSet<ReleaseId>,
+    rollbacks: Vec<Rollback>,
 }
 
 impl Ledger {
@@ -27,7 +29,7 @@ impl Ledger {
             digest: Digest::default(),
             releases: BTreeMap::from([(factory.id(), factory)]),
             stages: BTreeMap::new(),
-            rolled_back: BTreeSet::new(),
+            rollbacks: Vec::new(),
         }
     }
 
@@ -40,7 +42,7 @@ impl Ledger {
         match &record.content {
             Content::Release(release) => drop(self.releases.insert(release.id(), release.clone())),
             Content::Stage(stage) => self.stages.entry(stage.release).or_default().push(stage.clone()),
-            Content::Rollback(rollback) => drop(self.rolled_back.insert(rollback.release)),
+            Content::Rollback(rollback) => self.rollbacks.push(rollback.clone()),
         }
         self.digest.0 ^= tag.0;
         self.records.insert(tag, record);
@@ -85,7 +87,7 @@ impl Ledger {
     }
 
     pub fn is_rolled_back(&self, release: &Release) -> bool {
-        self.rolled_back.contains(&release.id())
+        self.rollbacks.iter().any(|rollback| rollback.forbids(release))
     }
 
     pub fn stages(&self, release: &Release) -> &[Stage] {

@@ -19,6 +19,8 @@ pub enum Refusal {
     UnknownBase,
     #[error("version {0} is rolled back, for good; publish a new version from another base")]
     RolledBack(Version),
+    #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]
+    Twins(Version),
     #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
     Factory,
     #[error("a stage is more than 0% and at most 100% of the fleet, not {0}%")]
@@ -54,6 +56,9 @@ impl Shore {
         percent: f64,
     ) -> Result<Verified<Record>, Refusal> {
         let release = live(ledger, published(ledger, version)?)?;
+        if ledger.live().any(|other| other.version == version && other != release) {
+            return Err(Refusal::Twins(version));
+        }
         if !(percent > 0.0 && percent <= 100.0) {
             return Err(Refusal::BadPercent(percent));
         }

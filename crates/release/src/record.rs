@@ -41,6 +41,14 @@ pub struct Rollback {
     pub epoch: Epoch,
 }
 
+impl Rollback {
+    /// Two stations that are out of touch can each publish under one number. The operator rolls back a number,
+    /// so this forbids the named release's twins too.
+    pub fn forbids(&self, release: &Release) -> bool {
+        self.release == release.id() || (self.version, self.epoch) == (release.version, release.epoch)
+    }
+}
+
 impl Statement for Stage {
     const KIND: u8 = kind::STAGE;
     type Signer = role::Rollout;
@@ -92,7 +100,7 @@ impl Trust {
             }
             Some(&kind::ROLLBACK) => {
                 let (rollback, name) = signed::verify::<Rollback>(&bytes, &charter.rollout, fleet)?;
-                if rollback.release == self.factory().id() {
+                if rollback.forbids(self.factory()) {
                     return Err(VerifyError::Invalid("the factory version cannot be rolled back"));
                 }
                 (Content::Rollback(rollback), name)

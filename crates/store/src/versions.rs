@@ -28,7 +28,7 @@ impl Store {
     pub fn recover(&self, contents: &Contents) -> Result<Release, JobError> {
         let rolled_back = |release: &Release| {
             let mut records = contents.records.iter();
-            records.any(|record| matches!(&record.content, Content::Rollback(r) if r.release == release.id()))
+            records.any(|record| matches!(&record.content, Content::Rollback(r) if r.forbids(release)))
         };
         let loaded = contents.marks.iter().filter(|(_, mark)| *mark == Mark::Loaded);
         let mut newest_first = loaded.rev().map(|(release, _)| release);
