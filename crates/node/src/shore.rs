@@ -109,6 +109,10 @@ pub fn base_for(ledger: &Ledger, version: Version, base: Option<Version>) -> Res
 
 /// Whether a signed release may still be published: the records may have moved on while it was packed.
 pub(crate) fn check_release(ledger: &Ledger, release: &Release) -> Result<(), Refusal> {
+    // It is published already, and only its delta is being handed over.
+    if ledger.releases().contains(&release) {
+        return live(ledger, release).map(drop);
+    }
     let base = ledger.base_of(release).ok_or(Refusal::UnknownBase)?;
     base_for(ledger, release.version, Some(base.version)).map(drop)
 }

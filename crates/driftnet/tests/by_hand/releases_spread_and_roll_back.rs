@@ -98,3 +98,28 @@ fn boats_enrolled_in_bulk_get_new_numbers_and_can_share_the_factory_model() {
     let links = |boat| fs::metadata(harbour.path(boat).join("data/current/weights/head")).unwrap().nlink();
     assert_eq!((links("auk"), links("more/boat0002")), (1, 21));
 }
+
+#[test]
+fn a_boat_that_knows_the_manifest_can_still_be_handed_the_delta() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out release.parcel");
+    harbour.at_shore("import release.parcel");
+    harbour.wait_for("auk", "heard_release", 2);
+    harbour.ok("import release.parcel --config auk/driftnet.toml");
+}
+
+#[test]
+fn a_number_that_two_releases_share_cannot_be_staged() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.write_model(3);
+    harbour.at_shore("publish model3 --version 2 --key fleet/release.key --out twin.parcel");
+    harbour.publish(2);
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("auk");
+    harbour.ok("import twin.parcel --config auk/driftnet.toml");
+    harbour.start("shore");
+    harbour.wait_until("shore hears of both", || harbour.count("shore", "heard_release", 2) == 2);
+    harbour.refused("stage 2 --percent 100 --config shore/driftnet.toml", &["two releases", "roll"]);
+}
