@@ -1,0 +1,175 @@
+//! One boat on a real folder. The test decides when each job runs, and when and how the detector answers.
+
+#![allow(dead_code, reason = "each test file uses its own share")]
+
+#[path = "../../../release/tests/common/mod.rs"]
+pub mod fleet;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use driftnet_node::{wire::*, *};
+use driftnet_release::*;
+use driftnet_store::*;
+use fleet::{Fleet, Published, noise, one_file, overwritten};
+use tempfile::TempDir;
+
+pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 20_000))));
+
+const NEIGHBOUR: BoatId = BoatId(2);
+
+/// `base` with a few bytes changed. No two calls with different arguments make the same model.
+pub fn publish(version: u32, base: &Published) -> Published {
+    let model = one_file(&overwritten(&base.model.blocks[0], version as usize * 1000, 500));
+    let next = FLEET.publish(base, model);
+    let (release, record) = FLEET.sign(&Manifest { version: Version(version), ..(*next.release).clone() });
+    Published { release, records: vec![record], ..next }
+}
+
+pub struct Bench {
+    pub node: Node,
+    /// The command that the detector is running.
+    pub call: Option<DetectorCall>,
+    pub events: Vec<Event>,
+    pub now: Time,
+    store: Store,
+    waiting: Vec<Job>,
+    /// Jobs that have run, of which the node has not been told.
+    ended: Vec<Done>,
+    folder: TempDir,
+}
+
+impl Bench {
+    /// Just started on the factory version, and not yet awake.
+    pub fn new() -> Self {
+        let folder = TempDir::new().unwrap();
+        Store::provision(&RealDisk::new(folder.path()), &FLEET.trust, &FLEET.factory.model).unwrap();
+        let mut bench = Self::start(folder, Time(0));
+        bench.pass(1);
+        bench
+    }
+
+    pub fn restart(self) -> Self {
+        Self::start(self.folder, self.now)
+    }
+
+    fn start(folder: TempDir, now: Time) -> Self {
+        let (store, contents) =
+            Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
+        let radio = Radio { kind: RadioKind::Links, bits_per_second: 2_000_000 };
+        let node = Node::new(
+            Settings { id: BoatId(1), frame_key: FrameKey([0; 32]), radio, seed: 1 },
+            contents,
+            now,
+        );
+        let mut bench =
+            Self { node, call: None, events: vec![], now, store, waiting: vec![], ended: vec![], folder };
+        bench.carry_out();
+        bench
+    }
+
+    pub fn hear(&mut self, record: &Verified<Record>) {
+        let piece = Piece { record: record.id.into(), number: 0, count: 1, bytes: record.bytes.clone() };
+        self.receive(Body::Messages(vec![Message::Piece(piece)]));
+    }
+
+    /// Symbols enough for the whole delta. The boat takes them only if it wants them.
+    pub fn hear_delta(&mut self, version: &Published) {
+        for (number, chunk) in (0..).zip(&version.chunks) {
+            let id = ChunkId { stream: StreamId::new(version.release.id(), Part::Delta), number };
+            let code = version.release.layout(Part::Delta).code(number);
+            for symbol in code.encode(&chunk.bytes, 0..code.needed()) {
+                self.receive(Body::Symbol(id, symbol));
+            }
+        }
+    }
+
+    /// The manifest, the delta and a stage arrive and are saved. No other lane moves.
+    pub fn deliver(&mut self, version: &Published) {
+        self.hear(&version.records[0]);
+        self.hear(&FLEET.stage(&version.release, 100.0));
+        self.work(&[Lane::Records]);
+        self.hear_delta(version);
+        self.work(&[Lane::Chunks]);
+    }
+
+    /// Runs the lane's next job, and says whether there was one.
+    pub fn run_job(&mut self, lane: Lane) -> bool {
+        let next = self.waiting.iter().position(|job| job.lane() == lane);
+        self.ended.extend(next.map(|at| self.store.run(self.waiting.remove(at))));
+        next.is_some()
+    }
+
+    pub fn report_jobs(&mut self) {
+        for done in std::mem::take(&mut self.ended) {
+            self.node.handle_done(self.now, done);
+            self.carry_out();
+        }
+    }
+
+    /// Runs these lanes until they are idle.
+    pub fn work(&mut self, lanes: &[Lane]) {
+        self.report_jobs();
+        while lanes.iter().any(|&lane| self.run_job(lane)) {
+            self.report_jobs();
+        }
+    }
+
+    pub fn answer(&mut self, ok: bool) {
+        let call = self.call.take().expect("the detector is running a command");
+        self.node.handle_detector(self.now, call.hook, ok);
+        self.carry_out();
+    }
+
+    /// Time passes, and nothing else happens.
+    pub fn wait(&mut self, seconds: u64) {
+        self.now += Duration::from_secs(seconds);
+        self.node.handle_timeout(self.now);
+        self.carry_out();
+    }
+
+    /// Time passes, every lane works, and the detector takes any model that is there.
+    pub fn pass(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.work(&Lane::ALL);
+            while let Some(call) = &self.call {
+                self.answer(self.path(&call.folder).exists());
+                self.work(&Lane::ALL);
+            }
+            self.wait(1);
+        }
+    }
+
+    pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
+        self.folder.path().join(path)
+    }
+
+    /// Whether `folder` holds this version's model.
+    pub fn holds(&self, folder: impl AsRef<Path>, version: &Published) -> bool {
+        std::fs::read(self.path(folder).join("model.bin")).is_ok_and(|bytes| bytes == version.model.blocks[0])
+    }
+
+    pub fn runs(&self, version: &Published) -> bool {
+        self.node.status().running == Some(version.release.version) && self.holds(CURRENT, version)
+    }
+
+    fn receive(&mut self, body: Body) {
+        self.node.handle_frame(self.now, &Frame { sender: NEIGHBOUR, body });
+        self.carry_out();
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Job(job) => self.waiting.push(job),
+                Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
+                Output::AbortDetector => self.call = None,
+                Output::Event(event) => self.events.push(event),
+                Output::Send { .. } | Output::Submitted { .. } => {}
+            }
+        }
+    }
+}
