@@ -57,7 +57,7 @@ class Station:
             f"""
             [radio]
             kind = "{fleet.options.radio}"
-            rate = "2Mbps"
+            rate = "10Mbps"
             bind = "{address[0]}:{address[1]}"
             broadcast = "127.0.0.1:{fleet.relay.hub.getsockname()[1]}"
             [detector]

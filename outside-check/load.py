@@ -9,19 +9,20 @@ WEIGHTS_SIZE = 2_500_000
 
 
 class Models:
-    """Each version is a folder, made by rewriting a stretch of the last one's weights."""
+    """Each version is a folder, made by rewriting a stretch of its base's weights."""
 
     def __init__(self, folder, record, seed):
         self.folder, self.record, self.dice = folder / "models", record, random.Random(f"{seed} models")
-        self.weights = bytearray(self.dice.randbytes(WEIGHTS_SIZE))
+        self.weights = {None: self.dice.randbytes(WEIGHTS_SIZE)}
 
-    def make(self, version, owner="shore"):
+    def make(self, version, base=None, owner="shore"):
         size = self.dice.choice([2_000, 60_000, 200_000, 500_000])
         at = self.dice.randrange(WEIGHTS_SIZE - size)
-        self.weights[at : at + size] = self.dice.randbytes(size)
+        weights = self.weights[base][:at] + self.dice.randbytes(size) + self.weights[base][at + size :]
+        self.weights.setdefault(version, weights)
         folder = self.folder / f"{owner}-{version}"
         (folder / "meta").mkdir(parents=True)
-        (folder / "weights").write_bytes(self.weights)
+        (folder / "weights").write_bytes(weights)
         (folder / "meta" / f"labels-{version % 3}").write_text(f"{owner} {version}")
         self.record.add(owner, "model", version=version, model=digest(folder))
         return folder
@@ -50,9 +51,12 @@ class Operator:
     def publish(self):
         self.version += 1
         version = self.version
-        base = ["--base", self.dice.choice([1, *self.live[-3:]])] if self.dice.random() < 0.25 else []
-        arguments = ["publish", self.models.make(version), "--version", version, "--key", "fleet/release.key"]
-        if self.shore.command("publish", arguments + base, version=version):
+        base, choice = max(self.live, default=1), []
+        if self.dice.random() < 0.25:
+            base = self.dice.choice([1, *self.live[-3:]])
+            choice = ["--base", base]
+        arguments = ["publish", self.models.make(version, base), "--version", version, "--key", "fleet/release.key"]
+        if self.shore.command("publish", arguments + choice, version=version):
             self.live.append(version)
         self.meddle(version)
 
@@ -74,7 +78,7 @@ class Operator:
 
     def meddle(self, version):
         """The stranger signs records with the same numbers, and shore is asked for what it must refuse."""
-        stranger, model = self.fleet.stranger, self.models.make(version, "stranger")
+        stranger, model = self.fleet.stranger, self.models.make(version, 1, "stranger")
         stranger.run("publish", model, "--version", version, "--key", "strangers/release.key")
         stranger.run("stage", version, "--percent", 100)
         if version % 2:
