@@ -1,13 +1,13 @@
 //! What every part of the protocol shares: the time, the dice, and the way out.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem::discriminant, ops::Range, time::Duration};
 
 use driftnet_release::{BoatId, Symbol, Verified};
 use driftnet_store::Job;
 
 use crate::{
     Event, Output, Radio, RadioKind, Settings, Time,
-    wire::{ChunkId, Message, Sealer},
+    wire::{self, ChunkId, Message, Sealer},
 };
 
 pub(crate) struct Io {
@@ -20,6 +20,10 @@ pub(crate) struct Io {
     pub outputs: VecDeque<Output>,
     sealer: Sealer,
     air_free_at: Time,
+    /// While this boat keeps a beat: when it is safe to speak, and what waits for its next ballot.
+    silences: Option<Vec<Range<Time>>>,
+    riders: Vec<Message>,
+    hushed_until: Time,
 }
 
 impl Io {
@@ -34,6 +38,9 @@ impl Io {
             sealer: Sealer::new(&settings.frame_key, settings.id, rng.u32(..)),
             rng,
             air_free_at: now,
+            silences: None,
+            riders: Vec::new(),
+            hushed_until: now,
         }
     }
 
@@ -41,6 +48,47 @@ impl Io {
     pub fn send(&mut self, to: Option<BoatId>, messages: &[Message]) {
         let datagram = self.sealer.seal_messages(messages);
         self.transmit(to, datagram);
+    }
+
+    /// Broadcasts something small that can wait. During a beat it rides on this boat's next ballot, where it
+    /// jams nobody, and replaces any earlier message of its kind.
+    pub fn piggyback(&mut self, message: Message) {
+        if self.silences.is_none() {
+            return self.send(None, &[message]);
+        }
+        self.riders.retain(|rider| discriminant(rider) != discriminant(&message));
+        self.riders.push(message);
+    }
+
+    /// Broadcasts a ballot, with as many riders as fit if they are `welcome`.
+    pub fn send_with_riders(&mut self, ballot: Message, welcome: bool) {
+        let mut messages = vec![ballot];
+        while welcome && let Some(rider) = self.riders.pop() {
+            messages.push(rider);
+            if !wire::fits(&messages) {
+                messages.pop();
+            }
+        }
+        self.send(None, &messages);
+    }
+
+    /// A moment at which a frame can get past hidden senders: in the beat's next silence, or now if there is none.
+    pub fn next_silence(&mut self) -> Time {
+        let next = self.silences.iter().flatten().find(|silence| silence.start > self.now);
+        next.map_or(self.now, |silence| Time(self.rng.u64(silence.start.0..=silence.end.0)))
+    }
+
+    pub fn keep_silences(&mut self, silences: Option<Vec<Range<Time>>>) {
+        self.silences = silences;
+    }
+
+    /// Leaves a shared channel to a rollback for a while: no symbols are sent on it.
+    pub fn hush(&mut self, span: Duration) {
+        self.hushed_until = self.now + span;
+    }
+
+    pub fn is_hushed(&self) -> bool {
+        self.now < self.hushed_until
     }
 
     pub fn send_symbol(&mut self, to: Option<BoatId>, chunk: ChunkId, symbol: &Verified<Symbol>) {

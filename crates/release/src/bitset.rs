@@ -93,9 +93,15 @@ impl From<Vec<u8>> for BitSet {
 impl FromIterator<u16> for BitSet {
     fn from_iter<I: IntoIterator<Item = u16>>(numbers: I) -> Self {
         let mut set = Self::default();
-        for n in numbers {
-            set.insert(n);
-        }
+        set.extend(numbers);
         set
+    }
+}
+
+impl Extend<u16> for BitSet {
+    fn extend<I: IntoIterator<Item = u16>>(&mut self, numbers: I) {
+        for n in numbers {
+            self.insert(n);
+        }
     }
 }

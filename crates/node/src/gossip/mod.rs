@@ -4,17 +4,18 @@
 //! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked,
 //! so a rollback crosses a hop in one frame.
 
+mod alarm;
 mod fetches;
 mod neighbours;
 mod replies;
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
-use driftnet_release::{BoatId, Record, Verified};
+use driftnet_release::{BoatId, Content, Record, Verified};
 
-use self::{fetches::Fetches, neighbours::Neighbours, replies::Replies};
+use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, replies::Replies};
 use crate::{
-    Ledger, Time,
+    Ledger, RadioKind, Time,
     io::Io,
     time::{millis, seconds},
     trickle::Trickle,
@@ -50,6 +51,7 @@ pub(crate) struct Gossip {
     replies: Replies,
     trickle: Trickle,
     news: VecDeque<(RecordTag, Time)>,
+    alarm: Option<Alarm>,
     next_listed: usize,
     hello_at: Time,
     /// `None` once this boat has compared records with its neighbours, or given up.
@@ -66,6 +68,7 @@ impl Gossip {
             replies: Replies::default(),
             trickle,
             news: VecDeque::new(),
+            alarm: None,
             next_listed: 0,
             hello_at: io.between(Duration::ZERO, HELLO_PERIOD),
             waking_since: Some(io.now),
@@ -83,12 +86,15 @@ impl Gossip {
     }
 
     /// Call once the ledger holds the record.
-    pub fn learnt(&mut self, io: &mut Io, ledger: &Ledger, record: &Record) {
+    pub fn learnt(&mut self, io: &mut Io, ledger: &Ledger, record: &Verified<Record>) {
         self.neighbours.outgrow(ledger.digest());
         self.fetches.cancel(record.id.into());
         if record.bytes.len() <= PIECE_SIZE {
             self.news.push_front((record.id.into(), io.now + NEWS_FOR));
             self.news.truncate(MAX_NEWS);
+        }
+        if matches!(record.content, Content::Rollback(_)) && io.radio.kind == RadioKind::Channel {
+            self.alarm = Some(Alarm::raise(io, record));
         }
         self.trickle.disagree(io);
     }
@@ -133,7 +139,12 @@ impl Gossip {
     }
 
     pub fn deadline(&self) -> Time {
-        self.hello_at.min(self.trickle.deadline()).min(self.fetches.deadline()).min(self.replies.deadline())
+        let alarm = self.alarm.as_ref().map_or(Time::NEVER, Alarm::deadline);
+        self.hello_at
+            .min(alarm)
+            .min(self.trickle.deadline())
+            .min(self.fetches.deadline())
+            .min(self.replies.deadline())
     }
 
     pub fn poll(&mut self, io: &mut Io, ledger: &Ledger) {
@@ -147,10 +158,11 @@ impl Gossip {
         }
         if io.now >= self.hello_at {
             self.neighbours.forget_the_silent(io);
-            io.send(None, &[hello]);
+            io.piggyback(hello);
             let period = (io.radio.airtime(HELLO_SIZE) * io.degree).div_f64(HELLO_SHARE).max(HELLO_PERIOD);
             self.hello_at = io.between(period * 3 / 4, period * 5 / 4);
         }
+        self.alarm.take_if(|alarm| !alarm.poll(io));
         self.fetches.poll(io);
         self.replies.poll(io, ledger);
     }

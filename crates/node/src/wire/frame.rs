@@ -80,6 +80,13 @@ impl Body {
     }
 }
 
+/// Whether these messages can share one frame.
+pub(crate) fn fits(messages: &[Message]) -> bool {
+    let size =
+        |message| postcard::experimental::serialized_size(message).map_or(MAX_DATAGRAM, |size| size + 2);
+    HEADER_SIZE + 1 + messages.iter().map(size).sum::<usize>() + TAG_SIZE <= MAX_DATAGRAM
+}
+
 pub(crate) struct Sealer {
     cipher: Aes256GcmSiv,
     sender: BoatId,

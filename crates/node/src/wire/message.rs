@@ -6,6 +6,8 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId};
 use serde::{Deserialize, Serialize};
 
+use super::Ballot;
+
 /// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
 
@@ -53,11 +55,12 @@ pub enum Message {
     },
     Piece(Piece),
     Advert(Advert),
-    /// On a channel: `from`, broadcast enough of this chunk for `missing` symbols to reach me.
+    /// On a channel: `from`, broadcast enough of this chunk for `missing` symbols to reach me. I lack `more` chunks.
     Ask {
         from: BoatId,
         chunk: ChunkId,
         missing: u16,
+        more: u16,
     },
     /// On links: send me the symbols numbered `start..end` (round the code) that you have not sent me yet.
     Grant {
@@ -69,6 +72,36 @@ pub enum Message {
     Busy(ChunkId),
     /// On links: I need no more of this chunk.
     Enough(ChunkId),
+    /// On a channel: the boats that I hear, as the gaps between their rising numbers.
+    Neighbours(Vec<u16>),
+    /// On a channel: answer at once. Times are microseconds on each boat's own clock.
+    Ping {
+        to: BoatId,
+        sent: u32,
+    },
+    Pong {
+        to: BoatId,
+        sent: u32,
+        heard: u32,
+    },
+    /// On a channel: I queued a batch that ends with symbol `last`. One in so many of you, time it.
+    TimeBatch {
+        last: u16,
+        one_in: u16,
+    },
+    /// The batch's microseconds for each symbol, and the share of the burst that arrived, out of 255.
+    Timing {
+        to: BoatId,
+        frame_time: u32,
+        delivery: u8,
+    },
+    Ballot(Box<Ballot>),
+    /// On a channel: `sender`'s symbol for this slot came so many slots late.
+    Backlog {
+        sender: BoatId,
+        slot: u16,
+        slots: u8,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

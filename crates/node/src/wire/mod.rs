@@ -1,8 +1,10 @@
 //! What goes on the air. docs/wire.md is the specification.
 
+mod beat;
 mod frame;
 mod message;
 
-pub(crate) use frame::Sealer;
+pub use beat::{Ballot, Beat, Claim, Needs, Tempo};
 pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM};
+pub(crate) use frame::{Sealer, fits};
 pub use message::{Advert, ChunkId, Digest, Message, PIECE_SIZE, Piece, RecordTag, StreamId};

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use super::{Transfer, adverts::Demand};
 use crate::{
     Time,
     cargo::Cargo,
     io::Io,
     time::{millis, seconds},
+    transfer::adverts::Demand,
     trickle::Trickle,
-    wire::{Advert, ChunkId, Message},
+    wire::{Advert, ChunkId, Message, StreamId},
 };
 
 const SHORTEST_ADVERT: Duration = millis(300);
@@ -31,7 +31,7 @@ const MARGIN: f64 = 1.3;
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
 
-pub(super) struct Channel {
+pub(super) struct Pull {
     trickle: Trickle,
     demand: Demand,
     /// How much was held and wanted when the cargo last changed.
@@ -57,7 +57,7 @@ struct Burst {
     at: Time,
 }
 
-impl Default for Channel {
+impl Default for Pull {
     fn default() -> Self {
         Self {
             trickle: Trickle::new(SHORTEST_ADVERT, LONGEST_ADVERT, 1),
@@ -71,54 +71,81 @@ impl Default for Channel {
     }
 }
 
-impl Transfer for Channel {
-    fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) {
+impl Pull {
+    /// A stream that is `resting` is being moved by other means, and is neither advertised nor asked for.
+    pub fn handle_message(
+        &mut self,
+        io: &mut Io,
+        cargo: &Cargo,
+        sender: BoatId,
+        message: &Message,
+        resting: impl Fn(StreamId) -> bool,
+    ) {
         match *message {
-            Message::Advert(ref advert) => self.heard_advert(io, cargo, sender, advert),
-            Message::Ask { from, chunk, missing } => {
+            Message::Advert(ref advert) if !resting(advert.stream) => {
+                self.heard_advert(io, cargo, sender, advert)
+            }
+            Message::Ask { chunk, .. } => {
                 self.demand.note(io.now, cargo, chunk.stream);
+                self.stir(io);
                 self.heard_traffic(io, cargo, chunk);
-                if from == io.id && cargo.offers(chunk) {
-                    self.answer(io, cargo, chunk, missing);
-                }
             }
             _ => {}
         }
     }
 
-    fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, _: BoatId, chunk: ChunkId, _: u16) {
+    pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId) {
         self.heard_traffic(io, cargo, chunk);
         if let Some(asking) = self.asking.as_mut().filter(|asking| asking.chunk == chunk) {
             asking.tries = 0;
         }
     }
 
-    fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
+    pub fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
         let summary = cargo.wanted().fold((0, 0), |sum, (_, s)| (sum.0 + s.have.len(), sum.1 + s.want.len()));
         if std::mem::replace(&mut self.summary, summary) != summary {
-            self.trickle.disagree(io);
+            self.stir(io);
         }
         self.asking.take_if(|asking| cargo.missing(asking.chunk) == 0);
     }
 
-    fn deadline(&self) -> Time {
+    /// Something is moving nearby, so advertise soon.
+    pub fn stir(&mut self, io: &mut Io) {
+        self.trickle.disagree(io);
+    }
+
+    pub fn stop(&mut self) {
+        (self.asking, self.burst) = (None, None);
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.burst.is_some()
+    }
+
+    pub fn ask_for(&mut self, io: &mut Io, provider: BoatId, chunk: ChunkId) {
+        if self.asking.is_none() {
+            self.asking = Some(Asking { provider, chunk, tries: 0, at: io.between(Duration::ZERO, BACKOFF) });
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
         let asking = self.asking.as_ref().map_or(Time::NEVER, |asking| asking.at);
         let burst = self.burst.as_ref().map_or(Time::NEVER, |burst| burst.at);
         self.trickle.deadline().min(asking).min(burst)
     }
 
-    fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) {
+    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, resting: impl Fn(StreamId) -> bool) {
         if self.trickle.poll(io) && self.burst.is_none() {
-            for advert in self.demand.adverts(io.now, cargo) {
+            for advert in
+                self.demand.adverts(io.now, cargo).into_iter().filter(|advert| !resting(advert.stream))
+            {
                 io.send(None, &[Message::Advert(advert)]);
             }
         }
         self.ask(io, cargo);
         self.send_symbols(io, cargo);
     }
-}
 
-impl Channel {
     fn heard_advert(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, advert: &Advert) {
         let Some(stream) = cargo.stream(advert.stream) else { return };
         if advert.wants {
@@ -134,14 +161,12 @@ impl Channel {
         }
         let free = self.asking.is_none() && self.burst.is_none() && io.now - self.earlier_at > DEFER;
         if let Some(chunk) = next.filter(|_| free) {
-            let at = io.between(Duration::ZERO, BACKOFF);
-            self.asking = Some(Asking { provider: sender, chunk, tries: 0, at });
+            self.ask_for(io, sender, chunk);
         }
     }
 
     fn heard_traffic(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId) {
         let Some(stream) = cargo.stream(chunk.stream) else { return };
-        self.trickle.disagree(io);
         let next = stream.want.iter().next().unwrap_or(u16::MAX);
         if chunk.number <= next {
             self.busy_at = io.now;
@@ -151,7 +176,7 @@ impl Channel {
         }
     }
 
-    fn answer(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId, missing: u16) {
+    pub fn answer(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId, missing: u16) {
         let code = cargo.code(chunk).expect("an offered chunk has a code");
         let count = (f64::from(missing.min(code.needed())) * MARGIN) as u32 + 3;
         let start = || Burst { chunk, next: io.rng.u16(..code.length()), left: 0, at: io.now };
@@ -173,7 +198,8 @@ impl Channel {
             return;
         }
         asking.tries += 1;
-        io.send(None, &[Message::Ask { from: asking.provider, chunk: asking.chunk, missing }]);
+        let more = cargo.stream(asking.chunk.stream).map_or(0, |stream| stream.want.len() as u16);
+        io.send(None, &[Message::Ask { from: asking.provider, chunk: asking.chunk, missing, more }]);
     }
 
     fn send_symbols(&mut self, io: &mut Io, cargo: &mut Cargo) {
@@ -183,7 +209,7 @@ impl Channel {
                 self.burst = None;
                 return;
             };
-            let wait = io.air_free_at() - io.now;
+            let wait = if io.is_hushed() { BACKOFF } else { io.air_free_at() - io.now };
             if wait > LEAD {
                 burst.at = io.now + (wait - LEAD);
                 return;

@@ -1,0 +1,89 @@
+//! What a listener can measure of a burst. A sender numbers its symbols in order, so gaps are losses.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_release::BoatId;
+
+use crate::{Time, time::seconds, wire::ChunkId};
+
+/// More senders than this at once, and none of them is being heard well.
+const MAX_BURSTS: usize = 4;
+/// A symbol this far from the last one belongs to another burst.
+const MAX_LEAP: i32 = 600;
+const OVER_AFTER: Duration = seconds(4);
+/// Enough to time a batch.
+const ARRIVALS_KEPT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Gauge(Vec<Burst>);
+
+pub(super) struct Burst {
+    pub sender: BoatId,
+    pub chunk: ChunkId,
+    pub heard: u32,
+    pub heard_at: Time,
+    /// The number of the furthest symbol, and its place in the burst.
+    furthest: (u16, i32),
+    arrivals: VecDeque<(i32, Time)>,
+}
+
+impl Gauge {
+    pub fn heard(&mut self, now: Time, sender: BoatId, chunk: ChunkId, number: u16, code_length: u16) {
+        let length = i32::from(code_length);
+        let leap = |burst: &Burst| {
+            (i32::from(number) - i32::from(burst.furthest.0) + length / 2).rem_euclid(length) - length / 2
+        };
+        let goes_on = |b: &Burst| {
+            b.sender == sender && now - b.heard_at < OVER_AFTER && (-64..MAX_LEAP).contains(&leap(b))
+        };
+        let at = self.0.iter().position(goes_on).unwrap_or_else(|| {
+            self.0.retain(|burst| burst.sender != sender);
+            self.0.sort_by_key(|burst| std::cmp::Reverse(burst.heard_at));
+            self.0.truncate(MAX_BURSTS - 1);
+            let arrivals = VecDeque::with_capacity(ARRIVALS_KEPT);
+            self.0.push(Burst { sender, chunk, heard: 0, heard_at: now, furthest: (number, 0), arrivals });
+            self.0.len() - 1
+        });
+        let burst = &mut self.0[at];
+        let place = burst.furthest.1 + leap(burst);
+        if place > burst.furthest.1 {
+            (burst.furthest, burst.chunk) = ((number, place), chunk);
+        }
+        (burst.heard, burst.heard_at) = (burst.heard + 1, now);
+        burst.arrivals.truncate(ARRIVALS_KEPT - 1);
+        burst.arrivals.push_front((place, now));
+    }
+
+    pub fn bursts(&self) -> &[Burst] {
+        &self.0
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+impl Burst {
+    /// How many symbols were sent while we listened.
+    pub fn span(&self) -> u32 {
+        self.furthest.1 as u32 + 1
+    }
+
+    pub fn delivery(&self) -> f64 {
+        (f64::from(self.heard) / f64::from(self.span())).min(1.0)
+    }
+
+    /// The microseconds from one symbol to the next, fitted by least squares to the `count` that end at `last`.
+    pub fn spacing(&self, last: u16, count: u8) -> Option<f64> {
+        let end = self.furthest.1 + i32::from(last) - i32::from(self.furthest.0);
+        let batch = self.arrivals.iter().filter(|(place, _)| (0..count.into()).contains(&(end - place)));
+        let points: Vec<_> =
+            batch.map(|&(place, at)| (f64::from(place), -(self.heard_at - at).as_secs_f64())).collect();
+        let n = points.len() as f64;
+        let (x, y) = points.iter().fold((0.0, 0.0), |sum, point| (sum.0 + point.0 / n, sum.1 + point.1 / n));
+        let spread: f64 = points.iter().map(|point| (point.0 - x).powi(2)).sum();
+        let slope = points.iter().map(|point| (point.0 - x) * (point.1 - y)).sum::<f64>() / spread;
+        // A quarter of the spread that the whole batch would have.
+        (spread > f64::from(count).powi(3) / 48.0).then_some(slope * 1e6)
+    }
+}

@@ -1,0 +1,102 @@
+//! What this boat would send if it won the next round, and the good that would do each neighbour.
+
+use driftnet_release::BitSet;
+
+use super::{
+    neighbourhood::{Neighbour, Size},
+    schedule::Schedule,
+};
+
+#[derive(Default)]
+pub(super) struct Plan {
+    /// Chunks with their frames, the largest share last: top-ups go first, and free their chunks sooner.
+    pub shares: Vec<(u16, u32)>,
+    /// For each neighbour in order: its weight, times the frames that it could use.
+    pub good: Vec<f64>,
+}
+
+/// Turns symbols that a listener lacks into frames that will bring them.
+#[derive(Clone, Copy)]
+pub(super) struct Yield {
+    pub size: Size,
+    delivery: f64,
+    /// The frames to spare for a whole chunk. Chance grows with the root of the count, and so do they.
+    margin: f64,
+}
+
+impl Yield {
+    pub fn new(size: Size, schedule: &Schedule) -> Self {
+        let delivery = f64::from(schedule.tempo.delivery) / 255.0;
+        let margin = (f64::from(schedule.tempo.frames) - f64::from(size.symbols) / delivery).max(0.0);
+        Self { size, delivery, margin }
+    }
+
+    pub fn frames(&self, symbols: u16) -> f64 {
+        f64::from(symbols) / self.delivery
+            + self.margin * (f64::from(symbols) / f64::from(self.size.symbols)).sqrt()
+    }
+
+    pub fn frames_for(&self, boat: &Neighbour, chunk: u16) -> f64 {
+        self.frames(boat.missing(chunk, self.size))
+    }
+}
+
+impl Plan {
+    /// Gives each of the round's `slots` to the chunk that the most weight of listeners could still use.
+    pub fn new(boats: &[Neighbour], have: &BitSet, slots: u32, yields: Yield) -> Self {
+        let mut whole = vec![0.0; yields.size.chunks.into()];
+        let mut wants = Vec::new();
+        for boat in boats {
+            for chunk in boat.needs.chunks.common(have) {
+                match boat.missing(chunk, yields.size) {
+                    symbols if symbols == yields.size.symbols => whole[usize::from(chunk)] += boat.weight,
+                    symbols => wants.push((chunk, symbols, boat.weight)),
+                }
+            }
+        }
+        wants.extend(
+            (0..).zip(whole).filter(|want| want.1 > 0.0).map(|want| (want.0, yields.size.symbols, want.1)),
+        );
+        let shares = share_out(wants, slots, yields);
+        let usable = |boat| {
+            shares
+                .iter()
+                .map(|&(chunk, frames)| yields.frames_for(boat, chunk).min(frames.into()))
+                .sum::<f64>()
+        };
+        let good = boats.iter().map(|boat| boat.weight * usable(boat)).collect();
+        Self { shares, good }
+    }
+
+    pub fn main_chunk(&self) -> u16 {
+        self.shares.last().map_or(0, |share| share.0)
+    }
+}
+
+/// `wants` are chunk, symbols and weight. A chunk's first frames serve all who want it, its last only those
+/// who lack the most, so each is cut into slices of falling worth and the best slices fill the round.
+fn share_out(mut wants: Vec<(u16, u16, f64)>, mut slots: u32, yields: Yield) -> Vec<(u16, u32)> {
+    wants.sort_by_key(|&(chunk, symbols, _)| (chunk, std::cmp::Reverse(symbols)));
+    let frames = |want: Option<&(u16, u16, f64)>| want.map_or(0, |want| yields.frames(want.1).round() as u32);
+    let mut slices = Vec::new();
+    for wants in wants.chunk_by(|a, b| a.0 == b.0) {
+        let mut worth = 0.0;
+        for (at, want) in wants.iter().enumerate() {
+            worth += want.2;
+            slices.push((worth, want.0, frames(Some(want)) - frames(wants.get(at + 1))));
+        }
+    }
+    slices.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let mut shares: Vec<(u16, u32)> = Vec::new();
+    for (_, chunk, frames) in slices {
+        let frames = frames.min(slots);
+        slots -= frames;
+        match shares.iter_mut().find(|share| share.0 == chunk) {
+            Some(share) => share.1 += frames,
+            None if frames > 0 => shares.push((chunk, frames)),
+            None => {}
+        }
+    }
+    shares.sort_by_key(|share| share.1);
+    shares
+}

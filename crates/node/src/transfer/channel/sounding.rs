@@ -1,0 +1,180 @@
+//! Measures the radio before a beat is started on it. Nothing is assumed from a data sheet.
+//!
+//! Pings to the boat that asked give the latency. Then the chunk it asked for goes out in batches that fill
+//! the radio's queue, so the pace at which listeners hear them is the radio's own.
+
+use std::time::Duration;
+
+use driftnet_release::{BoatId, Code, Part};
+
+use super::{conductor::Conductor, gauge::Gauge};
+use crate::{
+    Time,
+    cargo::Cargo,
+    io::Io,
+    time::millis,
+    wire::{Beat, ChunkId, MAX_DATAGRAM, Message},
+};
+
+/// Well inside the radio's queue of 64, even if it drains a third slower than we think.
+pub(super) const BATCH: u8 = 40;
+/// About this many listeners time each batch.
+const TIMERS: u32 = 4;
+
+const PING_EVERY: Duration = millis(6);
+/// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
+const PONGS: u32 = 30;
+const MAX_PINGS: u32 = 300;
+
+/// With less to move, the beat's silences would cost more than its order saves.
+const FEWEST_CHUNKS: usize = 3;
+const FEWEST_SYMBOLS: u16 = 60;
+
+pub(super) fn is_worth_a_beat(cargo: &Cargo, chunk: ChunkId, lacking: u16) -> bool {
+    cargo.stream(chunk.stream).is_some_and(|stream| {
+        stream.part == Part::Delta
+            && stream.have.len().min(lacking.into()) >= FEWEST_CHUNKS
+            && stream.layout.code(0).needed() >= FEWEST_SYMBOLS
+    })
+}
+
+/// A neighbour's side of a sounding.
+pub(super) fn assist(io: &mut Io, gauge: &Gauge, sender: BoatId, message: &Message) {
+    match *message {
+        Message::Ping { to, sent } if to == io.id => {
+            io.send(None, &[Message::Pong { to: sender, sent, heard: io.now.0 as u32 }]);
+        }
+        Message::TimeBatch { last, one_in } if io.rng.u16(..one_in.max(1)) == 0 => {
+            let Some(burst) = gauge.bursts().iter().find(|burst| burst.sender == sender) else { return };
+            let Some(spacing) = burst.spacing(last, BATCH) else { return };
+            let delivery = (burst.delivery() * 255.0) as u8;
+            io.piggyback(Message::Timing { to: sender, frame_time: spacing as u32, delivery });
+        }
+        _ => {}
+    }
+}
+
+/// Follows a batch that ends with symbol `last`.
+pub(super) fn ask_for_timing(io: &mut Io, last: u16) {
+    io.send(None, &[Message::TimeBatch { last, one_in: (io.degree / TIMERS) as u16 }]);
+}
+
+pub(super) struct Sounding {
+    asker: BoatId,
+    chunk: ChunkId,
+    code: Code,
+    conductor: Conductor,
+    pings: u32,
+    /// Each ping's way out and back, as the two clocks show them.
+    trips: Vec<(i32, i32)>,
+    /// When the first batch went, and how many symbols have.
+    began: Time,
+    sent: u16,
+    wake_at: Time,
+}
+
+impl Sounding {
+    pub fn new(io: &Io, cargo: &Cargo, asker: BoatId, chunk: ChunkId) -> Self {
+        let code = cargo.code(chunk).expect("an offered chunk has a code");
+        let needed = cargo.code(ChunkId { number: 0, ..chunk }).unwrap_or(code).needed();
+        let conductor = Conductor::new(needed, io.radio.airtime(MAX_DATAGRAM));
+        Self {
+            asker,
+            chunk,
+            code,
+            conductor,
+            pings: 0,
+            trips: Vec::new(),
+            began: io.now,
+            sent: 0,
+            wake_at: io.now,
+        }
+    }
+
+    pub fn handle(&mut self, io: &Io, sender: BoatId, message: &Message) {
+        match *message {
+            Message::Pong { to, sent, heard } if (to, sender) == (io.id, self.asker) && self.sent == 0 => {
+                self.trips
+                    .push((heard.wrapping_sub(sent) as i32, (io.now.0 as u32).wrapping_sub(heard) as i32));
+                self.trips.truncate(MAX_PINGS as usize);
+            }
+            Message::Timing { to, frame_time, delivery } if to == io.id => {
+                self.conductor.timed(frame_time);
+                self.conductor.delivered(sender, delivery);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.wake_at
+    }
+
+    /// Returns whether the sounding goes on.
+    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) -> bool {
+        let ready =
+            cargo.symbol(io, self.chunk, (self.sent + u16::from(BATCH)) % self.code.length()).is_some();
+        let ready = cargo.symbol(io, self.chunk, self.sent).is_some() && ready;
+        if io.now < self.wake_at {
+            return true;
+        }
+        if self.trips.len() < PONGS as usize && self.pings < MAX_PINGS {
+            io.send(None, &[Message::Ping { to: self.asker, sent: io.now.0 as u32 }]);
+            (self.pings, self.wake_at) = (self.pings + 1, io.now + PING_EVERY);
+            return true;
+        }
+        let whole = self.conductor.frames_for_a_chunk().min(self.code.length());
+        if self.sent >= whole || !cargo.offers(self.chunk) {
+            return false;
+        }
+        self.wake_at = io.now + PING_EVERY;
+        if ready {
+            self.send_batch(io, cargo, whole);
+        }
+        true
+    }
+
+    /// The beat to start, if the neighbours answered.
+    pub fn finish(self, io: &Io) -> Option<(Beat, Conductor)> {
+        let (latency, delay) = self.latency()?;
+        let tempo = self.conductor.tempo(0, delay)?;
+        Some((
+            Beat { stream: self.chunk.stream, conductor: io.id, latency, tempo, next: None },
+            self.conductor,
+        ))
+    }
+
+    fn send_batch(&mut self, io: &mut Io, cargo: &mut Cargo, whole: u16) {
+        if self.sent == 0 {
+            self.began = io.now;
+        }
+        let batch = self.sent..whole.min(self.sent + u16::from(BATCH));
+        for number in batch.clone() {
+            if let Some(symbol) = cargo.symbol(io, self.chunk, number) {
+                io.send_symbol(None, self.chunk, &symbol);
+            }
+        }
+        ask_for_timing(io, batch.end - 1);
+        // If the radio is slower than we thought, earlier batches are still in its queue.
+        let time_for = |frames: usize| self.conductor.frame_time().mul_f64(frames as f64 * 1.01);
+        self.wake_at = (io.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
+        self.sent = batch.end;
+    }
+
+    /// The least time that a small frame takes, and the most. The clocks' offset cancels out.
+    fn latency(&self) -> Option<(u32, u32)> {
+        let &(out, back) = self.trips.first().filter(|_| self.trips.len() >= 4)?;
+        let way = |pick: &dyn Fn(&(i32, i32)) -> i32| {
+            let mut times: Vec<_> = self.trips.iter().map(|trip| i64::from(pick(trip))).collect();
+            times.sort_unstable();
+            (times[0], 2 * (times[times.len() / 2] - times[0]))
+        };
+        let (least_out, jitter_out) = way(&|trip| trip.0.wrapping_sub(out));
+        let (least_back, jitter_back) = way(&|trip| trip.1.wrapping_sub(back));
+        let jitter = (jitter_out + jitter_back) / 2;
+        // The least of n samples lies about 1/n of the jitter above the floor.
+        let least = (i64::from(out.wrapping_add(back)) + least_out + least_back) / 2
+            - jitter / self.trips.len() as i64;
+        Some((u32::try_from(least.max(0)).ok()?, u32::try_from(least.max(0) + jitter).ok()?))
+    }
+}

@@ -1,0 +1,85 @@
+//! What boats on a shared channel say to keep a beat and elect its senders. Times are in microseconds.
+
+use driftnet_release::{BitSet, BoatId};
+use serde::{Deserialize, Serialize};
+
+use super::StreamId;
+
+/// Said in a silence: what the sender needs, and who it believes will send in the next round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// [`Beat::tag`] of the beat that the sender keeps.
+    pub tag: u8,
+    /// The beat's clock as this was sent, in [`Ballot::TICK`]s.
+    pub clock: u64,
+    /// Hops to spare before the beat stops mattering: 2 from a boat with something to give, 1 from its neighbours.
+    pub warmth: u8,
+    /// The share of the last round's symbols that arrived, out of 255. Zero if there is no clear figure.
+    pub delivery: u8,
+    /// What the sender expects to lack when this round ends.
+    pub needs: Needs,
+    pub own: Claim,
+    /// The claims of the sender's neighbours, and of boats further off.
+    pub echoes: Vec<(BoatId, Claim)>,
+    pub rumours: Vec<(BoatId, Claim)>,
+    /// Now and then, for boats that are new to it.
+    pub beat: Option<Beat>,
+}
+
+impl Ballot {
+    pub const TICK: u64 = 32;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Needs {
+    pub chunks: BitSet,
+    /// The chunks among them that are nearest to whole, with the symbols missing.
+    pub partial: Vec<(u16, u16)>,
+}
+
+/// A bid for the next round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The logarithm of the good that it would do. Zero for none.
+    pub score: u16,
+    /// The chunk that most of the round would go to.
+    pub chunk: u16,
+    /// Rises with each change. Zero is only a bid, odd is a claim, even is a claim withdrawn.
+    pub revision: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    /// What its rounds carry.
+    pub stream: StreamId,
+    /// The boat that began it, and alone sets its tempo.
+    pub conductor: BoatId,
+    /// The least time that a ballot takes to arrive.
+    pub latency: u32,
+    pub tempo: Tempo,
+    /// A change, announced some rounds ahead.
+    pub next: Option<Tempo>,
+}
+
+impl Beat {
+    /// Tells most beats apart in one byte.
+    pub fn tag(&self) -> u8 {
+        let bytes = self.stream.0.to_le_bytes().into_iter().chain(self.conductor.0.to_le_bytes());
+        bytes.fold(0, |tag: u8, byte| tag.wrapping_mul(31).wrapping_add(byte))
+    }
+}
+
+/// The shape of every round from a moment on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tempo {
+    /// On the beat's clock.
+    pub from: u64,
+    /// How long a symbol holds the air.
+    pub frame_time: u32,
+    /// The longest that a ballot takes to arrive.
+    pub delay: u32,
+    /// The share of symbols that reach a usual listener, out of 255.
+    pub delivery: u8,
+    /// How many symbols bring a whole chunk to nearly every listener.
+    pub frames: u16,
+}
