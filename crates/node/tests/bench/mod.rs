@@ -35,6 +35,7 @@ pub struct Bench {
     pub call: Option<DetectorCall>,
     pub events: Vec<Event>,
     pub now: Time,
+    kind: RadioKind,
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
@@ -45,44 +46,62 @@ pub struct Bench {
 impl Bench {
     /// Just started on the factory version, and not yet awake.
     pub fn new() -> Self {
+        Self::on(RadioKind::Links)
+    }
+
+    pub fn on(kind: RadioKind) -> Self {
         let folder = TempDir::new().unwrap();
         Store::provision(&RealDisk::new(folder.path()), &FLEET.trust, &FLEET.factory.model).unwrap();
-        let mut bench = Self::start(folder, Time(0));
+        let mut bench = Self::start(folder, kind, Time(0));
         bench.pass(1);
         bench
     }
 
     pub fn restart(self) -> Self {
-        Self::start(self.folder, self.now)
+        Self::start(self.folder, self.kind, self.now)
     }
 
-    fn start(folder: TempDir, now: Time) -> Self {
+    fn start(folder: TempDir, kind: RadioKind, now: Time) -> Self {
         let (store, contents) =
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
-        let radio = Radio { kind: RadioKind::Links, bits_per_second: 2_000_000 };
+        let radio = Radio { kind, bits_per_second: 2_000_000 };
         let node = Node::new(
             Settings { id: BoatId(1), frame_key: FrameKey([0; 32]), radio, seed: 1 },
             contents,
             now,
         );
-        let mut bench =
-            Self { node, call: None, events: vec![], now, store, waiting: vec![], ended: vec![], folder };
+        let mut bench = Self {
+            node,
+            call: None,
+            events: vec![],
+            now,
+            kind,
+            store,
+            waiting: vec![],
+            ended: vec![],
+            folder,
+        };
         bench.carry_out();
         bench
     }
 
     pub fn hear(&mut self, record: &Verified<Record>) {
         let piece = Piece { record: record.id.into(), number: 0, count: 1, bytes: record.bytes.clone() };
-        self.receive(Body::Messages(vec![Message::Piece(piece)]));
+        self.receive(NEIGHBOUR, Body::Messages(vec![Message::Piece(piece)]));
     }
 
-    /// Symbols enough for the whole delta. The boat takes them only if it wants them.
-    pub fn hear_delta(&mut self, version: &Published) {
-        for (number, chunk) in (0..).zip(&version.chunks) {
-            let id = ChunkId { stream: StreamId::new(version.release.id(), Part::Delta), number };
-            let code = version.release.layout(Part::Delta).code(number);
-            for symbol in code.encode(&chunk.bytes, 0..code.needed()) {
-                self.receive(Body::Symbol(id, symbol));
+    /// Symbols enough for the whole part. The boat takes them only if it wants them.
+    pub fn hear_part(&mut self, version: &Published, part: Part) {
+        let chunks = match part {
+            Part::Delta => version.chunks.iter().map(|chunk| chunk.bytes.clone()).collect(),
+            Part::Index => vec![Index::of(&version.model, &Direct).unwrap().bytes().clone()],
+            Part::Model => version.model.blocks.clone(),
+        };
+        for (number, chunk) in (0..).zip(chunks) {
+            let id = ChunkId { stream: StreamId::new(version.release.id(), part), number };
+            let code = version.release.layout(part).code(number);
+            for symbol in code.encode(&chunk, 0..code.needed()) {
+                self.receive(NEIGHBOUR, Body::Symbol(id, symbol));
             }
         }
     }
@@ -92,7 +111,7 @@ impl Bench {
         self.hear(&version.records[0]);
         self.hear(&FLEET.stage(&version.release, 100.0));
         self.work(&[Lane::Records]);
-        self.hear_delta(version);
+        self.hear_part(version, Part::Delta);
         self.work(&[Lane::Chunks]);
     }
 
@@ -125,8 +144,8 @@ impl Bench {
     }
 
     /// Time passes, and nothing else happens.
-    pub fn wait(&mut self, seconds: u64) {
-        self.now += Duration::from_secs(seconds);
+    pub fn wait(&mut self, seconds: f64) {
+        self.now += Duration::from_secs_f64(seconds);
         self.node.handle_timeout(self.now);
         self.carry_out();
     }
@@ -139,7 +158,7 @@ impl Bench {
                 self.answer(self.path(&call.folder).exists());
                 self.work(&Lane::ALL);
             }
-            self.wait(1);
+            self.wait(1.0);
         }
     }
 
@@ -156,8 +175,8 @@ impl Bench {
         self.node.status().running == Some(version.release.version) && self.holds(CURRENT, version)
     }
 
-    fn receive(&mut self, body: Body) {
-        self.node.handle_frame(self.now, &Frame { sender: NEIGHBOUR, body });
+    pub fn receive(&mut self, sender: BoatId, body: Body) {
+        self.node.handle_frame(self.now, &Frame { sender, body });
         self.carry_out();
     }
 

@@ -1,0 +1,127 @@
+//! Records, symbols, jobs, answers, restarts and rot, shuffled. Set `SEEDS` for a longer search.
+
+mod bench;
+
+use std::{env, fs};
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{Event, Hook};
+use driftnet_release::{Part, Record, Verified};
+use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
+use fastrand::Rng;
+
+const STEPS_PER_RECORD: usize = 100;
+/// After the last record, with no more faults: about a quarter of an hour.
+const CALM_STEPS: usize = 3000;
+
+#[test]
+fn with_a_sound_disk() {
+    seeds().for_each(|seed| Voyage::new(seed, &[Part::Delta], false).sail());
+}
+
+#[test]
+fn with_rot_and_a_neighbour_to_mend_from() {
+    seeds().for_each(|seed| Voyage::new(seed, &[Part::Delta, Part::Index, Part::Model], true).sail());
+}
+
+#[test]
+fn with_rot_and_a_neighbour_that_has_no_deltas() {
+    seeds().for_each(|seed| Voyage::new(seed, &[Part::Index, Part::Model], true).sail());
+}
+
+fn seeds() -> impl Iterator<Item = u64> {
+    0..env::var("SEEDS").map_or(20, |seeds| seeds.parse().unwrap())
+}
+
+struct Voyage {
+    seed: u64,
+    dice: Rng,
+    offered: &'static [Part],
+    rots: bool,
+    /// Versions 1 to 6, each made from any earlier one.
+    versions: Vec<Published>,
+    records: Vec<Verified<Record>>,
+    /// The one call that the detector fails.
+    refused: (u32, Hook),
+    due: Published,
+}
+
+impl Voyage {
+    fn new(seed: u64, offered: &'static [Part], rots: bool) -> Self {
+        let mut dice = Rng::with_seed(seed);
+        let refused = (dice.u32(2..=9), if dice.bool() { Hook::Check } else { Hook::Activate });
+        let (mut versions, mut records, mut due) =
+            (vec![FLEET.factory.clone()], vec![], FLEET.factory.clone());
+        for number in 2..=6 {
+            let version = publish(number, &versions[dice.usize(..versions.len())]);
+            records.extend([version.records[0].clone(), FLEET.stage(&version.release, 100.0)]);
+            if dice.u8(..5) < 2 {
+                records
+                    .insert(dice.usize(records.len() - 2..=records.len()), FLEET.rollback(&version.release));
+            } else if number != refused.0 {
+                due = version.clone();
+            }
+            versions.push(version);
+        }
+        if dice.bool() {
+            dice.shuffle(&mut records);
+        }
+        Self { seed, dice, offered, rots, versions, records, refused, due }
+    }
+
+    fn sail(mut self) {
+        let (mut bench, stormy_steps) = (Bench::new(), self.records.len() * STEPS_PER_RECORD);
+        for step in 0..stormy_steps + CALM_STEPS {
+            if step < stormy_steps && self.dice.u8(..150) == 0 {
+                self.rot(&bench);
+                bench = bench.restart();
+            }
+            self.step(&mut bench, step / STEPS_PER_RECORD + 1);
+            self.check(&bench);
+        }
+        assert!(bench.runs(&self.due), "seed {}: {:#?}", self.seed, bench.node.status());
+    }
+
+    fn step(&mut self, bench: &mut Bench, signed: usize) {
+        match self.dice.u8(..100) {
+            0..4 => self.records.iter().take(signed).for_each(|record| bench.hear(record)),
+            4..10 => {
+                let part = self.offered[self.dice.usize(..self.offered.len())];
+                self.versions.iter().for_each(|version| bench.hear_part(version, part));
+            }
+            10..20 => bench.wait(self.dice.f64() * 7.0),
+            20..25 => {
+                if let Some(call) = &bench.call {
+                    bench.answer((call.version.0, call.hook) != self.refused);
+                }
+            }
+            25..50 => bench.report_jobs(),
+            _ => drop(bench.run_job(Lane::ALL[self.dice.usize(..Lane::ALL.len())])),
+        }
+    }
+
+    fn rot(&mut self, bench: &Bench) {
+        for Published { release, .. } in self.versions.iter().filter(|_| self.rots) {
+            let loose = [Part::Delta, Part::Index, Part::Model].map(|part| chunk_file(release, part, 0));
+            for file in loose.into_iter().chain([version_folder(release).join("model.bin")]) {
+                if self.dice.u8(..4) == 0 && fs::remove_file(bench.path(&file)).is_ok() {
+                    fs::write(bench.path(&file), b"rot").unwrap();
+                }
+            }
+        }
+    }
+
+    fn check(&self, bench: &Bench) {
+        let (seed, whole) = (self.seed, self.versions.iter().any(|version| bench.holds(CURRENT, version)));
+        assert!(whole || self.rots, "seed {seed}: no model is current");
+        let Some(call) = &bench.call else { return };
+        let version = &self.versions[call.version.0 as usize - 1];
+        assert!(bench.holds(&call.folder, version), "seed {seed}: {call:?} has no model");
+        assert!(
+            call.hook == Hook::Check || bench.holds(CURRENT, version),
+            "seed {seed}: {call:?} is not current"
+        );
+        let rolled_back = bench.events.contains(&Event::HeardRollback { version: call.version });
+        assert!(!rolled_back, "seed {seed}: {call:?} is rolled back");
+    }
+}
