@@ -101,3 +101,22 @@ fn a_data_folder_may_lie_deeper_than_a_socket_path_allows() {
     harbour.start("auk");
     assert_eq!(harbour.status("auk")["name"], "auk");
 }
+
+#[test]
+fn a_boat_with_no_model_left_fetches_its_blocks_from_a_neighbour() {
+    for kind in ["links", "channel"] {
+        let mut harbour = Harbour::new(&["auk"]);
+        for [station, other] in [["shore", "auk"], ["auk", "shore"]] {
+            let (bind, broadcast) = (harbour.address(station), harbour.address(other));
+            harbour.configure_radio(
+                station,
+                &format!("kind = '{kind}'\nbind = '{bind}'\nbroadcast = '{broadcast}'"),
+            );
+        }
+        for lost in ["current/weights/backbone", "factory.parity", "factory.index"] {
+            fs::remove_file(harbour.path("auk/data").join(lost)).unwrap();
+        }
+        harbour.start_all();
+        harbour.wait_running("auk", 1);
+    }
+}
