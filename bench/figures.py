@@ -43,7 +43,7 @@ def write_svg(path, grid):
         f'<svg xmlns="http://www.w3.org/2000/svg" width="{width}" height="{height}"'
         ' font-family="sans-serif" font-size="11" text-anchor="middle">',
         '<rect width="100%" height="100%" fill="white"/>',
-        text(LEFT, 20, f"{key} · a dot a seed, a line through the medians, × if never finished", "start"),
+        text(LEFT, 20, f"{key} · dots: seeds · line: median · ×: never", "start"),
     ]
     for row, charts in enumerate(grid):
         for column, chart in enumerate(charts):

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Races real daemons against libtorrent over several hops, and against uftp over one.
 
-Every program gets the same bytes and the same network: see peers/network.py. Writes race.csv and prints a table.
+Every program gets the same bytes and network (peers/network.py). Writes race.csv and prints a table.
 """
 
 import argparse

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What killed relays, a deaf boat and a late island cost, each against the same fleet and seed undisturbed."""
+"""What killed relays, a deaf boat and a late island cost, against the same fleet and seed undisturbed."""
 
 import itertools
 import math

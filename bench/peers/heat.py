@@ -1,4 +1,4 @@
-"""One timed run of one program, in namespaces that take every process and interface with them when it ends."""
+"""One timed run of one program, in namespaces that take every process and interface with them at the end."""
 
 import json
 import math

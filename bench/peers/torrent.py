@@ -1,6 +1,6 @@
 """One libtorrent client: torrent.py DATA FOLDER ADDRESS NEIGHBOUR...
 
-It connects to its neighbours while nobody has a piece. The client whose standard input closes becomes the seed.
+It joins its neighbours while nobody has a piece. The client whose standard input closes becomes the seed.
 This needs the system's Python, for which Debian builds libtorrent.
 """
 
