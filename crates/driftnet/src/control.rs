@@ -11,16 +11,16 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
 use driftnet_node::{Ledger, Status};
 use driftnet_release::{Trust, Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Parcel, config::Config, report::Report};
+use crate::{config::Config, report::Report};
 
-/// A delta this large would take over an hour on the air at 2 Mbps.
-const MAX_MESSAGE: usize = 1 << 30;
+/// The largest is all of a station's records, which have to fit in its memory.
+const MAX_MESSAGE: u32 = 64 << 20;
 /// Time to sync the largest delta on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
 const MISMATCH: &str = "the station runs another version of driftnet; restart it";
@@ -33,8 +33,9 @@ pub enum Request {
         version: Version,
         percent: f64,
     },
-    /// With a [`Parcel`] attached.
+    /// A parcel follows.
     Submit,
+    Hold(Duration),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,8 +50,8 @@ pub enum Reply {
     },
     /// The stage is synced, and includes the boats of these names.
     Staged(Vec<String>),
-    /// The parcel is synced.
-    Submitted,
+    /// The parcel or the hold is synced.
+    Done,
     Refused(String),
 }
 
@@ -59,20 +60,25 @@ pub fn socket_path(data: &File) -> PathBuf {
     format!("/proc/self/fd/{}/control.sock", data.as_raw_fd()).into()
 }
 
-pub fn send(mut stream: &UnixStream, message: &impl Serialize, attachment: &[u8]) -> Result<()> {
-    stream.write_all(&postcard::to_stdvec(message)?)?;
-    stream.write_all(attachment)?;
-    Ok(stream.shutdown(Shutdown::Write)?)
+/// The length goes first, so that a parcel can follow.
+pub fn send(mut stream: &UnixStream, message: &impl Serialize) -> Result<()> {
+    let message = postcard::to_stdvec(message)?;
+    Ok(stream.write_all(&[&(message.len() as u32).to_le_bytes()[..], &message].concat())?)
 }
 
-/// The message and its attachment.
-pub fn receive<T: DeserializeOwned>(stream: &UnixStream) -> Result<(T, Bytes)> {
-    let mut bytes = Vec::new();
-    stream.take(MAX_MESSAGE as u64).read_to_end(&mut bytes)?;
-    ensure!(!bytes.is_empty(), "the connection was closed");
-    let bytes = Bytes::from(bytes);
-    let (message, attachment) = postcard::take_from_bytes(&bytes).ok().context(MISMATCH)?;
-    Ok((message, bytes.slice_ref(attachment)))
+pub fn receive<T: DeserializeOwned>(mut stream: &UnixStream) -> Result<T> {
+    let (mut len, mut message) = ([0; 4], Vec::new());
+    stream.read_exact(&mut len).context("the connection was closed")?;
+    stream.take(u32::from_le_bytes(len).min(MAX_MESSAGE).into()).read_to_end(&mut message)?;
+    postcard::from_bytes(&message).ok().context(MISMATCH)
+}
+
+/// What [`Reply::Records`] holds, verified.
+pub fn ledger_from(reply: Reply) -> Result<Ledger> {
+    let Reply::Records { charter, records } = reply else { bail!(MISMATCH) };
+    let mut trust = Trust::from_bytes(charter)?;
+    let records = trust.replay(records);
+    Ok(Ledger::with_records(trust, records))
 }
 
 /// The command's end of the socket.
@@ -86,41 +92,42 @@ impl<'a> Client<'a> {
     }
 
     pub fn status(&self) -> Result<Report> {
-        let Reply::Status { name, status } = self.ask(&Request::Status, &[])? else { bail!(MISMATCH) };
+        let Reply::Status { name, status } = self.ask(&Request::Status)? else { bail!(MISMATCH) };
         Ok(Report { name, status })
     }
 
     pub fn ledger(&self) -> Result<Ledger> {
-        let Reply::Records { charter, records } = self.ask(&Request::Records, &[])? else { bail!(MISMATCH) };
-        let mut ledger = Ledger::new(Trust::from_bytes(charter)?);
-        for record in records {
-            ledger.insert(ledger.trust().verify(record)?);
-        }
-        Ok(ledger)
+        ledger_from(self.ask(&Request::Records)?)
     }
 
     pub fn stage(&self, version: Version, percent: f64) -> Result<Vec<String>> {
-        let Reply::Staged(boats) = self.ask(&Request::Stage { version, percent }, &[])? else {
-            bail!(MISMATCH)
-        };
+        let Reply::Staged(boats) = self.ask(&Request::Stage { version, percent })? else { bail!(MISMATCH) };
         Ok(boats)
     }
 
-    pub fn submit(&self, parcel: &Parcel) -> Result<()> {
-        ensure!(
-            parcel.0.len() < MAX_MESSAGE,
-            "a station takes no delta over 1 GiB; publish a smaller change"
-        );
-        let Reply::Submitted = self.ask(&Request::Submit, &parcel.0)? else { bail!(MISMATCH) };
+    pub fn hold(&self, lease: Duration) -> Result<()> {
+        let Reply::Done = self.ask(&Request::Hold(lease))? else { bail!(MISMATCH) };
         Ok(())
     }
 
-    fn ask(&self, request: &Request, attachment: &[u8]) -> Result<Reply> {
-        let stream = self.connect()?;
+    pub fn submit(&self, parcel: impl Read) -> Result<()> {
+        let Reply::Done = self.ask_with(&Request::Submit, parcel)? else { bail!(MISMATCH) };
+        Ok(())
+    }
+
+    fn ask(&self, request: &Request) -> Result<Reply> {
+        self.ask_with(request, io::empty())
+    }
+
+    fn ask_with(&self, request: &Request, mut attachment: impl Read) -> Result<Reply> {
+        let mut stream = self.connect()?;
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        let reply = send(&stream, request, attachment).and_then(|()| receive(&stream));
-        match reply.context("the station did not confirm; see with `driftnet status` what took effect")?.0 {
+        let sent = send(&stream, request).and_then(|()| Ok(io::copy(&mut attachment, &mut stream)?));
+        // A station that refuses a parcel stops reading it, and its reply says more than the broken pipe.
+        let _ = stream.shutdown(Shutdown::Write);
+        let reply = receive(&stream).map_err(|error| sent.err().unwrap_or(error));
+        match reply.context("the station did not confirm; see with `driftnet status` what took effect")? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),
         }

@@ -14,10 +14,14 @@ pub const SECRET: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;
 
 pub fn create(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
+    create_with(path, mode, |mut file| Ok(file.write_all(bytes)?))
+}
+
+pub fn create_with(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Result<()> {
     ensure_free(path)?;
     let create = || {
-        draft(path, bytes, mode)?.persist_noclobber(path)?;
-        sync_parent(path)
+        draft(path, mode, fill)?.persist_noclobber(path)?;
+        anyhow::Ok(sync_parent(path)?)
     };
     create().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -25,8 +29,8 @@ pub fn create(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
 /// Leaves either the old file or the new one.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     let replace = || {
-        draft(path, bytes, PUBLIC)?.persist(path)?;
-        sync_parent(path)
+        draft(path, PUBLIC, |mut file| Ok(file.write_all(bytes)?))?.persist(path)?;
+        anyhow::Ok(sync_parent(path)?)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -38,10 +42,10 @@ pub fn ensure_free(path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn draft(path: &Path, bytes: &[u8], mode: u32) -> io::Result<NamedTempFile> {
-    let mut file =
+fn draft(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Result<NamedTempFile> {
+    let file =
         tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
-    file.write_all(bytes)?;
+    fill(file.as_file())?;
     file.as_file().sync_all()?;
     Ok(file)
 }

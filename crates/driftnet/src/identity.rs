@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_release::{BoatId, FrameKey, KeyError, Public, Role, Roster, Secret, Trust, Verified};
+use driftnet_release::{BoatId, FrameKey, KeyError, Public, Role, Roster, Secret, Trust, Verified, role};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
@@ -46,20 +46,50 @@ pub fn random_seed() -> [u8; 32] {
     seed
 }
 
-pub fn key_path<R: Role>(folder: &Path) -> PathBuf {
+fn key_path<R: Role>(folder: &Path) -> PathBuf {
     folder.join(R::NAME).with_extension("key")
 }
 
-/// Reads a key, and checks that it is the one that the fleet's charter names.
+/// Reads a key, and checks that it is the one in force.
 pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Secret<R>> {
     let key = parse_key(path, R::NAME, Secret::from_text)?;
     ensure!(
         key.public() == *expected,
-        "{} is another fleet's; this fleet's {}.key is needed",
-        path.display(),
-        R::NAME
+        "{} is retired, or another fleet's; {expected:?} is needed",
+        path.display()
     );
     Ok(key)
+}
+
+/// Every key of this role in the folder: `ROLE.key`, and any `ROLE-FINGERPRINT.key` that has succeeded it.
+pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Secret<R>>> {
+    let mut keys = Vec::new();
+    for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if name.starts_with(R::NAME) && name.ends_with(".key") {
+            keys.push(parse_key(&path, R::NAME, Secret::from_text)?);
+        }
+    }
+    ensure!(!keys.is_empty(), "this fleet's {}.key is needed in {}", R::NAME, folder.display());
+    Ok(keys)
+}
+
+pub fn find_key<R: Role>(folder: &Path, wanted: &Public<R>) -> Result<Secret<R>> {
+    let found = read_keys(folder)?.into_iter().find(|key| key.public() == *wanted);
+    found.with_context(|| format!("{wanted:?} is needed in {}; those there are retired", folder.display()))
+}
+
+pub fn read_station_key(folder: &Path) -> Result<Secret<role::Boat>> {
+    parse_key(&key_path::<role::Boat>(folder), role::Boat::NAME, Secret::from_text)
+}
+
+/// Makes a key to succeed another, under a name of its own. Returns it and its file.
+pub fn new_key<R: Role>(folder: &Path) -> Result<(Secret<R>, PathBuf)> {
+    let key = Secret::<R>::from_seed(random_seed());
+    let path = folder.join(format!("{}-{}.key", R::NAME, key.public().fingerprint()));
+    files::create(&path, key.to_text().as_bytes(), files::SECRET)?;
+    Ok((key, path))
 }
 
 pub fn write_key<R: Role>(folder: &Path, key: &Secret<R>) -> Result<()> {

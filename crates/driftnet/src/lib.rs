@@ -11,9 +11,10 @@ mod data;
 mod files;
 mod group;
 mod identity;
+mod lease;
 mod parcel;
 mod report;
 
 pub use commands::Cli;
 pub use group::Group;
-pub use parcel::Parcel;
+pub use parcel::{ParcelReader, ParcelWriter};

@@ -1,43 +1,181 @@
-//! A signed record on its way to a station by hand: over the control socket, or in a file.
+//! Records and deltas on their way to a station by hand: over the control socket, or in a file.
 //!
-//! It is `label ‖ the record's length ‖ the record`, and after a manifest, the whole delta.
+//! A parcel is a label, then entries of `kind ‖ length ‖ bytes`. It is written and read as a stream, so a station
+//! never holds more of it than one bundle. Amendments come first and in order, since the rest may need them.
 
-use anyhow::{Context, Result, ensure};
+use std::io::{self, Read, Write};
+
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use driftnet_node::Bundle;
-use driftnet_release::{Chunk, Content, Direct, Record, Trust, Verified};
+use driftnet_node::{Bundle, Ledger};
+use driftnet_release::{
+    Chunk, Content, Direct, MAX_RECORD_SIZE, Record, Release, Trust, Verified, VerifyError,
+};
 
-const LABEL: &[u8] = b"driftnet parcel 1\n";
+const LABEL: &[u8; 18] = b"driftnet parcel 1\n";
+
+const END: u8 = 0;
+/// Begins an export, for a reader that has no station to ask.
+const CHARTER: u8 = 1;
+const RECORD: u8 = 2;
+/// A manifest. Its whole delta follows, bare.
+const DELTA: u8 = 3;
+
+/// A bundle ends once it is this large: little beside the daemon's 32 MB, and a lot beside one sync.
+const BUNDLE_SIZE: usize = 2 << 20;
+
 const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
 
-/// Nothing in a parcel is believed until [`Parcel::verify`] has passed it.
-pub struct Parcel(pub Bytes);
+pub struct ParcelWriter<W>(W);
 
-impl Parcel {
-    pub fn new(record: &Verified<Record>, delta: &[Verified<Chunk>]) -> Self {
-        let record: &[u8] = &record.bytes;
-        let mut bytes = postcard::to_extend(record, LABEL.to_vec()).expect("a Vec always has room");
-        delta.iter().for_each(|chunk| bytes.extend_from_slice(&chunk.bytes));
-        Self(bytes.into())
+impl<W: Write> ParcelWriter<W> {
+    /// Begins with the ledger's amendments.
+    pub fn new(out: W, ledger: &Ledger) -> io::Result<Self> {
+        let mut parcel = Self::labelled(out)?;
+        ledger.amendments().into_iter().try_for_each(|record| parcel.record(record))?;
+        Ok(parcel)
     }
 
-    /// The chunks share the parcel's memory, which so returns to the system in one piece once they are saved.
-    /// The record is copied, because it stays.
-    pub fn verify(&self, trust: &Trust) -> Result<Bundle> {
-        let body = self.0.strip_prefix(LABEL);
-        let body = body.context("it was not written by `publish --out` or `rollback --out`")?;
-        let (record, rest) = postcard::take_from_bytes::<&[u8]>(body).ok().context(CUT_SHORT)?;
-        let record =
-            trust.verify(Bytes::copy_from_slice(record)).context("the station refuses the record")?;
-        let mut chunks = Vec::new();
-        if let Content::Release(release) = &record.content
-            && let Some(delta) = &release.delta
-        {
-            ensure!(rest.len() as u64 == delta.len, CUT_SHORT);
-            for (bytes, &hash) in rest.chunks(delta.cut.chunk_size as usize).zip(&delta.chunks) {
-                chunks.push(Chunk::verify(self.0.slice_ref(bytes), hash, &Direct).context(CUT_SHORT)?);
-            }
+    /// Begins with the charter, and all of the ledger's records.
+    pub fn export(out: W, ledger: &Ledger) -> io::Result<Self> {
+        let mut parcel = Self::labelled(out)?;
+        parcel.entry(CHARTER, ledger.trust().bytes())?;
+        let others = ledger.records().filter(|record| !matches!(record.content, Content::Amendment(_)));
+        ledger.amendments().into_iter().chain(others).try_for_each(|record| parcel.record(record))?;
+        Ok(parcel)
+    }
+
+    pub fn record(&mut self, record: &Verified<Record>) -> io::Result<()> {
+        self.entry(RECORD, &record.bytes)
+    }
+
+    /// `chunks` must be all of the delta, in order.
+    pub fn delta(
+        &mut self,
+        manifest: &Verified<Record>,
+        chunks: impl IntoIterator<Item = Result<Verified<Chunk>>>,
+    ) -> Result<()> {
+        self.entry(DELTA, &manifest.bytes)?;
+        chunks.into_iter().try_for_each(|chunk| Ok(self.0.write_all(&chunk?.bytes)?))
+    }
+
+    pub fn finish(mut self) -> io::Result<W> {
+        self.entry(END, &[])?;
+        Ok(self.0)
+    }
+
+    fn labelled(mut out: W) -> io::Result<Self> {
+        out.write_all(LABEL)?;
+        Ok(Self(out))
+    }
+
+    fn entry(&mut self, kind: u8, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all(&[&[kind][..], &(bytes.len() as u32).to_le_bytes(), bytes].concat())
+    }
+}
+
+/// Believes nothing in a parcel until it has verified it.
+pub struct ParcelReader<R> {
+    input: R,
+    /// With the parcel's amendments so far.
+    trust: Trust,
+    /// An old export may hold records that a rotation has since dropped. They are no reason to refuse the rest.
+    export: bool,
+    /// Read, and not yet dealt with.
+    entry: (u8, Bytes),
+    /// How many chunks of that entry's delta have been read.
+    chunks_read: usize,
+}
+
+impl<R: Read> ParcelReader<R> {
+    /// With no `trust`, the parcel must be an export, and its own charter is taken on faith.
+    pub fn new(mut input: R, trust: Option<Trust>) -> Result<Self> {
+        let label = read(&mut input, LABEL.len()).ok();
+        ensure!(
+            label.as_deref() == Some(LABEL),
+            "it was not written by `export`, `publish --out` or the like"
+        );
+        let mut entry = read_entry(&mut input)?;
+        let export = entry.0 == CHARTER;
+        let charter = export.then(|| Trust::from_bytes(entry.1.clone())).transpose().context(CUT_SHORT)?;
+        let trust = trust.or(charter.clone()).context("it was not written by `driftnet export`")?;
+        if let Some(charter) = charter {
+            ensure!(charter.bytes() == trust.bytes(), "it is another fleet's");
+            entry = read_entry(&mut input)?;
         }
-        Ok(Bundle { records: vec![record], chunks })
+        Ok(Self { input, trust, export, entry, chunks_read: 0 })
     }
+
+    /// `ledger` with the parcel's records. Its deltas are verified, and dropped.
+    pub fn merge_into(mut self, ledger: Option<Ledger>) -> Result<Ledger> {
+        let mut ledger = ledger.unwrap_or_else(|| Ledger::new(self.trust.clone()));
+        while let Some(bundle) = self.next_bundle()? {
+            bundle.records.into_iter().for_each(|record| _ = ledger.insert(record));
+        }
+        Ok(ledger)
+    }
+
+    /// The next thing to submit, or `None` at the parcel's end.
+    pub fn next_bundle(&mut self) -> Result<Option<Bundle>> {
+        match self.entry.0 {
+            END if self.entry.1.is_empty() => Ok(None),
+            RECORD => self.records().map(Some),
+            DELTA => self.chunks().map(Some),
+            _ => bail!(CUT_SHORT),
+        }
+    }
+
+    fn records(&mut self) -> Result<Bundle> {
+        let (mut bundle, mut size) = (Bundle::default(), 0);
+        while self.entry.0 == RECORD && size < BUNDLE_SIZE {
+            size += self.entry.1.len();
+            if let Some(record) = self.verify_entry()? {
+                self.trust.amend(&record);
+                bundle.records.push(record);
+            }
+            self.entry = read_entry(&mut self.input)?;
+        }
+        Ok(bundle)
+    }
+
+    fn chunks(&mut self) -> Result<Bundle> {
+        let manifest = self.verify_entry()?.context("it holds a withdrawn release; make a new export")?;
+        let Content::Release(release) = &manifest.content else { bail!(CUT_SHORT) };
+        let chunks = self.read_chunks(release)?;
+        Ok(Bundle { records: vec![manifest], chunks })
+    }
+
+    fn read_chunks(&mut self, release: &Release) -> Result<Vec<Verified<Chunk>>> {
+        let delta = release.delta.as_ref().expect("a signed manifest has a delta");
+        let (size, mut chunks) = (delta.cut.chunk_size as usize, Vec::new());
+        for &hash in delta.chunks.iter().skip(self.chunks_read).take(BUNDLE_SIZE.div_ceil(size)) {
+            let bytes = read(&mut self.input, size.min(delta.len as usize - self.chunks_read * size))?;
+            chunks.push(Chunk::verify(bytes, hash, &Direct).context(CUT_SHORT)?);
+            self.chunks_read += 1;
+        }
+        if self.chunks_read == delta.chunks.len() {
+            (self.entry, self.chunks_read) = (read_entry(&mut self.input)?, 0);
+        }
+        Ok(chunks)
+    }
+
+    fn verify_entry(&self) -> Result<Option<Verified<Record>>> {
+        match self.trust.verify(self.entry.1.clone()) {
+            Err(VerifyError::Outdated) if self.export => Ok(None),
+            result => result.map(Some).context("a record in it is refused"),
+        }
+    }
+}
+
+fn read_entry(input: &mut impl Read) -> Result<(u8, Bytes)> {
+    let head = read(input, 5)?;
+    let len = u32::from_le_bytes([head[1], head[2], head[3], head[4]]) as usize;
+    ensure!(len <= MAX_RECORD_SIZE, CUT_SHORT);
+    Ok((head[0], read(input, len)?))
+}
+
+fn read(input: &mut impl Read, len: usize) -> Result<Bytes> {
+    let mut bytes = vec![0; len];
+    input.read_exact(&mut bytes).context(CUT_SHORT)?;
+    Ok(bytes.into())
 }

@@ -22,6 +22,15 @@ impl fmt::Display for Report {
             None => writeln!(f, "Boat {name} (number {}) has no model loaded yet.", status.id)?,
         }
         writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
+        if status.amendments > 0 {
+            writeln!(f, "Amendments: {}. Key epoch: {}.", status.amendments, status.epoch.0)?;
+        }
+        if status.shut_out {
+            writeln!(f, "It was not sent the fleet's new frame key, so it gets no releases: it is revoked.")?;
+        }
+        if status.held_for_s > 0 {
+            writeln!(f, "Activation is held for another {} s.", status.held_for_s)?;
+        }
         if !status.awake {
             writeln!(f, "It has just started, and is comparing records with its neighbours.")?;
         }

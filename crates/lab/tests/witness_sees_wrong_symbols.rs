@@ -4,7 +4,7 @@ use driftnet_node::{
     Frame,
     wire::{Body, ChunkId, StreamId},
 };
-use driftnet_release::{BoatId, Charter, Direct, Index, MemoryModel, Part, Secret, Symbol};
+use driftnet_release::{BoatId, Charter, Direct, Generation, Index, MemoryModel, Part, Secret, Symbol};
 
 #[test]
 fn only_the_true_symbol_passes() {
@@ -20,7 +20,14 @@ fn only_the_true_symbol_passes() {
 
     let check = |part, number, symbol| {
         let chunk = ChunkId { stream: StreamId::new(release.id(), part), number };
-        codewords.check(&mut Frame { sender: BoatId(1), body: Body::Symbol(chunk, symbol) }, &Direct)
+        codewords.check(
+            &mut Frame {
+                sender: BoatId(1),
+                generation: Generation::FOUNDING,
+                body: Body::Symbol(chunk, symbol),
+            },
+            &Direct,
+        )
     };
     let repair = release.layout(Part::Model).code(0).encode(&block, 20..21).remove(0);
     let bad = Some(Happening::SentBad { version: 1 });

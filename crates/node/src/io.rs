@@ -6,7 +6,7 @@ use driftnet_release::{BoatId, Symbol, Verified};
 use driftnet_store::Job;
 
 use crate::{
-    Event, Output, Radio, RadioKind, Settings, Time,
+    Event, Keyring, Output, Radio, RadioKind, Settings, Time,
     wire::{self, ChunkId, Message, Sealer},
 };
 
@@ -18,7 +18,7 @@ pub(crate) struct Io {
     /// How many boats a broadcast reaches, as far as we know.
     pub degree: u32,
     pub outputs: VecDeque<Output>,
-    sealer: Sealer,
+    pub sealer: Sealer,
     air_free_at: Time,
     /// While this boat keeps a beat: when it is safe to speak, and what waits for its next ballot.
     silences: Option<Vec<Range<Time>>>,
@@ -35,7 +35,7 @@ impl Io {
             radio: settings.radio,
             degree: 0,
             outputs: VecDeque::new(),
-            sealer: Sealer::new(&settings.frame_key, settings.id, rng.u32(..)),
+            sealer: Sealer::new(Keyring::new(&settings.frame_key), settings.id, rng.u32(..)),
             rng,
             air_free_at: now,
             silences: None,

@@ -1,9 +1,13 @@
 //! The records that a node knows, and what they say.
 //!
-//! The set only grows, and every answer depends on the set alone, so records merge in any order and with
-//! any repeats to the same state. A rollback beats every stage.
+//! Every answer depends on the set alone, so records merge in any order and with any repeats to the same
+//! state. A rollback beats every stage. The set only grows, but for what a rotation declines to keep: that
+//! goes for good, exactly as if it had come after the rotation and been refused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use driftnet_release::{
     BoatId, Content, Record, Release, ReleaseId, Rollback, Stage, Trust, Verified, Version,
@@ -33,16 +37,29 @@ impl Ledger {
         }
     }
 
-    /// Returns whether the record is new.
+    /// Amendments must come in order, unless `trust` has followed them already.
+    pub fn with_records(trust: Trust, records: impl IntoIterator<Item = Verified<Record>>) -> Self {
+        let mut ledger = Self::new(trust);
+        records.into_iter().for_each(|record| _ = ledger.insert(record));
+        ledger
+    }
+
+    /// Returns whether the record is new, and stands.
     pub fn insert(&mut self, record: Verified<Record>) -> bool {
         let tag = RecordTag::from(record.id);
-        if self.records.contains_key(&tag) {
+        if self.records.contains_key(&tag) || !self.trust.upholds(&record) {
             return false;
         }
         match &record.content {
             Content::Release(release) => drop(self.releases.insert(release.id(), release.clone())),
             Content::Stage(stage) => self.stages.entry(stage.release).or_default().push(stage.clone()),
             Content::Rollback(rollback) => self.rollbacks.push(rollback.clone()),
+            Content::Amendment(amendment) => {
+                if self.trust.amend(&record) && amendment.change.rotation().is_some() {
+                    *self =
+                        Self::with_records(self.trust.clone(), mem::take(&mut self.records).into_values());
+                }
+            }
         }
         self.digest.0 ^= tag.0;
         self.records.insert(tag, record);
@@ -63,6 +80,15 @@ impl Ledger {
 
     pub fn records(&self) -> impl ExactSizeIterator<Item = &Verified<Record>> {
         self.records.values()
+    }
+
+    /// Oldest first.
+    pub fn amendments(&self) -> Vec<&Verified<Record>> {
+        let placed = self.records().filter_map(|record| match &record.content {
+            Content::Amendment(amendment) => Some((amendment.place, record)),
+            _ => None,
+        });
+        placed.collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
     /// Every release, the factory version included, newest first.
@@ -86,8 +112,10 @@ impl Ledger {
         self.releases.get(&release.base()?)
     }
 
+    /// By the rollout key, or by a rotation that did not keep it.
     pub fn is_rolled_back(&self, release: &Release) -> bool {
         self.rollbacks.iter().any(|rollback| rollback.forbids(release))
+            || !self.trust.upholds_release(release)
     }
 
     pub fn stages(&self, release: &Release) -> &[Stage] {

@@ -8,6 +8,7 @@
 //! - [`shore`]: what the operator may sign.
 
 mod cargo;
+mod closing;
 mod gossip;
 mod io;
 mod ledger;
@@ -30,4 +31,4 @@ pub use radio::{Radio, RadioKind};
 pub use status::{ReleaseStatus, Status};
 pub use submissions::{Bundle, Ticket};
 pub use time::Time;
-pub use wire::Frame;
+pub use wire::{Frame, Keyring};

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use driftnet_release::{BoatId, Content, FrameKey, Part, Record, Release, Verified};
+use driftnet_release::{BoatId, Content, FrameKey, Part, Record, Release, Secret, Verified, Version, role};
 use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Mark};
 
 use crate::{
-    Bundle, Event, Frame, Hook, Ledger, Output, Radio, ReleaseStatus, Status, Ticket, Time,
+    Bundle, Event, Frame, Hook, Keyring, Ledger, Output, Radio, ReleaseStatus, Status, Ticket, Time,
     cargo::Cargo,
     gossip::Gossip,
     io::Io,
@@ -23,6 +23,8 @@ const SAVE_AGAIN: Duration = seconds(10);
 
 pub struct Settings {
     pub id: BoatId,
+    pub key: Secret<role::Boat>,
+    /// The founding one. Its replacements come in amendments.
     pub frame_key: FrameKey,
     pub radio: Radio,
     /// Must differ at every start.
@@ -36,6 +38,7 @@ pub struct Settings {
 /// arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
 pub struct Node {
     io: Io,
+    key: Secret<role::Boat>,
     ledger: Ledger,
     gossip: Gossip,
     cargo: Cargo,
@@ -74,10 +77,12 @@ impl Node {
             unheard: Vec::new(),
             unsaved: (Vec::new(), now),
             review_at: now,
+            key: settings.key,
             io,
             ledger,
             cargo,
         };
+        node.rekey();
         node.review();
         node
     }
@@ -86,12 +91,13 @@ impl Node {
         self.io.now = now;
         match &frame.body {
             _ if frame.sender == self.io.id => {}
+            Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
             Body::Symbol(chunk, symbol) => {
                 self.cargo.handle_symbol(&mut self.io, *chunk, symbol);
                 self.transfer.handle_symbol(&mut self.io, &self.cargo, frame.sender, *chunk, symbol.number);
             }
             Body::Messages(messages) => {
-                for message in messages {
+                for message in self.keyring().heeded(frame, messages) {
                     if let Some(record) =
                         self.gossip.handle(&mut self.io, &self.ledger, frame.sender, message)
                         && self.admit(&record)
@@ -136,7 +142,7 @@ impl Node {
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
-            Done::SaveDelta(_, result) => self.submissions.handle_delta_saved(io, result),
+            Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => builder.handle_built(io, shelf, cargo, result),
             Done::Verify(release, result) => {
                 if result.is_err() {
@@ -167,7 +173,18 @@ impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`] answers.
     pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
         self.io.now = now;
-        self.submissions.submit(&mut self.io, &self.ledger, bundle)
+        let pending =
+            |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);
+        let saved =
+            |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
+        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved)
+    }
+
+    /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.
+    /// It is too late if the detector is already being given a version, which is then the error.
+    pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {
+        self.io.now = now;
+        self.activator.hold(&mut self.io, lease)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -180,6 +197,11 @@ impl Node {
 
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
+    }
+
+    /// For [`Frame::open`].
+    pub fn keyring(&self) -> &Keyring {
+        &self.io.sealer.keyring
     }
 
     pub fn status(&self) -> Status {
@@ -206,6 +228,10 @@ impl Node {
             awake: self.gossip.awake(),
             neighbours: self.io.degree,
             records: self.ledger.records().len(),
+            amendments: self.ledger.trust().changes().count(),
+            epoch: self.ledger.trust().epoch(),
+            shut_out: self.keyring().generation() < self.ledger.trust().generation(),
+            held_for_s: self.activator.held_for(self.io.now).as_secs_f64().ceil() as u64,
             releases: self.ledger.releases().into_iter().map(describe).collect(),
         }
     }
@@ -214,6 +240,7 @@ impl Node {
     fn admit(&mut self, record: &Verified<Record>) -> bool {
         let new = self.ledger.insert(record.clone());
         if new {
+            self.rekey();
             self.gossip.learnt(&mut self.io, &self.ledger, record);
             self.activator.interrupt(&mut self.io, &self.ledger);
             self.unheard.push(record.clone());
@@ -221,15 +248,16 @@ impl Node {
         new
     }
 
+    fn rekey(&mut self) {
+        self.io.sealer.keyring.follow(self.ledger.trust(), self.io.id, &self.key);
+    }
+
     fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
-        let ticket = self.submissions.claim(&records);
+        let claim = self.submissions.claim(&records);
         for record in records {
             // The operator can try anything else again, but a rollback must not wait for a disk.
-            if ticket.is_some() && (result.is_ok() || matches!(record.content, Content::Rollback(_))) {
+            if claim.is_some() && (result.is_ok() || matches!(record.content, Content::Rollback(_))) {
                 self.admit(&record);
-                if let Content::Release(release) = &record.content {
-                    self.cargo.hold(&mut self.io, release, 0..release.layout(Part::Delta).chunks());
-                }
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
                 self.io.event(heard(&self.unheard.swap_remove(at), self.io.id));
@@ -240,7 +268,10 @@ impl Node {
             }
         }
         let result = result.inspect_err(|error| self.io.disk_error(error));
-        if let Some(ticket) = ticket {
+        if let Some((ticket, delta)) = claim {
+            if let Some(release) = delta.filter(|_| result.is_ok()) {
+                self.cargo.hold(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
+            }
             let result = result.map_err(|error| format!("could not save the record: {error}"));
             submissions::answer(&mut self.io, ticket, result);
         }
@@ -290,12 +321,14 @@ impl Node {
 }
 
 fn heard(record: &Record, boat: BoatId) -> Event {
-    let version = record.content.version();
     match &record.content {
-        Content::Release(_) => Event::HeardRelease { version },
-        Content::Stage(stage) => {
-            Event::HeardStage { version, percent: stage.percent, included: stage.includes(boat) }
-        }
-        Content::Rollback(_) => Event::HeardRollback { version },
+        Content::Release(release) => Event::HeardRelease { version: release.version },
+        Content::Stage(stage) => Event::HeardStage {
+            version: stage.version,
+            percent: stage.percent,
+            included: stage.includes(boat),
+        },
+        Content::Rollback(rollback) => Event::HeardRollback { version: rollback.version },
+        Content::Amendment(amendment) => Event::HeardAmendment { number: amendment.place + 1 },
     }
 }

@@ -63,6 +63,11 @@ pub enum Event {
     HeardRollback {
         version: Version,
     },
+    /// The root has changed the fleet's keys or boats.
+    HeardAmendment {
+        /// Counted from 1.
+        number: u32,
+    },
     /// This many of the delta's chunks are verified and on disk.
     Progress {
         version: Version,

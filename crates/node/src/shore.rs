@@ -3,8 +3,8 @@
 //! [`Node::submit`]: crate::Node::submit
 
 use driftnet_release::{
-    BitSet, BoatId, Hash, Record, Release, Rollback, Roster, Secret, Stage, Verified, VerifyError, Version,
-    role,
+    BitSet, BoatId, Hash, Member, Record, Release, Rollback, Roster, Secret, Stage, Verified, VerifyError,
+    Version, role,
 };
 
 use crate::Ledger;
@@ -29,23 +29,41 @@ pub enum Refusal {
         "version {version} is already staged to {percent}%, and stages only widen; to stop it, roll it back"
     )]
     Narrower { version: Version, percent: f64 },
+    #[error(
+        "the rollout key has been rotated; copy rollout-{0}.key into shore's identity folder and restart it"
+    )]
+    RetiredKey(String),
+    #[error("version {0} is not in the records, or an earlier rotation kept it; roll it back instead")]
+    CannotWithdraw(Version),
     #[error("the record would be refused by the boats: {0}")]
     Unsound(#[from] VerifyError),
 }
 
 /// The holder of the rollout key.
 pub struct Shore {
-    key: Secret<role::Rollout>,
+    /// More than one, so that shore can be given the next before the rotation and never be without.
+    keys: Vec<Secret<role::Rollout>>,
     roster: Verified<Roster>,
 }
 
 impl Shore {
-    pub fn new(key: Secret<role::Rollout>, roster: Verified<Roster>) -> Self {
-        Self { key, roster }
+    pub fn new(keys: Vec<Secret<role::Rollout>>, roster: Verified<Roster>) -> Self {
+        Self { keys, roster }
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.roster
+    /// The fleet as it is now, after enrolments and revocations.
+    pub fn roster(&self, ledger: &Ledger) -> Roster {
+        self.roster.amended(ledger.trust())
+    }
+
+    pub fn member<'a>(&'a self, ledger: &'a Ledger, boat: BoatId) -> Option<&'a Member> {
+        self.roster.member(ledger.trust(), boat)
+    }
+
+    /// The one that is in force.
+    pub fn key(&self, ledger: &Ledger) -> Result<&Secret<role::Rollout>, Refusal> {
+        let wanted = ledger.trust().keys().rollout;
+        self.keys.iter().find(|key| key.public() == wanted).ok_or(Refusal::RetiredKey(wanted.fingerprint()))
     }
 
     /// Approves a version for `percent` of the fleet, rounded up, including every boat of its earlier stages.
@@ -66,18 +84,18 @@ impl Shore {
             return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
         }
         let boats = (percent < 100.0).then(|| self.cohort(ledger, release, percent));
-        let stage = Stage { release: release.id(), version, epoch: release.epoch, percent, boats };
-        Ok(stage.sign(&self.key, ledger.trust())?)
+        let stage = Stage { release: release.id(), version, epoch: ledger.trust().epoch(), percent, boats };
+        Ok(stage.sign(self.key(ledger)?, ledger.trust())?)
     }
 
     pub fn rollback(&self, ledger: &Ledger, version: Version) -> Result<Verified<Record>, Refusal> {
-        rollback(&self.key, ledger, version)
+        rollback(self.key(ledger)?, ledger, version)
     }
 
     /// Each release draws its own order, so the same boats are not always the canaries.
     fn cohort(&self, ledger: &Ledger, release: &Release, percent: f64) -> BitSet {
         let draw = |boat: BoatId| Hash::of(&[&release.id().0.0[..], &boat.0.to_le_bytes()].concat());
-        let mut boats: Vec<_> = self.roster.boats.iter().map(|boat| boat.id).collect();
+        let mut boats: Vec<_> = self.roster(ledger).boats.iter().map(|boat| boat.id).collect();
         boats.sort_by_cached_key(|&boat| (!ledger.allows(release, boat), draw(boat)));
         // The allowance keeps an exact share such as 1.1% of 1,000 from rounding up to 12.
         let count = (percent * boats.len() as f64 / 100.0 - 1e-9).ceil() as usize;
@@ -92,12 +110,14 @@ pub fn rollback(
     version: Version,
 ) -> Result<Verified<Record>, Refusal> {
     let release = published(ledger, version)?;
-    Ok(Rollback { release: release.id(), version, epoch: release.epoch }.sign(key, ledger.trust())?)
+    Ok(Rollback { release: release.id(), version, epoch: ledger.trust().epoch() }
+        .sign(key, ledger.trust())?)
 }
 
 /// The release to make `version` from: `base`, or the newest that is not rolled back.
 pub fn base_for(ledger: &Ledger, version: Version, base: Option<Version>) -> Result<&Release, Refusal> {
-    let newest = ledger.records().map(|record| record.content.version()).max().unwrap_or(Version::FACTORY);
+    // Only manifests count, or a stolen rollout key could use up every number.
+    let newest = ledger.releases()[0].version;
     if version <= newest {
         return Err(Refusal::DoesNotRise { version, newest });
     }

@@ -1,6 +1,6 @@
 //! What a node can say of itself.
 
-use driftnet_release::{BoatId, Version};
+use driftnet_release::{BoatId, Epoch, Version};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -12,6 +12,13 @@ pub struct Status {
     pub awake: bool,
     pub neighbours: u32,
     pub records: usize,
+    /// How many of them are amendments.
+    pub amendments: usize,
+    pub epoch: Epoch,
+    /// The fleet's frame key has been replaced, and this station was not sent the new one.
+    pub shut_out: bool,
+    /// Seconds left of its hold on activation, rounded up.
+    pub held_for_s: u64,
     /// Newest first. The last is the factory version.
     pub releases: Vec<ReleaseStatus>,
 }

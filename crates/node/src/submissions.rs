@@ -1,17 +1,23 @@
 //! Records and deltas that an operator hands to this node. Nothing is spread or confirmed before it is
-//! synced, and a delta is saved before the manifest that names it.
+//! synced, and a delta is saved before the manifest that comes with it.
 
 use std::collections::VecDeque;
 
-use driftnet_release::{Chunk, Content, Record, Release, Verified};
+use driftnet_release::{BitSet, Chunk, Content, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
 use crate::{Ledger, Output, io::Io, shore};
 
+/// More than can be handed over at once. It bounds what abandoned imports leave in memory.
+const MAX_PARTIAL: usize = 8;
+
+/// Records alone, or a manifest with chunks of its delta.
+///
+/// A delta can come in as many bundles as keep them small, each with the manifest. The bundle that completes
+/// the delta is the one whose records take effect.
 #[derive(Clone, Debug, Default)]
 pub struct Bundle {
     pub records: Vec<Verified<Record>>,
-    /// The whole delta of the release among the records, if there is one.
     pub chunks: Vec<Verified<Chunk>>,
 }
 
@@ -21,55 +27,77 @@ pub struct Ticket(u64);
 #[derive(Default)]
 pub(crate) struct Submissions {
     issued: u64,
-    saving_delta: VecDeque<Submission>,
+    saving_delta: VecDeque<(Submission, BitSet)>,
+    /// The chunks saved so far of deltas that are not complete, most recently added to first.
+    partial: VecDeque<(Release, BitSet)>,
     saving_records: Vec<Submission>,
 }
 
 struct Submission {
     ticket: Ticket,
     records: Vec<Verified<Record>>,
+    /// The release whose chunks came with them.
+    delta: Option<Release>,
 }
 
 impl Submissions {
-    pub fn submit(&mut self, io: &mut Io, ledger: &Ledger, Bundle { records, chunks }: Bundle) -> Ticket {
+    /// Records that are `saved` already are not written again.
+    pub fn submit(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        Bundle { mut records, chunks }: Bundle,
+        saved: impl Fn(&Verified<Record>) -> bool,
+    ) -> Ticket {
         self.issued += 1;
-        let submission = Submission { ticket: Ticket(self.issued), records };
-        let ticket = submission.ticket;
-        match submission.release().cloned() {
+        let ticket = Ticket(self.issued);
+        let delta = release_among(&records).filter(|_| !chunks.is_empty());
+        records.retain(|record| !saved(record));
+        let submission = Submission { ticket, records, delta: delta.clone() };
+        match delta.map(|release| self.check(ledger, &release).map(|()| release)) {
             None => self.save_records(io, submission),
-            Some(release) => match self.check(ledger, &release, &chunks) {
-                Ok(()) => {
-                    io.job(Job::SaveDelta(release, chunks));
-                    self.saving_delta.push_back(submission);
-                }
-                Err(error) => answer(io, ticket, Err(error)),
-            },
+            Some(Ok(release)) => {
+                let numbers = chunks.iter().flat_map(|chunk| release.places_of(chunk.hash)).collect();
+                self.saving_delta.push_back((submission, numbers));
+                io.job(Job::SaveDelta(release, chunks));
+            }
+            Some(Err(error)) => answer(io, ticket, Err(error)),
         }
         ticket
     }
 
-    pub fn handle_delta_saved(&mut self, io: &mut Io, result: Result<(), JobError>) {
-        let submission = self.saving_delta.pop_front().expect("each saved delta was submitted");
-        match result {
-            Ok(()) => self.save_records(io, submission),
-            Err(error) => answer(io, submission.ticket, Err(format!("could not save the delta: {error}"))),
+    pub fn handle_delta_saved(&mut self, io: &mut Io, release: Release, result: Result<(), JobError>) {
+        let (submission, mut held) = self.saving_delta.pop_front().expect("each saved delta was submitted");
+        if let Err(error) = result {
+            return answer(io, submission.ticket, Err(format!("could not save the delta: {error}")));
         }
+        let earlier = self.partial.iter().position(|(other, _)| *other == release);
+        if let Some((_, earlier)) = earlier.and_then(|at| self.partial.remove(at)) {
+            held.add(&earlier);
+        }
+        if held.len() == release.layout(Part::Delta).chunks().into() {
+            return self.save_records(io, submission);
+        }
+        self.partial.push_front((release, held));
+        self.partial.truncate(MAX_PARTIAL);
+        answer(io, submission.ticket, Ok(()));
     }
 
-    /// The ticket, if these records were submitted and not heard.
-    pub fn claim(&mut self, records: &[Verified<Record>]) -> Option<Ticket> {
+    /// If these records were submitted and not heard: the ticket, and the release whose delta is now whole.
+    pub fn claim(&mut self, records: &[Verified<Record>]) -> Option<(Ticket, Option<Release>)> {
         let at = self.saving_records.iter().position(|submission| submission.records == records)?;
-        Some(self.saving_records.remove(at).ticket)
+        let Submission { ticket, delta, .. } = self.saving_records.remove(at);
+        Some((ticket, delta))
     }
 
-    fn check(&self, ledger: &Ledger, release: &Release, chunks: &[Verified<Chunk>]) -> Result<(), String> {
-        let named = release.delta.iter().flat_map(|delta| &delta.chunks);
-        if !named.eq(chunks.iter().map(|chunk| &chunk.hash)) {
-            return Err("the chunks are not the ones that the manifest names".into());
+    /// The delta of a release that the fleet knows is always welcome. A new release must follow the others.
+    fn check(&self, ledger: &Ledger, release: &Release) -> Result<(), String> {
+        if ledger.releases().contains(&release) {
+            return Ok(());
         }
-        let mut pending =
-            self.saving_delta.iter().chain(&self.saving_records).filter_map(Submission::release);
-        if let Some(other) = pending.find(|other| other.version >= release.version) {
+        let pending = self.saving_delta.iter().map(|(submission, _)| submission).chain(&self.saving_records);
+        let mut others = pending.flat_map(|submission| &submission.delta).filter(|other| *other != release);
+        if let Some(other) = others.find(|other| other.version >= release.version) {
             return Err(format!("version {} is being published right now", other.version));
         }
         shore::check_release(ledger, release).map_err(|refusal| refusal.to_string())
@@ -81,13 +109,11 @@ impl Submissions {
     }
 }
 
-impl Submission {
-    fn release(&self) -> Option<&Release> {
-        self.records.iter().find_map(|record| match &record.content {
-            Content::Release(release) => Some(release),
-            _ => None,
-        })
-    }
+fn release_among(records: &[Verified<Record>]) -> Option<Release> {
+    records.iter().find_map(|record| match &record.content {
+        Content::Release(release) => Some(release.clone()),
+        _ => None,
+    })
 }
 
 pub(crate) fn answer(io: &mut Io, ticket: Ticket, result: Result<(), String>) {

@@ -32,7 +32,7 @@ pub mod role {
         Release = "release",
         /// At shore. Signs stages and rollbacks, never a model.
         Rollout = "rollout",
-        /// On one boat. Signs what that boat says of itself.
+        /// On one station. Signs what it says of itself, and opens the frame keys that are sent to it.
         Boat = "boat",
     }
 }
@@ -69,6 +69,12 @@ impl<R: Role> Secret<R> {
     pub(crate) fn sign(&self, message: &[u8]) -> [u8; 64] {
         self.0.sign(message).to_bytes()
     }
+
+    /// X25519 on the same key pair, which Thormarker (2021) shows to be safe beside signing.
+    pub(crate) fn agree(&self, other: &Public<R>) -> Option<[u8; 32]> {
+        let other = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
+        Some(other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).to_bytes())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +85,11 @@ impl<R: Role> Public<R> {
         &self.0
     }
 
+    /// Enough for people to tell keys apart.
+    pub fn fingerprint(&self) -> String {
+        hex::encode(&self.0[..4])
+    }
+
     pub(crate) fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {
         VerifyingKey::from_bytes(&self.0)
             .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
@@ -87,7 +98,7 @@ impl<R: Role> Public<R> {
 
 impl<R: Role> fmt::Debug for Public<R> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} key {}", R::NAME, hex::encode(&self.0[..4]))
+        write!(f, "{} key {}", R::NAME, self.fingerprint())
     }
 }
 
@@ -95,6 +106,14 @@ impl<R: Role> fmt::Debug for Public<R> {
 /// vouches for nothing, since any captured boat has it.
 #[derive(Clone, PartialEq, Eq)]
 pub struct FrameKey(pub [u8; 32]);
+
+/// How many times the frame key has been replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Generation(pub u32);
+
+impl Generation {
+    pub const FOUNDING: Self = Self(0);
+}
 
 impl FrameKey {
     const NAME: &str = "frame";

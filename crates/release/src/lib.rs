@@ -3,10 +3,12 @@
 //! Trust is a type here. Bytes from the air or the disk become a [`Verified`] value only by passing a
 //! signature or hash check in this crate, and the store and the sender accept nothing else.
 
+mod amendment;
 mod bitset;
 mod chunk;
 mod code;
 mod delta;
+mod envelopes;
 mod hash;
 mod index;
 mod keys;
@@ -17,14 +19,17 @@ mod roster;
 mod signed;
 mod source;
 mod trust;
+mod verify;
 
+pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use bitset::BitSet;
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE};
 pub use delta::{Packed, Patch, pack};
+pub use envelopes::Envelopes;
 pub use hash::Hash;
 pub use index::Index;
-pub use keys::{FrameKey, KeyError, Public, Role, Secret, role};
+pub use keys::{FrameKey, Generation, KeyError, Public, Role, Secret, role};
 pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Release, ReleaseId, Version};
 pub use math::{Direct, Math};
 pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, Rollback, Stage};

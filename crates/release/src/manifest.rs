@@ -116,6 +116,12 @@ impl Manifest {
         self.delta.as_ref().map(|delta| delta.base)
     }
 
+    /// The numbers of the delta's chunks that have this hash.
+    pub fn places_of(&self, hash: Hash) -> impl Iterator<Item = u16> {
+        let named = self.delta.iter().flat_map(|delta| &delta.chunks);
+        named.zip(0..).filter(move |(named, _)| **named == hash).map(|(_, number)| number)
+    }
+
     pub(crate) fn validate(&self) -> Result<(), VerifyError> {
         self.model.validate()?;
         let Some(delta) = self.delta.as_ref().filter(|_| self.version > Version::FACTORY) else {

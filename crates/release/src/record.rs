@@ -1,18 +1,20 @@
-//! Records: the signed statements that spread by gossip. Their set only grows.
+//! Records: the signed statements that spread by gossip.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Epoch, Hash, Manifest, Release, ReleaseId, Secret, Trust, Verified, VerifyError, Version,
-    role,
+    Amendment, BitSet, BoatId, Change, Epoch, Hash, Manifest, Release, ReleaseId, Secret, Trust, Verified,
+    VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
 /// Room for a manifest with the most chunks allowed.
 pub const MAX_RECORD_SIZE: usize = 300_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RecordId(pub Hash);
 
 /// Lets these boats activate a release. Stages add up, so their order never matters.
@@ -20,6 +22,7 @@ pub struct RecordId(pub Hash);
 pub struct Stage {
     pub release: ReleaseId,
     pub version: Version,
+    /// The signer's, which may be later than the release's.
     pub epoch: Epoch,
     /// What the operator asked for. Only `boats` decides.
     pub percent: f64,
@@ -41,11 +44,19 @@ pub struct Rollback {
     pub epoch: Epoch,
 }
 
+impl Change {
+    /// Signs it as the next amendment.
+    pub fn sign(self, key: &Secret<role::Root>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
+        let (place, previous) = trust.next_link();
+        trust.verify(signed::sign(&Amendment { place, previous, change: self }, key, trust.fleet()))
+    }
+}
+
 impl Rollback {
     /// Two stations that are out of touch can each publish under one number. The operator rolls back a number,
-    /// so this forbids the named release's twins too.
+    /// so this forbids the named release's twins too, unless they are of a later epoch.
     pub fn forbids(&self, release: &Release) -> bool {
-        self.release == release.id() || (self.version, self.epoch) == (release.version, release.epoch)
+        self.release == release.id() || self.version == release.version && self.epoch >= release.epoch
     }
 }
 
@@ -64,15 +75,17 @@ pub enum Content {
     Release(Release),
     Stage(Stage),
     Rollback(Rollback),
+    Amendment(Arc<Amendment>),
 }
 
 impl Content {
     /// The version that the record is about.
-    pub fn version(&self) -> Version {
+    pub fn version(&self) -> Option<Version> {
         match self {
-            Self::Release(release) => release.version,
-            Self::Stage(stage) => stage.version,
-            Self::Rollback(rollback) => rollback.version,
+            Self::Release(release) => Some(release.version),
+            Self::Stage(stage) => Some(stage.version),
+            Self::Rollback(rollback) => Some(rollback.version),
+            Self::Amendment(_) => None,
         }
     }
 }
@@ -83,32 +96,6 @@ pub struct Record {
     pub content: Content,
     /// As signed, which is how it is stored and sent.
     pub bytes: Bytes,
-}
-
-impl Trust {
-    pub fn verify(&self, bytes: Bytes) -> Result<Verified<Record>, VerifyError> {
-        let (charter, fleet) = (self.charter(), self.fleet());
-        let (content, name) = match bytes.first().filter(|_| bytes.len() <= MAX_RECORD_SIZE) {
-            Some(&kind::MANIFEST) => {
-                let (manifest, name) = signed::verify::<Manifest>(&bytes, &charter.release, fleet)?;
-                manifest.validate()?;
-                (Content::Release(Release::new(ReleaseId(name), Verified(manifest))), name)
-            }
-            Some(&kind::STAGE) => {
-                let (stage, name) = signed::verify(&bytes, &charter.rollout, fleet)?;
-                (Content::Stage(stage), name)
-            }
-            Some(&kind::ROLLBACK) => {
-                let (rollback, name) = signed::verify::<Rollback>(&bytes, &charter.rollout, fleet)?;
-                if rollback.forbids(self.factory()) {
-                    return Err(VerifyError::Invalid("the factory version cannot be rolled back"));
-                }
-                (Content::Rollback(rollback), name)
-            }
-            _ => return Err(VerifyError::Malformed),
-        };
-        Ok(Verified(Record { id: RecordId(name), content, bytes }))
-    }
 }
 
 // Signing goes back through `verify`, so nothing can be signed that the boats would refuse.

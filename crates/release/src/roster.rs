@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Public, Secret, Trust, Verified, VerifyError, role,
+    Change, Public, Secret, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -31,7 +31,7 @@ pub struct Member {
     pub key: Public<role::Boat>,
 }
 
-/// Every boat, by rising number. Shore is not on it.
+/// Boats, by rising number. Shore is not on it. The signed one lists those enrolled before the first amendment.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
     pub boats: Vec<Member>,
@@ -59,4 +59,26 @@ impl Roster {
     pub fn get(&self, id: BoatId) -> Option<&Member> {
         self.boats.binary_search_by_key(&id, |boat| boat.id).ok().map(|at| &self.boats[at])
     }
+
+    /// These boats and those enrolled since, whether or not they have been revoked.
+    pub fn ever_enrolled<'a>(&'a self, trust: &'a Trust) -> impl Iterator<Item = &'a Member> {
+        self.boats.iter().chain(recruits(trust))
+    }
+
+    /// The fleet as it is now.
+    pub fn amended(&self, trust: &Trust) -> Self {
+        Self { boats: self.ever_enrolled(trust).filter(|boat| !trust.is_revoked(boat.id)).cloned().collect() }
+    }
+
+    /// One boat of [`Self::amended`].
+    pub fn member<'a>(&'a self, trust: &'a Trust, id: BoatId) -> Option<&'a Member> {
+        self.get(id).or_else(|| recruits(trust).find(|boat| boat.id == id)).filter(|_| !trust.is_revoked(id))
+    }
+}
+
+fn recruits(trust: &Trust) -> impl Iterator<Item = &Member> {
+    trust.changes().flat_map(|change| match change {
+        Change::Enrol { boats, .. } => &boats[..],
+        _ => &[],
+    })
 }

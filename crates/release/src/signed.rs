@@ -31,6 +31,12 @@ pub enum VerifyError {
     Malformed,
     #[error("it is not signed by this fleet's {0} key")]
     WrongKey(&'static str),
+    #[error("it follows a change of keys that is not known here; import the fleet's amendments first")]
+    Early,
+    #[error("it was signed before the keys were rotated, and the rotation did not keep it; sign it again")]
+    Outdated,
+    #[error("it contradicts an amendment known here; the root key is stolen, or its folder is an old copy")]
+    Fork,
     #[error("{0}")]
     Invalid(&'static str),
 }
@@ -42,6 +48,7 @@ pub(crate) mod kind {
     pub const MANIFEST: u8 = 3;
     pub const STAGE: u8 = 4;
     pub const ROLLBACK: u8 = 5;
+    pub const AMENDMENT: u8 = 16;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {
@@ -50,7 +57,7 @@ pub(crate) trait Statement: Serialize + DeserializeOwned {
 }
 
 pub(crate) fn sign<T: Statement>(statement: &T, key: &Secret<T::Signer>, fleet: FleetId) -> Bytes {
-    let mut bytes = postcard::to_extend(statement, vec![T::KIND]).expect("a Vec always has room");
+    let mut bytes = encode(statement);
     bytes.extend(key.sign(&name(&bytes, fleet).0));
     bytes.into()
 }
@@ -73,6 +80,15 @@ pub(crate) fn verify<T: Statement>(
 pub(crate) fn peek<T: Statement>(bytes: &[u8]) -> Result<T, VerifyError> {
     let body = bytes.strip_prefix(&[T::KIND]).ok_or(VerifyError::Malformed)?;
     postcard::from_bytes(body).map_err(|_| VerifyError::Malformed)
+}
+
+/// The name that a statement has when this program signs it.
+pub(crate) fn name_of<T: Statement>(statement: &T, fleet: FleetId) -> Hash {
+    name(&encode(statement), fleet)
+}
+
+fn encode<T: Statement>(statement: &T) -> Vec<u8> {
+    postcard::to_extend(statement, vec![T::KIND]).expect("a Vec always has room")
 }
 
 fn name(signed: &[u8], fleet: FleetId) -> Hash {

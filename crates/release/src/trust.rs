@@ -1,18 +1,24 @@
-//! What a boat is given to believe before it goes to sea, and the checks that follow from it.
+//! What a boat is given to believe before it goes to sea, and how the root has amended that since.
+//!
+//! Invariant: the chain of amendments only grows. Of two that claim one place, the first to arrive stays, so a
+//! retired root key can mislead no station that has heard of its retirement.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Hash, Manifest, Model, Public, Release, ReleaseId, Secret, Verified, VerifyError, Version, role,
+    Amendment, BoatId, Change, Content, FrameKey, Generation, Hash, Keys, Manifest, Model, Public, Record,
+    RecordId, Release, ReleaseId, Rotation, Secret, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
-/// A fleet is known by its root key.
+/// A fleet is known by its first root key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FleetId(pub Hash);
 
-/// Which generation of release and rollout keys a record is signed under.
+/// Which keys a record is signed under. Each rotation begins a new epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Epoch(pub u32);
 
@@ -44,12 +50,13 @@ impl Charter {
     }
 }
 
-/// A verified charter.
+/// A verified charter, and its amendments so far.
 #[derive(Clone, Debug)]
 pub struct Trust {
     charter: Charter,
     factory: Release,
     bytes: Bytes,
+    chain: Vec<(RecordId, Arc<Amendment>)>,
 }
 
 impl Trust {
@@ -60,9 +67,15 @@ impl Trust {
         charter.factory.validate()?;
         let manifest =
             Manifest { version: Version::FACTORY, epoch: Epoch::FIRST, model: charter.factory, delta: None };
-        Ok(Self { charter, factory: Release::new(ReleaseId(name), Verified(manifest)), bytes })
+        Ok(Self {
+            charter,
+            factory: Release::new(ReleaseId(name), Verified(manifest)),
+            bytes,
+            chain: Vec::new(),
+        })
     }
 
+    /// The charter alone.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }
@@ -78,5 +91,86 @@ impl Trust {
     /// Version 1: always kept, and never rolled back.
     pub fn factory(&self) -> &Release {
         &self.factory
+    }
+}
+
+/// The chain.
+impl Trust {
+    /// Follows the record if it is the next amendment. Returns whether it was.
+    pub fn amend(&mut self, record: &Verified<Record>) -> bool {
+        let Content::Amendment(amendment) = &record.content else { return false };
+        let next = (amendment.place, amendment.previous) == self.next_link();
+        self.chain.extend(next.then(|| (record.id, amendment.clone())));
+        next
+    }
+
+    /// Oldest first.
+    pub fn changes(&self) -> impl DoubleEndedIterator<Item = &Change> {
+        self.chain.iter().map(|(_, amendment)| &amendment.change)
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        Epoch(Epoch::FIRST.0 + self.rotations().count() as u32)
+    }
+
+    /// The keys in force.
+    pub fn keys(&self) -> Keys {
+        self.keys_of(self.epoch()).expect("every epoch so far has keys")
+    }
+
+    pub fn is_revoked(&self, boat: BoatId) -> bool {
+        self.changes().any(|change| matches!(change, Change::Revoke { boats, .. } if boats.contains(&boat)))
+    }
+
+    /// The frame key that the fleet should be using.
+    pub fn generation(&self) -> Generation {
+        Generation(self.changes().filter(|change| matches!(change, Change::Revoke { .. })).count() as u32)
+    }
+
+    /// The newest frame key that has been sent to this station.
+    pub fn frame_key(&self, id: BoatId, key: &Secret<role::Boat>) -> Option<(Generation, FrameKey)> {
+        let mut generation = self.generation();
+        self.changes().rev().find_map(|change| match change {
+            Change::Enrol { frame_key, .. } => Some((generation, frame_key.as_ref()?.open(id, key)?)),
+            Change::Revoke { frame_key, .. } => {
+                let begun = generation;
+                generation.0 -= 1;
+                Some((begun, frame_key.open(id, key)?))
+            }
+            Change::Rotate(_) => None,
+        })
+    }
+
+    pub(crate) fn next_link(&self) -> (u32, Hash) {
+        (self.chain.len() as u32, self.chain.last().map_or(self.factory.id().0, |(id, _)| id.0))
+    }
+
+    /// Whether the amendment is in the chain, or is the next.
+    pub(crate) fn fits(&self, amendment: &Amendment, id: RecordId) -> bool {
+        match self.chain.get(amendment.place as usize) {
+            Some((known, _)) => *known == id,
+            None => (amendment.place, amendment.previous) == self.next_link(),
+        }
+    }
+
+    pub(crate) fn rotations(&self) -> impl Iterator<Item = &Rotation> {
+        self.changes().filter_map(Change::rotation)
+    }
+
+    /// The rotation that ended an epoch.
+    pub(crate) fn closing(&self, epoch: Epoch) -> Option<&Rotation> {
+        self.rotations().nth(epoch.0.checked_sub(Epoch::FIRST.0)? as usize)
+    }
+
+    pub(crate) fn keys_of(&self, epoch: Epoch) -> Option<Keys> {
+        let Charter { root, release, rollout, .. } = self.charter;
+        let mut all = [Keys { root, release, rollout }].into_iter().chain(self.rotations().map(|r| r.keys));
+        all.nth(epoch.0.checked_sub(Epoch::FIRST.0)? as usize)
+    }
+
+    pub(crate) fn keys_before(&self, place: u32) -> Option<Keys> {
+        let earlier = self.chain.get(..place as usize)?;
+        let rotations = earlier.iter().filter_map(|(_, amendment)| amendment.change.rotation());
+        self.keys_of(Epoch(Epoch::FIRST.0 + rotations.count() as u32))
     }
 }

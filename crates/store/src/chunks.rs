@@ -14,12 +14,13 @@ use crate::{
 
 impl Store {
     pub(crate) fn save_delta(&self, release: &Release, chunks: &[Verified<Chunk>]) -> Result<(), JobError> {
-        let named = release.delta.iter().flat_map(|delta| &delta.chunks);
-        if !named.eq(chunks.iter().map(|chunk| &chunk.hash)) {
+        if chunks.iter().any(|chunk| release.places_of(chunk.hash).next().is_none()) {
             return Err(JobError::Damaged);
         }
-        for (number, chunk) in (0..).zip(chunks) {
-            self.drafts.place(&*self.disk, &chunk_file(release, Part::Delta, number), &chunk.bytes)?;
+        for chunk in chunks {
+            for number in release.places_of(chunk.hash) {
+                self.drafts.place(&*self.disk, &chunk_file(release, Part::Delta, number), &chunk.bytes)?;
+            }
         }
         Ok(self.disk.sync(Path::new(CHUNKS))?)
     }

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
 #[derive(Clone, Debug)]
 pub struct Contents {
+    /// With the amendments among `records`.
     pub trust: Trust,
+    /// Those that stand, amendments first.
     pub records: Vec<Verified<Record>>,
     /// Which chunks of each release's delta are on disk.
     pub deltas: Vec<(Release, BitSet)>,

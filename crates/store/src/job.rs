@@ -17,7 +17,7 @@ pub struct ChunkRef {
 pub enum Job {
     /// Needs no new space, within a generous reserve.
     SaveRecords(Vec<Verified<Record>>),
-    /// Saves a delta that the operator handed over.
+    /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
     /// Decodes a chunk, checks it against its hash and saves it. A model's block needs the index first.
     Assemble(ChunkRef, Vec<Symbol>),

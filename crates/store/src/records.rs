@@ -1,6 +1,10 @@
 //! What the log holds: signed records, and this boat's marks. Both must be saved on a full disk.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use driftnet_release::{Record, ReleaseId, Trust, Verified};
@@ -26,12 +30,13 @@ pub(crate) struct Records {
 }
 
 impl Records {
-    pub fn open(disk: Arc<dyn Disk>, trust: &Trust) -> io::Result<(Self, Vec<Verified<Record>>)> {
+    /// Brings `trust` up to date with the amendments in the log.
+    pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust) -> io::Result<(Self, Vec<Verified<Record>>)> {
         let (log, entries) = Log::open(disk)?;
         let (mut records, mut marks) = (Vec::new(), BTreeMap::new());
         for entry in entries.iter().filter_map(|entry| postcard::from_bytes(entry).ok()) {
             match entry {
-                Entry::Record(bytes) => records.extend(trust.verify(bytes).ok()),
+                Entry::Record(bytes) => records.push(bytes),
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -39,8 +44,8 @@ impl Records {
                 }
             }
         }
-        records.sort_by_key(|record| record.id);
-        records.dedup_by_key(|record| record.id);
+        let (mut records, mut seen) = (trust.replay(records), BTreeSet::new());
+        records.retain(|record| seen.insert(record.id));
         Ok((Self { log, marks }, records))
     }
 

@@ -45,10 +45,10 @@ impl Store {
     /// Clears up after any crash. Needs no new space, and works on a disk that cannot be written.
     pub fn open(disk: Arc<dyn Disk>, math: Arc<dyn Math>) -> Result<(Self, Contents), StoreError> {
         let drafts = Drafts::default();
-        let trust = open_charter(&*disk, &drafts)?;
+        let mut trust = open_charter(&*disk, &drafts)?;
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
-        let (mut log, records) = Records::open(disk.clone(), &trust)?;
+        let (mut log, records) = Records::open(disk.clone(), &mut trust)?;
 
         let factory = trust.factory().clone();
         let mut contents = Contents {

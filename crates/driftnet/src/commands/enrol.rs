@@ -1,13 +1,13 @@
 //! Adding boats to the fleet.
 //!
-//! A boat's folder gets its name only after the roster that holds its number is synced. So an enrolment that
+//! A boat's folder gets its name only after the roster or amendment that holds its number is synced. So an enrolment that
 //! fails or is cut short can never lead to two boats with one number.
 
 use std::{collections::BTreeSet, path::PathBuf, thread};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_release::{BoatId, Member, Roster, Secret, role};
+use driftnet_release::{BoatId, Change, Envelopes, Member, Roster, Secret, role};
 
 use super::{
     fleet::{Fleet, FleetArgs},
@@ -16,7 +16,7 @@ use super::{
 use crate::{
     config,
     files::{self, DraftFolder},
-    identity::{self, Plate, key_path, random_seed},
+    identity::{self, Plate, random_seed},
 };
 
 /// The time goes on waiting for syncs, which a disk can serve together.
@@ -37,6 +37,9 @@ pub struct Enrol {
     /// Enrol this many boats, named by their numbers: boat0001, boat0002, ...
     #[arg(long, conflicts_with = "names", value_parser = clap::value_parser!(u16).range(1..))]
     count: Option<u16>,
+    /// Tell a fleet that is at sea, by an amendment. Once there is any amendment, this is always done
+    #[arg(long)]
+    announce: bool,
 }
 
 struct Recruit {
@@ -44,38 +47,46 @@ struct Recruit {
     key: Secret<role::Boat>,
 }
 
+impl Recruit {
+    fn member(&self) -> Member {
+        Member { id: self.plate.number, name: self.plate.name.clone(), key: self.key.public() }
+    }
+}
+
 impl Enrol {
     pub fn run(self) -> Result<()> {
-        let fleet = self.fleet.open()?;
-        let root = identity::read_key(&key_path::<role::Root>(&fleet.folder), &fleet.trust().charter().root)?;
-        let mut roster = Roster::clone(&*identity::read_roster(&fleet.folder, fleet.trust())?);
-        let recruits = self.recruits(&roster)?;
+        let mut fleet = Fleet::open(&self.fleet.fleet)?;
+        let (root, roster) = (fleet.root_key()?, fleet.roster()?);
+        let recruits = self.recruits(&roster.ever_enrolled(fleet.trust()).collect::<Vec<_>>())?;
         let folders = self.draft_folders(&fleet, &recruits)?;
 
-        roster.boats.extend(recruits.iter().map(|Recruit { plate, key }| Member {
-            id: plate.number,
-            name: plate.name.clone(),
-            key: key.public(),
-        }));
-        let roster_path = identity::roster_path(&fleet.folder);
-        files::replace(&roster_path, &roster.sign(&root, fleet.trust()))?;
-        // Each is finished even if another cannot be: the roster holds their keys now.
+        let boats = recruits.iter().map(Recruit::member).collect();
+        let next_step = if self.announce || fleet.trust().changes().next().is_some() {
+            announce(&mut fleet, boats, &root)?
+        } else {
+            let path = identity::roster_path(&fleet.folder);
+            let roster = Roster { boats: [roster.boats.clone(), boats].concat() };
+            files::replace(&path, &roster.sign(&root, fleet.trust()))?;
+            format!(
+                "If shore exists already, copy {} into its identity folder and restart it.",
+                path.display()
+            )
+        };
+        // Each is finished even if another cannot be: the fleet holds their keys now.
         let finished: Vec<_> = folders.into_iter().map(DraftFolder::finish).collect();
         finished.into_iter().collect::<Result<()>>()?;
         say(format_args!(
-            "Enrolled {} in {}; the fleet has {}. Give each boat its folder, and set its radio in {}.\n\
-             If shore exists already, copy {} into its identity folder and restart it.",
+            "Enrolled {} in {}; the fleet has {}. Give each boat its folder, and set its radio in {}.\n{next_step}",
             recruits.len(),
             self.out.display(),
-            roster.boats.len(),
+            fleet.roster()?.amended(fleet.trust()).boats.len(),
             config::FILE_NAME,
-            roster_path.display()
         ))
     }
 
-    fn recruits(&self, roster: &Roster) -> Result<Vec<Recruit>> {
-        let last = roster.boats.last().map_or(BoatId::SHORE, |boat| boat.id);
-        let mut taken: BTreeSet<_> = roster.boats.iter().map(|boat| boat.name.clone()).collect();
+    fn recruits(&self, so_far: &[&Member]) -> Result<Vec<Recruit>> {
+        let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
+        let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
         taken.insert(Plate::shore().name);
         let recruit = |place: usize| {
             let number = u16::try_from(usize::from(last.0) + 1 + place).ok();
@@ -96,7 +107,7 @@ impl Enrol {
 
     fn draft_folders(&self, fleet: &Fleet, recruits: &[Recruit]) -> Result<Vec<DraftFolder>> {
         let draft = |Recruit { plate, key }: &Recruit| {
-            fleet.draft_station(&self.out.join(&plate.name), |folder| {
+            fleet.draft_station(&self.out.join(&plate.name), self.fleet.link, |folder| {
                 identity::write_key(folder, key)?;
                 plate.write(folder)
             })
@@ -109,6 +120,15 @@ impl Enrol {
             threads.into_iter().flat_map(|thread| thread.join().expect("drafting does not panic")).collect()
         })
     }
+}
+
+/// Returns what the operator should do next.
+fn announce(fleet: &mut Fleet, boats: Vec<Member>, root: &Secret<role::Root>) -> Result<String> {
+    let in_use = fleet.trust().frame_key(BoatId::SHORE, &fleet.shore_key()?);
+    let stations = boats.iter().map(|boat| (boat.id, boat.key));
+    let frame_key = in_use.map(|(_, key)| Envelopes::seal(&key, random_seed(), stations));
+    fleet.amend(Change::Enrol { boats, frame_key }, root)?;
+    Ok(fleet.next_step())
 }
 
 fn is_name(name: &str) -> bool {

@@ -1,6 +1,6 @@
 //! The fleet's folder, from which every station's folder is made.
 //!
-//! It holds the four keys, the roster, and `factory/`: a data folder as it leaves the factory.
+//! It holds the keys, the roster, the amendments, and `factory/`: a data folder as it leaves the factory.
 
 use std::{
     fs,
@@ -9,18 +9,20 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::Args;
-use driftnet_release::{Charter, Direct, FrameKey, Index, Roster, Secret, Trust, role};
+use driftnet_node::Ledger;
+use driftnet_release::{Change, Charter, Direct, FrameKey, Index, Roster, Secret, Trust, Verified, role};
 use driftnet_store::{RealDisk, Store};
 
-use super::say;
+use super::{carry, say};
 use crate::{
-    config,
+    ParcelWriter, config,
     data::Data,
     files::{self, DraftFolder},
-    identity::{self, key_path, random_seed},
+    identity::{self, random_seed},
 };
 
 const FACTORY: &str = "factory";
+const AMENDMENTS: &str = "amendments";
 
 #[derive(Args)]
 pub struct NewFleet {
@@ -47,6 +49,7 @@ impl NewFleet {
         identity::write_key(folder.path(), &root)?;
         identity::write_key(folder.path(), &release)?;
         identity::write_key(folder.path(), &rollout)?;
+        identity::write_key(folder.path(), &Secret::<role::Boat>::from_seed(random_seed()))?;
         identity::write_frame_key(folder.path(), &FrameKey(frame))?;
         files::replace(&identity::roster_path(folder.path()), &Roster::default().sign(&root, &trust))?;
         folder.finish()?;
@@ -69,14 +72,14 @@ pub struct NewShore {
 
 impl NewShore {
     pub fn run(self) -> Result<()> {
-        let fleet = self.fleet.open()?;
-        let key =
-            identity::read_key(&key_path::<role::Rollout>(&fleet.folder), &fleet.trust().charter().rollout)?;
-        let boats = identity::read_roster(&fleet.folder, fleet.trust())?.boats.len();
+        let fleet = Fleet::open(&self.fleet.fleet)?;
+        let key = identity::find_key(&fleet.folder, &fleet.trust().keys().rollout)?;
+        let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
         let roster = fs::read(identity::roster_path(&fleet.folder))?;
 
-        let station = fleet.draft_station(&self.out, |folder| {
+        let station = fleet.draft_station(&self.out, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
+            identity::write_key(folder, &fleet.shore_key()?)?;
             files::replace(&identity::roster_path(folder), &roster)
         })?;
         station.finish()?;
@@ -91,39 +94,82 @@ impl NewShore {
 pub struct FleetArgs {
     /// The folder that `new-fleet` made
     #[arg(long, value_name = "FOLDER")]
-    fleet: PathBuf,
+    pub fleet: PathBuf,
     /// Hard-link the factory model instead of copying it, to save space while folders share a disk
     #[arg(long)]
-    link: bool,
+    pub link: bool,
 }
 
-/// Locked while it is open, so that two enrolments cannot hand out the same number.
+/// Locked while it is open, so that two commands cannot hand out one number, or sign two amendments for one place.
 pub struct Fleet {
     pub folder: PathBuf,
+    /// At least the amendments.
+    pub ledger: Ledger,
     frame_key: FrameKey,
     factory: Data,
-    link: bool,
-}
-
-impl FleetArgs {
-    pub fn open(&self) -> Result<Fleet> {
-        let folder = std::path::absolute(&self.fleet)?;
-        let frame_key = identity::read_frame_key(&folder)
-            .context("--fleet must name the folder that `new-fleet` made")?;
-        Ok(Fleet { factory: Data::open(&folder.join(FACTORY))?, folder, frame_key, link: self.link })
-    }
 }
 
 impl Fleet {
+    pub fn open(folder: &Path) -> Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        let frame_key = identity::read_frame_key(&folder)
+            .context("--fleet must name the folder that `new-fleet` made")?;
+        let factory = Data::open(&folder.join(FACTORY))?;
+        let (mut ledger, path) = (Ledger::new(factory.contents.trust.clone()), folder.join(AMENDMENTS));
+        if path.exists() {
+            ledger = carry::read_records(&path, Some(ledger))
+                .with_context(|| format!("cannot use {}; restore it from a backup", path.display()))?;
+        }
+        Ok(Self { folder, ledger, frame_key, factory })
+    }
+
     pub fn trust(&self) -> &Trust {
-        &self.factory.contents.trust
+        self.ledger.trust()
+    }
+
+    pub fn roster(&self) -> Result<Verified<Roster>> {
+        identity::read_roster(&self.folder, self.trust())
+    }
+
+    pub fn root_key(&self) -> Result<Secret<role::Root>> {
+        identity::find_key(&self.folder, &self.trust().keys().root)
+    }
+
+    /// The shore station's own. Through it, this folder opens each new frame key as any station does.
+    pub fn shore_key(&self) -> Result<Secret<role::Boat>> {
+        let named = self.trust().changes().rev().find_map(|change| match change {
+            Change::Revoke { shore, .. } => Some(shore),
+            _ => None,
+        });
+        named.map_or_else(
+            || identity::read_station_key(&self.folder),
+            |key| identity::find_key(&self.folder, key),
+        )
+    }
+
+    /// The file that it is synced to is also the one that leaves the folder, so no amendment gets out unremembered.
+    pub fn amend(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
+        self.ledger.insert(change.sign(root, self.trust()).context("boats would refuse this amendment")?);
+        files::replace(&self.folder.join(AMENDMENTS), &ParcelWriter::new(Vec::new(), &self.ledger)?.finish()?)
+    }
+
+    pub fn next_step(&self) -> String {
+        format!(
+            "It takes effect with `driftnet import {}`, at any station.",
+            self.folder.join(AMENDMENTS).display()
+        )
     }
 
     /// Makes what every station has. `own` adds this station's own files to its `identity/`.
-    pub fn draft_station(&self, target: &Path, own: impl FnOnce(&Path) -> Result<()>) -> Result<DraftFolder> {
+    pub fn draft_station(
+        &self,
+        target: &Path,
+        link: bool,
+        own: impl FnOnce(&Path) -> Result<()>,
+    ) -> Result<DraftFolder> {
         let station = DraftFolder::new(target)?;
         let disk = RealDisk::new(station.path().join(config::DATA));
-        if self.link {
+        if link {
             Store::provision_linked(&disk, self.trust(), &self.folder.join(FACTORY))
                 .context("cannot link the factory model; leave out --link")?;
         } else {

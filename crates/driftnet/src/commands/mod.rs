@@ -1,5 +1,7 @@
 //! The command line. A command that exits 0 has had its effect synced to disk.
 
+mod amend;
+mod carry;
 mod enrol;
 mod fleet;
 mod publish;
@@ -38,6 +40,10 @@ enum Command {
     Enrol(enrol::Enrol),
     /// Make the shore station's folder, for the boats enrolled so far
     NewShore(fleet::NewShore),
+    /// Replace the root, release or rollout key
+    Rotate(amend::Rotate),
+    /// Shut boats out of the fleet, and replace the key that models travel under
+    Revoke(amend::Revoke),
     /// Run a boat's daemon
     Boat(Station),
     /// Run the shore station
@@ -48,8 +54,12 @@ enum Command {
     Stage(rollout::Stage),
     /// Forbid a version for good, and return its boats to their last good one
     Rollback(rollout::Rollback),
-    /// Hand a station what `publish --out` or `rollback --out` wrote. It spreads from there
-    Import(station::Import),
+    /// Write a station's records and releases to a file, to carry by hand
+    Export(carry::Export),
+    /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
+    Import(carry::Import),
+    /// Keep this boat on the model that it runs, for a while. A rollback overrides it
+    Hold(station::Hold),
     /// Show what a running station knows, holds and runs
     Status(station::Status),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
@@ -67,6 +77,10 @@ impl Cli {
             Command::Publish(command) => command.run(),
             Command::Stage(command) => command.run(),
             Command::Rollback(command) => command.run(),
+            Command::Rotate(command) => command.run(),
+            Command::Revoke(command) => command.run(),
+            Command::Export(command) => command.run(),
+            Command::Hold(command) => command.run(),
             Command::Import(command) => command.run(),
             Command::Status(command) => command.run(),
             Command::Recover(station) => station::recover(&station.config()?),
@@ -103,6 +117,11 @@ impl Format {
 fn open_model(path: &Path) -> Result<ModelFiles> {
     ModelFiles::open(path)
         .with_context(|| format!("cannot read {}; name the model's file or folder", path.display()))
+}
+
+fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "none".into() } else { items.join(", ") }
 }
 
 /// Unlike `println!`, this does not mind a reader that has left, as `head` does.

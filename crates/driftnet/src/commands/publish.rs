@@ -1,4 +1,5 @@
 //! Making a release. The delta is packed and signed here, so the station never sees the release key.
+//! With `--records` it needs no station at all, and can run on a machine that has no network.
 
 use std::{
     fmt,
@@ -9,13 +10,17 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_node::shore;
-use driftnet_release::{BoatId, Epoch, Manifest, Release, Version, pack};
+use driftnet_node::{Ledger, shore};
+use driftnet_release::{BoatId, Manifest, Release, Version, pack};
 use driftnet_store::{ModelFiles, version_folder};
 use serde::Serialize;
 
-use super::{Format, Station, open_model, station::Destination};
-use crate::{Parcel, control::Client, identity, report::Size};
+use super::{
+    Format, Station,
+    carry::{self, Destination},
+    open_model,
+};
+use crate::{ParcelWriter, control::Client, identity, report::Size};
 
 /// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
 const BUILD_PATIENCE: Duration = Duration::from_secs(600);
@@ -34,6 +39,12 @@ pub struct Publish {
     /// The fleet's release.key
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// Sign with no station, going by this `driftnet export`. --config is then read only for its radio
+    #[arg(long, value_name = "FILE", requires_all = ["base_model", "out"])]
+    records: Option<PathBuf>,
+    /// Your own copy of the base version's model [default: the station's]
+    #[arg(long, value_name = "PATH")]
+    base_model: Option<PathBuf>,
     #[command(flatten)]
     station: Station,
     #[command(flatten)]
@@ -46,17 +57,16 @@ impl Publish {
     pub fn run(self) -> Result<()> {
         let config = self.station.config()?;
         let station = Client::new(&config);
-        ensure!(
-            station.status()?.status.id == BoatId::SHORE,
-            "only shore can publish; name its config with --config"
-        );
-        let ledger = station.ledger()?;
-        let key = identity::read_key(&self.key, &ledger.trust().charter().release)?;
+        let ledger = self.ledger(&station)?;
+        let key = identity::read_key(&self.key, &ledger.trust().keys().release)?;
         let version = Version(self.version);
         let base = shore::base_for(&ledger, version, self.base.map(Version))?;
         let model = open_model(&self.model)?;
 
-        let base_model = wait_for_build(&station, &config.data, base)?;
+        let base_model = match &self.base_model {
+            Some(path) => open_model(path)?,
+            None => wait_for_build(&station, &config.data, base)?,
+        };
         let radio = config.radio.nominal();
         let packed = pack(base, &base_model, &model, |len| radio.cut(len), |_, _| ())
             .with_context(|| format!("cannot make a delta from version {}", base.version))?;
@@ -66,12 +76,27 @@ impl Publish {
             delta_bytes: packed.delta.len,
             chunks: packed.chunks.len(),
         };
-        let manifest =
-            Manifest { version, epoch: Epoch::FIRST, model: packed.model, delta: Some(packed.delta) };
+        let manifest = Manifest {
+            version,
+            epoch: ledger.trust().epoch(),
+            model: packed.model,
+            delta: Some(packed.delta),
+        };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
 
-        self.destination.deliver(&Parcel::new(&record, &packed.chunks), &station)?;
+        let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
+        parcel.delta(&record, packed.chunks.into_iter().map(Ok))?;
+        self.destination.deliver(&parcel.finish()?, &station)?;
         self.format.print(&published)
+    }
+
+    fn ledger(&self, station: &Client) -> Result<Ledger> {
+        if let Some(path) = &self.records {
+            return carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()));
+        }
+        let at_shore = station.status()?.status.id == BoatId::SHORE;
+        ensure!(at_shore, "only shore can publish; name its config with --config");
+        station.ledger()
     }
 }
 

@@ -5,11 +5,11 @@ use std::{fmt, path::PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use driftnet_node::shore;
-use driftnet_release::{Version, role};
+use driftnet_release::Version;
 use serde::Serialize;
 
-use super::{Format, Station, say, station::Destination};
-use crate::{Parcel, control::Client, identity};
+use super::{Format, Station, carry::Destination, say};
+use crate::{ParcelWriter, control::Client, identity};
 
 /// Enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
@@ -69,11 +69,15 @@ impl Rollback {
         let config = self.station.config()?;
         let station = Client::new(&config);
         let ledger = station.ledger()?;
-        let path = self.key.unwrap_or_else(|| identity::key_path::<role::Rollout>(&config.identity));
-        let key = identity::read_key(&path, &ledger.trust().charter().rollout)
-            .context("a rollback needs the rollout key; name it with --key")?;
-        let record = shore::rollback(&key, &ledger, Version(self.version))?;
-        self.destination.deliver(&Parcel::new(&record, &[]), &station)?;
+        let wanted = ledger.trust().keys().rollout;
+        let key = match &self.key {
+            Some(path) => identity::read_key(path, &wanted),
+            None => identity::find_key(&config.identity, &wanted),
+        };
+        let key = key.context("a rollback needs the rollout key; name it with --key")?;
+        let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
+        parcel.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
+        self.destination.deliver(&parcel.finish()?, &station)?;
         say(format_args!(
             "Signed the rollback of version {}. Each boat reverts as it hears of it.",
             self.version

@@ -1,43 +1,33 @@
 //! Commands that work on any station.
 
-use std::{fs, path::PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use humantime_serde::re::humantime;
 
 use super::{Format, Station, say};
-use crate::{Parcel, config::Config, control::Client, data::Data, files};
-
-/// Where something that was just signed goes.
-#[derive(Args)]
-pub struct Destination {
-    /// Do not give it to the station: write it to this file, for `driftnet import`
-    #[arg(long, value_name = "FILE")]
-    out: Option<PathBuf>,
-}
-
-impl Destination {
-    pub fn deliver(&self, parcel: &Parcel, station: &Client) -> Result<()> {
-        let Some(path) = &self.out else { return station.submit(parcel) };
-        files::create(path, &parcel.0, files::SECRET)?;
-        eprintln!("No station has this until `driftnet import {}`.", path.display());
-        Ok(())
-    }
-}
+use crate::{config::Config, control::Client, data::Data};
 
 #[derive(Args)]
-pub struct Import {
-    file: PathBuf,
+pub struct Hold {
+    /// How long from now, as in 40m. It replaces any earlier hold, so 0s ends one
+    #[arg(value_parser = humantime::parse_duration)]
+    lease: Duration,
     #[command(flatten)]
     station: Station,
 }
 
-impl Import {
+impl Hold {
     pub fn run(self) -> Result<()> {
-        let name = || format!("cannot import {}", self.file.display());
-        let parcel = Parcel(fs::read(&self.file).with_context(name)?.into());
-        Client::new(&self.station.config()?).submit(&parcel).with_context(name)?;
-        say("The station has saved it, and is passing it on.")
+        Client::new(&self.station.config()?).hold(self.lease)?;
+        if self.lease.is_zero() {
+            return say("Activation is not held.");
+        }
+        say(format_args!(
+            "For {}, only a rollback changes the model.",
+            humantime::format_duration(self.lease)
+        ))
     }
 }
 

@@ -7,20 +7,21 @@ use std::{
         fs::PermissionsExt,
         net::{UnixListener, UnixStream},
     },
-    sync::mpsc,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, mpsc},
     thread,
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use driftnet_node::Bundle;
-use driftnet_release::{Trust, Version};
+use driftnet_release::Version;
 
 use super::inbox::{Letter, Post};
 use crate::{
-    Parcel,
+    ParcelReader,
     control::{self, Reply, Request},
-    files,
+    files, lease,
 };
 
 /// Each serves one command at a time. More than one, so that a rollback need not wait behind a release.
@@ -34,8 +35,14 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 pub enum Errand {
     Status,
     Records,
-    Stage { version: Version, percent: f64 },
+    /// Of the records, only these.
+    Amendments,
+    Stage {
+        version: Version,
+        percent: f64,
+    },
     Submit(Bundle),
+    Hold(Duration),
 }
 
 pub struct Call {
@@ -53,13 +60,14 @@ impl Caller {
 }
 
 /// The caller holds the lock on `data`, so a socket found there is a dead station's.
-pub fn open(data: &File, trust: &Trust, post: &Post) -> io::Result<()> {
+pub fn open(data: &File, folder: &Path, post: &Post) -> io::Result<()> {
     close(data);
     let path = control::socket_path(data);
     let listener = UnixListener::bind(&path)?;
     fs::set_permissions(&path, Permissions::from_mode(files::SECRET))?;
+    let holds = Arc::new(Mutex::new(folder.to_owned()));
     for _ in 0..CLERKS {
-        let clerk = Clerk { listener: listener.try_clone()?, trust: trust.clone(), post: post.clone() };
+        let clerk = Clerk { listener: listener.try_clone()?, holds: holds.clone(), post: post.clone() };
         thread::Builder::new().name("clerk".into()).spawn(move || clerk.run())?;
     }
     Ok(())
@@ -72,7 +80,8 @@ pub fn close(data: &File) {
 
 struct Clerk {
     listener: UnixListener,
-    trust: Trust,
+    /// The data folder. Locked, so that holds are noted there in the order that they took effect.
+    holds: Arc<Mutex<PathBuf>>,
     post: Post,
 }
 
@@ -84,7 +93,7 @@ impl Clerk {
                 continue;
             };
             let reply = self.serve(&stream).unwrap_or_else(|error| Reply::Refused(format!("{error:#}")));
-            if let Err(error) = control::send(&stream, &reply, &[]) {
+            if let Err(error) = control::send(&stream, &reply) {
                 tracing::debug!(%error, "a command left before its reply");
             }
         }
@@ -93,15 +102,43 @@ impl Clerk {
     fn serve(&self, stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        let (request, attachment) = control::receive(stream)?;
-        let errand = match request {
-            Request::Status => Errand::Status,
-            Request::Records => Errand::Records,
-            Request::Stage { version, percent } => Errand::Stage { version, percent },
-            Request::Submit => Errand::Submit(Parcel(attachment).verify(&self.trust)?),
-        };
+        match control::receive(stream)? {
+            Request::Status => self.ask(Errand::Status),
+            Request::Records => self.ask(Errand::Records),
+            Request::Stage { version, percent } => self.ask(Errand::Stage { version, percent }),
+            Request::Submit => self.submit(stream),
+            Request::Hold(length) => self.hold(length),
+        }
+    }
+
+    /// Each bundle is synced before the next is read.
+    fn submit(&self, stream: &UnixStream) -> Result<Reply> {
+        let trust = control::ledger_from(self.ask(Errand::Amendments)?)?.trust().clone();
+        let mut parcel = ParcelReader::new(stream, Some(trust))?;
+        while let Some(bundle) = parcel.next_bundle()? {
+            self.ask(Errand::Submit(bundle))?;
+        }
+        Ok(Reply::Done)
+    }
+
+    fn hold(&self, length: Duration) -> Result<Reply> {
+        ensure!(length <= lease::LONGEST, "a hold lasts 12 hours at most; take a shorter one, and renew it");
+        let data = self.holds.lock().expect("a panic ends the daemon");
+        self.ask(Errand::Hold(length))?;
+        lease::save(&data, length).context("it is in force, but a restart of the daemon would undo it")?;
+        Ok(Reply::Done)
+    }
+
+    fn ask(&self, errand: Errand) -> Result<Reply> {
         let (caller, reply) = mpsc::sync_channel(1);
         self.post.send(Letter::Operator(Call { errand, caller: Caller(caller) }));
-        reply.recv().ok().context("the station stopped before it could confirm; start it and try again")
+        match reply
+            .recv()
+            .ok()
+            .context("the station stopped before it could confirm; start it and try again")?
+        {
+            Reply::Refused(reason) => Err(anyhow!(reason)),
+            reply => Ok(reply),
+        }
     }
 }

@@ -39,6 +39,7 @@ use crate::{
     config::Config,
     data::Data,
     identity::{self, Plate},
+    lease,
 };
 
 pub enum Role {
@@ -58,21 +59,23 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         Role::Shore => (Plate::shore(), Some(open_shore(config, &contents.trust)?)),
     };
     let frame_key = identity::read_frame_key(&config.identity)?;
+    let key = identity::read_station_key(&config.identity)?;
     let udp = Udp::open(&config.radio)?;
-    match (desk::open(&lock, &contents.trust, &post), role) {
+    match (desk::open(&lock, &config.data, &post), role) {
         // On a full disk, a boat must still hear a rollback.
         (Err(error), Role::Boat) => tracing::warn!(%error, "running without a control socket"),
         (result, _) => result.context("cannot make the control socket in the data folder")?,
     }
 
     let seed = getrandom::u64()?;
-    let settings =
-        Settings { id: plate.number, frame_key: frame_key.clone(), radio: config.radio.nominal(), seed };
+    let settings = Settings { id: plate.number, key, frame_key, radio: config.radio.nominal(), seed };
     let clock = Clock::start();
+    let mut node = Node::new(settings, contents, clock.now());
+    node.hold(clock.now(), lease::remaining(&config.data))
+        .expect("nothing moves forward before the node is awake");
     let station = Station {
-        node: Node::new(settings, contents, clock.now()),
+        node,
         id: plate.number,
-        frame_key,
         clock,
         udp,
         workers: Workers::start(store, &post)?,
@@ -89,9 +92,8 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
 }
 
 fn open_shore(config: &Config, trust: &Trust) -> Result<Shore> {
-    let key =
-        identity::read_key(&identity::key_path::<role::Rollout>(&config.identity), &trust.charter().rollout)?;
-    Ok(Shore::new(key, identity::read_roster(&config.identity, trust)?))
+    let keys = identity::read_keys::<role::Rollout>(&config.identity)?;
+    Ok(Shore::new(keys, identity::read_roster(&config.identity, trust)?))
 }
 
 /// A daemon that had lost a worker would look alive and never finish a job.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use driftnet_node::{Frame, Node, Output, Time, wire::MAX_DATAGRAM};
-use driftnet_release::{BoatId, FrameKey};
+use driftnet_release::BoatId;
 
 use super::{
     detector::Detector,
@@ -20,7 +20,6 @@ use super::{
 pub struct Station {
     pub node: Node,
     pub id: BoatId,
-    pub frame_key: FrameKey,
     pub clock: Clock,
     pub udp: Udp,
     pub workers: Workers,
@@ -63,7 +62,7 @@ impl Station {
     fn receive(&mut self) {
         let mut buffer = [0; MAX_DATAGRAM];
         let Some((datagram, from)) = self.udp.receive(&mut buffer) else { return };
-        match Frame::open(&self.frame_key, datagram) {
+        match Frame::open(self.node.keyring(), datagram) {
             // The kernel hands a broadcast back to its sender.
             Ok(frame) if frame.sender == self.id => {}
             Ok(frame) => {

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftnet_node::Frame;
+use driftnet_node::{Frame, Keyring};
 use driftnet_release::{Direct, FrameKey, Index, Part, Release};
 use driftnet_store::{chunk_file, version_folder};
 
@@ -110,8 +110,9 @@ impl Audit {
     /// Something to show every datagram to. It reports a station's first wrong symbol of each version.
     pub fn wiretap(&self, key: FrameKey) -> impl FnMut(&Sent) + Clone + Send + use<> {
         let (published, found, mut caught) = (self.published.clone(), self.found.clone(), BTreeSet::new());
+        let keyring = Keyring::new(&key);
         move |sent| {
-            let Ok(mut frame) = Frame::open(&key, &sent.datagram) else { return };
+            let Ok(mut frame) = Frame::open(&keyring, &sent.datagram) else { return };
             let fault = published.read().expect(UNPOISONED).codewords.check(&mut frame, &Direct);
             if let Some(Happening::SentBad { version }) = fault
                 && caught.insert((sent.from, version))

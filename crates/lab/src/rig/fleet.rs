@@ -138,7 +138,7 @@ impl Fleet for Processes<'_> {
         }
         self.reach(SHORE)?;
         let parcel = self.operator.pack(version, base, model)?;
-        let bundle = self.operator.read(&parcel)?.verify(&self.trust)?;
+        let bundle = self.operator.read(&parcel, &self.trust)?;
         let manifest = bundle.records.first().context("the parcel is empty")?;
         let chunks = bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
         let Content::Release(release) = &manifest.content else { bail!("the parcel has no manifest") };

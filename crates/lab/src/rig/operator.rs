@@ -9,7 +9,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet::Group;
+use driftnet::{Group, ParcelReader};
+use driftnet_node::Bundle;
 use driftnet_release::{Direct, FrameKey, Trust};
 use driftnet_store::{RealDisk, Store};
 use serde::Deserialize;
@@ -119,8 +120,15 @@ impl<'a> Operator<'a> {
         Ok(Parcel(name))
     }
 
-    pub fn read(&self, Parcel(name): &Parcel) -> Result<driftnet::Parcel> {
-        Ok(driftnet::Parcel(fs::read(self.root.join(name))?.into()))
+    /// A release's manifest, with all of its delta.
+    pub fn read(&self, Parcel(name): &Parcel, trust: &Trust) -> Result<Bundle> {
+        let mut parcel = ParcelReader::new(File::open(self.root.join(name))?, Some(trust.clone()))?;
+        let mut whole = Bundle::default();
+        while let Some(Bundle { records, chunks }) = parcel.next_bundle()? {
+            whole.records = records;
+            whole.chunks.extend(chunks);
+        }
+        Ok(whole)
     }
 
     pub fn import(&self, Parcel(name): &Parcel, station: Station) -> Result<()> {

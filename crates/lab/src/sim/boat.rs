@@ -19,6 +19,7 @@ use super::{
     clock::Clock,
     daemon::{Daemon, Work},
     disk::MemoryDisk,
+    operator::key,
     packet::{Incoming, Outgoing, Packet},
     world::World,
 };
@@ -125,7 +126,7 @@ impl Boat {
             self.catch_up(&mut daemon, at, world);
             self.now = self.now.max(at);
             let damaged = flips.zip(packet.datagram.as_ref()).map(|(flips, sent)| flips.apply(sent));
-            match damaged.map(|damaged| Frame::open(&world.frame_key, &damaged)) {
+            match damaged.map(|damaged| Frame::open(daemon.node.keyring(), &damaged)) {
                 None => daemon.node.handle_frame(self.time(), &packet.frame),
                 Some(Ok(frame)) => daemon.node.handle_frame(self.time(), &frame),
                 Some(Err(_)) => {}
@@ -139,7 +140,13 @@ impl Boat {
 
     fn start(&mut self, world: &World) {
         let (id, frame_key) = (BoatId(self.station as u16), world.frame_key.clone());
-        let settings = Settings { id, frame_key, radio: world.radio, seed: self.seeds.random() };
+        let settings = Settings {
+            id,
+            key: key(world.seed, self.station),
+            frame_key,
+            radio: world.radio,
+            seed: self.seeds.random(),
+        };
         match Daemon::start(settings, &self.disk, self.time(), world) {
             Ok(daemon) => self.daemon = Some(Box::new(daemon)),
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
@@ -188,7 +195,7 @@ impl Boat {
         self.submit(daemon);
         while let Some(output) = daemon.node.poll_output() {
             match output {
-                Output::Send { to, datagram } => self.send(to, datagram, world),
+                Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
                 Output::Job(job) => daemon.queue(self.awake(), job),
                 Output::Detector(call) => daemon.call_detector(self.awake(), call, world),
                 Output::AbortDetector => daemon.abort_detector(),
@@ -207,8 +214,8 @@ impl Boat {
         }
     }
 
-    fn send(&mut self, to: Option<BoatId>, datagram: Bytes, world: &World) {
-        let mut frame = Frame::open(&world.frame_key, &datagram).expect("a node sends sound frames");
+    fn send(&mut self, to: Option<BoatId>, datagram: Bytes, daemon: &Daemon, world: &World) {
+        let mut frame = Frame::open(daemon.node.keyring(), &datagram).expect("a node sends sound frames");
         let finding = self.audit.frame(&mut frame, world);
         self.note(finding);
         let (to, length) = (to.map(|to| to.0.into()), datagram.len());

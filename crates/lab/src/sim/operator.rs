@@ -8,8 +8,8 @@ use driftnet_node::{
     shore::{self, Shore},
 };
 use driftnet_release::{
-    BoatId, Charter, Content, Epoch, Index, Manifest, Math, Member, MemoryModel, Packed, Record, Release,
-    Role, Roster, Secret, Trust, Verified, Version, pack, role,
+    BoatId, Charter, Content, Index, Manifest, Math, Member, MemoryModel, Packed, Record, Release, Role,
+    Roster, Secret, Trust, Verified, Version, pack, role,
 };
 use rand::RngExt;
 
@@ -48,7 +48,7 @@ impl Operator {
         let roster = Roster { boats: chart.boats().map(member).collect::<Result<_>>()? };
         Ok(Self {
             release_key,
-            shore: Shore::new(rollout_key, Roster::verify(&roster.sign(&root, &trust), &trust)?),
+            shore: Shore::new(vec![rollout_key], Roster::verify(&roster.sign(&root, &trust), &trust)?),
             ledger: Ledger::new(trust),
             models: BTreeMap::from([(Version::FACTORY, factory)]),
         })
@@ -72,7 +72,7 @@ impl Operator {
         let (base, files) = (shore::base_for(&self.ledger, version, Some(base))?, model.as_file());
         let Packed { model, delta, chunks } =
             pack(base, self.model(base.version), &files, |len| radio.cut(len), |_, _| {})?;
-        let manifest = Manifest { version, epoch: Epoch::FIRST, model, delta: Some(delta) };
+        let manifest = Manifest { version, epoch: self.trust().epoch(), model, delta: Some(delta) };
         let record = manifest.sign(&self.release_key, self.trust())?;
         let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };
         self.models.insert(version, files);
@@ -83,7 +83,8 @@ impl Operator {
     pub fn stage(&mut self, version: Version, percent: f64) -> Result<(Vec<Station>, Bundle)> {
         let record = self.shore.stage(&self.ledger, version, percent)?;
         let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
-        let included = self.shore.roster().boats.iter().filter(|boat| stage.includes(boat.id));
+        let included =
+            self.shore.roster(&self.ledger).boats.into_iter().filter(|boat| stage.includes(boat.id));
         Ok((included.map(|boat| boat.id.0.into()).collect(), self.for_shore(record)))
     }
 
@@ -102,6 +103,6 @@ fn bundle(record: Verified<Record>) -> Bundle {
     Bundle { records: vec![record], chunks: Vec::new() }
 }
 
-fn key<R: Role>(seed: u64, station: Station) -> Secret<R> {
+pub(super) fn key<R: Role>(seed: u64, station: Station) -> Secret<R> {
     Secret::from_seed(dice(seed, R::NAME, station as u64).random())
 }

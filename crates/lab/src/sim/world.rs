@@ -19,6 +19,8 @@ use crate::{
 };
 
 pub(super) struct World {
+    /// The scenario's, from which each station's key is made.
+    pub seed: u64,
     pub frame_key: FrameKey,
     /// What boats are told of their radio.
     pub radio: Radio,
@@ -42,6 +44,7 @@ impl World {
             scenario::RadioKind::Links => RadioKind::Links,
         };
         Self {
+            seed: scenario.seed,
             frame_key: FrameKey(dice(scenario.seed, "frame key", 0).random()),
             radio: Radio { kind, bits_per_second: scenario.radio.nominal_rate().0 },
             corrupts: scenario.radio.corrupt.0 > 0.0,

@@ -58,8 +58,8 @@ impl Replies {
     pub fn poll(&mut self, io: &mut Io, ledger: &Ledger) {
         if io.now >= self.next_at
             && let Some(reply) = self.queue.pop_front()
+            && let Some(record) = ledger.record(reply.record)
         {
-            let record = ledger.record(reply.record).expect("the ledger only grows");
             io.send(reply.to, &[piece(record, reply.number), Message::Hello(ledger.digest())]);
             self.next_at = io.now + io.radio.airtime(record.bytes.len().min(MAX_DATAGRAM));
         }

@@ -2,11 +2,12 @@
 //!
 //! - It is only ever given a version that has just been verified and is not rolled back.
 //! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
+//! - A hold stops it moving forward, and nothing else.
 //! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
 
 use std::time::Duration;
 
-use driftnet_release::Release;
+use driftnet_release::{Release, Version};
 use driftnet_store::{Job, JobError, Mark, version_folder};
 
 use super::Shelf;
@@ -33,6 +34,7 @@ pub(crate) struct Activator {
     /// Not before then: another try at falling back, and at moving forward.
     retry_at: Time,
     advance_at: Time,
+    held_until: Time,
 }
 
 struct Change {
@@ -63,6 +65,24 @@ impl Activator {
         self.change.is_some()
     }
 
+    pub fn held_for(&self, now: Time) -> Duration {
+        self.held_until - now
+    }
+
+    /// Gives up a move forward that has not yet touched `current`. One that has must run its course.
+    pub fn hold(&mut self, io: &mut Io, lease: Duration) -> Result<(), Version> {
+        if let Some(change) = self.change.as_ref().filter(|change| change.forward && !lease.is_zero()) {
+            match change.step {
+                Step::Verify => {}
+                Step::Check => io.outputs.push_back(Output::AbortDetector),
+                Step::Swap | Step::Activate | Step::Mark => return Err(change.release.version),
+            }
+            self.change = None;
+        }
+        self.held_until = io.now + lease;
+        Ok(())
+    }
+
     /// Stops a detector command that a rollback has made wrong, or that stands in a revert's way.
     pub fn interrupt(&mut self, io: &mut Io, ledger: &Ledger) {
         let Some(change) = self.change.as_mut().filter(|c| matches!(c.step, Step::Check | Step::Activate))
@@ -90,7 +110,8 @@ impl Activator {
         {
             return self.begin(io, good, false, Step::Verify);
         }
-        let Some(target) = shelf.target(ledger, io.id).filter(|target| shelf.has(target) && awake) else {
+        let free = awake && io.now >= self.held_until;
+        let Some(target) = shelf.target(ledger, io.id).filter(|target| shelf.has(target) && free) else {
             self.ready_since = None;
             return;
         };

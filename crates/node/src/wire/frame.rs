@@ -1,17 +1,16 @@
-//! A frame is one datagram: `format ‖ sender ‖ sequence ‖ sealed body ‖ tag`.
+//! A frame is one datagram: `seal ‖ sender ‖ sequence ‖ sealed body ‖ tag`.
 //!
-//! The seal is AES-256-GCM-SIV with the header as nonce. The sequence starts at random and is never stored,
+//! The cipher is AES-256-GCM-SIV with the header as nonce. The sequence starts at random and is never stored,
 //! so no disk can bring an old one back; and if one does recur, SIV reveals only whether the bodies are equal.
 
-use aes_gcm_siv::{AeadInOut, Aes256GcmSiv, KeyInit, Nonce};
+use aes_gcm_siv::{AeadInOut, Nonce};
 use bytes::{Buf, BufMut, Bytes};
-use driftnet_release::{BoatId, FrameKey, SYMBOL_SIZE, Symbol, Verified};
+use driftnet_release::{BoatId, Generation, SYMBOL_SIZE, Symbol, Verified};
 
-use super::{ChunkId, Message, StreamId};
+use super::{ChunkId, Keyring, Message, StreamId, keyring::Seal};
 
 pub const MAX_DATAGRAM: usize = 1472;
 
-const FORMAT: u8 = 1;
 const HEADER_SIZE: usize = 7;
 const TAG_SIZE: usize = 16;
 
@@ -23,6 +22,8 @@ const MESSAGES: u8 = 1;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     pub sender: BoatId,
+    /// Of the key that opened it.
+    pub generation: Generation,
     pub body: Body,
 }
 
@@ -41,18 +42,23 @@ pub enum BadFrame {
 }
 
 impl Frame {
-    pub fn open(key: &FrameKey, datagram: &[u8]) -> Result<Self, BadFrame> {
+    pub fn open(keyring: &Keyring, datagram: &[u8]) -> Result<Self, BadFrame> {
         let (header, rest) = datagram.split_first_chunk::<HEADER_SIZE>().ok_or(BadFrame::Foreign)?;
         let (sealed, tag) = rest.split_last_chunk::<TAG_SIZE>().ok_or(BadFrame::Foreign)?;
-        if header[0] != FORMAT || datagram.len() > MAX_DATAGRAM {
+        if datagram.len() > MAX_DATAGRAM {
             return Err(BadFrame::Foreign);
         }
+        let Seal { generation, cipher } = keyring.named(header[0]).ok_or(BadFrame::Foreign)?;
         let mut body = sealed.to_vec();
-        Aes256GcmSiv::new(&key.0.into())
+        cipher
             .decrypt_inout_detached(&nonce(header), &[], body.as_mut_slice().into(), &(*tag).into())
             .map_err(|_| BadFrame::Foreign)?;
         let sender = BoatId(u16::from_le_bytes([header[1], header[2]]));
-        Ok(Self { sender, body: Body::parse(body.into()).ok_or(BadFrame::Malformed)? })
+        Ok(Self {
+            sender,
+            generation: *generation,
+            body: Body::parse(body.into()).ok_or(BadFrame::Malformed)?,
+        })
     }
 }
 
@@ -88,14 +94,14 @@ pub(crate) fn fits(messages: &[Message]) -> bool {
 }
 
 pub(crate) struct Sealer {
-    cipher: Aes256GcmSiv,
+    pub keyring: Keyring,
     sender: BoatId,
     sequence: u32,
 }
 
 impl Sealer {
-    pub fn new(key: &FrameKey, sender: BoatId, sequence: u32) -> Self {
-        Self { cipher: Aes256GcmSiv::new(&key.0.into()), sender, sequence }
+    pub fn new(keyring: Keyring, sender: BoatId, sequence: u32) -> Self {
+        Self { keyring, sender, sequence }
     }
 
     pub fn seal_symbol(&mut self, chunk: ChunkId, symbol: &Verified<Symbol>) -> Bytes {
@@ -104,7 +110,7 @@ impl Sealer {
         frame.put_u16_le(chunk.number);
         frame.put_u16_le(symbol.number);
         frame.put_slice(&symbol.bytes);
-        self.finish(frame)
+        finish(frame, self.keyring.newest())
     }
 
     pub fn seal_messages(&mut self, messages: &[Message]) -> Bytes {
@@ -114,26 +120,27 @@ impl Sealer {
             let message: &[u8] = postcard::to_slice(message, &mut scratch).expect(FITS);
             frame = postcard::to_extend(message, frame).expect(FITS);
         }
-        self.finish(frame)
+        finish(frame, self.keyring.for_messages(messages))
     }
 
     fn begin(&mut self, kind: u8, capacity: usize) -> Vec<u8> {
         self.sequence = self.sequence.wrapping_add(1);
         let mut frame = Vec::with_capacity(capacity);
-        frame.put_u8(FORMAT);
+        frame.put_u8(0);
         frame.put_u16_le(self.sender.0);
         frame.put_u32_le(self.sequence);
         frame.put_u8(kind);
         frame
     }
+}
 
-    fn finish(&self, mut frame: Vec<u8>) -> Bytes {
-        let (header, body) = frame.split_at_mut(HEADER_SIZE);
-        let tag = self.cipher.encrypt_inout_detached(&nonce(header), &[], body.into());
-        frame.extend_from_slice(&tag.expect("a frame is far below the cipher's limit"));
-        assert!(frame.len() <= MAX_DATAGRAM);
-        frame.into()
-    }
+fn finish(mut frame: Vec<u8>, seal: &Seal) -> Bytes {
+    frame[0] = seal.name();
+    let (header, body) = frame.split_at_mut(HEADER_SIZE);
+    let tag = seal.cipher.encrypt_inout_detached(&nonce(header), &[], body.into());
+    frame.extend_from_slice(&tag.expect("a frame is far below the cipher's limit"));
+    assert!(frame.len() <= MAX_DATAGRAM);
+    frame.into()
 }
 
 fn nonce(header: &[u8]) -> Nonce {

@@ -2,9 +2,11 @@
 
 mod beat;
 mod frame;
+mod keyring;
 mod message;
 
 pub use beat::{Ballot, Beat, Claim, Needs, Tempo};
 pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM};
 pub(crate) use frame::{Sealer, fits};
+pub use keyring::Keyring;
 pub use message::{Advert, ChunkId, Digest, Message, PIECE_SIZE, Piece, RecordTag, StreamId};

@@ -66,7 +66,13 @@ impl Bench {
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
         let radio = Radio { kind, bits_per_second: 2_000_000 };
         let node = Node::new(
-            Settings { id: BoatId(1), frame_key: FrameKey([0; 32]), radio, seed: 1 },
+            Settings {
+                id: BoatId(1),
+                key: Secret::from_seed([4; 32]),
+                frame_key: FrameKey([0; 32]),
+                radio,
+                seed: 1,
+            },
             contents,
             now,
         );
@@ -176,7 +182,7 @@ impl Bench {
     }
 
     pub fn receive(&mut self, sender: BoatId, body: Body) {
-        self.node.handle_frame(self.now, &Frame { sender, body });
+        self.node.handle_frame(self.now, &Frame { sender, generation: Generation::FOUNDING, body });
         self.carry_out();
     }
 

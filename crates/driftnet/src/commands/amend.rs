@@ -1,0 +1,115 @@
+//! Rotating keys and revoking boats. These run in the fleet's folder, where the root key is, with no station.
+//!
+//! A new key is synced before the amendment that names it, so a crash can leave only a key that nothing uses.
+
+use std::{collections::BTreeSet, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::{Args, ValueEnum};
+use driftnet_release::{BoatId, Change, Envelopes, FrameKey, Public, Role, Roster, Version, role};
+
+use super::{carry, fleet::Fleet, say};
+use crate::identity::{self, Plate, random_seed};
+
+#[derive(Args)]
+pub struct Rotate {
+    /// The folder that `new-fleet` made
+    #[arg(long, value_name = "FOLDER")]
+    fleet: PathBuf,
+    /// The keys to replace
+    #[arg(required = true)]
+    keys: Vec<Key>,
+    /// A fresh `driftnet export`. Of the releases and stages signed so far, only those in it will stand
+    #[arg(long, value_name = "FILE")]
+    records: PathBuf,
+    /// Do not keep this version, since a thief signed it. Can be given more than once
+    #[arg(long, value_name = "VERSION")]
+    withdraw: Vec<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Key {
+    Root,
+    Release,
+    Rollout,
+}
+
+impl Rotate {
+    pub fn run(self) -> Result<()> {
+        let mut fleet = Fleet::open(&self.fleet)?;
+        // Any other parcel would pass for a fleet with next to nothing to keep, so it must stand alone too.
+        fleet.ledger = carry::read_records(&self.records, None)
+            .and_then(|_| carry::read_records(&self.records, Some(fleet.ledger)))
+            .with_context(|| format!("cannot use {}", self.records.display()))?;
+        let root = fleet.root_key()?;
+        let withdrawn: Vec<_> = self.withdraw.iter().copied().map(Version).collect();
+        let mut rotation = fleet.ledger.closing(&withdrawn)?;
+        self.replace(Key::Root, &mut rotation.keys.root)?;
+        self.replace(Key::Release, &mut rotation.keys.release)?;
+        self.replace(Key::Rollout, &mut rotation.keys.rollout)?;
+        fleet.amend(Change::Rotate(rotation), &root)?;
+
+        if self.keys.contains(&Key::Rollout) {
+            say("Copy the new rollout key into shore's identity folder, and restart shore.")?;
+        }
+        let live: Vec<_> = fleet.ledger.live().collect();
+        say(format_args!(
+            "Live versions after the rotation: {}.\n{}",
+            carry::versions(&live),
+            fleet.next_step()
+        ))
+    }
+
+    fn replace<R: Role>(&self, which: Key, key: &mut Public<R>) -> Result<()> {
+        if self.keys.contains(&which) {
+            let (new, path) = identity::new_key(&self.fleet)?;
+            *key = new.public();
+            say(format_args!("The new {} key is {}.", R::NAME, path.display()))?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Args)]
+pub struct Revoke {
+    /// The folder that `new-fleet` made
+    #[arg(long, value_name = "FOLDER")]
+    fleet: PathBuf,
+    /// The boats to shut out for good. `shore` shuts out the present shore station
+    #[arg(required = true)]
+    names: Vec<String>,
+}
+
+impl Revoke {
+    pub fn run(self) -> Result<()> {
+        let mut fleet = Fleet::open(&self.fleet)?;
+        let (root, roster) = (fleet.root_key()?, fleet.roster()?.amended(fleet.trust()));
+        let (shore_named, names): (Vec<_>, Vec<_>) =
+            self.names.iter().partition(|&name| *name == Plate::shore().name);
+        let boats: BTreeSet<_> = names.iter().map(|name| number_of(&roster, name)).collect::<Result<_>>()?;
+        let shore = if shore_named.is_empty() {
+            fleet.shore_key()?.public()
+        } else {
+            identity::new_key::<role::Boat>(&fleet.folder)?.0.public()
+        };
+
+        let remaining = roster.boats.iter().filter(|boat| !boats.contains(&boat.id));
+        let stations = remaining.map(|boat| (boat.id, boat.key)).chain([(BoatId::SHORE, shore)]);
+        let frame_key = Envelopes::seal(&FrameKey(random_seed()), random_seed(), stations);
+        let remaining = roster.boats.len() - boats.len();
+        fleet.amend(Change::Revoke { boats, shore, frame_key }, &root)?;
+
+        if !shore_named.is_empty() {
+            say("Rotate the rollout key too, then make another station with `driftnet new-shore`.")?;
+        }
+        say(format_args!(
+            "Made a new frame key for the {remaining} boats that remain.\n{}",
+            fleet.next_step()
+        ))
+    }
+}
+
+fn number_of(roster: &Roster, name: &str) -> Result<BoatId> {
+    let boat = roster.boats.iter().find(|boat| boat.name == name);
+    Ok(boat.with_context(|| format!("{name} is not in the fleet, or is revoked already"))?.id)
+}

@@ -1,0 +1,133 @@
+//! Carrying records and releases by hand: out of one station, or from a signer, and into any other.
+
+use std::{
+    fs::{self, File},
+    io::{BufReader, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use driftnet_node::Ledger;
+use driftnet_release::{Chunk, Content, Direct, Part, Release, Verified};
+use driftnet_store::chunk_file;
+
+use super::{Station, list, say};
+use crate::{ParcelReader, ParcelWriter, control::Client, files};
+
+#[derive(Args)]
+pub struct Export {
+    /// The file to make
+    file: PathBuf,
+    /// Leave out every delta. That is enough for `publish --records` and `rotate`
+    #[arg(long)]
+    records_only: bool,
+    /// Leave out the deltas of this version and older ones
+    #[arg(long, value_name = "VERSION", default_value_t = 1, conflicts_with = "records_only")]
+    after: u32,
+    #[command(flatten)]
+    station: Station,
+}
+
+impl Export {
+    pub fn run(self) -> Result<()> {
+        let config = self.station.config()?;
+        let ledger = Client::new(&config).ledger()?;
+        let wanted = |release: &&Release| !self.records_only && release.version.0 > self.after;
+        let releases = ledger.in_demand().into_iter().rev().filter(wanted);
+        let (held, lacking): (Vec<_>, Vec<_>) = releases.partition(|release| holds(&config.data, release));
+        files::create_with(&self.file, files::SECRET, |file| {
+            write_export(file, &ledger, &held, &config.data)
+        })?;
+
+        if !lacking.is_empty() {
+            eprintln!("Left out, because this station lacks some of the delta: {}.", versions(&lacking));
+        }
+        say(format_args!("Exported {} records. Deltas: {}.", ledger.records().len(), versions(&held)))
+    }
+}
+
+fn write_export(out: impl Write, ledger: &Ledger, releases: &[&Release], data: &Path) -> Result<()> {
+    let mut parcel = ParcelWriter::export(out, ledger)?;
+    for &release in releases {
+        let mut records = ledger.records();
+        let manifest = records.find(|record| matches!(&record.content, Content::Release(r) if r == release));
+        parcel.delta(manifest.expect("a release comes from its manifest"), read_delta(data, release))?;
+    }
+    Ok(parcel.finish().map(drop)?)
+}
+
+fn holds(data: &Path, release: &Release) -> bool {
+    (0..release.layout(Part::Delta).chunks()).all(|n| data.join(chunk_file(release, Part::Delta, n)).exists())
+}
+
+fn read_delta(data: &Path, release: &Release) -> impl Iterator<Item = Result<Verified<Chunk>>> {
+    release.delta.iter().flat_map(|delta| &delta.chunks).zip(0..).map(|(&hash, number)| {
+        let bytes = fs::read(data.join(chunk_file(release, Part::Delta, number)))?;
+        Chunk::verify(bytes.into(), hash, &Direct).with_context(|| {
+            format!("the delta of version {} has rotted here; export from another station", release.version)
+        })
+    })
+}
+
+#[derive(Args)]
+pub struct Import {
+    file: PathBuf,
+    /// Go ahead even if a rotation in the file withdraws a live release from the whole fleet
+    #[arg(long)]
+    withdraw: bool,
+    #[command(flatten)]
+    station: Station,
+}
+
+impl Import {
+    pub fn run(self) -> Result<()> {
+        self.import().with_context(|| format!("cannot import {}", self.file.display()))?;
+        say("The station has saved it, and is passing it on.")
+    }
+
+    fn import(&self) -> Result<()> {
+        let config = self.station.config()?;
+        let station = Client::new(&config);
+        let before = station.ledger()?;
+        let live: Vec<_> = before.live().cloned().collect();
+        // This also reads all of the file, so that a damaged one has no effect at all.
+        let after = read_records(&self.file, Some(before))?;
+        let withdrawn: Vec<_> =
+            live.iter().filter(|release| !after.trust().upholds_release(release)).collect();
+        ensure!(
+            withdrawn.is_empty() || self.withdraw,
+            "a rotation in it does not keep version {}, which boats would then stop running; \
+             if that is intended, add --withdraw",
+            versions(&withdrawn)
+        );
+        station.submit(File::open(&self.file)?)
+    }
+}
+
+/// `known` with the file's records. With nothing known, the file must be an export.
+pub fn read_records(path: &Path, known: Option<Ledger>) -> Result<Ledger> {
+    let trust = known.as_ref().map(|ledger| ledger.trust().clone());
+    ParcelReader::new(BufReader::new(File::open(path)?), trust)?.merge_into(known)
+}
+
+/// Where something that was just signed goes.
+#[derive(Args)]
+pub struct Destination {
+    /// Do not give it to the station: write it to this file, for `driftnet import`
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+impl Destination {
+    pub fn deliver(&self, parcel: &[u8], station: &Client) -> Result<()> {
+        let Some(path) = &self.out else { return station.submit(parcel) };
+        files::create(path, parcel, files::SECRET)?;
+        eprintln!("No station has this until `driftnet import {}`.", path.display());
+        Ok(())
+    }
+}
+
+pub fn versions(releases: &[&Release]) -> String {
+    list(releases.iter().map(|release| release.version))
+}

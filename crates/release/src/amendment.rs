@@ -1,0 +1,71 @@
+//! Amendments: how the root changes the fleet's keys and boats once they are at sea.
+//!
+//! They form one chain from the charter, each signed by the root key in force before it. A station that has
+//! missed some follows the chain link by link, so it needs nothing but the charter to catch up.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BoatId, Envelopes, Hash, Member, Public, RecordId, ReleaseId, Version, role,
+    signed::{Statement, kind},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    /// How many come before it.
+    pub place: u32,
+    /// The name of the one before, or of the charter.
+    pub previous: Hash,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// `frame_key` is the one in use, for the new boats, if the founding one has been replaced.
+    Enrol {
+        boats: Vec<Member>,
+        frame_key: Option<Envelopes>,
+    },
+    /// `frame_key` is a new one, for `shore` and every boat that remains.
+    Revoke {
+        boats: BTreeSet<BoatId>,
+        shore: Public<role::Boat>,
+        frame_key: Envelopes,
+    },
+    Rotate(Rotation),
+}
+
+/// The keys of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keys {
+    pub root: Public<role::Root>,
+    pub release: Public<role::Release>,
+    pub rollout: Public<role::Rollout>,
+}
+
+/// Closes one epoch and opens the next.
+///
+/// A signature does not say when it was made, so a retired key could go on signing "in the past". The
+/// rotation therefore lists the closed epoch's manifests and stages, and no others stand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rotation {
+    pub keys: Keys,
+    pub releases: BTreeSet<(Version, ReleaseId)>,
+    pub stages: BTreeSet<RecordId>,
+}
+
+impl Change {
+    pub fn rotation(&self) -> Option<&Rotation> {
+        match self {
+            Self::Rotate(rotation) => Some(rotation),
+            _ => None,
+        }
+    }
+}
+
+impl Statement for Amendment {
+    const KIND: u8 = kind::AMENDMENT;
+    type Signer = role::Root;
+}

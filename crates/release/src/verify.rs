@@ -1,0 +1,103 @@
+//! Which records a station believes, given the amendments that it knows.
+//!
+//! Invariants:
+//! - A record is checked against the keys of the epoch that it names.
+//! - Once an epoch is closed, its keys can add nothing but the rollback of a release made by then.
+//! - A record that has ceased to stand never stands again. A rollback ceases only together with its release.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{
+    Amendment, Content, Epoch, Hash, Keys, MAX_RECORD_SIZE, Manifest, Record, RecordId, Release, ReleaseId,
+    Rollback, Stage, Trust, Verified, VerifyError,
+    signed::{self, kind},
+};
+
+impl Trust {
+    pub fn verify(&self, bytes: Bytes) -> Result<Verified<Record>, VerifyError> {
+        let (content, name) = match bytes.first().filter(|_| bytes.len() <= MAX_RECORD_SIZE) {
+            Some(&kind::MANIFEST) => self.verify_manifest(&bytes)?,
+            Some(&kind::STAGE) => self.verify_stage(&bytes)?,
+            Some(&kind::ROLLBACK) => self.verify_rollback(&bytes)?,
+            Some(&kind::AMENDMENT) => self.verify_amendment(&bytes)?,
+            _ => return Err(VerifyError::Malformed),
+        };
+        let record = Record { id: RecordId(name), content, bytes };
+        self.upholds(&record).then_some(Verified(record)).ok_or(VerifyError::Outdated)
+    }
+
+    /// Follows the amendments among `records`, and returns those that stand, amendments first and in order.
+    pub fn replay(&mut self, mut records: Vec<Bytes>) -> Vec<Verified<Record>> {
+        records.sort_by_cached_key(|bytes| signed::peek::<Amendment>(bytes).map_or(u32::MAX, |a| a.place));
+        let follow = |bytes| self.verify(bytes).ok().inspect(|record| _ = self.amend(record));
+        records.into_iter().filter_map(follow).collect()
+    }
+
+    /// Whether a record that was once verified stands now.
+    pub fn upholds(&self, record: &Record) -> bool {
+        match &record.content {
+            Content::Release(release) => self.upholds_release(release),
+            Content::Stage(stage) => {
+                stage.epoch == self.epoch()
+                    || self.closing(stage.epoch).is_some_and(|closing| closing.stages.contains(&record.id))
+            }
+            Content::Rollback(rollback) => {
+                rollback.epoch == self.epoch() || self.upholds_old_rollback(rollback, record.id)
+            }
+            Content::Amendment(amendment) => self.fits(amendment, record.id),
+        }
+    }
+
+    pub fn upholds_release(&self, release: &Release) -> bool {
+        let listed = (release.version, release.id());
+        release.epoch == self.epoch()
+            || release.id() == self.factory().id()
+            || self.closing(release.epoch).is_some_and(|closing| closing.releases.contains(&listed))
+    }
+
+    /// A crew on an island may have signed one that the root never saw, so these cannot be listed. Each has
+    /// only one spelling, or a retired key could fill the boats' disks with them.
+    fn upholds_old_rollback(&self, rollback: &Rollback, id: RecordId) -> bool {
+        let mut by_then = self.rotations().take(rollback.epoch.0 as usize);
+        rollback.epoch < self.epoch()
+            && by_then.any(|rotation| rotation.releases.contains(&(rollback.version, rollback.release)))
+            && signed::name_of(rollback, self.fleet()) == id.0
+    }
+
+    fn verify_manifest(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
+        let keys = self.known_keys(signed::peek::<Manifest>(bytes)?.epoch)?;
+        let (manifest, name) = signed::verify::<Manifest>(bytes, &keys.release, self.fleet())?;
+        manifest.validate()?;
+        Ok((Content::Release(Release::new(ReleaseId(name), Verified(manifest))), name))
+    }
+
+    fn verify_stage(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
+        let keys = self.known_keys(signed::peek::<Stage>(bytes)?.epoch)?;
+        let (stage, name) = signed::verify(bytes, &keys.rollout, self.fleet())?;
+        Ok((Content::Stage(stage), name))
+    }
+
+    fn verify_rollback(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
+        let keys = self.known_keys(signed::peek::<Rollback>(bytes)?.epoch)?;
+        let (rollback, name) = signed::verify::<Rollback>(bytes, &keys.rollout, self.fleet())?;
+        if rollback.release == self.factory().id() {
+            return Err(VerifyError::Invalid("the factory version cannot be rolled back"));
+        }
+        Ok((Content::Rollback(rollback), name))
+    }
+
+    fn verify_amendment(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
+        let keys = self.keys_before(signed::peek::<Amendment>(bytes)?.place).ok_or(VerifyError::Early)?;
+        let (amendment, name) = signed::verify(bytes, &keys.root, self.fleet())?;
+        if !self.fits(&amendment, RecordId(name)) {
+            return Err(VerifyError::Fork);
+        }
+        Ok((Content::Amendment(Arc::new(amendment)), name))
+    }
+
+    fn known_keys(&self, epoch: Epoch) -> Result<Keys, VerifyError> {
+        self.keys_of(epoch).ok_or(VerifyError::Early)
+    }
+}
