@@ -10,6 +10,9 @@ use crate::{
     wire::{self, ChunkId, Message, Sealer},
 };
 
+/// Frames that a radio can hold.
+const LONGEST_QUEUE: u32 = 64;
+
 pub(crate) struct Io {
     pub now: Time,
     pub id: BoatId,
@@ -94,6 +97,9 @@ impl Io {
     pub fn send_symbol(&mut self, to: Option<BoatId>, chunk: ChunkId, symbol: &Verified<Symbol>) {
         let datagram = self.sealer.seal_symbol(chunk, symbol);
         self.transmit(to, datagram);
+        // A radio that is faster than it says would otherwise seem to fall behind without end.
+        self.air_free_at =
+            self.air_free_at.min(self.now + self.radio.airtime(wire::MAX_DATAGRAM) * LONGEST_QUEUE);
     }
 
     /// When the radio's queue, which we cannot see, should have drained. Symbols wait for it, so that a

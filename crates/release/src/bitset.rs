@@ -62,6 +62,10 @@ impl BitSet {
         members(self.0.iter().zip(&other.0).map(|(ours, theirs)| ours & theirs))
     }
 
+    pub fn count_common(&self, other: &Self) -> usize {
+        self.0.iter().zip(&other.0).map(|(ours, theirs)| (ours & theirs).count_ones() as usize).sum()
+    }
+
     fn byte(&self, at: usize) -> u8 {
         self.0.get(at).copied().unwrap_or(0)
     }

@@ -39,7 +39,6 @@ impl Demand {
             stream,
             have: cargo.offered(stream).cloned().unwrap_or_default(),
             wants: at < wanted,
-            coming: Vec::new(),
         };
         streams.into_iter().take(MAX_ADVERTS).enumerate().map(advert).collect()
     }

@@ -62,16 +62,18 @@ pub enum Message {
         missing: u16,
         more: u16,
     },
-    /// On links: send me the symbols numbered `start..end` (round the code) that you have not sent me yet.
-    Grant {
-        chunk: ChunkId,
-        start: u32,
-        end: u32,
+    /// On links: the chunks that I want and that nobody is sending me.
+    Needs {
+        stream: StreamId,
+        chunks: BitSet,
     },
-    /// On links: not now, ask someone else.
-    Busy(ChunkId),
-    /// On links: I need no more of this chunk.
-    Enough(ChunkId),
+    Offer(Offer),
+    /// On links: the answer to an offer. A first receipt takes it up.
+    Answer {
+        offer: u8,
+        receipt: Option<Receipt>,
+    },
+    Receipt(Receipt),
     /// On a channel: the boats that I hear, as the gaps between their rising numbers.
     Neighbours(Vec<u16>),
     /// On a channel: answer at once. Times are microseconds on each boat's own clock.
@@ -104,6 +106,25 @@ pub enum Message {
     },
 }
 
+/// On links: I have time to send you one of these, and would rather it were the first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    /// Comes back in the answer.
+    pub serial: u8,
+    pub stream: StreamId,
+    pub chunks: Vec<u16>,
+}
+
+/// On links: how a chunk is coming along.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub chunk: ChunkId,
+    /// The symbols before this one, round the code, have arrived or are lost.
+    pub next: u16,
+    /// How many more it takes. Zero ends the upload.
+    pub missing: u16,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
     pub record: RecordTag,
@@ -119,6 +140,4 @@ pub struct Advert {
     pub have: BitSet,
     /// Whether it wants more. Holders advertise only while some neighbour does.
     pub wants: bool,
-    /// Chunks on their way to it.
-    pub coming: Vec<u16>,
 }

@@ -9,4 +9,4 @@ pub use beat::{Ballot, Beat, Claim, Needs, Tempo};
 pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM};
 pub(crate) use frame::{Sealer, fits};
 pub use keyring::Keyring;
-pub use message::{Advert, ChunkId, Digest, Message, PIECE_SIZE, Piece, RecordTag, StreamId};
+pub use message::{Advert, ChunkId, Digest, Message, Offer, PIECE_SIZE, Piece, Receipt, RecordTag, StreamId};

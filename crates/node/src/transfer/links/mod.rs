@@ -1,55 +1,70 @@
-//! Transfer on point-to-point links: each boat pulls the chunks that are rarest among its neighbours, each
-//! from one provider, a few at a time.
+//! Transfer on point-to-point links. A boat with time to send offers a needy neighbour a few chunks; the
+//! neighbour takes the one that is scarcest around it, and that one provider sends all of it.
+//!
+//! ```text
+//! receiver                         provider
+//!     | --- Needs, now and then ---> |
+//!     | <------ Needs, Offer ------- |
+//!     | ------ Answer, Needs ------> |
+//!     | <--------- symbols --------- |
+//!     | --------- Receipts --------> |    until nothing is missing
+//! ```
+//!
+//! The provider moves first, because only it knows when its radio is free and what it has just decoded.
+//! The constants in this folder were tuned together: see journal/11-links.md.
 
 mod downloads;
-mod swarm;
+mod needs;
+mod offers;
 mod uploads;
 
 use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use self::{downloads::Downloads, swarm::Swarm, uploads::Uploads};
-use super::{Transfer, adverts::Demand};
+use self::{downloads::Downloads, needs::Needs, offers::Offers, uploads::Uploads};
+use super::Transfer;
 use crate::{
     Time,
     cargo::Cargo,
     io::Io,
-    time::{millis, seconds},
-    wire::{Advert, ChunkId, Message},
+    time::millis,
+    wire::{ChunkId, Message, Offer},
 };
 
-/// An advert is one frame to each neighbour. They get this share of the radio, within these periods.
-const ADVERT_SHARE: f64 = 0.025;
-const SHORTEST_ADVERT: Duration = millis(250);
-/// An advert that says nothing new is repeated only this often.
-const REPEAT_ADVERT: Duration = seconds(4);
+/// Calling out our needs takes a frame for each neighbour, and only has to get offers started. It gets this
+/// share of the radio, which is all that a boat with nobody to help it ever sends.
+const CALL_SHARE: f64 = 0.004;
+const SHORTEST_CALL: Duration = millis(200);
+/// A boat that is far behind calls for a few streams at a time.
+const MAX_CALLED: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Links {
-    demand: Demand,
-    swarm: Swarm,
-    downloads: Downloads,
+    needs: Needs,
+    offers: Offers,
     uploads: Uploads,
-    advertised: Vec<Advert>,
-    advertised_at: Time,
-    advert_at: Time,
+    downloads: Downloads,
+    call_at: Time,
 }
 
 impl Transfer for Links {
     fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) {
-        match *message {
-            Message::Advert(ref advert) => {
-                if advert.wants && self.demand.note(io.now, cargo, advert.stream) {
-                    self.advert_at = self.advert_at.min(io.between(Duration::ZERO, SHORTEST_ADVERT));
-                }
-                if self.swarm.heard(io.now, cargo, sender, advert) {
-                    self.downloads.look_again(io.now);
+        match message {
+            Message::Needs { stream, chunks } => {
+                self.needs.heard(io.now, cargo, sender, *stream, chunks);
+                self.offers.wake(io.now);
+            }
+            Message::Offer(offer) => self.answer(io, cargo, sender, offer),
+            &Message::Answer { offer, receipt } => {
+                if self.offers.answered(io.now, sender, offer, receipt.is_some())
+                    && let Some(receipt) = receipt
+                {
+                    self.needs.met(sender, receipt.chunk);
+                    self.uploads.begin(io.now, cargo, sender, receipt);
                 }
             }
-            Message::Grant { chunk, start, end } => self.uploads.grant(io, cargo, sender, chunk, start..end),
-            Message::Enough(chunk) => self.uploads.end(sender, chunk),
-            Message::Busy(chunk) => self.downloads.refused(io, &mut self.swarm, sender, chunk),
+            Message::Receipt(receipt) => self.uploads.acknowledge(io.now, sender, *receipt),
             _ => {}
         }
     }
@@ -59,41 +74,51 @@ impl Transfer for Links {
     }
 
     fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
-        self.swarm.tidy(io.now, cargo);
-        self.downloads.look_again(io.now);
-        if self.advertised.is_empty() && !self.demand.adverts(io.now, cargo).is_empty() {
-            self.advert_at = self.advert_at.min(io.between(Duration::ZERO, SHORTEST_ADVERT));
+        self.needs.tidy(io.now, cargo);
+        self.downloads.handle_change(io.now, cargo);
+        self.offers.wake(io.now);
+        if self.call_at == Time::NEVER && cargo.wanted().next().is_some() {
+            self.call_at = io.now;
         }
     }
 
     fn deadline(&self) -> Time {
-        self.advert_at.min(self.downloads.deadline()).min(self.uploads.deadline())
+        self.call_at.min(self.downloads.deadline()).min(self.offers.deadline()).min(self.uploads.deadline())
     }
 
     fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) {
-        self.downloads.poll(io, cargo, &mut self.swarm);
-        if io.now >= self.advert_at {
-            self.advertise(io, cargo);
+        self.downloads.poll(io, cargo);
+        if io.now >= self.call_at {
+            self.call(io, cargo);
         }
-        self.uploads.poll(io, cargo);
+        if let Some((to, offer)) = self.offers.poll(io, cargo, &mut self.needs, &self.uploads) {
+            io.send(Some(to), &[self.downloads.needs(cargo, offer.stream), Message::Offer(offer)]);
+        }
+        self.uploads.poll(io, cargo, self.offers.round_trip());
     }
 }
 
 impl Links {
-    fn advertise(&mut self, io: &mut Io, cargo: &Cargo) {
-        let mut adverts = self.demand.adverts(io.now, cargo);
-        for advert in &mut adverts {
-            advert.coming = self.downloads.coming(advert.stream).collect();
-        }
+    fn call(&mut self, io: &mut Io, cargo: &Cargo) {
         let before = io.air_free_at().max(io.now);
-        if adverts != self.advertised || io.now - self.advertised_at >= REPEAT_ADVERT {
-            for advert in &adverts {
-                io.send(None, &[Message::Advert(advert.clone())]);
-            }
-            (self.advertised, self.advertised_at) = (adverts, io.now);
+        for (stream, _) in cargo.wanted().take(MAX_CALLED) {
+            io.send(None, &[self.downloads.needs(cargo, stream)]);
         }
-        let period = (io.air_free_at() - before).div_f64(ADVERT_SHARE).max(SHORTEST_ADVERT);
-        self.advert_at =
-            if self.advertised.is_empty() { Time::NEVER } else { io.between(period * 3 / 4, period * 5 / 4) };
+        let period = (io.air_free_at() - before).div_f64(CALL_SHARE).max(SHORTEST_CALL);
+        self.call_at = match cargo.wanted().next() {
+            Some(_) => io.between(period * 3 / 4, period * 5 / 4),
+            None => Time::NEVER,
+        };
+    }
+
+    fn answer(&mut self, io: &mut Io, cargo: &Cargo, provider: BoatId, offer: &Offer) {
+        let receipt = self.downloads.consider(io, cargo, &self.needs, provider, offer);
+        let answer =
+            [Message::Answer { offer: offer.serial, receipt }, self.downloads.needs(cargo, offer.stream)];
+        if receipt.is_some() {
+            // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
+            io.send(Some(provider), &answer[..1]);
+        }
+        io.send(Some(provider), &answer);
     }
 }

@@ -1,91 +1,151 @@
-//! The providing end of a link: sends the symbols that neighbours have granted, at the radio's pace.
+//! The providing end of a link: sends each receiver as many symbols as its receipts say are missing.
+//!
+//! The radio's queue cannot be seen, but every symbol in it is in flight. So the windows bound the queue,
+//! whatever the radio's true rate, and with it the time that a rollback can wait behind data.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Code};
 
 use crate::{
     Time,
     cargo::Cargo,
     io::Io,
-    time::millis,
-    wire::{ChunkId, Message},
+    time::{millis, seconds},
+    wire::{ChunkId, MAX_DATAGRAM, Receipt},
 };
 
-/// More would keep the radio busier, but each chunk would take longer to become someone else's to give.
-const AT_ONCE: usize = 3;
-/// No grant is believed beyond this.
-const MAX_WINDOW: u32 = 32;
-/// An upload with nothing granted for this long is over: its `Enough` was lost.
-const IDLE: Duration = millis(400);
-/// How far ahead of the air to fill the radio's queue, so that it can pass over a receiver that is busy.
-const LEAD: Duration = millis(8);
+/// As many as the cargo keeps symbols ready for.
+const MAX_UPLOADS: usize = 8;
+/// A lone link needs several, so that the next chunk flows while the last waits for its final receipt.
+const MAX_TO_ONE: usize = 3;
+const SAME: f64 = 0.5;
+
+/// Symbols in flight for each upload, besides its share of a round trip's worth. It covers the gap between
+/// receipts, and leaves a few frames queued so that the radio can pass over a receiver that is busy.
+const WINDOW: f64 = 13.0;
+const YIELD: f64 = 1.0;
+/// Symbols go at about the nominal rate, at most this far ahead of it...
+const LEAD: Duration = millis(20);
+const PACE: f64 = 1.08;
+/// ...unless fewer than this many round trips' worth are in flight: then the radio is faster than it says.
+const UNPACED: f64 = 2.0;
+
+/// After a round trip and this long without a receipt, one more symbol goes, to draw one.
+const PROBE_AFTER: Duration = millis(170);
+/// An upload that is silent this long, or has this few symbols left to send, leaves room for another.
+const STALLED: Duration = millis(500);
+const TAIL: f64 = 6.0;
+const GIVE_UP: Duration = seconds(2);
 
 #[derive(Default)]
 pub(super) struct Uploads {
     /// Longest waiting first.
     active: Vec<Upload>,
+    paced_until: Time,
     send_at: Time,
 }
 
 struct Upload {
     to: BoatId,
     chunk: ChunkId,
-    granted: Range<u32>,
+    code: Code,
+    /// The next symbol to send. Those just before it are `in_flight`.
+    next: u16,
+    in_flight: u16,
+    missing: u16,
+    heard_at: Time,
     active_at: Time,
 }
 
 impl Uploads {
-    pub fn grant(&mut self, io: &mut Io, cargo: &Cargo, to: BoatId, chunk: ChunkId, granted: Range<u32>) {
-        let granted = granted.start..granted.end.min(granted.start.saturating_add(MAX_WINDOW));
-        self.active.retain(|upload| match upload.to == to {
-            true => upload.chunk == chunk,
-            false => !upload.granted.is_empty() || io.now - upload.active_at < IDLE,
-        });
-        if let Some(upload) = self.active.iter_mut().find(|upload| upload.to == to) {
-            upload.granted = upload.granted.start.max(granted.start)..granted.end;
-            upload.active_at = io.now;
-        } else if self.active.iter().filter(|upload| !upload.granted.is_empty()).count() < AT_ONCE
-            && cargo.offers(chunk)
-        {
-            self.active.push(Upload { to, chunk, granted, active_at: io.now });
-        } else {
-            io.send(Some(to), &[Message::Busy(chunk)]);
-        }
-        self.send_at = self.send_at.min(io.now);
+    pub fn is_empty(&self) -> bool {
+        self.active.is_empty()
     }
 
-    pub fn end(&mut self, to: BoatId, chunk: ChunkId) {
-        self.active.retain(|upload| (upload.to, upload.chunk) != (to, chunk));
+    pub fn to(&self, boat: BoatId) -> usize {
+        self.active.iter().filter(|upload| upload.to == boat && upload.unsent() > TAIL).count()
+    }
+
+    pub fn has_room_for(&self, boat: BoatId) -> bool {
+        self.active.len() < MAX_UPLOADS && self.to(boat) < MAX_TO_ONE
+    }
+
+    /// How many uploads have plenty to send, and a receiver that answers.
+    pub fn load(&self, now: Time) -> f64 {
+        let busy = || self.active.iter().filter(|u| u.unsent() > TAIL && now - u.heard_at < STALLED);
+        busy().enumerate().map(|(at, u)| if busy().take(at).any(|o| o.to == u.to) { SAME } else { 1.0 }).sum()
+    }
+
+    pub fn begin(&mut self, now: Time, cargo: &Cargo, to: BoatId, Receipt { chunk, next, missing }: Receipt) {
+        let Some(code) = cargo.code(chunk) else { return };
+        let (next, missing) = (next % code.length(), missing.min(code.needed()));
+        self.active.push(Upload {
+            to,
+            chunk,
+            code,
+            next,
+            in_flight: 0,
+            missing,
+            heard_at: now,
+            active_at: now,
+        });
+        self.send_at = now;
+    }
+
+    /// Receipts may overtake each other.
+    pub fn acknowledge(&mut self, now: Time, from: BoatId, receipt: Receipt) {
+        let Some(upload) = self.active.iter_mut().find(|u| (u.to, u.chunk) == (from, receipt.chunk)) else {
+            return;
+        };
+        let length = upload.code.length();
+        let in_flight = (upload.next + length - receipt.next % length) % length;
+        if in_flight < upload.in_flight {
+            (upload.in_flight, upload.heard_at, upload.active_at) = (in_flight, now, now);
+        }
+        upload.missing = upload.missing.min(receipt.missing);
+        self.send_at = now;
     }
 
     pub fn deadline(&self) -> Time {
         self.send_at
     }
 
-    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) {
-        self.active.retain(|upload| cargo.offers(upload.chunk));
-        self.send_at = Time::NEVER;
-        while self.active.iter().any(|upload| !upload.granted.is_empty()) {
-            let wait = io.air_free_at() - io.now;
-            if wait > LEAD {
-                self.send_at = io.now + (wait - LEAD);
+    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, round_trip: Duration) {
+        let now = io.now;
+        self.active.retain(|u| u.missing > 0 && now - u.heard_at < GIVE_UP && cargo.offers(u.chunk));
+        let airtime = io.radio.airtime(MAX_DATAGRAM);
+        let pipe = round_trip.div_duration_f64(airtime);
+        let window = WINDOW + pipe / self.load(now).max(1.0);
+        let probe_at = |upload: &Upload| upload.active_at + round_trip + PROBE_AFTER;
+        loop {
+            let in_flight: f64 = self.active.iter().map(|upload| f64::from(upload.in_flight)).sum();
+            let early = (self.paced_until - now).saturating_sub(LEAD);
+            if !early.is_zero() && in_flight > pipe * UNPACED {
+                self.send_at = now + early;
                 return;
             }
-            let Some(at) = self.active.iter_mut().position(|upload| upload.send(io, cargo)) else { return };
+            let due = |u: &Upload| u.unsent() > 0.0 && f64::from(u.in_flight) < window || now >= probe_at(u);
+            let Some(at) = self.active.iter_mut().position(|u| due(u) && u.send(io, cargo)) else { break };
             self.active[at..].rotate_left(1);
+            self.paced_until = self.paced_until.clamp(now, now + LEAD) + airtime.mul_f64(PACE);
         }
+        // A probe that is overdue waits for its symbol, and the cargo will say when that is ready.
+        self.send_at = self.active.iter().map(probe_at).filter(|&at| at > now).min().unwrap_or(Time::NEVER);
     }
 }
 
 impl Upload {
+    /// What will still be missing if the symbols in flight arrive.
+    fn unsent(&self) -> f64 {
+        f64::from(self.missing) - f64::from(self.in_flight) * YIELD
+    }
+
     fn send(&mut self, io: &mut Io, cargo: &mut Cargo) -> bool {
-        let Some(code) = cargo.code(self.chunk).filter(|_| !self.granted.is_empty()) else { return false };
-        let number = (self.granted.start % u32::from(code.length())) as u16;
-        let Some(symbol) = cargo.symbol(io, self.chunk, number) else { return false };
+        let Some(symbol) = cargo.symbol(io, self.chunk, self.next) else { return false };
         io.send_symbol(Some(self.to), self.chunk, &symbol);
-        self.granted.start += 1;
-        self.active_at = io.now;
+        self.next = (self.next + 1) % self.code.length();
+        (self.in_flight, self.active_at) = (self.in_flight + 1, io.now);
         true
     }
 }

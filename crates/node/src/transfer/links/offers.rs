@@ -1,0 +1,150 @@
+//! When to make an offer, to whom, and of what.
+//!
+//! Offers go to the neighbour that we could give most, so a boat in a strait spends its radio on the island
+//! beyond and not on the one behind it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_release::BoatId;
+
+use super::{needs::Needs, uploads::Uploads};
+use crate::{
+    Time,
+    cargo::Cargo,
+    io::Io,
+    time::{millis, seconds},
+    wire::{Offer, StreamId},
+};
+
+/// Uploads to keep going. With fewer, the radio often finds every receiver busy with another sender. With
+/// more, each chunk takes longer to become someone else's to give.
+const LOAD: f64 = 3.0;
+/// An unanswered offer counts as this much of an upload, until a round trip and `SLACK` have passed.
+const CHANCE: f64 = 0.6;
+const SLACK: Duration = millis(120);
+const OFFER_EVERY: Duration = millis(15);
+/// A neighbour that has not taken an offer is left alone this long.
+const REST: Duration = millis(300);
+/// How long an offer can be taken up: several tries on a slow radio.
+const OPEN_FOR: Duration = seconds(1);
+
+/// The neediest of this many neighbours, drawn at random. Were all compared, everyone would pick the same.
+const SAMPLE: usize = 5;
+/// Chunks in an offer: the scarcest, give or take `BLUR`, so that two providers seldom offer the same.
+const CHUNKS: usize = 10;
+const BLUR: f64 = 0.3;
+const LOADW: f64 = 0.1;
+const CAP: usize = 10000;
+
+/// The round trip is the least of this many.
+const TRIPS_KEPT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Offers {
+    open: Vec<Open>,
+    serial: u8,
+    round_trips: VecDeque<Duration>,
+    round_trip: Duration,
+    offer_at: Time,
+}
+
+/// An offer that has not been taken up.
+struct Open {
+    to: BoatId,
+    serial: u8,
+    made_at: Time,
+    declined: bool,
+}
+
+impl Offers {
+    /// From an offer to its answer, at best: the radio's latency without its queues.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// There may be something new to offer.
+    pub fn wake(&mut self, now: Time) {
+        self.offer_at = self.offer_at.min(now + OFFER_EVERY);
+    }
+
+    /// Returns whether the offer was open. Each is good for one chunk, so nobody is served unbidden.
+    pub fn answered(&mut self, now: Time, boat: BoatId, serial: u8, taken: bool) -> bool {
+        let Some(at) = self.open.iter().position(|open| (open.to, open.serial) == (boat, serial)) else {
+            return false;
+        };
+        self.round_trips.truncate(TRIPS_KEPT - 1);
+        self.round_trips.push_front(now - self.open[at].made_at);
+        self.round_trip = self.round_trips.iter().copied().min().unwrap_or_default();
+        if taken {
+            self.open.swap_remove(at);
+        } else {
+            self.open[at].declined = true;
+        }
+        true
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.offer_at
+    }
+
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        cargo: &Cargo,
+        needs: &mut Needs,
+        uploads: &Uploads,
+    ) -> Option<(BoatId, Offer)> {
+        if io.now < self.offer_at {
+            return None;
+        }
+        self.open.retain(|open| io.now - open.made_at < OPEN_FOR);
+        let awaited = self.open.iter().filter(|open| self.awaits(open, io.now)).count();
+        let has_time = uploads.load(io.now) + awaited as f64 * CHANCE < LOAD;
+        let chosen = if has_time { self.choose(io, cargo, needs, uploads) } else { None };
+        let idle = chosen.is_none() && self.open.is_empty() && uploads.is_empty();
+        self.offer_at = if idle { Time::NEVER } else { io.now + OFFER_EVERY };
+
+        let (to, stream, useful) = chosen?;
+        let serial = self.serial.wrapping_add(1);
+        self.serial = serial;
+        self.open.push(Open { to, serial, made_at: io.now, declined: false });
+        needs.offered(to, stream);
+        Some((to, Offer { serial, stream, chunks: scarcest(io, useful, needs.scarcity(stream)) }))
+    }
+
+    fn awaits(&self, open: &Open, now: Time) -> bool {
+        !open.declined && now - open.made_at < self.round_trip + SLACK
+    }
+
+    /// A needy neighbour, and the chunks that we could give it.
+    fn choose(
+        &self,
+        io: &mut Io,
+        cargo: &Cargo,
+        needs: &Needs,
+        uploads: &Uploads,
+    ) -> Option<(BoatId, StreamId, Vec<u16>)> {
+        let now = io.now;
+        let rests = |open: &Open| self.awaits(open, now) || open.declined && now - open.made_at < REST;
+        let mut needy: Vec<_> = needs.needy().collect();
+        let draw = || (!needy.is_empty()).then(|| needy.swap_remove(io.rng.usize(..needy.len())));
+        let (boat, stream, needed, have, _) = std::iter::from_fn(draw)
+            .filter_map(|(boat, stream, needed)| {
+                let have = cargo.offered(stream)?;
+                Some((boat, stream, needed, have, have.count_common(needed).min(CAP)))
+            })
+            .filter(|&(boat, .., useful)| useful > 0 && uploads.has_room_for(boat))
+            .filter(|&(boat, ..)| !self.open.iter().any(|open| open.to == boat && rests(open)))
+            .take(SAMPLE)
+            .max_by_key(|&(boat, .., useful)| {
+                (useful as f64 * 16.0 / (1.0 + LOADW * uploads.to(boat) as f64)) as u32
+            })?;
+        Some((boat, stream, have.common(needed).collect()))
+    }
+}
+
+fn scarcest(io: &mut Io, chunks: Vec<u16>, scarcity: impl Fn(u16) -> f64) -> Vec<u16> {
+    let mut ranked: Vec<_> = chunks.into_iter().map(|n| (scarcity(n) + io.rng.f64() * BLUR, n)).collect();
+    ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+    ranked.into_iter().take(CHUNKS).map(|(_, number)| number).collect()
+}
