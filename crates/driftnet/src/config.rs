@@ -69,6 +69,7 @@ impl Config {
             radio.kind == RadioKind::Links || radio.neighbours.is_empty(),
             "`neighbours` is only for kind = \"links\": on a channel one broadcast reaches them all"
         );
+        ensure!(config.detector.health_every.as_secs() > 0, "`health_every` must be a second or more");
         Ok(config)
     }
 }
@@ -126,10 +127,15 @@ impl TryFrom<String> for Rate {
 pub struct Detector {
     pub check: Option<CommandLine>,
     pub activate: Option<CommandLine>,
+    pub health: Option<CommandLine>,
     #[serde(with = "humantime_serde")]
     pub check_limit: Duration,
     #[serde(with = "humantime_serde")]
     pub activate_limit: Duration,
+    #[serde(with = "humantime_serde")]
+    pub health_limit: Duration,
+    #[serde(with = "humantime_serde")]
+    pub health_every: Duration,
 }
 
 impl Default for Detector {
@@ -137,10 +143,14 @@ impl Default for Detector {
         Self {
             check: None,
             activate: None,
+            health: None,
             // A guess: room to run a test set on a small computer.
             check_limit: Duration::from_secs(300),
             // A revert has 30 s, and must first verify the model that it returns to.
             activate_limit: Duration::from_secs(20),
+            // So that a command that hangs costs one sample.
+            health_limit: Duration::from_secs(10),
+            health_every: Duration::from_secs(10),
         }
     }
 }

@@ -13,8 +13,11 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use bytes::Bytes;
-use driftnet_node::{Ledger, Status};
-use driftnet_release::{Trust, Version};
+use driftnet_node::{
+    Ledger, Status,
+    shore::{FleetView, Order},
+};
+use driftnet_release::Trust;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{config::Config, report::Report};
@@ -29,10 +32,7 @@ const MISMATCH: &str = "the station runs another version of driftnet; restart it
 pub enum Request {
     Status,
     Records,
-    Stage {
-        version: Version,
-        percent: f64,
-    },
+    Order(Order),
     /// A parcel follows.
     Submit,
     Hold(Duration),
@@ -43,13 +43,14 @@ pub enum Reply {
     Status {
         name: String,
         status: Status,
+        fleet: Option<FleetView>,
     },
     Records {
         charter: Bytes,
         records: Vec<Bytes>,
     },
-    /// The stage is synced, and includes the boats of these names.
-    Staged(Vec<String>),
+    /// The order is synced, and this is the fleet after it.
+    Obeyed(FleetView),
     /// The parcel or the hold is synced.
     Done,
     Refused(String),
@@ -92,17 +93,17 @@ impl<'a> Client<'a> {
     }
 
     pub fn status(&self) -> Result<Report> {
-        let Reply::Status { name, status } = self.ask(&Request::Status)? else { bail!(MISMATCH) };
-        Ok(Report { name, status })
+        let Reply::Status { name, status, fleet } = self.ask(&Request::Status)? else { bail!(MISMATCH) };
+        Ok(Report { name, status, fleet })
     }
 
     pub fn ledger(&self) -> Result<Ledger> {
         ledger_from(self.ask(&Request::Records)?)
     }
 
-    pub fn stage(&self, version: Version, percent: f64) -> Result<Vec<String>> {
-        let Reply::Staged(boats) = self.ask(&Request::Stage { version, percent })? else { bail!(MISMATCH) };
-        Ok(boats)
+    pub fn order(&self, order: Order) -> Result<FleetView> {
+        let Reply::Obeyed(fleet) = self.ask(&Request::Order(order))? else { bail!(MISMATCH) };
+        Ok(fleet)
     }
 
     pub fn hold(&self, lease: Duration) -> Result<()> {

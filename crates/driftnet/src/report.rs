@@ -1,21 +1,29 @@
 //! A station's status, as `driftnet status` prints it.
 
+mod fleet;
+
 use std::fmt;
 
-use driftnet_node::{ReleaseStatus, Status};
+use driftnet_node::{ReleaseStatus, Status, shore::FleetView};
 use driftnet_release::{BoatId, Version};
 use serde::Serialize;
+
+use self::fleet::Summary;
+pub use self::fleet::{AuditLog, Boats};
 
 #[derive(Serialize)]
 pub struct Report {
     pub name: String,
     #[serde(flatten)]
     pub status: Status,
+    /// Only at shore.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fleet: Option<FleetView>,
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { name, status } = self;
+        let Self { name, status, fleet } = self;
         match status.running {
             _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
             Some(version) => writeln!(f, "Boat {name} (number {}) runs version {version}.", status.id)?,
@@ -41,7 +49,7 @@ impl fmt::Display for Report {
             let state = state(release, status);
             write!(f, "\n{version:7}  {base:>4}  {model:>9}  {delta:>9}  {held:>4}  {staged:>6}  {state}")?;
         }
-        Ok(())
+        fleet.iter().try_for_each(|fleet| write!(f, "\n\n{}", Summary(fleet)))
     }
 }
 

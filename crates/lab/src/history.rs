@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use driftnet_node::shore::Deed;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -34,6 +35,12 @@ pub enum Happening {
         starts: bool,
         hash: String,
     },
+    Rollout {
+        version: Version,
+        stages: Vec<f64>,
+        soak: Span,
+    },
+    /// Said by shore, once it is synced; and so is a rollback that shore decided on.
     Stage {
         version: Version,
         percent: f64,
@@ -76,6 +83,12 @@ pub enum Happening {
     },
     LoadFailed {
         version: Version,
+    },
+
+    /// An entry of shore's audit log.
+    Audit {
+        version: Version,
+        deed: Deed,
     },
 
     // What the lab saw.

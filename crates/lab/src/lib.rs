@@ -14,6 +14,8 @@ pub mod rig;
 pub mod run;
 pub mod scenario;
 pub mod seed;
+pub mod sickness;
 pub mod sim;
 pub mod units;
+pub mod verdicts;
 pub mod witness;

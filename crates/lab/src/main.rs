@@ -4,7 +4,7 @@ use clap::Parser;
 use driftnet_lab::{
     demo, rig,
     run::{self, RunArgs},
-    sim,
+    sim, verdicts,
 };
 
 // Frames are made on one thread and freed on another, millions a second.
@@ -32,9 +32,20 @@ enum Command {
     },
     /// Watch a few dozen real processes take one release, and roll another back
     Demo(rig::Options),
+    /// Measure how often shore's verdict is right
+    Verdicts {
+        /// Of each kind
+        #[arg(long, default_value_t = 1000)]
+        rollouts: u64,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// The detector that the rig gives its boats
     #[command(hide = true)]
     StandIn(rig::StandIn),
+    /// That detector's health command
+    #[command(hide = true)]
+    Health(rig::Health),
 }
 
 fn main() -> ExitCode {
@@ -46,6 +57,11 @@ fn main() -> ExitCode {
             args.execute(|scenario| rig::run(scenario, &options, args.progress))
         }
         Command::Demo(options) => run::exit_code(demo::run(&options)),
+        Command::Verdicts { rollouts, seed } => {
+            println!("{}", verdicts::table(rollouts, seed));
+            ExitCode::SUCCESS
+        }
         Command::StandIn(stand_in) => run::exit_code(stand_in.load()),
+        Command::Health(health) => run::exit_code(health.print()),
     }
 }

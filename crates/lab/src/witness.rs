@@ -9,16 +9,24 @@ use driftnet_node::{
 };
 use driftnet_release::{Code, Math, Part, Release, Symbol};
 
-use crate::{history::Happening, scenario::Version};
+use crate::{
+    history::Happening,
+    scenario::{Chart, Version},
+};
 
 /// The history's line for a node's event, if it has one.
-pub fn happening(event: &Event) -> Option<Happening> {
+pub fn happening(event: &Event, chart: &Chart) -> Option<Happening> {
     Some(match *event {
         Event::HeardStage { version, percent, .. } => Happening::HeardStage { version: version.0, percent },
         Event::HeardRollback { version } => Happening::HeardRollback { version: version.0 },
         Event::Delivered { version } => Happening::Delivered { version: version.0 },
         Event::Activated { version } => Happening::Activated { version: version.0 },
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
+        Event::Cohort { version, percent, ref boats } => {
+            let includes = boats.iter().map(|boat| chart.name(boat.0.into()).to_owned()).collect();
+            Happening::Stage { version: version.0, percent, includes }
+        }
+        Event::Audit { ref entry } => Happening::Audit { version: entry.version.0, deed: entry.deed.clone() },
         _ => return None,
     })
 }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use driftnet_lab::{
     model::Model,
-    scenario::{Action, Scenario},
+    scenario::{Action, Publish, Scenario},
     units::{BitRate, Size},
 };
 
@@ -48,7 +48,7 @@ fn overrides_change_one_value_each() {
         ["radio.rate=1.5Mbps", "event.0.delta=\"4MB\"", "seed=7"].map(|text| text.parse().unwrap());
     let scenario = Scenario::load(&shipped("bay-links.toml"), &overrides).unwrap();
     assert_eq!((scenario.seed, scenario.radio.nominal_rate()), (7, BitRate(1_500_000)));
-    assert!(matches!(scenario.events[0].action, Action::Publish { delta: Size(4_000_000), .. }));
+    assert!(matches!(scenario.events[0].action, Action::Publish(Publish { delta: Size(4_000_000), .. })));
     assert_eq!(scenario.chart.boats().len(), 100);
 }
 

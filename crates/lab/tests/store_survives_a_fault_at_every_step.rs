@@ -112,6 +112,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents) -> bool {
     };
     match job {
         Job::SaveRecords(records) => records.iter().all(|record| contents.records.contains(record)),
+        Job::SaveNote(note) => contents.notes.contains(note),
         Job::Assemble(chunk, _) => held(&chunk.release).contains(chunk.number),
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),

@@ -20,6 +20,8 @@ pub(crate) struct Io {
     pub rng: fastrand::Rng,
     /// How many boats a broadcast reaches, as far as we know.
     pub degree: u32,
+    /// When a symbol was last sent or heard.
+    pub symbol_at: Option<Time>,
     pub outputs: VecDeque<Output>,
     pub sealer: Sealer,
     air_free_at: Time,
@@ -37,6 +39,7 @@ impl Io {
             id: settings.id,
             radio: settings.radio,
             degree: 0,
+            symbol_at: None,
             outputs: VecDeque::new(),
             sealer: Sealer::new(Keyring::new(&settings.frame_key), settings.id, rng.u32(..)),
             rng,
@@ -54,13 +57,14 @@ impl Io {
     }
 
     /// Broadcasts something small that can wait. During a beat it rides on this boat's next ballot, where it
-    /// jams nobody, and replaces any earlier message of its kind.
-    pub fn piggyback(&mut self, message: Message) {
+    /// jams nobody, and replaces any earlier messages of the same kinds.
+    pub fn piggyback(&mut self, messages: &[Message]) {
         if self.silences.is_none() {
-            return self.send(None, &[message]);
+            return self.send(None, messages);
         }
-        self.riders.retain(|rider| discriminant(rider) != discriminant(&message));
-        self.riders.push(message);
+        self.riders
+            .retain(|rider| messages.iter().all(|message| discriminant(rider) != discriminant(message)));
+        self.riders.extend_from_slice(messages);
     }
 
     /// Broadcasts a ballot, with as many riders as fit if they are `welcome`.
@@ -95,6 +99,7 @@ impl Io {
     }
 
     pub fn send_symbol(&mut self, to: Option<BoatId>, chunk: ChunkId, symbol: &Verified<Symbol>) {
+        self.symbol_at = Some(self.now);
         let datagram = self.sealer.seal_symbol(chunk, symbol);
         self.transmit(to, datagram);
         // A radio that is faster than it says would otherwise seem to fall behind without end.

@@ -127,6 +127,12 @@ impl Ledger {
         self.stages(release).iter().map(|stage| stage.percent).fold(0.0, f64::max)
     }
 
+    /// The newest live release that has a stage, and its widest. This is the one whose health is watched.
+    pub fn on_trial(&self) -> Option<(&Release, &Stage)> {
+        let rank = |stage: &Stage| (stage.percent.to_bits(), stage.watch.soak_s, stage.watch.drop);
+        self.live().find_map(|release| Some((release, self.stages(release).iter().max_by_key(|s| rank(s))?)))
+    }
+
     /// Whether the records let `boat` activate the release.
     pub fn allows(&self, release: &Release, boat: BoatId) -> bool {
         !self.is_rolled_back(release) && self.stages(release).iter().any(|stage| stage.includes(boat))

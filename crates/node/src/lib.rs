@@ -5,11 +5,15 @@
 //! - `cargo`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `transfer`: who sends what when, for each kind of radio.
 //! - `rollout`: building, activating and reverting versions.
-//! - [`shore`]: what the operator may sign.
+//! - `health`, `homeward`: what a boat tells shore, and how it gets there.
+//! - [`shore`]: what may be signed, and the rollout that runs itself.
 
 mod cargo;
 mod closing;
+mod duty;
 mod gossip;
+mod health;
+mod homeward;
 mod io;
 mod ledger;
 mod node;
@@ -24,6 +28,8 @@ mod transfer;
 mod trickle;
 pub mod wire;
 
+pub use duty::Role;
+pub use health::Gauge;
 pub use ledger::Ledger;
 pub use node::{Node, Settings};
 pub use output::{DetectorCall, Event, Hook, Output};

@@ -6,11 +6,15 @@ use driftnet_release::{BoatId, Content, FrameKey, Part, Record, Release, Secret,
 use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Mark};
 
 use crate::{
-    Bundle, Event, Frame, Hook, Keyring, Ledger, Output, Radio, ReleaseStatus, Status, Ticket, Time,
+    Bundle, Event, Frame, Hook, Keyring, Ledger, Output, Radio, ReleaseStatus, Role, Status, Ticket, Time,
     cargo::Cargo,
+    duty::Duty,
     gossip::Gossip,
+    health,
+    homeward::Courier,
     io::Io,
     rollout::{Activator, Builder, Shelf},
+    shore::{FleetView, Helm, Order, Refusal},
     submissions::{self, Submissions},
     time::seconds,
     transfer::{self, Transfer},
@@ -27,6 +31,7 @@ pub struct Settings {
     /// The founding one. Its replacements come in amendments.
     pub frame_key: FrameKey,
     pub radio: Radio,
+    pub role: Role,
     /// Must differ at every start.
     pub seed: u64,
 }
@@ -47,6 +52,8 @@ pub struct Node {
     builder: Builder,
     activator: Activator,
     submissions: Submissions,
+    courier: Courier,
+    duty: Duty,
     /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
     unheard: Vec<Verified<Record>>,
     /// Records that the disk refused, and when to try again.
@@ -57,10 +64,11 @@ pub struct Node {
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
         let mut io = Io::new(&settings, now);
+        let duty = Duty::new(&mut io, &settings, &contents.notes);
         let mut ledger = Ledger::new(contents.trust);
         for record in contents.records {
             // A kill may have come between the save and the saying so.
-            io.event(heard(&record, settings.id));
+            duty.announce(&mut io, &ledger, &record);
             ledger.insert(record);
         }
         let mut cargo = Cargo::default();
@@ -74,6 +82,8 @@ impl Node {
             builder: Builder::new(now),
             activator: Activator::default(),
             submissions: Submissions::default(),
+            courier: Courier::new(&mut io),
+            duty,
             unheard: Vec::new(),
             unsaved: (Vec::new(), now),
             review_at: now,
@@ -93,6 +103,7 @@ impl Node {
             _ if frame.sender == self.io.id => {}
             Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
             Body::Symbol(chunk, symbol) => {
+                self.io.symbol_at = Some(now);
                 self.cargo.handle_symbol(&mut self.io, *chunk, symbol);
                 self.transfer.handle_symbol(&mut self.io, &self.cargo, frame.sender, *chunk, symbol.number);
             }
@@ -103,6 +114,11 @@ impl Node {
                         && self.admit(&record)
                     {
                         self.io.job(Job::SaveRecords(vec![record]));
+                    }
+                    for letter in self.courier.handle(&mut self.io, frame.sender, message) {
+                        if let Some(pilot) = self.duty.pilot() {
+                            pilot.handle_report(now, &self.ledger, &letter.report);
+                        }
                     }
                     self.transfer.handle_message(&mut self.io, &self.cargo, frame.sender, message);
                 }
@@ -116,7 +132,10 @@ impl Node {
     pub fn handle_timeout(&mut self, now: Time) {
         self.io.now = now;
         if now >= self.gossip.deadline() {
-            self.gossip.poll(&mut self.io, &self.ledger);
+            self.gossip.poll(&mut self.io, &self.ledger, self.courier.bearing());
+        }
+        if now >= self.courier.deadline() {
+            self.courier.poll(&mut self.io);
         }
         if now >= self.review_at {
             self.review();
@@ -142,6 +161,9 @@ impl Node {
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
+            Done::SaveNote(result) => {
+                self.duty.pilot().expect("only shore saves notes").handle_note_saved(io, result);
+            }
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => builder.handle_built(io, shelf, cargo, result),
             Done::Verify(release, result) => {
@@ -170,6 +192,28 @@ impl Node {
         self.review();
     }
 
+    /// The `health` command has ended, with a score unless it failed or hung.
+    pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
+        self.io.now = now;
+        if let Duty::Boat(reporter) = &mut self.duty {
+            reporter.handle_sample(&self.activator, score);
+        }
+        self.review();
+    }
+
+    /// Takes an order from the operator at shore. [`Output::Submitted`] answers.
+    pub fn order(&mut self, now: Time, order: Order) -> Ticket {
+        self.io.now = now;
+        let Self { io, ledger, submissions, duty, .. } = self;
+        let ticket = submissions.ticket();
+        match duty.pilot() {
+            Some(pilot) => pilot.order(&mut Helm { io, ledger, submissions }, ticket, order),
+            None => submissions::answer(io, ticket, Err(Refusal::NotShore.to_string())),
+        }
+        self.review();
+        ticket
+    }
+
     /// Takes signed records from the operator. [`Output::Submitted`] answers.
     pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
         self.io.now = now;
@@ -192,7 +236,11 @@ impl Node {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.review_at.min(self.gossip.deadline()).min(self.transfer.deadline()).max(self.io.now)
+        self.review_at
+            .min(self.gossip.deadline())
+            .min(self.courier.deadline())
+            .min(self.transfer.deadline())
+            .max(self.io.now)
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -202,6 +250,12 @@ impl Node {
     /// For [`Frame::open`].
     pub fn keyring(&self) -> &Keyring {
         &self.io.sealer.keyring
+    }
+
+    /// `None` on a boat.
+    pub fn fleet(&self, now: Time) -> Option<FleetView> {
+        let Duty::Shore(pilot) = &self.duty else { return None };
+        Some(pilot.view(now, &self.ledger))
     }
 
     pub fn status(&self) -> Status {
@@ -260,7 +314,7 @@ impl Node {
                 self.admit(&record);
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
-                self.io.event(heard(&self.unheard.swap_remove(at), self.io.id));
+                self.duty.announce(&mut self.io, &self.ledger, &self.unheard.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
                 self.unsaved.0.push(record);
@@ -317,18 +371,23 @@ impl Node {
             self.transfer.handle_change(io, cargo);
         }
         self.transfer.poll(io, cargo);
+        self.review_health();
     }
-}
 
-fn heard(record: &Record, boat: BoatId) -> Event {
-    match &record.content {
-        Content::Release(release) => Event::HeardRelease { version: release.version },
-        Content::Stage(stage) => Event::HeardStage {
-            version: stage.version,
-            percent: stage.percent,
-            included: stage.includes(boat),
-        },
-        Content::Rollback(rollback) => Event::HeardRollback { version: rollback.version },
-        Content::Amendment(amendment) => Event::HeardAmendment { number: amendment.place + 1 },
+    fn review_health(&mut self) {
+        let Self { io, ledger, gossip, cargo, shelf, activator, submissions, courier, .. } = self;
+        courier.review(io);
+        match &mut self.duty {
+            Duty::Shore(pilot) => {
+                let in_doubt = gossip.in_doubt(io.now);
+                pilot.review(&mut Helm { io, ledger, submissions }, in_doubt);
+            }
+            Duty::Boat(reporter) => {
+                reporter.sample(io, ledger, activator);
+                if gossip.awake() {
+                    reporter.report(io, ledger, health::state(io, ledger, shelf, cargo, activator), courier);
+                }
+            }
+        }
     }
 }

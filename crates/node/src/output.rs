@@ -7,7 +7,10 @@ use driftnet_release::{BoatId, Version};
 use driftnet_store::Job;
 use serde::{Deserialize, Serialize};
 
-use crate::Ticket;
+use crate::{
+    Ticket,
+    shore::{Deed, Doubt, Entry, Verdict},
+};
 
 #[derive(Debug)]
 pub enum Output {
@@ -22,7 +25,10 @@ pub enum Output {
     Detector(DetectorCall),
     /// Stop the running command before handling any further output, and give no answer for it.
     AbortDetector,
-    /// `Ok` means synced.
+    /// Run the `health` command, beside any other, then call [`Node::handle_sample`](crate::Node::handle_sample).
+    /// One at a time.
+    Sample(DetectorCall),
+    /// `Ok` means synced. Shore's own records have tickets too, which nobody waits for.
     Submitted {
         ticket: Ticket,
         result: Result<(), String>,
@@ -45,6 +51,8 @@ pub enum Hook {
     Check,
     /// Load it, and confirm that it loaded.
     Activate,
+    /// How well is it doing?
+    Health,
 }
 
 /// Worth a line in the log. A record is "heard" once it is verified and its save has ended, which is before
@@ -97,7 +105,29 @@ pub enum Event {
     BadSymbols {
         version: Version,
     },
+    /// At shore, with each `HeardStage`: the boats that the stage includes.
+    Cohort {
+        version: Version,
+        percent: f64,
+        boats: Vec<BoatId>,
+    },
+    /// At shore: a new entry in the audit log.
+    Audit {
+        entry: Box<Entry>,
+    },
+    /// Shore could not take the step that was due, and needs the operator.
+    CannotSign {
+        reason: String,
+    },
     DiskError {
         error: String,
     },
+}
+
+impl Event {
+    pub fn needs_operator(&self) -> bool {
+        let Self::Audit { entry } = self else { return matches!(self, Self::CannotSign { .. }) };
+        let Deed::Judged { finding, .. } = &entry.deed else { return false };
+        matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::FleetWideDrop))
+    }
 }

@@ -1,13 +1,37 @@
-//! What the operator may sign, given the records so far. Pure: hand the result to [`Node::submit`].
+//! The shore station's mind. This file is what may be signed, given the records so far.
 //!
-//! [`Node::submit`]: crate::Node::submit
+//! - `logbook`, `cohort`: what the boats have reported, and which of them a stage includes.
+//! - `evidence`, `verdict`, `trial`: whether the newest staged version is healthy.
+//! - `orders`, `pilot`: what the operator asks for, and the steps that shore takes by itself.
+//! - `audit`, `clerk`, `view`: the record of it all, and the picture for the operator.
+
+mod audit;
+mod clerk;
+mod cohort;
+mod evidence;
+mod logbook;
+mod orders;
+mod pilot;
+mod trial;
+mod verdict;
+mod view;
 
 use driftnet_release::{
-    BitSet, BoatId, Hash, Member, Record, Release, Rollback, Roster, Secret, Stage, Verified, VerifyError,
-    Version, role,
+    Record, Release, Rollback, Roster, Secret, Stage, Verified, VerifyError, Version, role,
 };
 
-use crate::Ledger;
+pub(crate) use self::pilot::{Helm, Pilot};
+pub use self::{
+    audit::{Author, Deed, Ending, Entry, Plan, Rollout},
+    cohort::{Picks, cohort_size},
+    evidence::{Evidence, Group, Place, Witness},
+    logbook::Heard,
+    orders::{Order, Staging},
+    verdict::{Doubt, FEWEST_CANARIES, Finding, Judge, Verdict},
+    view::{BoatView, FleetView, TrialView},
+};
+use self::{cohort::Draw, logbook::Logbook};
+use crate::{Ledger, Time};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
@@ -35,11 +59,35 @@ pub enum Refusal {
     RetiredKey(String),
     #[error("version {0} is not in the records, or an earlier rotation kept it; roll it back instead")]
     CannotWithdraw(Version),
+    #[error("stages must rise, as in 3,25,100")]
+    StagesDoNotRise,
+    #[error("version {newer} is staged already, so version {version} has no more boats to go to")]
+    Superseded { version: Version, newer: Version },
+    #[error("no boat is named {0:?}; `driftnet status --boats` lists them")]
+    NoSuchBoat(String),
+    #[error("{0} cannot be both pinned and excluded")]
+    PinnedAndExcluded(String),
+    #[error("the stage has room for {size} boats, but {chosen} are pinned or staged; pin fewer, or widen it")]
+    Overfull { size: usize, chosen: usize },
+    #[error("too few boats are left for a stage of {size}; exclude fewer")]
+    TooFewLeft { size: usize },
+    #[error("no rollout of version {0} is under way; `driftnet rollout {0}` begins one")]
+    NoRollout(Version),
+    #[error("the rollout of version {0} has no further stage; `driftnet stage` can widen it")]
+    LastStage(Version),
+    #[error(
+        "shore has not compared records with a boat since it started, and until then signs only rollbacks; \
+         check its radio, and try again"
+    )]
+    NotRecovered,
+    #[error("only shore can do that; name its config with --config")]
+    NotShore,
     #[error("the record would be refused by the boats: {0}")]
     Unsound(#[from] VerifyError),
 }
 
 /// The holder of the rollout key.
+#[derive(Clone)]
 pub struct Shore {
     /// More than one, so that shore can be given the next before the rotation and never be without.
     keys: Vec<Secret<role::Rollout>>,
@@ -56,50 +104,41 @@ impl Shore {
         self.roster.amended(ledger.trust())
     }
 
-    pub fn member<'a>(&'a self, ledger: &'a Ledger, boat: BoatId) -> Option<&'a Member> {
-        self.roster.member(ledger.trust(), boat)
-    }
-
     /// The one that is in force.
     pub fn key(&self, ledger: &Ledger) -> Result<&Secret<role::Rollout>, Refusal> {
         let wanted = ledger.trust().keys().rollout;
         self.keys.iter().find(|key| key.public() == wanted).ok_or(Refusal::RetiredKey(wanted.fingerprint()))
     }
 
-    /// Approves a version for `percent` of the fleet, rounded up, including every boat of its earlier stages.
-    pub fn stage(
+    /// Includes every boat of the version's earlier stages, and of one that is `unsure` to have been saved.
+    fn stage(
         &self,
         ledger: &Ledger,
-        version: Version,
-        percent: f64,
+        &Staging { version, percent, watch, ref picks }: &Staging,
+        unsure: Option<&Stage>,
+        logbook: &Logbook,
+        now: Time,
     ) -> Result<Verified<Record>, Refusal> {
         let release = live(ledger, published(ledger, version)?)?;
         if ledger.live().any(|other| other.version == version && other != release) {
             return Err(Refusal::Twins(version));
         }
-        if !(percent > 0.0 && percent <= 100.0) {
-            return Err(Refusal::BadPercent(percent));
-        }
+        check_percent(percent)?;
         if percent < ledger.staged_percent(release) {
             return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
         }
-        let boats = (percent < 100.0).then(|| self.cohort(ledger, release, percent));
-        let stage = Stage { release: release.id(), version, epoch: ledger.trust().epoch(), percent, boats };
+        let earlier =
+            ledger.stages(release).iter().chain(unsure.filter(|stage| stage.release == release.id()));
+        let earlier = earlier.flat_map(|stage| &stage.boats).flat_map(|boats| boats.iter()).collect();
+        let draw = Draw { release: release.id(), roster: &self.roster(ledger), logbook, now };
+        let boats = (percent < 100.0).then(|| draw.cohort(percent, earlier, picks)).transpose()?;
+        let stage =
+            Stage { release: release.id(), version, epoch: ledger.trust().epoch(), percent, boats, watch };
         Ok(stage.sign(self.key(ledger)?, ledger.trust())?)
     }
 
     pub fn rollback(&self, ledger: &Ledger, version: Version) -> Result<Verified<Record>, Refusal> {
         rollback(self.key(ledger)?, ledger, version)
-    }
-
-    /// Each release draws its own order, so the same boats are not always the canaries.
-    fn cohort(&self, ledger: &Ledger, release: &Release, percent: f64) -> BitSet {
-        let draw = |boat: BoatId| Hash::of(&[&release.id().0.0[..], &boat.0.to_le_bytes()].concat());
-        let mut boats: Vec<_> = self.roster(ledger).boats.iter().map(|boat| boat.id).collect();
-        boats.sort_by_cached_key(|&boat| (!ledger.allows(release, boat), draw(boat)));
-        // The allowance keeps an exact share such as 1.1% of 1,000 from rounding up to 12.
-        let count = (percent * boats.len() as f64 / 100.0 - 1e-9).ceil() as usize;
-        boats.iter().take(count.max(1)).map(|boat| boat.0).collect()
     }
 }
 
@@ -135,6 +174,10 @@ pub(crate) fn check_release(ledger: &Ledger, release: &Release) -> Result<(), Re
     }
     let base = ledger.base_of(release).ok_or(Refusal::UnknownBase)?;
     base_for(ledger, release.version, Some(base.version)).map(drop)
+}
+
+fn check_percent(percent: f64) -> Result<(), Refusal> {
+    if percent > 0.0 && percent <= 100.0 { Ok(()) } else { Err(Refusal::BadPercent(percent)) }
 }
 
 fn published(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {

@@ -49,8 +49,7 @@ impl Submissions {
         Bundle { mut records, chunks }: Bundle,
         saved: impl Fn(&Verified<Record>) -> bool,
     ) -> Ticket {
-        self.issued += 1;
-        let ticket = Ticket(self.issued);
+        let ticket = self.ticket();
         let delta = release_among(&records).filter(|_| !chunks.is_empty());
         records.retain(|record| !saved(record));
         let submission = Submission { ticket, records, delta: delta.clone() };
@@ -64,6 +63,20 @@ impl Submissions {
             Some(Err(error)) => answer(io, ticket, Err(error)),
         }
         ticket
+    }
+
+    pub fn ticket(&mut self) -> Ticket {
+        self.issued += 1;
+        Ticket(self.issued)
+    }
+
+    /// A stage or rollback that this station has just signed.
+    pub fn save(&mut self, io: &mut Io, ticket: Ticket, record: Verified<Record>) {
+        self.save_records(io, Submission { ticket, records: vec![record], delta: None });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.saving_delta.is_empty() && self.saving_records.is_empty()
     }
 
     pub fn handle_delta_saved(&mut self, io: &mut Io, release: Release, result: Result<(), JobError>) {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, BitSet, BoatId, Change, Epoch, Hash, Manifest, Release, ReleaseId, Secret, Trust, Verified,
-    VerifyError, Version, role,
+    VerifyError, Version, Watch, role,
     signed::{self, Statement, kind},
 };
 
@@ -28,6 +28,7 @@ pub struct Stage {
     pub percent: f64,
     /// By boat number. `None` is every boat, those enrolled later too.
     pub boats: Option<BitSet>,
+    pub watch: Watch,
 }
 
 impl Stage {

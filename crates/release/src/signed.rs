@@ -49,6 +49,7 @@ pub(crate) mod kind {
     pub const STAGE: u8 = 4;
     pub const ROLLBACK: u8 = 5;
     pub const AMENDMENT: u8 = 16;
+    pub const REPORT: u8 = 17;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

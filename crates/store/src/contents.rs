@@ -1,5 +1,6 @@
 //! What a store holds when it is opened.
 
+use bytes::Bytes;
 use driftnet_release::{BitSet, Record, Release, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ pub struct Contents {
     pub built: Vec<Release>,
     /// Oldest version first.
     pub marks: Vec<(Release, Mark)>,
+    /// Every note that was saved, in no particular order.
+    pub notes: Vec<Bytes>,
 }
 
 /// What the detector made of a version on this boat.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified};
 
 use crate::Mark;
@@ -17,6 +18,8 @@ pub struct ChunkRef {
 pub enum Job {
     /// Needs no new space, within a generous reserve.
     SaveRecords(Vec<Verified<Record>>),
+    /// Keeps some bytes beside the records, for good. Shore's audit log is made of these.
+    SaveNote(Bytes),
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
     /// Decodes a chunk, checks it against its hash and saves it. A model's block needs the index first.
@@ -59,7 +62,7 @@ impl Lane {
 impl Job {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::SaveRecords(_) => Lane::Records,
+            Self::SaveRecords(_) | Self::SaveNote(_) => Lane::Records,
             Self::Verify(_) | Self::Swap(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Swaps,
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
@@ -73,6 +76,7 @@ impl Job {
 #[derive(Debug)]
 pub enum Done {
     SaveRecords(Vec<Verified<Record>>, Result<(), JobError>),
+    SaveNote(Result<(), JobError>),
     SaveDelta(Release, Result<(), JobError>),
     Assemble(ChunkRef, Result<(), JobError>),
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),

@@ -1,4 +1,4 @@
-//! What the log holds: signed records, and this boat's marks. Both must be saved on a full disk.
+//! What the log holds: signed records, this boat's marks, and shore's notes. All must be saved on a full disk.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +22,7 @@ enum Entry {
         release: ReleaseId,
         mark: Option<Mark>,
     },
+    Note(Bytes),
 }
 
 pub(crate) struct Records {
@@ -31,12 +32,16 @@ pub(crate) struct Records {
 
 impl Records {
     /// Brings `trust` up to date with the amendments in the log.
-    pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust) -> io::Result<(Self, Vec<Verified<Record>>)> {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        trust: &mut Trust,
+    ) -> io::Result<(Self, Vec<Verified<Record>>, Vec<Bytes>)> {
         let (log, entries) = Log::open(disk)?;
-        let (mut records, mut marks) = (Vec::new(), BTreeMap::new());
+        let (mut records, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
         for entry in entries.iter().filter_map(|entry| postcard::from_bytes(entry).ok()) {
             match entry {
                 Entry::Record(bytes) => records.push(bytes),
+                Entry::Note(note) => notes.push(note),
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -46,11 +51,15 @@ impl Records {
         }
         let (mut records, mut seen) = (trust.replay(records), BTreeSet::new());
         records.retain(|record| seen.insert(record.id));
-        Ok((Self { log, marks }, records))
+        Ok((Self { log, marks }, records, notes))
     }
 
     pub fn save(&mut self, records: &[Verified<Record>]) -> io::Result<()> {
         self.append(records.iter().map(|record| Entry::Record(record.bytes.clone())))
+    }
+
+    pub fn save_note(&mut self, note: Bytes) -> io::Result<()> {
+        self.append([Entry::Note(note)].into_iter())
     }
 
     pub fn mark(&self, release: ReleaseId) -> Option<Mark> {

@@ -48,7 +48,7 @@ impl Store {
         let mut trust = open_charter(&*disk, &drafts)?;
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
-        let (mut log, records) = Records::open(disk.clone(), &mut trust)?;
+        let (mut log, records, notes) = Records::open(disk.clone(), &mut trust)?;
 
         let factory = trust.factory().clone();
         let mut contents = Contents {
@@ -57,6 +57,7 @@ impl Store {
             built: vec![factory.clone()],
             marks: vec![(factory.clone(), Mark::Loaded)],
             records,
+            notes,
         };
         for release in releases(&contents.records) {
             let held = numbers(&chunks, &release, Part::Delta);
@@ -79,6 +80,7 @@ impl Store {
                 let result = self.records().save(&records);
                 Done::SaveRecords(records, result.map_err(Into::into))
             }
+            Job::SaveNote(note) => Done::SaveNote(self.records().save_note(note).map_err(Into::into)),
             Job::SaveDelta(release, chunks) => {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))
             }

@@ -6,6 +6,7 @@ mod enrol;
 mod fleet;
 mod publish;
 mod rollout;
+mod stage;
 mod station;
 
 use std::{
@@ -50,17 +51,19 @@ enum Command {
     Shore(Station),
     /// Sign a new model and start sending it to every boat. None runs it until it is staged
     Publish(publish::Publish),
-    /// Let a share of the fleet run a version
-    Stage(rollout::Stage),
+    /// Let shore take a version through its stages, and roll it back if health drops
+    Rollout(rollout::Rollout),
+    /// Let a share of the fleet run a version. Shore watches it, but goes no further
+    Stage(stage::Stage),
     /// Forbid a version for good, and return its boats to their last good one
-    Rollback(rollout::Rollback),
+    Rollback(stage::Rollback),
     /// Write a station's records and releases to a file, to carry by hand
     Export(carry::Export),
     /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
     Import(carry::Import),
     /// Keep this boat on the model that it runs, for a while. A rollback overrides it
     Hold(station::Hold),
-    /// Show what a running station knows, holds and runs
+    /// Show what a running station knows, holds and runs; at shore, the whole fleet too
     Status(station::Status),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
     Recover(Station),
@@ -75,6 +78,7 @@ impl Cli {
             Command::Boat(station) => daemon::run(&station.config()?, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config()?, Role::Shore),
             Command::Publish(command) => command.run(),
+            Command::Rollout(command) => command.run(),
             Command::Stage(command) => command.run(),
             Command::Rollback(command) => command.run(),
             Command::Rotate(command) => command.run(),

@@ -1,86 +1,108 @@
-//! Deciding who runs a release: stages and rollbacks.
+//! A rollout that runs itself, and the operator's hand on it.
 
-use std::{fmt, path::PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use clap::Args;
-use driftnet_node::shore;
-use driftnet_release::Version;
-use serde::Serialize;
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+use driftnet_node::shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
+use driftnet_release::{Score, Version, Watch};
 
-use super::{Format, Station, carry::Destination, say};
-use crate::{ParcelWriter, control::Client, identity};
-
-/// Enough to list the canaries of a thousand boats.
-const NAMES_SHOWN: usize = 30;
+use super::{Station, say};
+use crate::control::Client;
 
 #[derive(Args)]
-pub struct Stage {
+pub struct Rollout {
     version: u32,
-    /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
+    /// What to do with the rollout that is under way [default: begin one]
+    #[arg(conflicts_with_all = ["stages", "gate", "soak", "drop", "pin", "exclude"])]
+    action: Option<Action>,
+    /// Shares of the fleet, in percent
+    #[arg(long, value_delimiter = ',', default_values_t = Plan::default().stages)]
+    stages: Vec<f64>,
+    /// After each stage, wait for `promote`
     #[arg(long)]
-    percent: f64,
+    gate: bool,
+    #[command(flatten)]
+    rules: Rules,
     #[command(flatten)]
     station: Station,
-    #[command(flatten)]
-    format: Format,
 }
 
-impl Stage {
-    pub fn run(self) -> Result<()> {
-        let version = Version(self.version);
-        let boats = Client::new(&self.station.config()?).stage(version, self.percent)?;
-        self.format.print(&Staged { version, percent: self.percent, boats })
-    }
+#[derive(Clone, Copy, ValueEnum)]
+enum Action {
+    /// Sign no more stages. Shore still rolls a sick version back
+    Pause,
+    Resume,
+    /// Sign the next stage now, whatever the verdict
+    Promote,
+    /// Roll the version back, for good
+    Abort,
 }
 
-#[derive(Serialize)]
-struct Staged {
-    version: Version,
-    percent: f64,
-    boats: Vec<String>,
-}
-
-impl fmt::Display for Staged {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "Staged version {} to {}% of the fleet: ", self.version, self.percent)?;
-        match self.boats.len() {
-            1..=NAMES_SHOWN => write!(f, "{}.", self.boats.join(", ")),
-            count => write!(f, "{count} boats."),
-        }
-    }
-}
-
+/// Whom a stage includes, and how it is judged.
 #[derive(Args)]
-pub struct Rollback {
-    version: u32,
-    /// The fleet's rollout.key, to roll back from a boat [default: the shore station's own]
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
-    #[command(flatten)]
-    station: Station,
-    #[command(flatten)]
-    destination: Destination,
+pub struct Rules {
+    /// How long each boat of a stage is watched [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = humantime_serde::re::humantime::parse_duration)]
+    soak: Option<Duration>,
+    /// The smallest fall in a boat's health score that matters
+    #[arg(long, value_name = "SCORE", default_value_t = Watch::default().drop.value())]
+    drop: f64,
+    /// Boats that must be among the canaries
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pin: Vec<String>,
+    /// Boats that get the version only at 100%
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    exclude: Vec<String>,
 }
 
-impl Rollback {
-    /// Signed here and not by the station, so that it works the same at shore and on an island.
+impl Rules {
+    pub fn parse(self) -> Result<(Watch, Picks)> {
+        let Self { soak, drop, pin, exclude } = self;
+        ensure!((0.001..=1.0).contains(&drop), "--drop must be from 0.001 to 1");
+        let soak_s =
+            soak.map_or(Watch::default().soak_s, |soak| soak.as_secs().try_into().unwrap_or(u32::MAX));
+        ensure!(soak_s > 0, "--soak must be a second or more; `driftnet stage` needs no soak");
+        Ok((Watch { soak_s, drop: Score::new(drop) }, Picks { pin, exclude }))
+    }
+}
+
+impl Rollout {
     pub fn run(self) -> Result<()> {
-        let config = self.station.config()?;
-        let station = Client::new(&config);
-        let ledger = station.ledger()?;
-        let wanted = ledger.trust().keys().rollout;
-        let key = match &self.key {
-            Some(path) => identity::read_key(path, &wanted),
-            None => identity::find_key(&config.identity, &wanted),
+        let (version, config) = (Version(self.version), self.station.config()?);
+        let shore = Client::new(&config);
+        let (order, outcome) = match self.action {
+            Some(Action::Pause) => (Order::Pause(version), "is paused"),
+            Some(Action::Resume) => (Order::Resume(version), "goes on"),
+            Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),
+            Some(Action::Abort) => (Order::Abort(version), "is over, and the version is rolled back"),
+            None => {
+                let ((watch, picks), first) = (self.rules.parse()?, self.stages[0]);
+                let plan = Plan { stages: self.stages, watch, gate: self.gate, picks };
+                warn_of_weak_evidence(&shore.order(Order::Begin(version, plan))?, first);
+                return say(format_args!(
+                    "The rollout of version {version} has begun. `driftnet status` shows how it goes."
+                ));
+            }
         };
-        let key = key.context("a rollback needs the rollout key; name it with --key")?;
-        let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
-        parcel.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
-        self.destination.deliver(&parcel.finish()?, &station)?;
-        say(format_args!(
-            "Signed the rollback of version {}. Each boat reverts as it hears of it.",
-            self.version
-        ))
+        shore.order(order)?;
+        say(format_args!("The rollout of version {version} {outcome}."))
+    }
+}
+
+pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64) {
+    let canaries = cohort_size(fleet.boats.len(), percent);
+    if canaries < FEWEST_CANARIES && percent < 100.0 {
+        eprintln!(
+            "Warning: {percent}% is only {canaries} of the boats. Among fewer than {FEWEST_CANARIES} canaries, \
+             a faulty or captured one can stop a good version or hide a bad one."
+        );
+    }
+    let mut reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref()).peekable();
+    if reports.peek().is_some() && reports.all(|report| report.health.score.is_none()) {
+        eprintln!(
+            "Warning: no boat has reported a score. Without a `health` command in their configs, no stage is \
+             ever found healthy."
+        );
     }
 }

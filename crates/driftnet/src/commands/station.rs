@@ -7,7 +7,12 @@ use clap::Args;
 use humantime_serde::re::humantime;
 
 use super::{Format, Station, say};
-use crate::{config::Config, control::Client, data::Data};
+use crate::{
+    config::Config,
+    control::Client,
+    data::Data,
+    report::{AuditLog, Boats},
+};
 
 #[derive(Args)]
 pub struct Hold {
@@ -33,6 +38,12 @@ impl Hold {
 
 #[derive(Args)]
 pub struct Status {
+    /// At shore: list every boat
+    #[arg(long, conflicts_with_all = ["audit", "json"])]
+    boats: bool,
+    /// At shore: list its orders, verdicts and signatures
+    #[arg(long, conflicts_with = "json")]
+    audit: bool,
     #[command(flatten)]
     station: Station,
     #[command(flatten)]
@@ -41,7 +52,14 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> Result<()> {
-        self.format.print(&Client::new(&self.station.config()?).status()?)
+        let report = Client::new(&self.station.config()?).status()?;
+        let fleet =
+            report.fleet.as_ref().context("only shore knows the fleet; name its config with --config");
+        match self {
+            Self { boats: true, .. } => say(Boats(fleet?)),
+            Self { audit: true, .. } => say(AuditLog(fleet?)),
+            _ => self.format.print(&report),
+        }
     }
 }
 

@@ -14,8 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use driftnet_node::Bundle;
-use driftnet_release::Version;
+use driftnet_node::{Bundle, shore::Order};
 
 use super::inbox::{Letter, Post};
 use crate::{
@@ -37,10 +36,7 @@ pub enum Errand {
     Records,
     /// Of the records, only these.
     Amendments,
-    Stage {
-        version: Version,
-        percent: f64,
-    },
+    Order(Order),
     Submit(Bundle),
     Hold(Duration),
 }
@@ -105,7 +101,7 @@ impl Clerk {
         match control::receive(stream)? {
             Request::Status => self.ask(Errand::Status),
             Request::Records => self.ask(Errand::Records),
-            Request::Stage { version, percent } => self.ask(Errand::Stage { version, percent }),
+            Request::Order(order) => self.ask(Errand::Order(order)),
             Request::Submit => self.submit(stream),
             Request::Hold(length) => self.hold(length),
         }

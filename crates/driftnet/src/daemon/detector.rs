@@ -1,9 +1,9 @@
-//! Runs the detector's `check` and `activate` commands, one at a time, without blocking the protocol.
+//! Runs the detector's commands, one at a time, without blocking the protocol.
 //!
 //! Every call gets exactly one answer, unless it is aborted. Nothing that a command starts outlives it.
 
 use std::{
-    io,
+    io::{self, Read},
     path::PathBuf,
     process::{Command, ExitStatus, Stdio},
     thread,
@@ -18,6 +18,9 @@ use crate::{
     Group,
     config::{self, CommandLine, Config},
 };
+
+/// Of what `health` prints, only this much is read.
+const MAX_PRINTED: u64 = 64 << 10;
 
 pub struct Detector {
     commands: config::Detector,
@@ -38,8 +41,11 @@ struct Running {
 }
 
 pub struct Exit {
+    pub hook: Hook,
     serial: u64,
     status: io::Result<ExitStatus>,
+    /// Only by `health`.
+    printed: String,
 }
 
 impl Detector {
@@ -62,6 +68,7 @@ impl Detector {
         let (line, limit) = match call.hook {
             Hook::Check => (&self.commands.check, self.commands.check_limit),
             Hook::Activate => (&self.commands.activate, self.commands.activate_limit),
+            Hook::Health => (&self.commands.health, self.commands.health_limit),
         };
         let Some(line) = line else { return Some(true) };
         match self.spawn(line, &call) {
@@ -88,10 +95,21 @@ impl Detector {
             .stdin(Stdio::null())
             // Stderr is the log, which programs read.
             .stderr(io::stdout());
+        if call.hook == Hook::Health {
+            command.stdout(Stdio::piped());
+        }
         let group = Group::new()?;
         let mut child = group.spawn(&mut command)?;
-        let (post, serial) = (self.post.clone(), self.serial);
-        let wait = move || post.send(Letter::Detector(Exit { serial, status: child.wait() }));
+        let (post, serial, hook) = (self.post.clone(), self.serial, call.hook);
+        let wait = move || {
+            let printed = child.stdout.take().and_then(|out| io::read_to_string(out.take(MAX_PRINTED)).ok());
+            post.send(Letter::Detector(Exit {
+                hook,
+                serial,
+                status: child.wait(),
+                printed: printed.unwrap_or_default(),
+            }));
+        };
         thread::Builder::new().name("detector".into()).spawn(wait)?;
         Ok(group)
     }
@@ -116,16 +134,28 @@ impl Detector {
     }
 
     /// The answer for the node, unless the command was aborted.
-    pub fn finish(&mut self, exit: Exit) -> Option<(Hook, bool)> {
+    pub fn finish(&mut self, exit: Exit) -> Option<bool> {
         let Running { call, deadline, .. } = self.running.take_if(|_| exit.serial == self.serial)?;
         let failure = match exit.status {
-            Ok(status) if status.success() => return Some((call.hook, true)),
+            Ok(status) if status.success() => return Some(true),
             _ if deadline.is_none() => "it ran past its time limit".to_owned(),
             Ok(status) => status.to_string(),
             Err(error) => error.to_string(),
         };
         complain(&call, &failure);
-        Some((call.hook, false))
+        Some(false)
+    }
+
+    /// The last word that `health` printed, if it succeeded and that is a score.
+    pub fn score(&mut self, exit: Exit) -> Option<f64> {
+        let call = self.running.as_ref()?.call.clone();
+        let word = exit.printed.split_whitespace().next_back().and_then(|word| word.parse().ok());
+        let score = word.filter(|score| (0.0..=1.0).contains(score));
+        let ok = self.finish(exit)?;
+        if ok && score.is_none() {
+            complain(&call, "it did not end by printing a number from 0 to 1");
+        }
+        score.filter(|_| ok)
     }
 }
 

@@ -40,8 +40,16 @@ pub fn start(config: &Log) {
 
 /// `event` must serialise to an object with an `event` field.
 pub fn event(event: &impl Serialize) {
-    let json = serde_json::to_string(event).expect("events are plain data");
-    tracing::info!({ FLATTEN } = json);
+    tracing::info!({ FLATTEN } = json(event));
+}
+
+/// The same, as a warning.
+pub fn alert(event: &impl Serialize) {
+    tracing::warn!({ FLATTEN } = json(event));
+}
+
+fn json(event: &impl Serialize) -> String {
+    serde_json::to_string(event).expect("events are plain data")
 }
 
 impl<S, N> FormatEvent<S, N> for LogFormat

@@ -17,7 +17,7 @@ mod station;
 mod udp;
 mod workers;
 
-use std::{mem, panic, process, thread};
+use std::{mem, panic, process, thread, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use driftnet_node::{Node, Settings, shore::Shore};
@@ -54,9 +54,9 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     stop_on_signal(post.clone())?;
 
     let Data { lock, store, contents } = Data::open(&config.data)?;
-    let (plate, shore) = match role {
-        Role::Boat => (Plate::read(&config.identity)?, None),
-        Role::Shore => (Plate::shore(), Some(open_shore(config, &contents.trust)?)),
+    let (plate, duty) = match role {
+        Role::Boat => (Plate::read(&config.identity)?, open_boat(config)),
+        Role::Shore => (Plate::shore(), open_shore(config, &contents.trust)?),
     };
     let frame_key = identity::read_frame_key(&config.identity)?;
     let key = identity::read_station_key(&config.identity)?;
@@ -68,7 +68,8 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     }
 
     let seed = getrandom::u64()?;
-    let settings = Settings { id: plate.number, key, frame_key, radio: config.radio.nominal(), seed };
+    let settings =
+        Settings { id: plate.number, key, frame_key, radio: config.radio.nominal(), role: duty, seed };
     let clock = Clock::start();
     let mut node = Node::new(settings, contents, clock.now());
     node.hold(clock.now(), lease::remaining(&config.data))
@@ -79,8 +80,9 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         clock,
         udp,
         workers: Workers::start(store, &post)?,
-        detector: Detector::new(config, &plate.name, post),
-        operator: Operator::new(plate.name.clone(), shore),
+        detector: Detector::new(config, &plate.name, post.clone()),
+        sampler: Detector::new(config, &plate.name, post),
+        operator: Operator::new(plate.name.clone()),
     };
     tracing::info!(event = "started", name = plate.name, number = plate.number.0);
     let result = station.run(&inbox);
@@ -91,9 +93,15 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     result
 }
 
-fn open_shore(config: &Config, trust: &Trust) -> Result<Shore> {
+fn open_boat(config: &Config) -> driftnet_node::Role {
+    let sample_every = config.detector.health.as_ref().map(|_| config.detector.health_every);
+    driftnet_node::Role::Boat { sample_every }
+}
+
+fn open_shore(config: &Config, trust: &Trust) -> Result<driftnet_node::Role> {
     let keys = identity::read_keys::<role::Rollout>(&config.identity)?;
-    Ok(Shore::new(keys, identity::read_roster(&config.identity, trust)?))
+    let shore = Shore::new(keys, identity::read_roster(&config.identity, trust)?);
+    Ok(driftnet_node::Role::Shore { shore, unix_s: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() })
 }
 
 /// A daemon that had lost a worker would look alive and never finish a job.

@@ -3,56 +3,50 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_node::{Bundle, Ledger, Node, Ticket, Time, shore::Shore};
-use driftnet_release::{Content, Record, Verified, Version};
+use driftnet_node::{Ledger, Node, Ticket, Time};
+use driftnet_release::{Record, Verified};
 
 use super::desk::{Call, Caller, Errand};
 use crate::control::Reply;
 
 pub struct Operator {
     name: String,
-    /// `None` on a boat.
-    shore: Option<Shore>,
     /// At most one for each clerk, with the reply to give if the save succeeds.
-    waiting: BTreeMap<Ticket, (Caller, Reply)>,
+    waiting: BTreeMap<Ticket, (Caller, Confirmation)>,
 }
 
+type Confirmation = fn(&Node, Time) -> Reply;
+
 impl Operator {
-    pub fn new(name: String, shore: Option<Shore>) -> Self {
-        Self { name, shore, waiting: BTreeMap::new() }
+    pub fn new(name: String) -> Self {
+        Self { name, waiting: BTreeMap::new() }
     }
 
     pub fn serve(&mut self, Call { errand, caller }: Call, node: &mut Node, now: Time) {
         let ledger = node.ledger();
-        let (bundle, reply) = match errand {
+        let (ticket, confirmation): (_, Confirmation) = match errand {
             Errand::Status => {
-                return caller.reply(Reply::Status { name: self.name.clone(), status: node.status() });
+                let (name, status, fleet) = (self.name.clone(), node.status(), node.fleet(now));
+                return caller.reply(Reply::Status { name, status, fleet });
             }
             Errand::Records => return caller.reply(records(ledger, ledger.records())),
             Errand::Amendments => return caller.reply(records(ledger, ledger.amendments())),
             Errand::Hold(lease) => return caller.reply(hold(node, now, lease)),
-            Errand::Stage { version, percent } => match self.stage(ledger, version, percent) {
-                Ok(signed) => signed,
-                Err(reason) => return caller.reply(Reply::Refused(reason)),
-            },
-            Errand::Submit(bundle) => (bundle, Reply::Done),
+            Errand::Order(order) => (node.order(now, order), obeyed),
+            Errand::Submit(bundle) => (node.submit(now, bundle), |_, _| Reply::Done),
         };
-        self.waiting.insert(node.submit(now, bundle), (caller, reply));
+        self.waiting.insert(ticket, (caller, confirmation));
     }
 
-    pub fn confirm(&mut self, ticket: Ticket, result: Result<(), String>) {
-        let (caller, reply) = self.waiting.remove(&ticket).expect("the node answers each ticket once");
-        caller.reply(result.map_or_else(Reply::Refused, |()| reply));
+    pub fn confirm(&mut self, ticket: Ticket, result: Result<(), String>, node: &Node, now: Time) {
+        if let Some((caller, confirmation)) = self.waiting.remove(&ticket) {
+            caller.reply(result.map_or_else(Reply::Refused, |()| confirmation(node, now)));
+        }
     }
+}
 
-    fn stage(&self, ledger: &Ledger, version: Version, percent: f64) -> Result<(Bundle, Reply), String> {
-        let shore = self.shore.as_ref().ok_or("only shore can stage; name its config with --config")?;
-        let record = shore.stage(ledger, version, percent).map_err(|refusal| refusal.to_string())?;
-        let Content::Stage(stage) = &record.content else { unreachable!("shore signed a stage") };
-        let included = shore.roster(ledger).boats.into_iter().filter(|boat| stage.includes(boat.id));
-        let reply = Reply::Staged(included.map(|boat| boat.name).collect());
-        Ok((Bundle { records: vec![record], chunks: Vec::new() }, reply))
-    }
+fn obeyed(node: &Node, now: Time) -> Reply {
+    Reply::Obeyed(node.fleet(now).expect("only shore obeys an order"))
 }
 
 fn records<'a>(ledger: &Ledger, records: impl IntoIterator<Item = &'a Verified<Record>>) -> Reply {

@@ -5,11 +5,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use driftnet_node::{Frame, Node, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{Frame, Hook, Node, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 
 use super::{
-    detector::Detector,
+    detector::{Detector, Exit},
     inbox::{Inbox, Letter},
     log,
     operator::Operator,
@@ -24,6 +24,8 @@ pub struct Station {
     pub udp: Udp,
     pub workers: Workers,
     pub detector: Detector,
+    /// For the `health` command, which must never stand in a revert's way.
+    pub sampler: Detector,
     pub operator: Operator,
 }
 
@@ -32,7 +34,8 @@ impl Station {
     pub fn run(mut self, inbox: &Inbox) -> Result<()> {
         self.carry_out();
         loop {
-            let timeout = self.clock.until(self.node.poll_timeout()).min(self.detector.time_left());
+            let commands = self.detector.time_left().min(self.sampler.time_left());
+            let timeout = self.clock.until(self.node.poll_timeout()).min(commands);
             let ready = inbox.sleep(&self.udp, timeout)?;
             if ready.datagram {
                 self.receive();
@@ -40,17 +43,14 @@ impl Station {
             for letter in if ready.letters { inbox.collect()? } else { Vec::new() } {
                 match letter {
                     Letter::Done(done) => self.node.handle_done(self.clock.now(), done),
-                    Letter::Detector(exit) => {
-                        if let Some((hook, ok)) = self.detector.finish(exit) {
-                            self.node.handle_detector(self.clock.now(), hook, ok);
-                        }
-                    }
+                    Letter::Detector(exit) => self.finish_command(exit),
                     Letter::Operator(call) => self.operator.serve(call, &mut self.node, self.clock.now()),
                     Letter::Stop => return Ok(()),
                 }
                 self.carry_out();
             }
             self.detector.enforce_limit();
+            self.sampler.enforce_limit();
             let now = self.clock.now();
             if now >= self.node.poll_timeout() {
                 self.node.handle_timeout(now);
@@ -74,6 +74,15 @@ impl Station {
         }
     }
 
+    fn finish_command(&mut self, exit: Exit) {
+        let (hook, now) = (exit.hook, self.clock.now());
+        if hook == Hook::Health {
+            self.node.handle_sample(now, self.sampler.score(exit));
+        } else if let Some(ok) = self.detector.finish(exit) {
+            self.node.handle_detector(now, hook, ok);
+        }
+    }
+
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
             match output {
@@ -85,8 +94,16 @@ impl Station {
                         self.node.handle_detector(self.clock.now(), hook, ok);
                     }
                 }
+                Output::Sample(call) => {
+                    if self.sampler.start(call).is_some() {
+                        self.node.handle_sample(self.clock.now(), None);
+                    }
+                }
                 Output::AbortDetector => self.detector.abort(),
-                Output::Submitted { ticket, result } => self.operator.confirm(ticket, result),
+                Output::Submitted { ticket, result } => {
+                    self.operator.confirm(ticket, result, &self.node, self.clock.now())
+                }
+                Output::Event(event) if event.needs_operator() => log::alert(&event),
                 Output::Event(event) => log::event(&event),
             }
         }

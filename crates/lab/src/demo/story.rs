@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use console::style;
+use driftnet_node::shore::{Deed, Group, Verdict};
 
 use crate::{
     director::Knowledge,
@@ -49,6 +50,19 @@ fn deed(event: &Happening) -> Option<String> {
     Some(match event {
         Happening::Publish { version, delta, .. } => {
             format!("Shore publishes version {version}, a {delta} delta")
+        }
+        Happening::Rollout { version, .. } => format!("The operator leaves version {version} to shore"),
+        Happening::Audit { version, deed: Deed::Judged { finding, .. } } => {
+            let Group { boats, down, score, baseline } = finding.evidence.staged;
+            let (score, baseline) = (score?, baseline?);
+            let verdict = match finding.verdict {
+                Verdict::Healthy => "healthy",
+                Verdict::Sick => "sick",
+                Verdict::NotEnoughEvidence(_) => return None,
+            };
+            format!(
+                "Version {version} is {verdict}: {down} of {boats} boats down, score {score} (was {baseline})"
+            )
         }
         Happening::Stage { version, percent, includes } => {
             format!("Shore approves version {version} for {percent}% of the fleet: {} boats", includes.len())

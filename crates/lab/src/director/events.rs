@@ -1,16 +1,21 @@
 //! When the scenario's events are due, and what each does.
 
 use anyhow::{Context, Result, ensure};
+use driftnet_node::shore::Plan;
 
 use super::{Director, Fleet};
 use crate::{
     history::{Happening, Life},
-    scenario::{Action, Boats, SHORE, Selector, Station, Trigger, Version, When},
-    units::{MILLISECOND, Micros, Size},
+    scenario::{Action, Boats, Publish, SHORE, Selector, Station, Trigger, Version, When},
+    sickness::{Sickness, WELL},
+    units::{MILLISECOND, Micros, SECOND, Span},
 };
 
 /// How often a `when` is looked at: a few frames' airtime, in which a boat gains next to nothing.
 const WHEN_EVERY: Micros = 20 * MILLISECOND;
+
+/// The longest that an event waits for shore to name the canaries. Shore gives up on a stage sooner.
+const STAGE_PATIENCE: Micros = 40 * SECOND;
 
 /// How far one of the scenario's events has come.
 #[derive(Clone, Default)]
@@ -32,6 +37,9 @@ impl Director<'_> {
                 Trigger::When(when) => self.is_met(index, when, fleet),
                 _ => self.due_at(index).is_some_and(|at| at <= now),
             };
+            if due && event.names_canaries() && self.is_staging(now) {
+                break;
+            }
             if due {
                 any = true;
                 now = fleet.now(now);
@@ -44,13 +52,19 @@ impl Director<'_> {
         any
     }
 
+    pub(super) fn is_staging(&self, now: Micros) -> bool {
+        self.staging_since.is_some_and(|since| now < since + STAGE_PATIENCE)
+    }
+
     pub(super) fn next_due(&self, now: Micros) -> Micros {
         let waiting = (0..self.events.len()).filter(|&index| self.events[index].fired.is_none());
         let times = waiting.filter_map(|index| match &self.scenario.events[index].trigger {
             Trigger::When(when) => {
                 self.knowledge.releases.contains_key(&when.version).then_some(now + WHEN_EVERY)
             }
-            _ => self.due_at(index),
+            _ => self
+                .due_at(index)
+                .map(|at| if at <= now && self.is_staging(now) { now + WHEN_EVERY } else { at }),
         });
         times.min().unwrap_or(Micros::MAX)
     }
@@ -92,10 +106,13 @@ impl Director<'_> {
             (None, _) => self.scenario.chart.boats().collect(),
         };
         let event = match *action {
-            Action::Publish { version, delta, base, starts } => {
-                return self.publish(now, version, delta, base, starts.unwrap_or(true), fleet);
+            Action::Publish(ref release) => return self.publish(now, index, release, fleet),
+            Action::Stage { version, percent } => {
+                return fleet.stage(version, percent).map(|()| self.staging_since = Some(now));
             }
-            Action::Stage { version, percent } => return self.stage(now, version, percent, fleet),
+            Action::Rollout { version, ref stages, soak } => {
+                return self.rollout(now, version, stages, soak, fleet);
+            }
             Action::Rollback { version, ref via } => {
                 let shore = Boats(vec![Selector::Name("shore".into())]);
                 let via = self.select(index, via.as_ref().unwrap_or(&shore), fleet);
@@ -138,12 +155,15 @@ impl Director<'_> {
     fn publish(
         &mut self,
         now: Micros,
-        version: Version,
-        delta: Size,
-        base: Option<Version>,
-        starts: bool,
+        index: usize,
+        release: &Publish,
         fleet: &mut impl Fleet,
     ) -> Result<()> {
+        let Publish { version, delta, base, starts, health, ref sick, sick_after } = *release;
+        let sick = self.select(index, sick.as_ref().unwrap_or(&Boats(vec![Selector::All])), fleet);
+        let (health, after) = (health.map_or(WELL, |health| health.0), sick_after.map_or(0, |after| after.0));
+        fleet.sicken(version, Sickness { health, boats: sick.into_iter().collect(), after })?;
+        let starts = starts.unwrap_or(true);
         let base = base.unwrap_or_else(|| self.knowledge.newest_live());
         let model = self.models.get(&base).with_context(|| format!("version {base} is not published yet"))?;
         let model = model.changed(self.scenario.seed, version, delta.0);
@@ -159,10 +179,22 @@ impl Director<'_> {
         Ok(())
     }
 
-    fn stage(&mut self, now: Micros, version: Version, percent: f64, fleet: &mut impl Fleet) -> Result<()> {
-        let boats = fleet.stage(version, percent)?;
-        let includes = boats.into_iter().map(|boat| self.scenario.chart.name(boat).to_owned()).collect();
-        self.record(now, SHORE, Happening::Stage { version, percent, includes });
+    fn rollout(
+        &mut self,
+        now: Micros,
+        version: Version,
+        stages: &Option<Vec<f64>>,
+        soak: Option<Span>,
+        fleet: &mut impl Fleet,
+    ) -> Result<()> {
+        let mut plan = Plan::default();
+        plan.stages = stages.clone().unwrap_or(plan.stages);
+        let soak = soak.unwrap_or(Span(u64::from(plan.watch.soak_s) * SECOND));
+        plan.watch.soak_s = (soak.0 / SECOND).try_into()?;
+        let stages = plan.stages.clone();
+        fleet.rollout(version, plan)?;
+        self.staging_since = Some(now);
+        self.record(now, SHORE, Happening::Rollout { version, stages, soak });
         Ok(())
     }
 

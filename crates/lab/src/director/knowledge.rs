@@ -5,6 +5,8 @@ use std::{
     fmt,
 };
 
+use driftnet_node::shore::{Deed, Doubt, Verdict};
+
 use crate::{
     history::{Happening, Life},
     scenario::{Chart, FACTORY, SHORE, Station, Version},
@@ -15,6 +17,10 @@ pub(crate) struct Knowledge {
     pub releases: BTreeMap<Version, Release>,
     /// Each rolled-back version, and the stations that its rollback was handed to.
     pub rollbacks: BTreeMap<Version, Vec<Station>>,
+    /// The version whose rollout has been ordered and has not ended.
+    pub rollout: Option<Version>,
+    /// Whether shore has a version that looks sick, and is about to roll it back.
+    pub confirming: bool,
 }
 
 #[derive(Clone, Default)]
@@ -44,7 +50,13 @@ impl State {
 impl Knowledge {
     pub fn new(chart: &Chart) -> Self {
         let stations = vec![State::default(); chart.stations().len()];
-        Self { stations, releases: BTreeMap::new(), rollbacks: BTreeMap::new() }
+        Self {
+            stations,
+            releases: BTreeMap::new(),
+            rollbacks: BTreeMap::new(),
+            rollout: None,
+            confirming: false,
+        }
     }
 
     pub fn note(&mut self, chart: &Chart, station: Station, event: &Happening) {
@@ -63,6 +75,13 @@ impl Knowledge {
             Happening::Rollback { version, ref via } => {
                 self.rollbacks.entry(version).or_default().extend(chart.find(via));
             }
+            Happening::Rollout { version, .. } => self.rollout = Some(version),
+            Happening::Audit { version, ref deed } => {
+                self.rollout.take_if(|rollout| *rollout == version && matches!(deed, Deed::Ended(_)));
+                let confirming = Verdict::NotEnoughEvidence(Doubt::Confirming);
+                self.confirming =
+                    matches!(deed, Deed::Judged { finding, .. } if finding.verdict == confirming);
+            }
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),
             Happening::HeardRollback { version } => _ = state.rollbacks.insert(version),
             Happening::Delivered { version } => _ = state.holds.insert(version),
@@ -72,6 +91,13 @@ impl Knowledge {
         if !state.life.is_up() {
             state.running = None;
         }
+    }
+
+    /// Shore names the boats of every stage again at each start.
+    pub fn is_repeat(&self, event: &Happening) -> bool {
+        let Happening::Stage { version, percent, includes } = event else { return false };
+        let mut stages = self.releases.get(version).into_iter().flat_map(|release| &release.stages);
+        stages.any(|(earlier, boats)| earlier == percent && boats.len() == includes.len())
     }
 
     /// Published versions that nobody has signed a rollback for, oldest first.

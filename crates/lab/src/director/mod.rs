@@ -9,6 +9,7 @@ mod settled;
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use driftnet_node::shore::Plan;
 
 use self::events::Progress;
 pub(crate) use self::knowledge::Knowledge;
@@ -19,6 +20,7 @@ use crate::{
     report::{Ending, Report},
     scenario::{FACTORY, SHORE, Scenario, Station, Version},
     seed::{Dice, dice},
+    sickness::Sickness,
     units::{Micros, SECOND},
 };
 
@@ -44,8 +46,14 @@ pub trait Fleet {
     /// Signs a release at shore. Unless it `starts`, the detector must fail to load it.
     fn publish(&mut self, version: Version, base: Version, model: &Model, starts: bool) -> Result<()>;
 
-    /// Signs a stage at shore, and returns the boats that it includes.
-    fn stage(&mut self, version: Version, percent: f64) -> Result<Vec<Station>>;
+    /// Says what a version that is about to be published does to the boats' health.
+    fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()>;
+
+    /// Orders shore to sign a stage. Shore itself says whom that includes.
+    fn stage(&mut self, version: Version, percent: f64) -> Result<()>;
+
+    /// Orders shore to walk these stages by itself.
+    fn rollout(&mut self, version: Version, plan: Plan) -> Result<()>;
 
     /// Signs a rollback, and hands it to that station alone.
     fn rollback(&mut self, version: Version, via: Station) -> Result<()>;
@@ -69,6 +77,8 @@ pub struct Director<'a> {
     /// In step with the scenario's events.
     events: Vec<Progress>,
     refusals: Vec<String>,
+    /// When a stage was last ordered, until shore has signed it.
+    staging_since: Option<Micros>,
     dice: Dice,
     hops: Option<usize>,
     next_review: Micros,
@@ -93,6 +103,7 @@ impl<'a> Director<'a> {
             knowledge: Knowledge::new(&scenario.chart),
             events: vec![Progress::default(); scenario.events.len()],
             refusals: Vec::new(),
+            staging_since: None,
             dice: dice(scenario.seed, "selectors", 0),
             hops: None,
             next_review: 0,
@@ -110,6 +121,17 @@ impl<'a> Director<'a> {
 
     /// Adds a line to the history. Lines may come a little late, but each station's must come in order.
     pub fn record(&mut self, at: Micros, station: Station, event: Happening) {
+        match event {
+            _ if self.knowledge.is_repeat(&event) => return,
+            Happening::Stage { .. } => self.staging_since = None,
+            Happening::HeardRollback { version }
+                if station == SHORE && !self.knowledge.rollbacks.contains_key(&version) =>
+            {
+                let via = self.scenario.chart.name(SHORE).to_owned();
+                self.record(at, SHORE, Happening::Rollback { version, via });
+            }
+            _ => {}
+        }
         self.knowledge.note(&self.scenario.chart, station, &event);
         let boat = self.scenario.chart.name(station).to_owned();
         self.history.push(Line { t: self.since_zero(at), boat, event });
@@ -125,7 +147,9 @@ impl<'a> Director<'a> {
         }
         let quiet_since =
             self.settled_since.zip(self.last_event()).map(|(settled, event)| settled.max(event));
-        let end = quiet_since.map_or(limit, |since| limit.min(since + self.scenario.settled_for.0));
+        let quiet_since =
+            quiet_since.filter(|_| self.knowledge.rollout.is_none() && !self.knowledge.confirming);
+        let end = quiet_since.map_or(limit, |since| limit.min(since + self.scenario.settling_time()));
         (now < end).then(|| self.next_due(now).min(self.next_review).min(end))
     }
 
@@ -167,7 +191,8 @@ impl<'a> Director<'a> {
         // Boats may hold a whole delta between them though none has all of it. Then it can still reach them.
         let hold = review.stranded.iter().map(|&(boat, version)| fleet.holds(boat, version)).sum();
         let still_gaining = hold > std::mem::replace(&mut self.stranded_hold, hold);
-        self.settled_since = (review.settled && !still_gaining).then(|| self.settled_since.unwrap_or(now));
+        self.settled_since = (review.settled && !still_gaining && !self.is_staging(now))
+            .then(|| self.settled_since.unwrap_or(now));
     }
 
     pub(crate) fn since_zero(&self, at: Micros) -> f64 {

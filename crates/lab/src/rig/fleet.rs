@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use driftnet_node::shore::Plan;
 use driftnet_release::{Content, Trust};
 
 use super::{
@@ -21,6 +22,7 @@ use crate::{
     model::Model,
     radio::Medium,
     scenario::{SHORE, Scenario, Station, Version},
+    sickness::Sickness,
     units::{MINUTE, Micros},
 };
 
@@ -96,7 +98,10 @@ impl<'a> Processes<'a> {
         // Before the log is read, so that its last words are in it.
         let exit = daemon.exited()?;
         while let Some(Entry { time_us, said }) = daemon.next_entry()? {
-            if let Some(event) = said.happening() {
+            if let Some(event) = said.happening(&self.scenario.chart) {
+                if let Happening::HeardRollback { version } = event {
+                    self.audit.roll_back(version);
+                }
                 self.audit.note(wall.moment(time_us), station, &event);
                 self.news.push((wall.moment(time_us), station, event));
             }
@@ -153,9 +158,18 @@ impl Fleet for Processes<'_> {
         self.operator.import(&parcel, SHORE)
     }
 
-    fn stage(&mut self, version: Version, percent: f64) -> Result<Vec<Station>> {
+    fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()> {
+        self.operator.sicken(version, &sickness)
+    }
+
+    fn stage(&mut self, version: Version, percent: f64) -> Result<()> {
         self.reach(SHORE)?;
         self.operator.stage(version, percent)
+    }
+
+    fn rollout(&mut self, version: Version, plan: Plan) -> Result<()> {
+        self.reach(SHORE)?;
+        self.operator.rollout(version, &plan)
     }
 
     fn rollback(&mut self, version: Version, via: Station) -> Result<()> {

@@ -8,7 +8,7 @@ use nix::sys::{
     statvfs::statvfs,
 };
 
-use crate::scenario::{Action, Scenario};
+use crate::scenario::{Action, Publish, Scenario};
 
 /// A station's keys, log and folders, and the room that its store reserves for records.
 const STATION_OVERHEAD: u64 = 2_000_000;
@@ -37,7 +37,10 @@ fn space(scenario: &Scenario) -> f64 {
     let mut staged = BTreeMap::new();
     for event in &scenario.events {
         match event.action {
-            Action::Publish { version, .. } => _ = staged.insert(version, 0),
+            Action::Publish(Publish { version, .. }) => _ = staged.insert(version, 0),
+            Action::Rollout { version, .. } => {
+                _ = staged.insert(version, scenario.chart.boats().len() as u64)
+            }
             Action::Stage { version, percent } => {
                 let included = (boats as f64 * percent / 100.0).ceil() as u64;
                 staged.entry(version).and_modify(|most| *most = included.max(*most));

@@ -11,7 +11,12 @@ use std::{
 use driftnet_node::Event;
 use serde::{Deserialize, Serialize};
 
-use crate::{history::Happening, scenario::Version, units::Micros, witness};
+use crate::{
+    history::Happening,
+    scenario::{Chart, Version},
+    units::Micros,
+    witness,
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
@@ -35,11 +40,11 @@ pub enum Said {
 }
 
 impl Said {
-    pub fn happening(self) -> Option<Happening> {
+    pub fn happening(self, chart: &Chart) -> Option<Happening> {
         match self {
             Self::Started | Self::Loading { .. } => None,
             Self::Running { version, hash } => Some(Happening::Running { version, hash }),
-            Self::Node(event) => witness::happening(&event),
+            Self::Node(event) => witness::happening(&event, chart),
         }
     }
 }

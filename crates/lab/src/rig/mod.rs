@@ -3,13 +3,14 @@
 //!
 //! - `operator`, `daemon`, `fleet`: set the stations up and command them, as a person would.
 //! - `radio`: carries their datagrams over loopback.
-//! - `log`, `stand_in`, `audit`: find out what they did.
+//! - `log`, `stand_in`, `health`, `audit`: find out what they did.
 
 mod audit;
 mod binary;
 mod clock;
 mod daemon;
 mod fleet;
+mod health;
 mod host;
 mod log;
 mod operator;
@@ -32,6 +33,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::{fleet::Processes, operator::Operator};
 pub use self::{
+    health::Health,
     radio::Lag,
     stand_in::StandIn,
     usage::{RigFigures, Usage},
@@ -39,7 +41,7 @@ pub use self::{
 use crate::{
     director::{Director, Fleet, Outcome},
     history::Life,
-    scenario::{Action, FACTORY, Scenario, Station, Version},
+    scenario::{FACTORY, Publish, Scenario, Station, Version},
     units::{MILLISECOND, Micros, SECOND},
 };
 
@@ -128,11 +130,7 @@ pub fn watch(
 /// Packing 600 MB takes seconds, which would put off the events at time zero. Later releases are packed when
 /// they are due, because only then is their base known.
 fn prepare_first_release(scenario: &Scenario, director: &Director, fleet: &mut Processes) {
-    let first = scenario.events.iter().find_map(|event| match event.action {
-        Action::Publish { version, delta, .. } => Some((version, delta)),
-        _ => None,
-    });
-    if let Some((version, delta)) = first {
+    if let Some(&Publish { version, delta, .. }) = scenario.releases().next() {
         // If shore refuses it will do so again when the event is due, and that goes in the report.
         let _ = fleet.prepare(version, FACTORY, &director.factory().changed(scenario.seed, version, delta.0));
     }

@@ -10,15 +10,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use driftnet::{Group, ParcelReader};
-use driftnet_node::Bundle;
+use driftnet_node::{Bundle, shore::Plan};
 use driftnet_release::{Direct, FrameKey, Trust};
 use driftnet_store::{RealDisk, Store};
-use serde::Deserialize;
 
-use super::radio::Antennas;
+use super::{health, radio::Antennas};
 use crate::{
     model::{MODEL_FILE, Model},
     scenario::{Chart, RadioKind, SHORE, Scenario, Station, Version},
+    sickness::Sickness,
 };
 
 const FLEET: &str = "fleet";
@@ -91,7 +91,15 @@ impl<'a> Operator<'a> {
                 format = "json"
             };
             if station != SHORE {
-                config.insert("detector".into(), toml::toml!(activate = activate).into());
+                let (lab, root) = (activate[0].clone(), self.root.display().to_string());
+                let health = vec![lab, "health".into(), root, station.to_string()];
+                let every = format!("{}us", scenario.fleet.sample_every.0);
+                let detector = toml::toml! {
+                    activate = activate
+                    health = health
+                    health_every = every
+                };
+                config.insert("detector".into(), detector.into());
             }
             fs::write(self.root.join(self.config(station)), config.to_string())?;
         }
@@ -135,16 +143,18 @@ impl<'a> Operator<'a> {
         self.run_at(station, &["import", name]).map(drop)
     }
 
-    pub fn stage(&self, version: Version, percent: f64) -> Result<Vec<Station>> {
-        #[derive(Deserialize)]
-        struct Staged {
-            boats: Vec<String>,
-        }
-        let (version, percent) = (version.to_string(), percent.to_string());
-        let json = self.run_at(SHORE, &["stage", &version, "--percent", &percent, "--json"])?;
-        let Staged { boats } = serde_json::from_slice(&json)?;
-        let find = |name: &String| self.chart.find(name).with_context(|| format!("{name} is no boat"));
-        boats.iter().map(find).collect()
+    pub fn sicken(&self, version: Version, sickness: &Sickness) -> Result<()> {
+        health::sicken(&self.root, version, sickness)
+    }
+
+    pub fn stage(&self, version: Version, percent: f64) -> Result<()> {
+        self.run_at(SHORE, &["stage", &version.to_string(), "--percent", &percent.to_string()]).map(drop)
+    }
+
+    pub fn rollout(&self, version: Version, plan: &Plan) -> Result<()> {
+        let stages = plan.stages.iter().map(f64::to_string).collect::<Vec<_>>().join(",");
+        let soak = format!("{}s", plan.watch.soak_s);
+        self.run_at(SHORE, &["rollout", &version.to_string(), "--stages", &stages, "--soak", &soak]).map(drop)
     }
 
     /// Signs a rollback of a release that `signer` knows. Nobody hears of it until the parcel is imported.

@@ -15,11 +15,12 @@ use anyhow::{Context, Result};
 
 use super::{
     clock::wall_clock,
+    health,
     log::{Entry, Said},
 };
 use crate::{
     model::MODEL_FILE,
-    scenario::{Action, Scenario, Version},
+    scenario::{Scenario, Version},
 };
 
 #[derive(clap::Args)]
@@ -36,10 +37,8 @@ pub struct StandIn {
 impl StandIn {
     pub(super) fn command_line(scenario: &Scenario) -> Result<Vec<String>> {
         let lab = env::current_exe()?.to_str().context("the lab's path is not UTF-8; move it")?.to_owned();
-        let refusals = scenario.events.iter().filter_map(|event| match event.action {
-            Action::Publish { version, starts: Some(false), .. } => Some(format!("--refuse={version}")),
-            _ => None,
-        });
+        let duds = scenario.releases().filter(|release| release.starts == Some(false));
+        let refusals = duds.map(|release| format!("--refuse={}", release.version));
         Ok([lab, "stand-in".into()].into_iter().chain(refusals).collect())
     }
 
@@ -53,6 +52,7 @@ impl StandIn {
         // A model that is not there is no better than a wrong one, and the checker should hear of both.
         let hash =
             hash_file(&self.model.join(MODEL_FILE)).unwrap_or_else(|error| format!("unreadable: {error}"));
+        health::note_loaded(version)?;
         say(Said::Running { version, hash })?;
         Ok(true)
     }

@@ -2,25 +2,12 @@
 
 use serde::Deserialize;
 
-use super::{Boats, Point, Version};
+use super::{Boats, Point, Selector, Version};
 use crate::units::{Share, Size, Span};
 
 /// The contract's events that the lab cannot run yet.
-pub(super) const UNSUPPORTED_EVENTS: [&str; 10] = [
-    "rollout",
-    "power-cut",
-    "snapshot",
-    "restore",
-    "wipe",
-    "rot",
-    "fill-disk",
-    "free-disk",
-    "skew",
-    "hostile",
-];
-
-/// The contract's keys of `publish` that the lab cannot run yet.
-pub(super) const UNSUPPORTED_PUBLISH_KEYS: [&str; 3] = ["health", "sick", "sick_after"];
+pub(super) const UNSUPPORTED_EVENTS: [&str; 9] =
+    ["power-cut", "snapshot", "restore", "wipe", "rot", "fill-disk", "free-disk", "skew", "hostile"];
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Event {
@@ -50,7 +37,8 @@ pub struct When {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
 pub enum Action {
-    Publish { version: Version, delta: Size, base: Option<Version>, starts: Option<bool> },
+    Publish(Publish),
+    Rollout { version: Version, stages: Option<Vec<f64>>, soak: Option<Span> },
     Stage { version: Version, percent: f64 },
     Rollback { version: Version, via: Option<Boats> },
     Cut { boats: Boats },
@@ -63,11 +51,31 @@ pub enum Action {
     Resume { boats: Boats },
 }
 
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Publish {
+    pub version: Version,
+    pub delta: Size,
+    pub base: Option<Version>,
+    pub starts: Option<bool>,
+    pub health: Option<Share>,
+    pub sick: Option<Boats>,
+    pub sick_after: Option<Span>,
+}
+
+impl Event {
+    /// Whether it cannot choose its boats before a stage has named the canaries.
+    pub fn names_canaries(&self) -> bool {
+        let via = if let Action::Rollback { via, .. } = &self.action { via.as_ref() } else { None };
+        self.action.boats().or(via).is_some_and(|boats| boats.0.contains(&Selector::Canaries))
+    }
+}
+
 impl Action {
     /// Its own `boats` key, if it has one.
     pub fn boats(&self) -> Option<&Boats> {
         match self {
-            Self::Publish { .. } | Self::Stage { .. } | Self::Rollback { .. } => None,
+            Self::Publish(_) | Self::Rollout { .. } | Self::Stage { .. } | Self::Rollback { .. } => None,
             Self::Heal { boats } | Self::Radio { boats, .. } => boats.as_ref(),
             Self::Cut { boats }
             | Self::Move { boats, .. }

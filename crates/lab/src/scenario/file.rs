@@ -10,9 +10,10 @@ use toml::{
 };
 
 use super::{
-    Action, Boats, Chart, Event, FACTORY, Scenario, Selector, Trigger, Version,
-    event::{UNSUPPORTED_EVENTS, UNSUPPORTED_PUBLISH_KEYS},
+    Action, Boats, Chart, Event, FACTORY, Publish, Scenario, Selector, Trigger, Version,
+    event::UNSUPPORTED_EVENTS,
 };
+use crate::units::SECOND;
 
 impl Scenario {
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
@@ -46,6 +47,7 @@ impl Scenario {
         {
             ensure!((0.0..1e6).contains(&value), "{key} must be at least zero and under a million");
         }
+        ensure!(fleet.sample_every.0 >= SECOND, "fleet.sample_every must be a second or more");
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event, &self.events[..index]).with_context(|| format!("event {}", index + 1))?;
         }
@@ -58,7 +60,8 @@ impl Scenario {
             self.check_boats(&when.boats, earlier)?;
         }
         match &event.action {
-            &Action::Publish { version, delta, base, .. } => {
+            &Action::Publish(Publish { version, delta, base, ref sick, .. }) => {
+                sick.iter().try_for_each(|sick| self.check_boats(sick, earlier))?;
                 ensure!(version > FACTORY, "version {FACTORY} is the factory's: publish a higher one");
                 ensure!(!publishes(earlier, version), "version {version} is published twice");
                 ensure!(
@@ -70,6 +73,16 @@ impl Scenario {
             &Action::Stage { version, percent } => {
                 ensure!((0.0..=100.0).contains(&percent), "percent must be from 0 to 100");
                 self.check_version(version)
+            }
+            Action::Rollout { version, stages, soak } => {
+                let sound = |stages: &Vec<f64>| {
+                    stages.is_sorted_by(|a, b| a < b)
+                        && stages.first() > Some(&0.0)
+                        && stages.last() <= Some(&100.0)
+                };
+                ensure!(stages.as_ref().is_none_or(sound), "stages must rise, from above 0 to at most 100");
+                ensure!(soak.is_none_or(|soak| soak.0 >= SECOND), "soak must be a second or more");
+                self.check_version(*version)
             }
             Action::Rollback { version, via } => {
                 self.check_version(*version)?;
@@ -105,7 +118,9 @@ impl Scenario {
 }
 
 fn publishes(events: &[Event], wanted: Version) -> bool {
-    events.iter().any(|event| matches!(event.action, Action::Publish { version, .. } if version == wanted))
+    events
+        .iter()
+        .any(|event| matches!(event.action, Action::Publish(Publish { version, .. }) if version == wanted))
 }
 
 fn deserialize(text: &str) -> Result<Scenario> {
@@ -134,10 +149,6 @@ fn nest<'a>(event: &Spanned<DeValue<'a>>, text: &str) -> Result<Spanned<DeValue<
     let name = action.get_ref().as_str().with_context(|| format!("line {line}: `do` must be a string"))?;
 
     ensure!(!UNSUPPORTED_EVENTS.contains(&name), "line {line}: the lab cannot run `{name}` yet");
-    for key in keys.keys().filter(|_| name == "publish") {
-        let (line, key) = (line_of(key.span().start), key.get_ref().as_ref());
-        ensure!(!UNSUPPORTED_PUBLISH_KEYS.contains(&key), "line {line}: the lab cannot run `{key}` yet");
-    }
     let trigger: DeTable = ["at", "when", "after"].iter().filter_map(|&key| keys.remove_entry(key)).collect();
     ensure!(trigger.len() == 1, "line {header}: the event needs exactly one of `at`, `when` and `after`");
 

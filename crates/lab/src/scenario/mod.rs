@@ -10,11 +10,11 @@ use std::path::PathBuf;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
-pub use event::{Action, Event, Trigger, When};
+pub use event::{Action, Event, Publish, Trigger, When};
 pub use file::Override;
 pub use selector::{Boats, Selector};
 
-use crate::units::{BitRate, ByteRate, MILLISECOND, MINUTE, Share, Size, Span};
+use crate::units::{BitRate, ByteRate, MILLISECOND, MINUTE, Micros, SECOND, Share, Size, Span};
 
 /// A model's number, as scenarios, histories and reports write it.
 pub type Version = u32;
@@ -49,9 +49,21 @@ pub struct Scenario {
 impl Scenario {
     /// The sum of the `delta` sizes: one copy, when the air is counted.
     pub fn total_delta(&self) -> u64 {
-        let delta =
-            |event: &Event| if let Action::Publish { delta, .. } = event.action { delta.0 } else { 0 };
-        self.events.iter().map(delta).sum()
+        self.releases().map(|release| release.delta.0).sum()
+    }
+
+    /// In file order.
+    pub fn releases(&self) -> impl Iterator<Item = &Publish> {
+        self.events.iter().filter_map(|event| match &event.action {
+            Action::Publish(release) => Some(release),
+            _ => None,
+        })
+    }
+
+    /// How long the fleet must stay settled for the run to end. A sickness must have time to show.
+    pub fn settling_time(&self) -> Micros {
+        let delays = self.releases().filter_map(|release| release.sick_after);
+        self.settled_for.0 + delays.map(|delay| delay.0).max().unwrap_or(0)
     }
 }
 
@@ -67,6 +79,9 @@ pub struct FleetSettings {
     /// Ranges an hour.
     #[serde(default)]
     pub drift: f64,
+    /// How often each boat runs its `health` command.
+    #[serde(default = "default_sample_every")]
+    pub sample_every: Span,
 }
 
 fn default_seed() -> u64 {
@@ -79,6 +94,10 @@ fn default_warm_up() -> Span {
 
 fn default_settled_for() -> Span {
     Span(MINUTE)
+}
+
+fn default_sample_every() -> Span {
+    Span(10 * SECOND)
 }
 
 fn default_disk() -> ByteRate {

@@ -1,7 +1,7 @@
 //! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_node::{Bundle, Event, Frame, Output, Settings, Time};
+use driftnet_node::{Bundle, Event, Frame, Output, Role, Settings, Time, shore::Order};
 use driftnet_release::{BoatId, Version};
 use driftnet_store::Done;
 use rand::RngExt;
@@ -27,6 +27,7 @@ use crate::{
     history::{Happening, Life},
     scenario::{Scenario, Station},
     seed::{Dice, dice},
+    sickness,
     units::Micros,
     witness,
 };
@@ -34,13 +35,20 @@ use crate::{
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
 const SOCKET_BUFFER: usize = 92;
 
+#[derive(Clone)]
+pub(super) enum Errand {
+    Submit(Bundle),
+    Order(Order),
+}
+
 pub(super) struct Boat {
     pub station: Station,
     /// What it sent, and its lines for the history, since they were last taken.
     pub sent: Vec<Outgoing>,
     pub lines: Vec<(Micros, Happening)>,
-    /// Why it turned bundles down: other records reached it between their signing and their turn.
+    /// Why it turned errands down: other records reached it between their signing and their turn.
     pub refusals: Vec<String>,
+    role: Role,
     now: Micros,
     clock: Clock,
     disk: Arc<MemoryDisk>,
@@ -52,19 +60,23 @@ pub(super) struct Boat {
     /// In all its pauses that have ended.
     paused_for: Micros,
     /// From the operator, who waits for each to be confirmed and tries again after a restart.
-    bundles: VecDeque<Bundle>,
+    errands: VecDeque<Errand>,
     seeds: Dice,
+    /// When the detector first loaded each version, and the noise in its scores.
+    loaded_at: BTreeMap<u32, Micros>,
+    noise: Dice,
 }
 
 impl Boat {
     /// It is down until it is started.
-    pub fn new(scenario: &Scenario, station: Station, disk: MemoryDisk) -> Self {
+    pub fn new(scenario: &Scenario, station: Station, role: Role, disk: MemoryDisk) -> Self {
         let disk = Arc::new(disk);
         Self {
             station,
             sent: Vec::new(),
             lines: Vec::new(),
             refusals: Vec::new(),
+            role,
             now: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             audit: Audit::new(disk.clone()),
@@ -73,7 +85,9 @@ impl Boat {
             timer: None,
             paused_at: None,
             paused_for: 0,
-            bundles: VecDeque::new(),
+            errands: VecDeque::new(),
+            loaded_at: BTreeMap::new(),
+            noise: dice(scenario.seed, "health", station as u64),
             seeds: dice(scenario.seed, "node", station as u64),
         }
     }
@@ -89,8 +103,8 @@ impl Boat {
         }
     }
 
-    pub fn hand_over(&mut self, bundle: Bundle) {
-        self.bundles.push_back(bundle);
+    pub fn hand_over(&mut self, errand: Errand) {
+        self.errands.push_back(errand);
     }
 
     pub fn holds(&self, version: Version) -> f64 {
@@ -145,6 +159,7 @@ impl Boat {
             key: key(world.seed, self.station),
             frame_key,
             radio: world.radio,
+            role: self.role.clone(),
             seed: self.seeds.random(),
         };
         match Daemon::start(settings, &self.disk, self.time(), world) {
@@ -178,6 +193,9 @@ impl Boat {
                     daemon.node.handle_done(self.time(), done);
                 }
                 Some(Work::Detector { hook, ok, line }) => {
+                    if let Some(Happening::Running { version, .. }) = line {
+                        self.loaded_at.entry(version).or_insert(self.now);
+                    }
                     self.note(line);
                     daemon.node.handle_detector(self.time(), hook, ok);
                 }
@@ -199,13 +217,17 @@ impl Boat {
                 Output::Job(job) => daemon.queue(self.awake(), job),
                 Output::Detector(call) => daemon.call_detector(self.awake(), call, world),
                 Output::AbortDetector => daemon.abort_detector(),
-                Output::Submitted { result, .. } => {
-                    self.refusals.extend(result.err());
-                    self.bundles.pop_front();
-                    daemon.submitting = false;
-                    self.submit(daemon);
+                Output::Sample(call) => {
+                    daemon.node.handle_sample(self.time(), Some(self.score(call.version, world)))
                 }
-                Output::Event(event) => self.witness(&event, daemon),
+                Output::Submitted { ticket, result } => {
+                    if daemon.errand.take_if(|errand| *errand == ticket).is_some() {
+                        self.refusals.extend(result.err());
+                        self.errands.pop_front();
+                        self.submit(daemon);
+                    }
+                }
+                Output::Event(event) => self.witness(&event, daemon, world),
             }
         }
         let deadline = daemon.node.poll_timeout();
@@ -224,20 +246,28 @@ impl Boat {
     }
 
     fn submit(&mut self, daemon: &mut Daemon) {
-        while let Some(bundle) = self.bundles.front().filter(|_| !daemon.submitting) {
+        while let Some(errand) = self.errands.front().filter(|_| daemon.errand.is_none()) {
             let ledger = daemon.node.ledger();
-            if bundle.records.iter().all(|record| ledger.record(record.id.into()).is_some()) {
-                self.bundles.pop_front();
-            } else {
-                daemon.node.submit(self.time(), bundle.clone());
-                daemon.submitting = true;
+            match errand.clone() {
+                Errand::Submit(bundle)
+                    if bundle.records.iter().all(|record| ledger.record(record.id.into()).is_some()) =>
+                {
+                    self.errands.pop_front();
+                }
+                Errand::Submit(bundle) => daemon.errand = Some(daemon.node.submit(self.time(), bundle)),
+                Errand::Order(order) => daemon.errand = Some(daemon.node.order(self.time(), order)),
             }
         }
     }
 
-    fn witness(&mut self, event: &Event, daemon: &Daemon) {
+    fn score(&mut self, version: Version, world: &World) -> f64 {
+        let loaded_for = self.loaded_at.get(&version.0).map_or(0, |at| self.now - at);
+        sickness::score(world.sicknesses.get(&version), self.station, loaded_for, &mut self.noise)
+    }
+
+    fn witness(&mut self, event: &Event, daemon: &Daemon, world: &World) {
         let finding = self.audit.event(self.disk_time(), daemon.node.ledger(), event);
-        self.note(witness::happening(event).into_iter().chain(finding));
+        self.note(witness::happening(event, &world.chart).into_iter().chain(finding));
     }
 
     fn note(&mut self, events: impl IntoIterator<Item = Happening>) {

@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
 
-use driftnet_node::{DetectorCall, Hook, Node, Settings, Time};
+use driftnet_node::{DetectorCall, Hook, Node, Settings, Ticket, Time};
 use driftnet_store::{CURRENT, Done, Job, Lane, Store, StoreError};
 
 use super::{disk::MemoryDisk, world::World};
@@ -12,8 +12,8 @@ use crate::{history::Happening, units::Micros};
 
 pub(super) struct Daemon {
     pub node: Node,
-    /// Whether the first of the operator's bundles has been submitted.
-    pub submitting: bool,
+    /// For the first of the operator's errands, once the node has it.
+    pub errand: Option<Ticket>,
     store: Store,
     disk: Arc<MemoryDisk>,
     /// Jobs that wait for their lane.
@@ -43,7 +43,7 @@ impl Daemon {
         let node = Node::new(settings, contents, now);
         Ok(Self {
             node,
-            submitting: false,
+            errand: None,
             store,
             disk: disk.clone(),
             queued: VecDeque::new(),

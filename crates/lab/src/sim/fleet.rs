@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use driftnet_release::{Part, Version};
+use driftnet_node::shore::{Order, Picks, Plan, Staging};
+use driftnet_release::{Part, Version, Watch};
 use driftnet_store::Store;
 use rayon::prelude::*;
 
 use super::{
-    boat::Boat,
+    boat::{Boat, Errand},
     disk::MemoryDisk,
     operator::Operator,
     packet::{Incoming, Outgoing, Packet},
@@ -20,6 +21,7 @@ use crate::{
     model::Model,
     radio::{Arrival, Medium, Radio},
     scenario::{SHORE, Scenario, Station},
+    sickness::Sickness,
     units::Micros,
 };
 
@@ -52,7 +54,7 @@ impl SimFleet {
 
         let stations = scenario.chart.stations();
         let boats = stations.clone().into_par_iter().map(|station| {
-            let mut boat = Boat::new(scenario, station, disk.fork());
+            let mut boat = Boat::new(scenario, station, operator.role(scenario, station), disk.fork());
             boat.set_life(0, Life::Down, Life::Awake, &world);
             boat
         });
@@ -140,19 +142,30 @@ impl Fleet for SimFleet {
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()),
         );
         self.world.duds.extend((!starts).then_some(version));
-        self.disturb(SHORE).0.hand_over(bundle);
+        self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }
 
-    fn stage(&mut self, version: u32, percent: f64) -> Result<Vec<Station>> {
-        let (included, bundle) = self.operator.stage(Version(version), percent)?;
-        self.disturb(SHORE).0.hand_over(bundle);
-        Ok(included)
+    fn sicken(&mut self, version: u32, sickness: Sickness) -> Result<()> {
+        self.world.sicknesses.insert(Version(version), sickness);
+        Ok(())
+    }
+
+    fn stage(&mut self, version: u32, percent: f64) -> Result<()> {
+        let staging =
+            Staging { version: Version(version), percent, watch: Watch::default(), picks: Picks::default() };
+        self.disturb(SHORE).0.hand_over(Errand::Order(Order::Stage(staging)));
+        Ok(())
+    }
+
+    fn rollout(&mut self, version: u32, plan: Plan) -> Result<()> {
+        self.disturb(SHORE).0.hand_over(Errand::Order(Order::Begin(Version(version), plan)));
+        Ok(())
     }
 
     fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
         let bundle = self.operator.rollback(Version(version), via)?;
-        self.disturb(via).0.hand_over(bundle);
+        self.disturb(via).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }
 

@@ -1,10 +1,10 @@
-//! The person with the keys: founds the fleet, and signs releases, stages and rollbacks.
+//! The person with the keys: founds the fleet, and signs releases and rollbacks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use driftnet_node::{
-    Bundle, Ledger, Radio,
+    self as node, Bundle, Ledger, Radio,
     shore::{self, Shore},
 };
 use driftnet_release::{
@@ -54,6 +54,15 @@ impl Operator {
         })
     }
 
+    /// What a station is provisioned to be. Shore's wall clock reads zero at each start.
+    pub fn role(&self, scenario: &Scenario, station: Station) -> node::Role {
+        if station == SHORE {
+            return node::Role::Shore { shore: self.shore.clone(), unix_s: 0 };
+        }
+        let sample_every = Some(Duration::from_micros(scenario.fleet.sample_every.0));
+        node::Role::Boat { sample_every }
+    }
+
     pub fn trust(&self) -> &Trust {
         self.ledger.trust()
     }
@@ -77,15 +86,6 @@ impl Operator {
         let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };
         self.models.insert(version, files);
         Ok((release, Bundle { chunks, ..self.for_shore(record) }))
-    }
-
-    /// Also returns the boats that the stage includes.
-    pub fn stage(&mut self, version: Version, percent: f64) -> Result<(Vec<Station>, Bundle)> {
-        let record = self.shore.stage(&self.ledger, version, percent)?;
-        let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
-        let included =
-            self.shore.roster(&self.ledger).boats.into_iter().filter(|boat| stage.includes(boat.id));
-        Ok((included.map(|boat| boat.id.0.into()).collect(), self.for_shore(record)))
     }
 
     pub fn rollback(&mut self, version: Version, via: Station) -> Result<Bundle> {

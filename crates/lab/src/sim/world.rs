@@ -12,8 +12,9 @@ use rand::RngExt;
 
 use super::math::SharedMath;
 use crate::{
-    scenario::{self, Scenario},
+    scenario::{self, Chart, Scenario},
     seed::dice,
+    sickness::Sickness,
     units::{Micros, SECOND},
     witness::Codewords,
 };
@@ -31,6 +32,9 @@ pub(super) struct World {
     pub load_time: Micros,
     /// The versions that the detector fails to load.
     pub duds: BTreeSet<Version>,
+    pub sicknesses: BTreeMap<Version, Sickness>,
+    /// For the names of boats.
+    pub chart: Chart,
     pub codewords: Codewords,
     /// Each published model's hash as the history gives it, by the hash of its index. Both cover every
     /// byte, but the index is made of block hashes, which are remembered across boats.
@@ -51,6 +55,8 @@ impl World {
             math: Arc::default(),
             load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,
             duds: BTreeSet::new(),
+            sicknesses: BTreeMap::new(),
+            chart: scenario.chart.clone(),
             codewords: Codewords::default(),
             hashes: BTreeMap::new(),
         }

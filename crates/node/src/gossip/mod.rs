@@ -11,7 +11,7 @@ mod replies;
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
-use driftnet_release::{BoatId, Content, Record, Verified};
+use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
 use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, replies::Replies};
 use crate::{
@@ -26,7 +26,7 @@ use crate::{
 const HELLO_PERIOD: Duration = seconds(4);
 /// In a crowd the period stretches, to keep hellos to this share of the air.
 const HELLO_SHARE: f64 = 0.005;
-const HELLO_SIZE: usize = 34;
+const HELLO_SIZE: usize = 39;
 
 /// Trickle's settings. The shortest interval is a few radio latencies; a guess.
 const SHORTEST: Duration = millis(200);
@@ -147,7 +147,8 @@ impl Gossip {
             .min(self.replies.deadline())
     }
 
-    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger) {
+    /// `bearing` shares the regular hello's frame.
+    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger, bearing: Message) {
         let hello = Message::Hello(ledger.digest());
         if self.trickle.poll(io) {
             self.news.retain(|&(_, until)| io.now < until);
@@ -158,7 +159,9 @@ impl Gossip {
         }
         if io.now >= self.hello_at {
             self.neighbours.forget_the_silent(io);
-            io.piggyback(hello);
+            // After a revocation a bearing hides its frame from boats that slept, so half the hellos go bare.
+            let bare = io.sealer.keyring.generation() > Generation::FOUNDING && io.rng.bool();
+            io.piggyback(&[hello, bearing][..if bare { 1 } else { 2 }]);
             let period = (io.radio.airtime(HELLO_SIZE) * io.degree).div_f64(HELLO_SHARE).max(HELLO_PERIOD);
             self.hello_at = io.between(period * 3 / 4, period * 5 / 4);
         }

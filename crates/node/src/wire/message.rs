@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId};
 use serde::{Deserialize, Serialize};
 
-use super::Ballot;
+use super::{Ballot, Batch, Bearing};
 
 /// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -103,6 +103,14 @@ pub enum Message {
         sender: BoatId,
         slot: u16,
         slots: u8,
+    },
+    /// With every `Hello` that is not part of an exchange of records.
+    Bearing(Bearing),
+    Reports(Batch),
+    /// `from`, I have your batch of this number.
+    Taken {
+        from: BoatId,
+        number: u16,
     },
 }
 

@@ -71,6 +71,7 @@ impl Bench {
                 key: Secret::from_seed([4; 32]),
                 frame_key: FrameKey([0; 32]),
                 radio,
+                role: driftnet_node::Role::Boat { sample_every: None },
                 seed: 1,
             },
             contents,
@@ -193,7 +194,7 @@ impl Bench {
                 Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
                 Output::AbortDetector => self.call = None,
                 Output::Event(event) => self.events.push(event),
-                Output::Send { .. } | Output::Submitted { .. } => {}
+                Output::Send { .. } | Output::Sample(_) | Output::Submitted { .. } => {}
             }
         }
     }

@@ -59,6 +59,7 @@ impl Fleet {
 
     pub fn stage(&self, release: &Release, percent: f64) -> Verified<Record> {
         let stage = Stage {
+            watch: driftnet_release::Watch::default(),
             release: release.id(),
             version: release.version,
             epoch: Epoch::FIRST,

@@ -67,7 +67,10 @@ pub fn upgrade(version: &Published, base: &Published) -> Vec<Job> {
 pub fn outcome(done: Done) -> Result<(), JobError> {
     match done {
         Done::Encode(_, result) => result.map(drop),
-        Done::SaveRecords(_, result) | Done::Assemble(_, result) | Done::Mark(_, _, result) => result,
+        Done::SaveNote(result)
+        | Done::SaveRecords(_, result)
+        | Done::Assemble(_, result)
+        | Done::Mark(_, _, result) => result,
         Done::SaveDelta(_, result) | Done::Build(_, result) | Done::Verify(_, result) => result,
         Done::Swap(_, result) | Done::RemoveVersion(_, result) | Done::RemoveDelta(_, result) => result,
     }

@@ -121,7 +121,7 @@ impl Neighbourhood {
             self.lists_owed -= 1;
             let gaps =
                 self.boats.iter().scan(0, |last, boat| Some(boat.id - std::mem::replace(last, boat.id)));
-            io.piggyback(Message::Neighbours(gaps.collect()));
+            io.piggyback(&[Message::Neighbours(gaps.collect())]);
         }
         let all_lists = io.radio.airtime(30 + self.boats.len()) * self.boats.len() as u32;
         let period = all_lists.div_f64(LIST_SHARE).max(SHORTEST_LIST) * if in_beat { LIST_THRIFT } else { 1 };

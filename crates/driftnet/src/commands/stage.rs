@@ -1,0 +1,100 @@
+//! Deciding who runs a release: stages and rollbacks.
+
+use std::{fmt, path::PathBuf};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use driftnet_node::shore::{self, Order, Staging};
+use driftnet_release::Version;
+use serde::Serialize;
+
+use super::{
+    Format, Station,
+    carry::Destination,
+    rollout::{Rules, warn_of_weak_evidence},
+    say,
+};
+use crate::{ParcelWriter, control::Client, identity};
+
+/// Enough to list the canaries of a thousand boats.
+const NAMES_SHOWN: usize = 30;
+
+#[derive(Args)]
+pub struct Stage {
+    version: u32,
+    /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
+    #[arg(long)]
+    percent: f64,
+    #[command(flatten)]
+    rules: Rules,
+    #[command(flatten)]
+    station: Station,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Stage {
+    pub fn run(self) -> Result<()> {
+        let (version, percent, (watch, picks)) = (Version(self.version), self.percent, self.rules.parse()?);
+        let config = self.station.config()?;
+        let shore = Client::new(&config);
+        let fleet = shore.order(Order::Stage(Staging { version, percent, watch, picks }))?;
+        warn_of_weak_evidence(&fleet, percent);
+        let ledger = shore.ledger()?;
+        let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));
+        let included =
+            fleet.boats.into_iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));
+        self.format.print(&Staged { version, percent, boats: included.map(|boat| boat.name).collect() })
+    }
+}
+
+#[derive(Serialize)]
+struct Staged {
+    version: Version,
+    percent: f64,
+    boats: Vec<String>,
+}
+
+impl fmt::Display for Staged {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Staged version {} to {}% of the fleet: ", self.version, self.percent)?;
+        match self.boats.len() {
+            1..=NAMES_SHOWN => write!(f, "{}.", self.boats.join(", ")),
+            count => write!(f, "{count} boats."),
+        }
+    }
+}
+
+#[derive(Args)]
+pub struct Rollback {
+    version: u32,
+    /// The fleet's rollout.key, to roll back from a boat [default: the shore station's own]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    station: Station,
+    #[command(flatten)]
+    destination: Destination,
+}
+
+impl Rollback {
+    /// Signed here and not by the station, so that it works the same at shore and on an island.
+    pub fn run(self) -> Result<()> {
+        let config = self.station.config()?;
+        let station = Client::new(&config);
+        let ledger = station.ledger()?;
+        let wanted = ledger.trust().keys().rollout;
+        let key = match &self.key {
+            Some(path) => identity::read_key(path, &wanted),
+            None => identity::find_key(&config.identity, &wanted),
+        };
+        let key = key.context("a rollback needs the rollout key; name it with --key")?;
+        let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
+        parcel.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
+        self.destination.deliver(&parcel.finish()?, &station)?;
+        say(format_args!(
+            "Signed the rollback of version {}. Each boat reverts as it hears of it.",
+            self.version
+        ))
+    }
+}

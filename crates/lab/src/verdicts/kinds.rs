@@ -1,0 +1,108 @@
+//! The kinds of rollout in the table.
+
+use std::ops::Range;
+
+use driftnet_release::{Health, State};
+use rand::RngExt;
+
+use super::{Boat, NEW, OLD, state};
+use crate::{
+    seed::Dice,
+    sickness::{NOISE, noisy},
+};
+
+const STORM_LASTS: u64 = 600;
+const ALL: usize = usize::MAX;
+
+pub struct Kind {
+    pub name: &'static str,
+    pub boats: usize,
+    pub noise: f64,
+    /// Each boat's usual score lies up to this far below the best.
+    pub spread: f64,
+    /// How far the new version lowers a score, on how many boats.
+    drop: (f64, usize),
+    /// The same for a storm, on any version.
+    storm: (f64, usize),
+    pub storm_begins: Range<u64>,
+    /// The chance that `health` fails, on the old version and the new.
+    failures: [f64; 2],
+    loads: bool,
+    /// Which boats lie once they run the new version, by their place in the order of inclusion and on the chart.
+    /// Those of a good release say that they are down, and those of a bad one that they are well.
+    liar: fn(usize, usize) -> bool,
+}
+
+/// Storms begin during the first two stages, where there are boats to compare with.
+const GOOD: Kind = Kind {
+    name: "Good",
+    boats: 1000,
+    noise: NOISE,
+    spread: 0.0,
+    drop: (0.0, 0),
+    storm: (0.0, 0),
+    storm_begins: 0..780,
+    failures: [0.0; 2],
+    loads: true,
+    liar: |_, _| false,
+};
+const BAD: Kind = Kind { name: "Drop of 0.05", drop: (0.05, ALL), ..GOOD };
+
+pub const KINDS: &[Kind] = &[
+    GOOD,
+    Kind { boats: 100, ..GOOD },
+    Kind { name: "Good; boats differ by up to 0.2, and σ = 0.04", spread: 0.2, noise: 0.04, ..GOOD },
+    Kind { name: "Good; 2% of health commands fail", failures: [0.02; 2], ..GOOD },
+    Kind { name: "Good; a storm of 0.15 everywhere", storm: (0.15, ALL), ..GOOD },
+    Kind { name: "Good; a storm of 0.15 everywhere", storm: (0.15, ALL), boats: 100, ..GOOD },
+    Kind { name: "Good; a storm of 0.035 everywhere", storm: (0.035, ALL), ..GOOD },
+    Kind { name: "Good; a storm of 0.15 over 135 boats", storm: (0.15, 135), ..GOOD },
+    Kind {
+        name: "Good; a storm of 0.15 in the last soak",
+        storm: (0.15, ALL),
+        storm_begins: 900..1100,
+        ..GOOD
+    },
+    Kind { name: "Good; two of nine canaries lie", boats: 300, liar: |rank, _| rank < 2, ..GOOD },
+    Kind { name: "Good; six boats anywhere lie", liar: |_, number| number < 6, ..GOOD },
+    BAD,
+    Kind { boats: 100, ..BAD },
+    Kind { name: "Drop of 0.05; two of nine canaries lie", boats: 300, liar: |rank, _| rank < 2, ..BAD },
+    Kind {
+        name: "Drop of 0.05; a storm of 0.15 from the start",
+        storm: (0.15, ALL),
+        storm_begins: 0..1,
+        ..BAD
+    },
+    Kind { name: "Drop of 0.03", drop: (0.03, ALL), ..GOOD },
+    Kind { name: "Drop of 0.01", drop: (0.01, ALL), ..GOOD },
+    Kind { name: "Drop of 0.05 on an island of 135", drop: (0.05, 135), ..GOOD },
+    Kind { name: "Drop of 0.05 on an island of 36", drop: (0.05, 36), ..GOOD },
+    Kind { name: "Half its health commands fail", failures: [0.0, 0.5], ..GOOD },
+    Kind { name: "Does not load", loads: false, ..GOOD },
+];
+
+impl Kind {
+    /// Takes one sample, and returns what the boat would report.
+    pub(super) fn sample(
+        &self,
+        boat: &mut Boat,
+        now: u64,
+        storm_at: u64,
+        dice: &mut Dice,
+    ) -> (State, Health) {
+        let offered = now >= boat.switch_at;
+        let runs = offered && self.loads;
+        let felt = |(depth, boats), when| if when && boat.number < boats { depth } else { 0.0 };
+        let storm = felt(self.storm, (storm_at..storm_at + STORM_LASTS).contains(&now));
+        let mean = match runs && (self.liar)(boat.rank, boat.number) {
+            true if self.drop.1 == 0 => 0.0,
+            true => 1.0,
+            false => boat.level - felt(self.drop, runs) - storm,
+        };
+        let failed = dice.random_bool(self.failures[usize::from(runs)]);
+        let running = if runs { NEW } else { OLD };
+        boat.sample(running, (!failed).then(|| noisy(mean, self.noise, dice)));
+        (state(running, (offered && !runs).then_some(NEW)), boat.gauge.health())
+    }
+}

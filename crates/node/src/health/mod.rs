@@ -1,0 +1,149 @@
+//! A boat's side of a rollout: it samples the detector's health, and decides when shore needs to hear from it.
+//!
+//! A thousand reports pass through one strait, so a boat speaks when something has changed and seldom
+//! otherwise. A report is written only at the moment that it can leave, so none grows stale at its source.
+
+mod gauge;
+mod state;
+
+use std::time::Duration;
+
+use driftnet_release::{Health, Report, Secret, Stage, State, Version, role};
+use driftnet_store::version_folder;
+
+pub use self::gauge::Gauge;
+pub(crate) use self::state::state;
+use crate::{
+    DetectorCall, Hook, Ledger, Output, Time, homeward::Courier, io::Io, rollout::Activator, time::seconds,
+    wire::Haste,
+};
+
+/// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
+/// The least leaves the air to a rollback.
+const SOONEST: Duration = seconds(5);
+const LATEST: Duration = seconds(20);
+/// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
+const FIRST_REPEAT: Duration = seconds(60);
+/// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
+pub(crate) const HEARTBEAT: Duration = seconds(600);
+/// The boats of a stage this small may report while a release is moving.
+const FEW: usize = 64;
+
+pub(crate) struct Reporter {
+    key: Secret<role::Boat>,
+    gauge: Gauge,
+    /// `None` if the detector has no `health` command.
+    sample_every: Option<Duration>,
+    sample_at: Time,
+    /// The version that the `health` command is now being asked about.
+    sampling: Option<Version>,
+    boot: u16,
+    serial: u32,
+    news: Option<News>,
+    /// The next report, and the wait for the one after.
+    due: (Time, Haste),
+    repeat: Duration,
+}
+
+/// Shore is told whenever any of this changes.
+#[derive(Clone, Copy, PartialEq)]
+struct News {
+    state: State,
+    down: bool,
+    soaked: bool,
+    roll_call: u32,
+}
+
+impl Reporter {
+    pub fn new(io: &mut Io, key: Secret<role::Boat>, sample_every: Option<Duration>) -> Self {
+        Self {
+            key,
+            gauge: Gauge::default(),
+            sample_every,
+            sample_at: io.now,
+            sampling: None,
+            boot: io.rng.u16(..),
+            serial: 0,
+            news: None,
+            due: (Time::NEVER, Haste::Whenever),
+            repeat: HEARTBEAT,
+        }
+    }
+
+    /// Runs the `health` command if it is due, and the detector is settled on a version.
+    pub fn sample(&mut self, io: &mut Io, ledger: &Ledger, activator: &Activator) {
+        self.gauge.set_trial(ledger.on_trial().map(|(release, stage)| (release.version, stage.watch.drop)));
+        let Some(release) = activator.running() else { return };
+        self.gauge.set_running(release.version);
+        if let Some(period) = self.sample_every
+            && io.now >= self.sample_at
+            && self.sampling.is_none()
+            && !activator.is_changing()
+        {
+            // Keeps to the period on average, but never makes up for a pause.
+            self.sample_at = (self.sample_at + period).max(io.now + period / 2);
+            self.sampling = Some(release.version);
+            let call = DetectorCall {
+                hook: Hook::Health,
+                version: release.version,
+                folder: version_folder(release),
+            };
+            io.outputs.push_back(Output::Sample(call));
+        }
+    }
+
+    /// A sample that a change of version overtook says nothing about either.
+    pub fn handle_sample(&mut self, activator: &Activator, score: Option<f64>) {
+        let running = activator.running().filter(|_| !activator.is_changing());
+        if let (Some(asked), Some(period)) = (self.sampling.take(), self.sample_every)
+            && running.is_some_and(|running| running.version == asked)
+        {
+            self.gauge.sample(score.filter(|score| (0.0..=1.0).contains(score)), period);
+        }
+    }
+
+    pub fn report(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &mut Courier) {
+        let health = self.gauge.health();
+        let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(io.id));
+        let cohort = stage.and_then(|stage| stage.boats.as_ref());
+        let news = News::new(state, &health, stage, courier.roll_call());
+        let alarming = news.down || state.refused.is_some();
+        let haste = match cohort {
+            _ if alarming => Haste::Urgent,
+            Some(boats) if boats.len() <= FEW => Haste::Urgent,
+            _ => Haste::Soon,
+        };
+        if self.news.replace(news) != Some(news) {
+            let (soonest, latest) = match haste {
+                Haste::Urgent => (Duration::ZERO, Duration::ZERO),
+                _ => (SOONEST, LATEST),
+            };
+            self.due = (self.due.0.min(io.between(soonest, latest)), haste);
+            self.repeat = if alarming || cohort.is_some() { FIRST_REPEAT } else { HEARTBEAT };
+        }
+        if io.now >= self.due.0 && courier.has_way(io, self.due.1) {
+            self.serial += 1;
+            let (hops, neighbours) = courier.whereabouts(io);
+            let Self { boot, serial, .. } = *self;
+            let report = Report { boat: io.id, boot, serial, state, health, hops, neighbours };
+            courier.post(io, report.sign(&self.key, ledger.trust()), self.due.1);
+            let haste = if self.repeat < HEARTBEAT { haste } else { Haste::Whenever };
+            self.due = (io.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
+            self.repeat = HEARTBEAT.min(self.repeat * 2);
+        }
+    }
+}
+
+impl News {
+    fn new(state: State, health: &Health, stage: Option<&Stage>, roll_call: u32) -> Self {
+        // A download is news by the quarter.
+        Self {
+            state: State { held_percent: state.held_percent / 25, ..state },
+            down: health.fell_at_s.is_some(),
+            soaked: stage.is_some_and(|stage| {
+                state.running == Some(stage.version) && health.watched_s >= stage.watch.soak_s
+            }),
+            roll_call,
+        }
+    }
+}

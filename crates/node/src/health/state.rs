@@ -1,0 +1,33 @@
+//! What a boat runs, how much it holds, and why it is waiting.
+
+use driftnet_release::{Part, Release, State, Version, Waiting};
+
+use crate::{
+    Ledger,
+    cargo::Cargo,
+    io::Io,
+    rollout::{Activator, Shelf},
+};
+
+pub(crate) fn state(io: &Io, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo, activator: &Activator) -> State {
+    let running = activator.running().map(|release| release.version);
+    let newest = ledger.live().next().expect("the factory version is always live");
+    let held_percent = if shelf.has(newest) { 100 } else { held_percent(cargo, newest) };
+    let waiting = match () {
+        () if running == Some(newest.version) => None,
+        () if shelf.has_failed(newest) => Some(Waiting::LoadFailed),
+        () if shelf.is_damaged(newest) => Some(Waiting::Mending),
+        () if held_percent < 100 => Some(Waiting::Downloading),
+        () if newest.version > Version::FACTORY && !ledger.allows(newest, io.id) => Some(Waiting::NoStage),
+        () if !activator.held_for(io.now).is_zero() => Some(Waiting::Held),
+        () => Some(Waiting::Installing),
+    };
+    let refused = ledger.on_trial().filter(|(release, _)| shelf.has_failed(release));
+    let refused = refused.map(|(release, _)| release.version);
+    State { running, newest: newest.version, held_percent, waiting, refused }
+}
+
+fn held_percent(cargo: &Cargo, release: &Release) -> u8 {
+    let held = cargo.held(release, Part::Delta).map_or(0, |held| held.len());
+    (100 * held / usize::from(release.layout(Part::Delta).chunks().max(1))) as u8
+}

@@ -1,0 +1,64 @@
+//! The reports that a boat holds for shore. A relay cannot tell true from forged, so it reads none of them, and
+//! none can displace another except by filling the bag.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_release::MAX_REPORT_SIZE;
+
+use crate::{
+    Time,
+    time::seconds,
+    wire::{Haste, Letter},
+};
+
+/// Two from each boat of a large fleet: 400 kB at worst.
+const CAPACITY: usize = 2048;
+
+/// How long a report waits at each hop for others to share its frame. Alone it costs three times the air.
+fn linger(haste: Haste) -> Duration {
+    match haste {
+        Haste::Urgent => Duration::ZERO,
+        Haste::Soon => seconds(2),
+        Haste::Whenever => seconds(40),
+    }
+}
+
+/// A queue for each [`Haste`], of letters and when each should leave.
+#[derive(Default)]
+pub(super) struct Bag([VecDeque<(Letter, Time)>; 3]);
+
+impl Bag {
+    /// When the bag is full, the oldest of the least urgent goes.
+    pub fn add(&mut self, now: Time, letter: Letter) {
+        if letter.report.len() > MAX_REPORT_SIZE {
+            return;
+        }
+        let leave_at = now + linger(letter.haste);
+        self.0[letter.haste as usize].push_back((letter, leave_at));
+        if self.len() > CAPACITY {
+            self.0.iter_mut().rev().find_map(VecDeque::pop_front);
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.iter().map(VecDeque::len).sum()
+    }
+
+    /// When the first of those with at least this haste should leave.
+    pub fn leave_at(&self, least: Haste) -> Time {
+        let firsts = self.0[..=least as usize].iter().filter_map(VecDeque::front);
+        firsts.map(|&(_, at)| at).min().unwrap_or(Time::NEVER)
+    }
+
+    /// As many with at least this haste as fit in `room` bytes, most urgent first.
+    pub fn take(&mut self, least: Haste, mut room: usize) -> Vec<Letter> {
+        let mut letters = Vec::new();
+        for queue in &mut self.0[..=least as usize] {
+            while let Some(left) = queue.front().and_then(|(letter, _)| room.checked_sub(letter.size())) {
+                room = left;
+                letters.extend(queue.pop_front().map(|(letter, _)| letter));
+            }
+        }
+        letters
+    }
+}

@@ -1,0 +1,214 @@
+//! The reports' way home: downhill to shore, one hop at a time.
+//!
+//! - A boat keeps a report until a nearer boat has said that it has it. With no way to shore, it just keeps it.
+//! - One batch is in the air at a time, so reports can never fill the radio's queue.
+//! - While a release is moving nearby, only urgent reports travel, in small frames.
+
+mod bag;
+mod slope;
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use driftnet_release::BoatId;
+
+use self::{bag::Bag, slope::Slope};
+use crate::{
+    Time,
+    io::Io,
+    time::{millis, seconds},
+    wire::{Batch, Haste, Letter, Message, UNREACHABLE},
+};
+
+/// The air is taken for free when no symbol has been sent or heard for this long: a few of the longest rounds.
+const QUIET: Duration = seconds(15);
+/// Longer than any release should take. After it the air counts as free, or a greedy boat could silence all.
+const PATIENCE: Duration = seconds(1800);
+/// To give a neighbour up after this many tries is a mistake once in 3,000 batches at 20% loss.
+const TRIES: u8 = 8;
+/// A bag that holds this many fills a frame, and need not wait for more.
+const FULL_FRAME: usize = 14;
+/// Batches that we remember taking, in case our receipt is lost.
+const REMEMBERED: usize = 64;
+
+/// How reports travel.
+struct Pace {
+    least: Haste,
+    /// Bytes of reports in a frame.
+    room: usize,
+    /// The least wait for a receipt. Up to as much again is added at random.
+    receipt: Duration,
+}
+
+const FREE: Pace = Pace { least: Haste::Whenever, room: 1400, receipt: millis(150) };
+/// A frame must fit in a silence between symbols, and its receipt may have to wait for the next.
+const BUSY: Pace = Pace { least: Haste::Urgent, room: 400, receipt: millis(900) };
+
+pub(crate) struct Courier {
+    slope: Slope,
+    bag: Bag,
+    flight: Option<Flight>,
+    number: u16,
+    taken: VecDeque<(BoatId, u16)>,
+    /// Receipts that wait for a silence.
+    owed: Vec<(BoatId, u16)>,
+    free_at: Time,
+    /// When to speak, once there is something to say.
+    speak_at: Time,
+}
+
+struct Flight {
+    batch: Batch,
+    tries: u8,
+    retry_at: Time,
+}
+
+impl Courier {
+    pub fn new(io: &mut Io) -> Self {
+        Self {
+            slope: Slope::new(io),
+            bag: Bag::default(),
+            flight: None,
+            number: io.rng.u16(..),
+            taken: VecDeque::new(),
+            owed: Vec::new(),
+            free_at: io.now,
+            speak_at: Time::NEVER,
+        }
+    }
+
+    /// To go with every hello.
+    pub fn bearing(&self) -> Message {
+        Message::Bearing(self.slope.bearing())
+    }
+
+    pub fn roll_call(&self) -> u32 {
+        self.slope.roll_call()
+    }
+
+    /// The hops to shore, and a few neighbours.
+    pub fn whereabouts(&self, io: &mut Io) -> (u8, Vec<BoatId>) {
+        (self.slope.hops(), self.slope.landmarks(io))
+    }
+
+    /// Whether a report of this haste could set out now.
+    pub fn has_way(&self, io: &Io, haste: Haste) -> bool {
+        self.slope.hops() < UNREACHABLE && haste <= self.pace(io).least
+    }
+
+    pub fn post(&mut self, io: &mut Io, report: Bytes, haste: Haste) {
+        self.bag.add(io.now, Letter { haste, report });
+        self.plan(io);
+    }
+
+    /// At shore, returns the reports that have arrived.
+    pub fn handle<'a>(&mut self, io: &mut Io, sender: BoatId, message: &'a Message) -> &'a [Letter] {
+        let mut arrived = &[][..];
+        match message {
+            Message::Bearing(bearing) => self.slope.heard(io.now, sender, *bearing),
+            Message::Reports(batch) if batch.to == io.id && batch.hops > self.slope.hops() => {
+                arrived = self.accept(io, sender, batch);
+                self.plan(io);
+            }
+            &Message::Taken { from, number } if from == io.id => {
+                self.flight.take_if(|flight| (flight.batch.to, flight.batch.number) == (sender, number));
+                self.plan(io);
+            }
+            _ => {}
+        }
+        arrived
+    }
+
+    /// Call about once a second.
+    pub fn review(&mut self, io: &mut Io) {
+        if io.symbol_at.is_none_or(|at| io.now - at >= QUIET) {
+            self.free_at = io.now;
+            // Only now, since hellos are scarce while a release moves.
+            self.slope.forget_the_silent(io.now);
+        }
+        self.plan(io);
+    }
+
+    pub fn deadline(&self) -> Time {
+        match &self.flight {
+            Some(flight) if self.speak_at == Time::NEVER => flight.retry_at,
+            _ => self.speak_at,
+        }
+    }
+
+    pub fn poll(&mut self, io: &mut Io) {
+        self.plan(io);
+        if io.now < self.speak_at {
+            return;
+        }
+        self.speak_at = Time::NEVER;
+        for (from, number) in self.owed.drain(..) {
+            io.send(Some(from), &[Message::Taken { from, number }]);
+        }
+        if self.has_batch(io) {
+            self.send_batch(io);
+        }
+    }
+
+    fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
+        let name = (sender, batch.number);
+        if self.owed.len() < REMEMBERED && !self.owed.contains(&name) {
+            self.owed.push(name);
+        }
+        if self.taken.contains(&name) {
+            return &[];
+        }
+        self.taken.push_front(name);
+        self.taken.truncate(REMEMBERED);
+        if io.id == BoatId::SHORE {
+            return &batch.letters;
+        }
+        batch.letters.iter().for_each(|letter| self.bag.add(io.now, letter.clone()));
+        &[]
+    }
+
+    fn plan(&mut self, io: &mut Io) {
+        if self.speak_at == Time::NEVER && (!self.owed.is_empty() || self.has_batch(io)) {
+            self.speak_at = io.next_silence();
+        }
+    }
+
+    fn has_batch(&self, io: &Io) -> bool {
+        if let Some(flight) = &self.flight {
+            return io.now >= flight.retry_at;
+        }
+        let least = self.pace(io).least;
+        let full = least == FREE.least && self.bag.len() >= FULL_FRAME;
+        self.slope.hops() < UNREACHABLE && (full || io.now >= self.bag.leave_at(least))
+    }
+
+    fn send_batch(&mut self, io: &mut Io) {
+        let pace = self.pace(io);
+        let fits = |batch: &Batch| batch.letters.iter().map(Letter::size).sum::<usize>() <= pace.room;
+        let (batch, tries) = match self.flight.take() {
+            Some(Flight { batch, tries, .. }) if tries < TRIES && fits(&batch) => (batch, tries),
+            Some(Flight { batch, tries, .. }) => {
+                if tries == TRIES {
+                    self.slope.forget(batch.to);
+                }
+                batch.letters.into_iter().for_each(|letter| self.bag.add(io.now, letter));
+                return self.plan(io);
+            }
+            None => {
+                let Some(to) = self.slope.next_hop(io) else { return };
+                self.number = self.number.wrapping_add(1);
+                let letters = self.bag.take(pace.least, pace.room);
+                (Batch { to, number: self.number, hops: self.slope.hops(), letters }, 0)
+            }
+        };
+        io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
+        // On a slow radio, the frame's own time in the air counts.
+        let wait = pace.receipt + (io.air_free_at() - io.now);
+        self.flight = Some(Flight { batch, tries: tries + 1, retry_at: io.between(wait, wait * 2) });
+    }
+
+    fn pace(&self, io: &Io) -> &'static Pace {
+        let moving = io.symbol_at.is_some_and(|at| io.now - at < QUIET);
+        if moving && io.now - self.free_at < PATIENCE { &BUSY } else { &FREE }
+    }
+}

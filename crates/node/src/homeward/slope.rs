@@ -1,0 +1,104 @@
+//! Which way shore is. Every hello says how many hops away its sender is, and a boat is one further than its
+//! nearest neighbour.
+//!
+//! When an island is cut off, its boats count each other up to [`UNREACHABLE`]. No report circles meanwhile,
+//! since a boat takes one only from a boat that is further out than itself.
+
+use std::time::Duration;
+
+use driftnet_release::BoatId;
+
+use crate::{
+    Time,
+    io::Io,
+    time::seconds,
+    wire::{Bearing, UNREACHABLE},
+};
+
+/// The nearest neighbours are remembered. Enough that a few can die or lie.
+const KEPT: usize = 12;
+/// Several hellos in a row, even in a crowd.
+const FORGET_AFTER: Duration = seconds(90);
+/// Neighbours in a report, for shore's map.
+const NAMED: usize = 3;
+
+pub(super) struct Slope {
+    at_shore: bool,
+    /// Nearest first.
+    neighbours: Vec<Neighbour>,
+    /// Shore's boot, and the one before, which some neighbours may still repeat.
+    boots: [u16; 2],
+    roll_call: u32,
+}
+
+struct Neighbour {
+    hops: u8,
+    id: BoatId,
+    heard_at: Time,
+}
+
+impl Slope {
+    pub fn new(io: &mut Io) -> Self {
+        let at_shore = io.id == BoatId::SHORE;
+        let boot = if at_shore { io.rng.u16(1..) } else { 0 };
+        Self { at_shore, neighbours: Vec::new(), boots: [boot, 0], roll_call: 0 }
+    }
+
+    pub fn hops(&self) -> u8 {
+        match self.neighbours.first() {
+            _ if self.at_shore => 0,
+            Some(nearest) => nearest.hops + 1,
+            None => UNREACHABLE,
+        }
+    }
+
+    pub fn bearing(&self) -> Bearing {
+        Bearing { hops: self.hops(), shore_boot: self.boots[0] }
+    }
+
+    /// Rises whenever shore may have lost track of this boat: shore restarted, or was out of reach.
+    pub fn roll_call(&self) -> u32 {
+        self.roll_call
+    }
+
+    pub fn heard(&mut self, now: Time, id: BoatId, Bearing { hops, shore_boot }: Bearing) {
+        let before = self.hops();
+        self.forget(id);
+        if hops >= UNREACHABLE - 1 || (hops == 0) != (id == BoatId::SHORE) {
+            return;
+        }
+        let place = self.neighbours.partition_point(|other| (other.hops, other.id) < (hops, id));
+        self.neighbours.insert(place, Neighbour { hops, id, heard_at: now });
+        self.neighbours.truncate(KEPT);
+        let restarted = hops < self.hops() && !self.boots.contains(&shore_boot);
+        if restarted {
+            self.boots = [shore_boot, self.boots[0]];
+        }
+        self.roll_call += u32::from(restarted || before == UNREACHABLE);
+    }
+
+    pub fn forget(&mut self, id: BoatId) {
+        self.neighbours.retain(|neighbour| neighbour.id != id);
+    }
+
+    pub fn forget_the_silent(&mut self, now: Time) {
+        self.neighbours.retain(|neighbour| now - neighbour.heard_at < FORGET_AFTER);
+    }
+
+    /// A neighbour that is nearer to shore. It is drawn afresh each time, so that one that swallows reports
+    /// gets only its share.
+    pub fn next_hop(&self, io: &mut Io) -> Option<BoatId> {
+        let nearer = self.neighbours.partition_point(|neighbour| neighbour.hops < self.hops());
+        io.rng.choice(&self.neighbours[..nearer]).map(|neighbour| neighbour.id)
+    }
+
+    /// The nearest with the lowest number, which its own neighbours will mostly name too; then some others.
+    pub fn landmarks(&self, io: &mut Io) -> Vec<BoatId> {
+        let mut named: Vec<_> = self.neighbours.iter().map(|neighbour| neighbour.id).collect();
+        if let [_, others @ ..] = &mut named[..] {
+            io.rng.shuffle(others);
+        }
+        named.truncate(NAMED);
+        named
+    }
+}

@@ -1,0 +1,156 @@
+//! What the reports say about a staged version, boiled down to counts of boats.
+//!
+//! Each boat has one vote, however loud its numbers. Boats inside and outside the stage are counted by the same
+//! rule, and those whose bad news is still on its way dilute both sides alike.
+
+use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
+use serde::{Deserialize, Serialize};
+
+use super::Heard;
+
+/// Boats named in the evidence, of each kind.
+const NAMED: usize = 32;
+/// The fewest boats whose scores can stand in for another's missing baseline: a tenth of them is then one liar.
+const FEWEST_PEERS: usize = 10;
+
+/// One boat on the roster.
+#[derive(Clone, Copy)]
+pub struct Witness {
+    pub boat: BoatId,
+    pub place: Place,
+    pub heard: Heard,
+    /// From its latest report.
+    pub word: Option<(State, Health)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// No stage includes it.
+    Outside,
+    /// The widest stage added it, and so its soak is the one that is waited for.
+    Newcomer,
+    Veteran,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The boats in the stage. Those that would not load the version are down.
+    pub staged: Group,
+    /// The boats on older versions.
+    pub others: Group,
+    /// Staged boats that went down during their own soak.
+    pub down_in_soak: usize,
+    pub refused: usize,
+    /// Boats of earlier stages that came through their own soak well, and how many of them are down now.
+    pub proven: usize,
+    pub proven_down: usize,
+    /// The boats that the widest stage added, and how many of them have reported a whole soak.
+    pub newcomers: usize,
+    pub soaked: usize,
+    /// Some of the staged boats that are down, and some of the newcomers that shore is waiting for.
+    pub down: Vec<BoatId>,
+    pub awaited: Vec<BoatId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// Only those that have been heard from.
+    pub boats: usize,
+    pub down: usize,
+    /// Medians, for people. The verdict does not use them.
+    pub score: Option<Score>,
+    pub baseline: Option<Score>,
+}
+
+impl Evidence {
+    pub fn gather(version: Version, watch: Watch, witnesses: &[Witness]) -> Self {
+        let mut evidence = Self::default();
+        let floor = floor(version, watch, witnesses);
+        let (mut staged, mut others) = (Vec::new(), Vec::new());
+        for witness in witnesses {
+            if witness.place == Place::Newcomer {
+                evidence.count_newcomer(version, watch, witness);
+            }
+            let Some((state, health)) = witness.word.filter(|_| witness.heard != Heard::Never) else {
+                continue;
+            };
+            let on_trial = health.trial == Some(version);
+            let low = health.baseline.is_none() && health.score.is_some() && health.score < floor;
+            let down = on_trial && (health.fell_at_s.is_some() || low);
+            if witness.place == Place::Outside {
+                evidence.others.count(down);
+                others.push(health);
+                continue;
+            }
+            let runs = state.running == Some(version);
+            staged.extend(runs.then_some(health));
+            let refused = state.refused == Some(version);
+            // Without a baseline the boat has restarted since it switched, and this is not its first soak.
+            let early = health.baseline.and(health.fell_at_s).is_some_and(|at| at <= watch.soak_s);
+            let proven =
+                witness.place == Place::Veteran && runs && health.watched_s >= watch.soak_s && !early;
+            evidence.count_staged(witness.boat, refused || runs && down, refused || early, proven);
+            evidence.refused += usize::from(refused);
+        }
+        evidence.staged.describe(&staged);
+        evidence.others.describe(&others);
+        evidence
+    }
+
+    fn count_staged(&mut self, boat: BoatId, down: bool, in_soak: bool, proven: bool) {
+        self.staged.count(down);
+        self.proven += usize::from(proven);
+        if down {
+            self.down_in_soak += usize::from(in_soak);
+            self.proven_down += usize::from(proven);
+            name(&mut self.down, boat);
+        }
+    }
+
+    fn count_newcomer(&mut self, version: Version, watch: Watch, witness: &Witness) {
+        self.newcomers += 1;
+        let covers = |(state, health): (State, Health)| {
+            state.running == Some(version) && health.score.is_some() && health.watched_s >= watch.soak_s
+        };
+        if witness.heard == Heard::Lately && witness.word.is_some_and(covers) {
+            self.soaked += 1;
+        } else {
+            name(&mut self.awaited, witness.boat);
+        }
+    }
+}
+
+impl Group {
+    fn count(&mut self, down: bool) {
+        self.boats += 1;
+        self.down += usize::from(down);
+    }
+
+    fn describe(&mut self, healths: &[Health]) {
+        self.score = quantile(healths.iter().filter_map(|health| health.score).collect(), 2);
+        self.baseline = quantile(healths.iter().filter_map(|health| health.baseline).collect(), 2);
+    }
+}
+
+/// A boat that restarted has lost its own earlier scores. It is down if it scores a drop below what nine boats
+/// in ten scored on older versions.
+fn floor(version: Version, watch: Watch, witnesses: &[Witness]) -> Option<Score> {
+    let earlier = |(state, health): (State, Health)| match health.baseline {
+        Some(baseline) if health.trial == Some(version) => Some(baseline),
+        _ => health.score.filter(|_| state.running < Some(version)),
+    };
+    let heard = witnesses.iter().filter(|witness| witness.heard != Heard::Never);
+    let scores: Vec<_> = heard.filter_map(|witness| earlier(witness.word?)).collect();
+    let enough = scores.len() >= FEWEST_PEERS.min(witnesses.len() / 2);
+    Some(Score::new(quantile(scores, 10).filter(|_| enough)?.value() - watch.drop.value()))
+}
+
+/// The score that one in `parts` lies below.
+fn quantile(mut scores: Vec<Score>, parts: usize) -> Option<Score> {
+    let rank = scores.len() / parts;
+    (!scores.is_empty()).then(|| *scores.select_nth_unstable(rank).1)
+}
+
+fn name(list: &mut Vec<BoatId>, boat: BoatId) {
+    list.extend((list.len() < NAMED).then_some(boat));
+}

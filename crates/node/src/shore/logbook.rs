@@ -1,0 +1,65 @@
+//! Each boat's latest report. It is never saved: when shore starts, the boats report again.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use driftnet_release::{BoatId, Report, Verified};
+
+use crate::{Time, health::HEARTBEAT, time::seconds};
+
+/// Routine reports wait while a release moves, so a boat that is silent this long may still be well.
+const A_WHILE: Duration = seconds(3600);
+/// A report could be replayed once its boat has restarted this often since.
+const BOOTS_KEPT: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heard {
+    /// It has not missed a heartbeat.
+    Lately,
+    AWhileAgo,
+    /// Or too long ago to count.
+    Never,
+}
+
+#[derive(Default)]
+pub struct Logbook(BTreeMap<BoatId, Page>);
+
+struct Page {
+    report: Verified<Report>,
+    heard_at: Time,
+    /// The highest serial number of each boot, latest first.
+    serials: VecDeque<(u16, u32)>,
+}
+
+impl Logbook {
+    /// Ignores a report that is a repeat, or was overtaken on its way.
+    pub fn enter(&mut self, now: Time, report: Verified<Report>) {
+        let new = || Page { report: report.clone(), heard_at: now, serials: VecDeque::new() };
+        let page = self.0.entry(report.boat).or_insert_with(new);
+        if page.serials.iter().any(|&(boot, serial)| boot == report.boot && serial >= report.serial) {
+            return;
+        }
+        page.serials.retain(|&(boot, _)| boot != report.boot);
+        page.serials.push_front((report.boot, report.serial));
+        page.serials.truncate(BOOTS_KEPT);
+        (page.report, page.heard_at) = (report, now);
+    }
+
+    pub fn report(&self, boat: BoatId) -> Option<&Report> {
+        self.0.get(&boat).map(|page| &*page.report)
+    }
+
+    pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
+        self.0.get(&boat).map(|page| now - page.heard_at)
+    }
+
+    pub fn heard(&self, boat: BoatId, now: Time) -> Heard {
+        match self.silence(boat, now) {
+            Some(silence) if silence < HEARTBEAT * 3 / 2 => Heard::Lately,
+            Some(silence) if silence < A_WHILE => Heard::AWhileAgo,
+            _ => Heard::Never,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What the operator can ask of shore, and whether it makes sense.
+
+use driftnet_release::{Roster, Version, Watch};
+use serde::{Deserialize, Serialize};
+
+use super::{Deed, Picks, Plan, Refusal, Rollout, check_percent, cohort_size, live, published};
+use crate::Ledger;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// Sign one stage. Shore watches it, and does not widen it.
+    Stage(Staging),
+    /// Walk these stages. It takes the place of any rollout under way.
+    Begin(Version, Plan),
+    Pause(Version),
+    Resume(Version),
+    /// Sign the rollout's next stage now, whatever the verdict.
+    Promote(Version),
+    /// Roll it back.
+    Abort(Version),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Staging {
+    pub version: Version,
+    pub percent: f64,
+    pub watch: Watch,
+    pub picks: Picks,
+}
+
+pub(super) enum Decision {
+    Write(Version, Deed),
+    Stage(Staging),
+    RollBack(Version),
+}
+
+impl Order {
+    pub(super) fn decide(
+        self,
+        ledger: &Ledger,
+        roster: &Roster,
+        rollout: Option<&Rollout>,
+    ) -> Result<Decision, Refusal> {
+        let under_way =
+            |version| rollout.filter(|rollout| rollout.version == version).ok_or(Refusal::NoRollout(version));
+        Ok(match self {
+            Self::Stage(staging) => Decision::Stage(staging),
+            Self::Begin(version, plan) => {
+                check_plan(ledger, roster, version, &plan)?;
+                Decision::Write(version, Deed::Began(plan))
+            }
+            Self::Pause(version) => Decision::Write(under_way(version)?.version, Deed::Paused),
+            Self::Resume(version) => Decision::Write(under_way(version)?.version, Deed::Resumed),
+            Self::Promote(version) => {
+                let staged = ledger.staged_percent(published(ledger, version)?);
+                Decision::Stage(under_way(version)?.next(staged).ok_or(Refusal::LastStage(version))?)
+            }
+            Self::Abort(version) => Decision::RollBack(version),
+        })
+    }
+}
+
+impl Rollout {
+    /// The stage that follows `percent`.
+    pub(super) fn next(&self, percent: f64) -> Option<Staging> {
+        let Plan { stages, watch, picks, .. } = &self.plan;
+        let percent = stages.iter().copied().find(|&stage| stage > percent)?;
+        Some(Staging { version: self.version, percent, watch: *watch, picks: picks.clone() })
+    }
+}
+
+/// Finds now what would otherwise stop the rollout in the night.
+fn check_plan(ledger: &Ledger, roster: &Roster, version: Version, plan: &Plan) -> Result<(), Refusal> {
+    live(ledger, published(ledger, version)?)?;
+    if let Some((newer, _)) = ledger.on_trial().filter(|(staged, _)| staged.version > version) {
+        return Err(Refusal::Superseded { version, newer: newer.version });
+    }
+    if plan.stages.is_empty() || !plan.stages.is_sorted_by(|a, b| a < b) {
+        return Err(Refusal::StagesDoNotRise);
+    }
+    let [pinned, excluded] = plan.picks.resolve(roster)?;
+    for &percent in &plan.stages {
+        check_percent(percent)?;
+        let size = cohort_size(roster.boats.len(), percent);
+        if pinned.len() > size {
+            return Err(Refusal::Overfull { size, chosen: pinned.len() });
+        }
+        if percent < 100.0 && size + excluded.len() > roster.boats.len() {
+            return Err(Refusal::TooFewLeft { size });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,219 @@
+//! Shore with nobody awake: it judges the newest staged version, widens its stages, and rolls it back.
+//!
+//! - It signs one record at a time, and only when all that it did before is synced. A record spreads only once
+//!   it is synced, so no crash can leave two stages at sea that are not nested.
+//! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
+//!   records with a boat.
+//! - A pause or a gate stops stages, never a rollback.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use driftnet_release::{BoatId, Content, Report, Stage, Version};
+use driftnet_store::JobError;
+
+use super::{
+    Author, Deed, Ending, Logbook, Order, Refusal, Shore, Verdict,
+    clerk::Clerk,
+    orders::{Decision, Staging},
+    trial::{self, Trial},
+};
+use crate::{
+    Event, Ledger, Ticket, Time,
+    io::Io,
+    submissions::{Submissions, answer},
+    time::seconds,
+};
+
+const LOOK_EVERY: Duration = seconds(1);
+/// After a start, how long to listen to the first boat; and how long boats that only claim to know more can
+/// hold shore up.
+const LISTEN: Duration = seconds(2);
+const DOUBT_LIMIT: Duration = seconds(120);
+/// How long an order to stage waits for that.
+const PATIENCE: Duration = seconds(30);
+/// After the disk has refused a stage.
+const REST: Duration = seconds(10);
+
+pub(crate) struct Pilot {
+    pub(super) shore: Shore,
+    pub(super) clerk: Clerk,
+    pub(super) logbook: Logbook,
+    pub(super) trial: Option<Trial>,
+    pub(super) recovered: bool,
+    met_at: Option<Time>,
+    /// The operator's stages that wait their turn, and until when.
+    orders: VecDeque<(Ticket, Staging, Time)>,
+    /// The last stage signed. If its save failed, part of it may yet be found on the disk.
+    signed: Option<(Stage, Time)>,
+    look_at: Time,
+}
+
+/// What the pilot acts through.
+pub(crate) struct Helm<'a> {
+    pub io: &'a mut Io,
+    pub ledger: &'a Ledger,
+    pub submissions: &'a mut Submissions,
+}
+
+impl Pilot {
+    pub fn new(shore: Shore, now: Time, unix_s: u64, notes: &[Bytes]) -> Self {
+        Self {
+            shore,
+            clerk: Clerk::new(now, unix_s, notes),
+            logbook: Logbook::default(),
+            trial: None,
+            recovered: false,
+            met_at: None,
+            orders: VecDeque::new(),
+            signed: None,
+            look_at: now,
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Time, ledger: &Ledger, bytes: &[u8]) {
+        if let Ok(report) = Report::verify(bytes, &self.shore.roster, ledger.trust()) {
+            self.logbook.enter(now, report);
+        }
+    }
+
+    pub fn handle_note_saved(&mut self, io: &mut Io, result: Result<(), JobError>) {
+        self.clerk.handle_saved(io, result);
+    }
+
+    /// The boats on the roster that a stage includes.
+    pub fn included(&self, ledger: &Ledger, stage: &Stage) -> Vec<BoatId> {
+        self.shore
+            .roster(ledger)
+            .boats
+            .iter()
+            .map(|boat| boat.id)
+            .filter(|&boat| stage.includes(boat))
+            .collect()
+    }
+
+    pub fn order(&mut self, helm: &mut Helm, ticket: Ticket, order: Order) {
+        let rollout = self.clerk.audit.rollout.as_ref();
+        let result =
+            order.decide(helm.ledger, &self.shore.roster(helm.ledger), rollout).and_then(|decision| {
+                match decision {
+                    Decision::Write(version, deed) => self.clerk.write(helm.io, version, deed, Some(ticket)),
+                    Decision::Stage(staging) => {
+                        self.orders.push_back((ticket, staging, helm.io.now + PATIENCE))
+                    }
+                    Decision::RollBack(version) => self.roll_back(helm, ticket, version, Author::Operator)?,
+                }
+                Ok(())
+            });
+        result.unwrap_or_else(|refusal| answer(helm.io, ticket, Err(refusal.to_string())));
+    }
+
+    /// `in_doubt` is the gossip's.
+    pub fn review(&mut self, helm: &mut Helm, in_doubt: bool) {
+        let now = helm.io.now;
+        self.met_at = (helm.io.degree > 0).then(|| self.met_at.unwrap_or(now));
+        let listened = self.met_at.map_or(Duration::ZERO, |at| now - at);
+        self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
+        if !self.clerk.is_idle() || !helm.submissions.is_idle() {
+            return;
+        }
+        if self.orders.front().is_some_and(|&(.., until)| self.recovered || now >= until)
+            && let Some((ticket, staging, _)) = self.orders.pop_front()
+        {
+            let result = self.stage(helm, ticket, &staging, Author::Operator);
+            return result.unwrap_or_else(|refusal| answer(helm.io, ticket, Err(refusal.to_string())));
+        }
+        if now >= self.look_at {
+            self.look_at = now + LOOK_EVERY;
+            self.judge(helm.io, helm.ledger);
+        }
+        self.steer(helm);
+    }
+
+    fn judge(&mut self, io: &mut Io, ledger: &Ledger) {
+        let Some((release, stage)) = ledger.on_trial() else { return self.trial = None };
+        self.trial.take_if(|trial| !trial.is_of(stage));
+        let witnesses =
+            trial::witnesses(&self.shore.roster(ledger), ledger.stages(release), &self.logbook, io.now);
+        if let Some(deed) = self.trial.get_or_insert_with(|| Trial::new(stage)).look(io.now, &witnesses) {
+            self.clerk.write(io, release.version, deed, None);
+        }
+    }
+
+    /// Takes the one step, if any, that the verdict and the plan call for.
+    fn steer(&mut self, helm: &mut Helm) {
+        let stage = helm.ledger.on_trial().map(|(_, stage)| stage);
+        let verdict =
+            stage.and_then(|stage| self.trial.as_ref().filter(|trial| trial.is_of(stage))?.verdict());
+        let on_trial = stage.map(|stage| (stage.version, stage.percent));
+        if let (Some((version, _)), Some(Verdict::Sick)) = (on_trial, verdict) {
+            // Should signing fail, it is judged afresh before the next try.
+            self.trial = None;
+            let ticket = helm.submissions.ticket();
+            return self
+                .roll_back(helm, ticket, version, Author::Shore)
+                .unwrap_or_else(|why| complain(helm, &why));
+        }
+        let Some(rollout) = self.clerk.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
+        let version = rollout.version;
+        let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
+        let healthy = percent > 0.0 && verdict == Some(Verdict::Healthy);
+        let ending = match rollout.next(percent) {
+            _ if !helm.ledger.live().any(|release| release.version == version) => Ending::RolledBack,
+            _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
+            None if healthy => Ending::Complete,
+            Some(next) if !rollout.paused && (percent == 0.0 || healthy && !rollout.plan.gate) => {
+                return self.advance(helm, &next);
+            }
+            _ => return,
+        };
+        self.clerk.write(helm.io, version, Deed::Ended(ending), None);
+    }
+
+    fn advance(&mut self, helm: &mut Helm, staging: &Staging) {
+        let is_retry = |stage: &Stage| (stage.version, stage.percent) == (staging.version, staging.percent);
+        if self.signed.as_ref().is_some_and(|(stage, at)| is_retry(stage) && helm.io.now - *at < REST) {
+            return;
+        }
+        let ticket = helm.submissions.ticket();
+        if let Err(why) = self.stage(helm, ticket, staging, Author::Shore) {
+            complain(helm, &why);
+            self.clerk.write(helm.io, staging.version, Deed::Paused, None);
+        }
+    }
+
+    fn stage(
+        &mut self,
+        helm: &mut Helm,
+        ticket: Ticket,
+        staging: &Staging,
+        by: Author,
+    ) -> Result<(), Refusal> {
+        if !self.recovered {
+            return Err(Refusal::NotRecovered);
+        }
+        let unsure = self.signed.as_ref().map(|(stage, _)| stage);
+        let record = self.shore.stage(helm.ledger, staging, unsure, &self.logbook, helm.io.now)?;
+        let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
+        self.signed = Some((stage.clone(), helm.io.now));
+        self.clerk.write(helm.io, staging.version, Deed::Staged { percent: staging.percent, by }, None);
+        helm.submissions.save(helm.io, ticket, record);
+        Ok(())
+    }
+
+    fn roll_back(
+        &mut self,
+        helm: &mut Helm,
+        ticket: Ticket,
+        version: Version,
+        by: Author,
+    ) -> Result<(), Refusal> {
+        helm.submissions.save(helm.io, ticket, self.shore.rollback(helm.ledger, version)?);
+        self.clerk.write(helm.io, version, Deed::RolledBack { by }, None);
+        Ok(())
+    }
+}
+
+fn complain(helm: &mut Helm, why: &Refusal) {
+    helm.io.event(Event::CannotSign { reason: why.to_string() });
+}

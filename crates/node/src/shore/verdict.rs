@@ -1,0 +1,155 @@
+//! Healthy, sick, or not enough evidence.
+//!
+//! Are more of the staged boats down than chance explains, given how many of the others are? That is Fisher's
+//! exact test. It is looked at every second, so it uses the Haybittle-Peto boundary: a strict level for every
+//! look during the soak, and a milder one at its end. The minimum effect size is each boat's own, in
+//! [`Gauge`](crate::Gauge). journal/18 has the error rates.
+
+use std::time::Duration;
+
+use driftnet_release::Watch;
+use serde::{Deserialize, Serialize};
+
+use super::Evidence;
+use crate::{Time, time::seconds};
+
+const DURING_SOAK: f64 = 0.001;
+const AFTER_SOAK: f64 = 0.005;
+/// This many staged boats that say they are down are not believed, among at least `FEWEST_CANARIES`.
+const LIARS: usize = 2;
+pub const FEWEST_CANARIES: usize = 9;
+/// One newcomer in this many may be silent. Over twice the 5% of boats that may be captured.
+const SILENT: usize = 6;
+/// With nobody left to compare with, one boat in this many may be down: the 5% that may be captured.
+const USUALLY_DOWN: usize = 20;
+/// With one staged boat in this many down, whatever the cause, a bad version could be hiding among them.
+const STORM: usize = 4;
+/// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
+const CONFIRM: Duration = seconds(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Healthy,
+    Sick,
+    NotEnoughEvidence(Doubt),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// Too few boats have reported a whole soak.
+    Soaking,
+    /// More staged boats are down than others, though not so many that it proves anything.
+    Suspect,
+    /// Many boats are down, on old and new versions alike.
+    Weather,
+    /// It looks sick, and will be rolled back if it stays so.
+    Confirming,
+    /// Scores fell with no boat left to compare with. The operator must decide.
+    FleetWideDrop,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    pub verdict: Verdict,
+    /// The chance of this many staged boats being down, if the version made no difference.
+    pub p_value: f64,
+    pub evidence: Evidence,
+}
+
+/// Judges one version.
+#[derive(Default)]
+pub struct Judge {
+    sick_since: Option<Time>,
+}
+
+impl Judge {
+    pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence) -> Finding {
+        let (mut verdict, p_value) = weigh(&evidence);
+        self.sick_since = (verdict == Verdict::Sick).then(|| self.sick_since.unwrap_or(now));
+        if self.sick_since.is_some_and(|since| now - since < CONFIRM.min(watch.soak() / 2)) {
+            verdict = Verdict::NotEnoughEvidence(Doubt::Confirming);
+        }
+        Finding { verdict, p_value, evidence }
+    }
+}
+
+/// How many are down, of how many.
+#[derive(Clone, Copy)]
+struct Tally(usize, usize);
+
+fn weigh(evidence: &Evidence) -> (Verdict, f64) {
+    let Evidence { staged, others, newcomers, soaked, .. } = *evidence;
+    let excused = if newcomers >= FEWEST_CANARIES { LIARS.max(newcomers / SILENT) } else { 0 };
+    let soak_over = soaked + excused >= newcomers;
+    let level = if soak_over { AFTER_SOAK } else { DURING_SOAK };
+
+    let alone = others.boats < FEWEST_CANARIES && others.boats * 2 <= staged.boats;
+    let usual = Tally(staged.boats / USUALLY_DOWN, staged.boats);
+    let others = if alone { usual } else { Tally(others.down, others.boats) };
+    let staged = Tally(staged.down, staged.boats);
+    let worse = staged.is_worse(others, level);
+    let sick = if alone { !soak_over && is_sick_in_last_soak(evidence, usual) } else { worse };
+
+    let Tally(down, boats) = staged.believed();
+    let verdict = match () {
+        () if sick => Verdict::Sick,
+        () if worse => Verdict::NotEnoughEvidence(Doubt::FleetWideDrop),
+        () if down * others.1 > others.0 * boats => Verdict::NotEnoughEvidence(Doubt::Suspect),
+        () if down * STORM > boats => Verdict::NotEnoughEvidence(Doubt::Weather),
+        () if !soak_over => Verdict::NotEnoughEvidence(Doubt::Soaking),
+        () => Verdict::Healthy,
+    };
+    (verdict, fisher(staged.believed(), others))
+}
+
+/// No boat is left on an old version, but some have run the new one much longer than the rest. Weather fells
+/// both kinds alike, so it is the version if either kind is worse off.
+fn is_sick_in_last_soak(evidence: &Evidence, usual: Tally) -> bool {
+    let Evidence { staged, down_in_soak, proven, proven_down, .. } = *evidence;
+    let many_fell = Tally(down_in_soak, staged.boats).is_worse(usual, DURING_SOAK);
+    if proven < FEWEST_CANARIES {
+        return many_fell;
+    }
+    let (old_hands, rest) =
+        (Tally(proven_down, proven), Tally(staged.down - proven_down, staged.boats - proven));
+    old_hands.is_worse(rest, DURING_SOAK) || many_fell && rest.is_worse(old_hands, DURING_SOAK)
+}
+
+impl Tally {
+    fn believed(self) -> Self {
+        let Self(down, boats) = self;
+        Self(down.saturating_sub(if boats >= FEWEST_CANARIES { LIARS } else { 0 }), boats)
+    }
+
+    fn is_worse(self, others: Self, level: f64) -> bool {
+        // A handful of boats can never reach the level. Then all of them down, and no other, has to do.
+        let plainest = || fisher(Self(self.1, self.1).believed(), Self(0, others.1));
+        self.believed().0 > 0 && others.1 > 0 && fisher(self.believed(), others) <= level.max(plainest())
+    }
+}
+
+/// The chance that the first group has at least so many of all the boats that are down.
+fn fisher(Tally(down, boats): Tally, Tally(others_down, others): Tally) -> f64 {
+    if down == 0 {
+        return 1.0;
+    }
+    let mut ln_factorial = vec![0.0];
+    (1..=boats + others).for_each(|n| ln_factorial.push(ln_factorial[n - 1] + (n as f64).ln()));
+    let ln_choose = |n: usize, k: usize| ln_factorial[n] - ln_factorial[k] - ln_factorial[n - k];
+    let all_down = down + others_down;
+    let ways = |k| ln_choose(boats, k) + ln_choose(others, all_down - k);
+    (down..=boats.min(all_down)).map(|k| (ways(k) - ln_choose(boats + others, all_down)).exp()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Tally, fisher};
+
+    #[test]
+    fn fisher_agrees_with_the_lady_tasting_tea() {
+        assert!((fisher(Tally(4, 4), Tally(0, 4)) - 1.0 / 70.0).abs() < 1e-12);
+        assert!((fisher(Tally(3, 4), Tally(1, 4)) - 17.0 / 70.0).abs() < 1e-12);
+    }
+}

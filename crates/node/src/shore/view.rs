@@ -1,0 +1,70 @@
+//! All that shore knows of the fleet, as one value for the operator's tools.
+
+use driftnet_release::{BoatId, Report, Version, Watch};
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Finding, Pilot, Rollout};
+use crate::{Ledger, Time};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FleetView {
+    /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
+    pub recovered: bool,
+    pub rollout: Option<Rollout>,
+    /// The newest staged version, which shore watches whether or not a rollout is under way.
+    pub trial: Option<TrialView>,
+    /// The whole roster.
+    pub boats: Vec<BoatView>,
+    /// The latest entries, oldest first.
+    pub audit: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrialView {
+    pub version: Version,
+    pub percent: f64,
+    pub watch: Watch,
+    /// `None` in the second after the stage is signed.
+    pub finding: Option<Finding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BoatView {
+    pub id: BoatId,
+    pub name: String,
+    /// Whether a stage of the version on trial includes it.
+    pub staged: bool,
+    /// Its latest report since shore started, and how long ago that arrived.
+    pub report: Option<Report>,
+    pub heard_s_ago: Option<u64>,
+}
+
+impl Pilot {
+    pub fn view(&self, now: Time, ledger: &Ledger) -> FleetView {
+        let on_trial = ledger.on_trial();
+        let boats = self.shore.roster(ledger).boats.into_iter().map(|member| BoatView {
+            id: member.id,
+            name: member.name,
+            staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, member.id)),
+            report: self.logbook.report(member.id).cloned(),
+            heard_s_ago: self.logbook.silence(member.id, now).map(|silence| silence.as_secs()),
+        });
+        let trial = on_trial.map(|(_, stage)| TrialView {
+            version: stage.version,
+            percent: stage.percent,
+            watch: stage.watch,
+            finding: self
+                .trial
+                .as_ref()
+                .filter(|trial| trial.is_of(stage))
+                .and_then(|trial| trial.finding.clone()),
+        });
+        FleetView {
+            recovered: self.recovered,
+            rollout: self.clerk.audit.rollout.clone(),
+            trial,
+            boats: boats.collect(),
+            audit: self.clerk.audit.entries.iter().cloned().collect(),
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The messages that carry boats' reports to shore.
+
+use bytes::Bytes;
+use driftnet_release::BoatId;
+use serde::{Deserialize, Serialize};
+
+/// As a count of hops: no way to shore is known.
+pub const UNREACHABLE: u8 = 64;
+
+/// How far the sender is from shore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bearing {
+    pub hops: u8,
+    /// Drawn at each start of the shore station, which then needs to hear from everyone again.
+    #[serde(with = "postcard::fixint::le")]
+    pub shore_boot: u16,
+}
+
+/// Reports for `to` to take on, if it is fewer than `hops` from shore.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub to: BoatId,
+    pub number: u16,
+    pub hops: u8,
+    pub letters: Vec<Letter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Letter {
+    pub haste: Haste,
+    /// A signed [`Report`](driftnet_release::Report).
+    pub report: Bytes,
+}
+
+impl Letter {
+    /// On the air, at most.
+    pub(crate) fn size(&self) -> usize {
+        self.report.len() + 3
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Haste {
+    /// From a canary, or a boat in trouble. It travels even while a release is moving.
+    Urgent,
+    /// Something has changed.
+    Soon,
+    /// Nothing has.
+    Whenever,
+}

@@ -1,0 +1,129 @@
+//! What a boat tells shore about itself. It is signed by the boat, so relays can neither alter nor invent one.
+
+use std::{fmt, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BoatId, Roster, Secret, Trust, Verified, VerifyError, Version, role,
+    signed::{self, Statement, kind},
+};
+
+/// Twice the usual size.
+pub const MAX_REPORT_SIZE: usize = 200;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub boat: BoatId,
+    /// Drawn at each start of the daemon. No counter on a disk could be trusted never to go back.
+    pub boot: u16,
+    /// Rises within one boot.
+    pub serial: u32,
+    pub state: State,
+    pub health: Health,
+    /// How far it is from shore.
+    pub hops: u8,
+    /// A few boats in its range. The first is nearer to shore.
+    pub neighbours: Vec<BoatId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub running: Option<Version>,
+    /// The newest version that it knows of and that is not rolled back.
+    pub newest: Version,
+    pub held_percent: u8,
+    /// Why it does not run `newest`.
+    pub waiting: Option<Waiting>,
+    /// The newest staged version, if the detector would not load it.
+    pub refused: Option<Version>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Waiting {
+    Downloading,
+    NoStage,
+    Installing,
+    Held,
+    LoadFailed,
+    Mending,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// The mean of its latest samples.
+    pub score: Option<Score>,
+    /// The newest staged version that it knows of. The rest is about that version's rollout.
+    pub trial: Option<Version>,
+    /// Its mean on an older version, when the trial began.
+    pub baseline: Option<Score>,
+    /// How long its samples of the running version cover.
+    pub watched_s: u32,
+    /// If its score is down: what `watched_s` was when it fell.
+    pub fell_at_s: Option<u32>,
+}
+
+/// What the `health` command prints, from 0 to 1, in steps of 0.0001.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Score(u16);
+
+impl Score {
+    const STEPS: f64 = 10_000.0;
+
+    pub fn new(value: f64) -> Self {
+        Self((value.clamp(0.0, 1.0) * Self::STEPS).round() as u16)
+    }
+
+    pub fn value(self) -> f64 {
+        f64::from(self.0) / Self::STEPS
+    }
+}
+
+impl fmt::Display for Score {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{:.3}", self.value()))
+    }
+}
+
+/// How a stage is judged. Boats know it too, so that they need speak only when they have something to say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watch {
+    /// How long each boat of the stage is watched.
+    pub soak_s: u32,
+    /// The smallest fall in a boat's score that matters.
+    pub drop: Score,
+}
+
+impl Watch {
+    pub fn soak(&self) -> Duration {
+        Duration::from_secs(self.soak_s.into())
+    }
+}
+
+impl Default for Watch {
+    /// The drop lies well above the noise in a mean of a dozen samples, and well under the 0.05 that must be
+    /// caught. journal/18 has the measurements.
+    fn default() -> Self {
+        Self { soak_s: 300, drop: Score::new(0.03) }
+    }
+}
+
+impl Statement for Report {
+    const KIND: u8 = kind::REPORT;
+    type Signer = role::Boat;
+}
+
+impl Report {
+    pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
+        signed::sign(self, key, trust.fleet())
+    }
+
+    pub fn verify(bytes: &[u8], roster: &Roster, trust: &Trust) -> Result<Verified<Self>, VerifyError> {
+        let claimed: Self = signed::peek(bytes)?;
+        let member =
+            roster.member(trust, claimed.boat).ok_or(VerifyError::Invalid("no such boat is enrolled"))?;
+        Ok(Verified(signed::verify(bytes, &member.key, trust.fleet())?.0))
+    }
+}
