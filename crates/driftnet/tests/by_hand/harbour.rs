@@ -54,6 +54,14 @@ impl Harbour {
         harbour
     }
 
+    /// Only shore runs. It has met the boats, without which it would sign no stage, and they know nothing yet.
+    pub fn with_boats_away(boats: &[&str]) -> Self {
+        let mut harbour = Self::running(boats);
+        harbour.wait_until("shore has met a boat", || harbour.status("shore")["fleet"]["recovered"] == true);
+        boats.iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
+        harbour
+    }
+
     pub fn path(&self, relative: impl AsRef<Path>) -> PathBuf {
         self.root.path().join(relative)
     }

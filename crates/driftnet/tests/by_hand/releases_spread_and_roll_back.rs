@@ -40,8 +40,7 @@ fn a_rollback_returns_boats_to_the_last_good_version_and_the_next_release_builds
 
 #[test]
 fn a_boat_that_missed_versions_catches_up() {
-    let mut harbour = Harbour::new(&["auk"]);
-    harbour.start("shore");
+    let mut harbour = Harbour::with_boats_away(&["auk"]);
     (2..=4).for_each(|version| harbour.release(version));
     harbour.start("auk");
     harbour.wait_running("auk", 4);

@@ -34,8 +34,7 @@ fn a_download_resumes_after_a_kill() {
 
 #[test]
 fn what_shore_confirmed_outlives_a_kill() {
-    let mut harbour = Harbour::new(&["auk"]);
-    harbour.start("shore");
+    let mut harbour = Harbour::with_boats_away(&["auk"]);
     harbour.release(2);
     harbour.release(3);
     harbour.at_shore("rollback 3");
