@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use driftnet_node::{
     Ledger, Status,
@@ -70,7 +70,9 @@ pub fn send(mut stream: &UnixStream, message: &impl Serialize) -> Result<()> {
 pub fn receive<T: DeserializeOwned>(mut stream: &UnixStream) -> Result<T> {
     let (mut len, mut message) = ([0; 4], Vec::new());
     stream.read_exact(&mut len).context("the connection was closed")?;
-    stream.take(u32::from_le_bytes(len).min(MAX_MESSAGE).into()).read_to_end(&mut message)?;
+    let len = u32::from_le_bytes(len);
+    stream.take(len.min(MAX_MESSAGE).into()).read_to_end(&mut message)?;
+    ensure!(message.len() == len as usize, "the message was cut short");
     postcard::from_bytes(&message).ok().context(MISMATCH)
 }
 
