@@ -37,7 +37,7 @@ def main():
     parser.add_argument("--boats", type=int, nargs="+", default=[100, 300, 1000, 3000, 10_000])
     args = parser.parse_args()
     labs = programs.both(args, "driftnet-lab")
-    small = (f"event.0.delta={DELTA_MB}MB", f"fleet.model={2 * DELTA_MB}MB")
+    small = (f"event.0.delta={DELTA_MB}MB", f"fleet.model={2 * DELTA_MB}MB", "limit=10m")
     changes = {boats: (f"fleet.positions={draw_fleet(boats)}", *small) for boats in [FEW, *args.boats]}
     runs = {
         (radio, name, boats, seed): lab.Run(

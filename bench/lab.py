@@ -8,7 +8,6 @@ import functools
 import hashlib
 import json
 import math
-import os
 import subprocess
 import sys
 import tempfile
@@ -82,15 +81,15 @@ def digest(path):
 
 
 def simulate(run, folder):
-    report, history = folder / "report", folder / "history"
-    command = [run.program, "sim", run.scenario, f"--seed={run.seed}", "--threads=1"]
+    report, history, usage = folder / "report", folder / "history", folder / "usage"
+    # Not `os.wait4`: a child's peak memory starts from its parent's, and ours is larger than a small fleet's.
+    command = ["time", "--quiet", "--format=%M", f"--output={usage}"]
+    command += [run.program, "sim", run.scenario, f"--seed={run.seed}", "--threads=1"]
     command += [f"--report={report}", f"--history={history}", *(f"--set={each}" for each in run.changes)]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
-        errors = process.stderr.read()
-        _, _, usage = os.wait4(process.pid, 0)
+    errors = subprocess.run(command, capture_output=True, text=True).stderr
     # A missed expectation still leaves a report, and is a result like any other.
     if not report.exists() or not report.stat().st_size:
         raise RuntimeError(f"{run} left no report:\n{errors}")
     lines = map(json.loads, reversed(history.read_text().splitlines()))
     delivered = {line["boat"]: line["t"] for line in lines if line["event"] == "delivered"}
-    return Result(json.loads(report.read_text()), delivered, usage.ru_maxrss * 1024)
+    return Result(json.loads(report.read_text()), delivered, int(usage.read_text()) * 1024)
