@@ -11,8 +11,8 @@ const DATAGRAM_OVERHEAD: u64 = 28;
 const FRAME_GAP: Duration = Duration::from_micros(100);
 const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
-/// Symbols in a chunk, for each root of the symbols in the delta: 64 and 760 for 45 MB.
-const LINKS_CHUNK: f64 = 0.36;
+/// Symbols in a chunk, for each root of the symbols in the delta: 46 and 760 for 45 MB.
+const LINKS_CHUNK: f64 = 0.26;
 const CHANNEL_CHUNK: f64 = 4.3;
 const FEWEST_SYMBOLS: f64 = 32.0;
 const MOST_SYMBOLS: f64 = 1024.0;

@@ -17,26 +17,26 @@ use crate::{
 };
 
 /// Downloads at once, not counting those with only a `TAIL` of symbols missing.
-const AT_ONCE: usize = 3;
-const EXTRA: usize = 1;
-const RARE: f64 = 0.75;
+const AT_ONCE: usize = 5;
+
 const TAIL: u16 = 6;
-const MAX_DOWNLOADS: usize = 10;
+const MAX_DOWNLOADS: usize = 12;
 
 /// A receipt goes after this many symbols, or when they pause, and again while nothing comes.
-const RECEIPT_EVERY: u16 = 5;
-const PAUSE: Duration = millis(60);
-const REPEAT: Duration = millis(170);
+const RECEIPT_EVERY: u16 = 4;
+const PAUSE: Duration = millis(90);
+const REPEAT: Duration = millis(220);
 
 /// A download ends unfinished after this much silence, or this many times the chunk's own airtime: enough for
 /// a quarter of a radio at 80% loss.
 const SILENCE: Duration = millis(1500);
 const SLOWEST: u32 = 25;
 /// How long to refuse a provider that sent little or nothing, and one whose chunk failed its hash.
-const SHUN_SLOW: Duration = seconds(3);
+const SHUN_SLOW: Duration = millis(1500);
 const SHUN_WRONG: Duration = seconds(20);
-const ON_TRUST: usize = 2;
 const MAX_SHUNNED: usize = 32;
+/// Offers taken from one provider that have yet to bring a symbol.
+const ON_TRUST: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Downloads {
@@ -44,6 +44,8 @@ pub(super) struct Downloads {
     /// Complete, but not yet verified.
     decoding: Vec<(BoatId, ChunkId)>,
     shunned: VecDeque<(BoatId, Time)>,
+    /// A download has failed, and the neighbours still believe that its chunk is on the way.
+    let_down: bool,
 }
 
 struct Download {
@@ -77,18 +79,19 @@ impl Downloads {
         provider: BoatId,
         offer: &Offer,
     ) -> Option<Receipt> {
-        let (stream, _) =
-            cargo.wanted().find(|&(id, _)| id == offer.stream).filter(|_| self.trusts(io.now, provider))?;
-        let scarcity = needs.scarcity(stream);
-        let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
-            .filter(|&chunk| cargo.missing(chunk) > 0 && self.active.iter().all(|d| d.chunk != chunk))
-            .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
-        let room = if scarcity(chunk.number) >= RARE { AT_ONCE + EXTRA } else { AT_ONCE };
-        if self.active.iter().filter(|d| cargo.missing(d.chunk) > TAIL).count() >= room
-            || self.active.len() >= MAX_DOWNLOADS
+        let stream = offer.stream;
+        if !(cargo.wanted().any(|(id, _)| id == stream)
+            && self.has_room(cargo)
+            && self.trusts(io.now, provider))
         {
             return None;
         }
+        let scarcity = needs.scarcity(stream);
+        // Backwards, so that a tie goes to the provider's first choice.
+        let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
+            .filter(|&chunk| cargo.missing(chunk) > 0 && self.active.iter().all(|d| d.chunk != chunk))
+            .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
+
         // A chunk begun with another provider goes on elsewhere in the code.
         let (code, missing) = (cargo.code(chunk)?, cargo.missing(chunk));
         let next = if missing == code.needed() { 0 } else { io.rng.u16(code.needed()..code.length()) };
@@ -132,11 +135,17 @@ impl Downloads {
     pub fn handle_change(&mut self, now: Time, cargo: &Cargo) {
         for (provider, chunk) in std::mem::take(&mut self.decoding) {
             if cargo.missing(chunk) > 0 {
+                self.let_down = true;
                 self.shun(provider, now + SHUN_WRONG);
             } else if cargo.stream(chunk.stream).is_some_and(|stream| stream.want.contains(chunk.number)) {
                 self.decoding.push((provider, chunk));
             }
         }
+    }
+
+    /// True once, when a failure has left nothing coming.
+    pub fn stranded(&mut self) -> bool {
+        self.active.is_empty() && std::mem::take(&mut self.let_down)
     }
 
     pub fn deadline(&self) -> Time {
@@ -155,16 +164,26 @@ impl Downloads {
             (download.untold, download.receipt_at) = (0, io.now + REPEAT);
             if missing == 0 {
                 self.active.remove(at);
-                if cargo.missing(chunk) == 0 {
-                    self.decoding.push((provider, chunk));
-                } else if slow || offer.is_some() {
-                    self.shun(provider, io.now + SHUN_SLOW);
-                }
+                self.end(io.now, cargo, provider, chunk, slow || offer.is_some());
             }
         }
     }
 
-    /// Whether to take another offer from it. One that has yet to send anything gets no second place.
+    fn end(&mut self, now: Time, cargo: &Cargo, provider: BoatId, chunk: ChunkId, to_blame: bool) {
+        if cargo.missing(chunk) == 0 {
+            return self.decoding.push((provider, chunk));
+        }
+        self.let_down = true;
+        if to_blame {
+            self.shun(provider, now + SHUN_SLOW);
+        }
+    }
+
+    fn has_room(&self, cargo: &Cargo) -> bool {
+        let load = self.active.iter().filter(|download| cargo.missing(download.chunk) > TAIL).count();
+        load < AT_ONCE && self.active.len() < MAX_DOWNLOADS
+    }
+
     fn trusts(&self, now: Time, provider: BoatId) -> bool {
         self.active.iter().filter(|d| d.provider == provider && d.offer.is_some()).count() < ON_TRUST
             && self.shunned.iter().all(|&(boat, until)| boat != provider || now >= until)

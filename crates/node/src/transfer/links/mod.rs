@@ -88,7 +88,7 @@ impl Transfer for Links {
 
     fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) {
         self.downloads.poll(io, cargo);
-        if io.now >= self.call_at {
+        if self.downloads.stranded() || io.now >= self.call_at {
             self.call(io, cargo);
         }
         if let Some((to, offer)) = self.offers.poll(io, cargo, &mut self.needs, &self.uploads) {

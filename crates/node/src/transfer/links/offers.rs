@@ -18,23 +18,22 @@ use crate::{
 
 /// Uploads to keep going. With fewer, the radio often finds every receiver busy with another sender. With
 /// more, each chunk takes longer to become someone else's to give.
-const LOAD: f64 = 3.0;
+const LOAD: f64 = 4.0;
 /// An unanswered offer counts as this much of an upload, until a round trip and `SLACK` have passed.
-const CHANCE: f64 = 0.6;
-const SLACK: Duration = millis(120);
+const CHANCE: f64 = 0.7;
+const SLACK: Duration = millis(130);
 const OFFER_EVERY: Duration = millis(15);
-/// A neighbour that has not taken an offer is left alone this long.
-const REST: Duration = millis(300);
+/// How long to leave a neighbour alone after an offer, and after one that it declined.
+const AGAIN: Duration = millis(100);
+const REST: Duration = millis(250);
 /// How long an offer can be taken up: several tries on a slow radio.
 const OPEN_FOR: Duration = seconds(1);
 
 /// The neediest of this many neighbours, drawn at random. Were all compared, everyone would pick the same.
-const SAMPLE: usize = 5;
+const SAMPLE: usize = 4;
 /// Chunks in an offer: the scarcest, give or take `BLUR`, so that two providers seldom offer the same.
-const CHUNKS: usize = 10;
+const CHUNKS: usize = 8;
 const BLUR: f64 = 0.3;
-const LOADW: f64 = 0.1;
-const CAP: usize = 10000;
 
 /// The round trip is the least of this many.
 const TRIPS_KEPT: usize = 32;
@@ -98,8 +97,10 @@ impl Offers {
             return None;
         }
         self.open.retain(|open| io.now - open.made_at < OPEN_FOR);
-        let awaited = self.open.iter().filter(|open| self.awaits(open, io.now)).count();
-        let has_time = uploads.load(io.now) + awaited as f64 * CHANCE < LOAD;
+        let patience = self.round_trip + SLACK;
+        let awaited =
+            self.open.iter().filter(|open| !open.declined && io.now - open.made_at < patience).count();
+        let has_time = uploads.load(io.now) as f64 + awaited as f64 * CHANCE < LOAD;
         let chosen = if has_time { self.choose(io, cargo, needs, uploads) } else { None };
         let idle = chosen.is_none() && self.open.is_empty() && uploads.is_empty();
         self.offer_at = if idle { Time::NEVER } else { io.now + OFFER_EVERY };
@@ -112,10 +113,6 @@ impl Offers {
         Some((to, Offer { serial, stream, chunks: scarcest(io, useful, needs.scarcity(stream)) }))
     }
 
-    fn awaits(&self, open: &Open, now: Time) -> bool {
-        !open.declined && now - open.made_at < self.round_trip + SLACK
-    }
-
     /// A needy neighbour, and the chunks that we could give it.
     fn choose(
         &self,
@@ -125,20 +122,18 @@ impl Offers {
         uploads: &Uploads,
     ) -> Option<(BoatId, StreamId, Vec<u16>)> {
         let now = io.now;
-        let rests = |open: &Open| self.awaits(open, now) || open.declined && now - open.made_at < REST;
+        let rests = |open: &Open| now - open.made_at < if open.declined { REST } else { AGAIN };
         let mut needy: Vec<_> = needs.needy().collect();
         let draw = || (!needy.is_empty()).then(|| needy.swap_remove(io.rng.usize(..needy.len())));
         let (boat, stream, needed, have, _) = std::iter::from_fn(draw)
             .filter_map(|(boat, stream, needed)| {
                 let have = cargo.offered(stream)?;
-                Some((boat, stream, needed, have, have.count_common(needed).min(CAP)))
+                Some((boat, stream, needed, have, have.count_common(needed)))
             })
             .filter(|&(boat, .., useful)| useful > 0 && uploads.has_room_for(boat))
             .filter(|&(boat, ..)| !self.open.iter().any(|open| open.to == boat && rests(open)))
             .take(SAMPLE)
-            .max_by_key(|&(boat, .., useful)| {
-                (useful as f64 * 16.0 / (1.0 + LOADW * uploads.to(boat) as f64)) as u32
-            })?;
+            .max_by_key(|&(.., useful)| useful)?;
         Some((boat, stream, have.common(needed).collect()))
     }
 }

@@ -15,27 +15,29 @@ use crate::{
     wire::{ChunkId, MAX_DATAGRAM, Receipt},
 };
 
-/// As many as the cargo keeps symbols ready for.
+/// No new upload is offered beyond these, stalled or not: the cargo keeps symbols ready for no more.
 const MAX_UPLOADS: usize = 8;
+const MAX_SYMBOLS: usize = 1000;
 /// A lone link needs several, so that the next chunk flows while the last waits for its final receipt.
 const MAX_TO_ONE: usize = 3;
-const SAME: f64 = 0.5;
 
 /// Symbols in flight for each upload, besides its share of a round trip's worth. It covers the gap between
 /// receipts, and leaves a few frames queued so that the radio can pass over a receiver that is busy.
-const WINDOW: f64 = 13.0;
-const YIELD: f64 = 1.0;
-/// Symbols go at about the nominal rate, at most this far ahead of it...
+const WINDOW: f64 = 10.0;
+/// A radio often waits for a receiver, so filled at its nominal rate it falls behind, and our own receipts wait
+/// in its queue. Symbols go this many airtimes apart, and at most `LEAD` early...
+const PACE: f64 = 1.1;
 const LEAD: Duration = millis(20);
-const PACE: f64 = 1.08;
-/// ...unless fewer than this many round trips' worth are in flight: then the radio is faster than it says.
-const UNPACED: f64 = 2.0;
+/// ...unless at most this many are in flight beyond a round trip's worth: then the radio keeps up, and may be
+/// faster than it says. A boat that wants nothing has no receipts to delay.
+const UNPACED: f64 = 9.0;
+const UNPACED_WHEN_DONE: f64 = 26.0;
 
 /// After a round trip and this long without a receipt, one more symbol goes, to draw one.
-const PROBE_AFTER: Duration = millis(170);
+const PROBE_AFTER: Duration = millis(220);
 /// An upload that is silent this long, or has this few symbols left to send, leaves room for another.
-const STALLED: Duration = millis(500);
-const TAIL: f64 = 6.0;
+const STALLED: Duration = millis(700);
+const TAIL: u16 = 6;
 const GIVE_UP: Duration = seconds(2);
 
 #[derive(Default)]
@@ -63,18 +65,15 @@ impl Uploads {
         self.active.is_empty()
     }
 
-    pub fn to(&self, boat: BoatId) -> usize {
-        self.active.iter().filter(|upload| upload.to == boat && upload.unsent() > TAIL).count()
-    }
-
     pub fn has_room_for(&self, boat: BoatId) -> bool {
-        self.active.len() < MAX_UPLOADS && self.to(boat) < MAX_TO_ONE
+        let theirs = self.active.iter().filter(|upload| upload.to == boat && upload.unsent() > TAIL);
+        let symbols: usize = self.active.iter().map(|upload| usize::from(upload.code.needed())).sum();
+        self.active.len() < MAX_UPLOADS && symbols < MAX_SYMBOLS && theirs.count() < MAX_TO_ONE
     }
 
     /// How many uploads have plenty to send, and a receiver that answers.
-    pub fn load(&self, now: Time) -> f64 {
-        let busy = || self.active.iter().filter(|u| u.unsent() > TAIL && now - u.heard_at < STALLED);
-        busy().enumerate().map(|(at, u)| if busy().take(at).any(|o| o.to == u.to) { SAME } else { 1.0 }).sum()
+    pub fn load(&self, now: Time) -> usize {
+        self.active.iter().filter(|upload| upload.unsent() > TAIL && now - upload.heard_at < STALLED).count()
     }
 
     pub fn begin(&mut self, now: Time, cargo: &Cargo, to: BoatId, Receipt { chunk, next, missing }: Receipt) {
@@ -116,16 +115,17 @@ impl Uploads {
         self.active.retain(|u| u.missing > 0 && now - u.heard_at < GIVE_UP && cargo.offers(u.chunk));
         let airtime = io.radio.airtime(MAX_DATAGRAM);
         let pipe = round_trip.div_duration_f64(airtime);
-        let window = WINDOW + pipe / self.load(now).max(1.0);
+        let window = WINDOW + pipe / self.load(now).max(1) as f64;
+        let unpaced = pipe + if cargo.wanted().next().is_some() { UNPACED } else { UNPACED_WHEN_DONE };
         let probe_at = |upload: &Upload| upload.active_at + round_trip + PROBE_AFTER;
         loop {
             let in_flight: f64 = self.active.iter().map(|upload| f64::from(upload.in_flight)).sum();
             let early = (self.paced_until - now).saturating_sub(LEAD);
-            if !early.is_zero() && in_flight > pipe * UNPACED {
+            if !early.is_zero() && in_flight > unpaced {
                 self.send_at = now + early;
                 return;
             }
-            let due = |u: &Upload| u.unsent() > 0.0 && f64::from(u.in_flight) < window || now >= probe_at(u);
+            let due = |u: &Upload| u.unsent() > 0 && f64::from(u.in_flight) < window || now >= probe_at(u);
             let Some(at) = self.active.iter_mut().position(|u| due(u) && u.send(io, cargo)) else { break };
             self.active[at..].rotate_left(1);
             self.paced_until = self.paced_until.clamp(now, now + LEAD) + airtime.mul_f64(PACE);
@@ -136,9 +136,10 @@ impl Uploads {
 }
 
 impl Upload {
-    /// What will still be missing if the symbols in flight arrive.
-    fn unsent(&self) -> f64 {
-        f64::from(self.missing) - f64::from(self.in_flight) * YIELD
+    /// What will still be missing if all in flight arrive. Allowing for losses would waste air, and the other
+    /// uploads fill the round trips that it would save.
+    fn unsent(&self) -> u16 {
+        self.missing.saturating_sub(self.in_flight)
     }
 
     fn send(&mut self, io: &mut Io, cargo: &mut Cargo) -> bool {

@@ -1,0 +1,77 @@
+//! How fast and how thriftily a delta crosses point-to-point links, in virtual time.
+
+mod common;
+
+use driftnet_lab::{
+    director::Outcome,
+    history::Happening,
+    scenario::Point,
+    sim::{self, Options},
+};
+
+/// The air that the delta below takes on one link at 2 Mbps and 20% loss.
+const FLOOR_S: f64 = 15.9;
+const PUBLISH: &str = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 2\ndelta = '3MB'\n";
+
+fn play(boats: &[Point], radio: &str, events: &str) -> Outcome {
+    let scenario = common::scenario(boats, &format!("[radio]\nkind = 'links'\n{radio}\n{events}"));
+    let outcome = sim::run(&scenario, Options::default()).unwrap();
+    assert!(outcome.report.passed(), "{:#?}", outcome.report);
+    outcome
+}
+
+/// When the last boat but `boat1` held the delta, in floors.
+fn last_of_the_rest(outcome: &Outcome) -> f64 {
+    let rest = outcome.history.iter().filter(|line| line.boat != "boat1");
+    let delivered = rest.filter(|line| matches!(line.event, Happening::Delivered { .. }));
+    delivered.map(|line| line.t).fold(0.0, f64::max) / FLOOR_S
+}
+
+fn last(outcome: &Outcome) -> f64 {
+    outcome.report.releases[0].last_s.unwrap() / FLOOR_S
+}
+
+/// Twenty boats that all hear shore and each other.
+fn harbour() -> Vec<Point> {
+    (0..20).map(|n| [0.1 + f64::from(n % 5) / 10.0, f64::from(n / 5) / 10.0]).collect()
+}
+
+#[test]
+fn a_lone_link_does_not_idle_between_chunks() {
+    for (radio, floors) in [("", 1.25), ("latency = '1ms'\njitter = '0s'", 1.25), ("latency = '100ms'", 1.45)]
+    {
+        let took = last(&play(&[[0.5, 0.0]], radio, PUBLISH));
+        assert!(took < floors, "{radio}: {took}");
+    }
+}
+
+#[test]
+fn a_radio_that_is_faster_than_it_says_is_used() {
+    let took = last(&play(&[[0.5, 0.0]], "rate = '2.6Mbps'\nnominal_rate = '2Mbps'", PUBLISH));
+    assert!(took < 1.0, "{took}");
+}
+
+#[test]
+fn twenty_boats_take_little_longer_than_one_and_send_little_twice() {
+    let outcome = play(&harbour(), "", PUBLISH);
+    assert!(last(&outcome) < 1.9, "{}", last(&outcome));
+    assert!(outcome.report.air.copies_sent_per_boat < 1.42, "{:?}", outcome.report.air);
+}
+
+#[test]
+fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
+    let deafen = "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.8\nboats = 'boat1'\n";
+    let (without, with) =
+        (play(&harbour(), "", PUBLISH), play(&harbour(), "", &format!("{deafen}{PUBLISH}")));
+    assert!(last_of_the_rest(&with) < last_of_the_rest(&without) * 1.15);
+    assert_eq!(with.report.releases[0].delivered, 20);
+}
+
+#[test]
+fn a_rollback_does_not_wait_behind_data() {
+    let line: Vec<Point> = (1..=9).map(|hop| [0.8 * f64::from(hop), 0.0]).collect();
+    let next = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 3\nbase = 1\ndelta = '3MB'\n";
+    let rollback =
+        "[[event]]\nat = '20s'\ndo = 'rollback'\nversion = 2\n[expect]\nrollback_heard_within = '5s'";
+    play(&line, "", &format!("{PUBLISH}{next}{rollback}"));
+}
