@@ -88,6 +88,20 @@ impl Harbour {
         self.configure_radio(station, &format!("{radio}\n{more}"));
     }
 
+    /// Keeps links and modes.
+    pub fn copy(&self, from: &str, to: &str) {
+        assert!(
+            Command::new("cp").args(["-a", from, to]).current_dir(&self.root).status().unwrap().success()
+        );
+    }
+
+    /// The most that the daemon has had resident, in bytes.
+    pub fn peak_memory(&self, station: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.daemons[station].id())).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
+    }
+
     pub fn configure_radio(&self, station: &str, radio: &str) {
         let config = format!("[log]\nformat = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n");
         fs::write(self.path(station).join("driftnet.toml"), config).unwrap();

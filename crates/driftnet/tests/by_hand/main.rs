@@ -2,8 +2,11 @@
 
 mod harbour;
 
+mod a_hold_delays_activation;
 mod bad_input_loses_nothing;
 mod detector_takes_part;
+mod keys_change_at_sea;
 mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;
+mod releases_travel_by_hand;
 mod stations_survive;

@@ -34,6 +34,9 @@ pub struct Bench {
     /// The command that the detector is running.
     pub call: Option<DetectorCall>,
     pub events: Vec<Event>,
+    pub sent: Vec<bytes::Bytes>,
+    /// Of the key that the neighbours send under.
+    pub generation: Generation,
     pub now: Time,
     kind: RadioKind,
     store: Store,
@@ -81,6 +84,8 @@ impl Bench {
             node,
             call: None,
             events: vec![],
+            sent: vec![],
+            generation: Generation::FOUNDING,
             now,
             kind,
             store,
@@ -183,7 +188,7 @@ impl Bench {
     }
 
     pub fn receive(&mut self, sender: BoatId, body: Body) {
-        self.node.handle_frame(self.now, &Frame { sender, generation: Generation::FOUNDING, body });
+        self.node.handle_frame(self.now, &Frame { sender, generation: self.generation, body });
         self.carry_out();
     }
 
@@ -194,7 +199,8 @@ impl Bench {
                 Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
                 Output::AbortDetector => self.call = None,
                 Output::Event(event) => self.events.push(event),
-                Output::Send { .. } | Output::Sample(_) | Output::Submitted { .. } => {}
+                Output::Send { datagram, .. } => self.sent.push(datagram),
+                Output::Sample(_) | Output::Submitted { .. } => {}
             }
         }
     }

@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use driftnet_release::*;
 
+#[derive(Clone)]
 pub struct Fleet {
     pub root: Secret<role::Root>,
     pub release_key: Secret<role::Release>,
@@ -47,7 +48,7 @@ impl Fleet {
             pack(&base.release, &base.model, &model, cut, |_, _| {}).unwrap();
         let version = Version(base.release.version.0 + 1);
         let (release, record) =
-            self.sign(&Manifest { version, epoch: Epoch::FIRST, model: named, delta: Some(delta) });
+            self.sign(&Manifest { version, epoch: self.trust.epoch(), model: named, delta: Some(delta) });
         Published { release, model, records: vec![record], chunks }
     }
 
@@ -62,7 +63,7 @@ impl Fleet {
             watch: driftnet_release::Watch::default(),
             release: release.id(),
             version: release.version,
-            epoch: Epoch::FIRST,
+            epoch: self.trust.epoch(),
             percent,
             boats: None,
         };
@@ -70,7 +71,8 @@ impl Fleet {
     }
 
     pub fn rollback(&self, release: &Release) -> Verified<Record> {
-        let rollback = Rollback { release: release.id(), version: release.version, epoch: Epoch::FIRST };
+        let rollback =
+            Rollback { release: release.id(), version: release.version, epoch: self.trust.epoch() };
         rollback.sign(&self.rollout_key, &self.trust).unwrap()
     }
 }

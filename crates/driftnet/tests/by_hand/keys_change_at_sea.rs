@@ -1,0 +1,134 @@
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harbour::Harbour;
+
+const IMPORT: &str = "import fleet/amendments";
+
+/// Rotates every key, and gives shore the new rollout key. Returns the new release key's file.
+fn rotate(harbour: &mut Harbour, export: &str) -> String {
+    harbour.at_shore(&format!("export {export} --records-only"));
+    let said = harbour.ok(&format!("rotate root release rollout --fleet fleet --records {export}"));
+    let file = |role: &str| {
+        said.split_whitespace().find(|word| word.starts_with(role)).unwrap().trim_end_matches('.')
+    };
+    fs::copy(
+        harbour.path(file("fleet/rollout")),
+        harbour.path("shore/identity").join(&file("fleet/rollout")[6..]),
+    )
+    .unwrap();
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    harbour.at_shore(IMPORT);
+    file("fleet/release").into()
+}
+
+fn release_with(harbour: &Harbour, version: u32, key: &str) {
+    harbour.write_model(version);
+    harbour.at_shore(&format!("publish model{version} --version {version} --key {key}"));
+    harbour.at_shore(&format!("stage {version} --percent 100"));
+}
+
+#[test]
+fn a_boat_that_slept_and_a_boat_that_was_wiped_catch_up_through_rotations_and_revocations() {
+    let mut harbour = Harbour::new(&["auk", "brant", "coot", "dunlin"]);
+    harbour.copy("auk/data", "as-provisioned");
+    ["shore", "auk", "brant"].iter().for_each(|station| harbour.start(station));
+    harbour.release(2);
+    harbour.wait_running("brant", 2);
+    harbour.stop("brant", Signal::KILL);
+
+    for (version, stolen) in [(3, "dunlin"), (4, "coot")] {
+        harbour.ok(&format!("revoke {stolen} --fleet fleet"));
+        let key = rotate(&mut harbour, &format!("records{version}"));
+        release_with(&harbour, version, &key);
+    }
+    harbour.stop("auk", Signal::KILL);
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    harbour.copy("as-provisioned", "auk/data");
+    ["auk", "brant"].iter().for_each(|boat| harbour.start(boat));
+    harbour.wait_running("auk", 4);
+    harbour.wait_running("brant", 4);
+    assert_eq!(harbour.status("brant")["epoch"], 3);
+
+    // The newest rollout key reaches back to a release of the first epoch.
+    (2..=4).for_each(|version| drop(harbour.at_shore(&format!("rollback {version}"))));
+    harbour.wait_running("brant", 1);
+}
+
+#[test]
+fn a_revoked_boat_gets_no_later_model_and_a_boat_enrolled_afterwards_does() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.ok("revoke brant --fleet fleet");
+    harbour.ok(&format!("{IMPORT} --config auk/driftnet.toml"));
+    harbour.wait_until("shore hears", || harbour.status("shore")["amendments"] == 1);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.wait_for("brant", "heard_stage", 2);
+    assert_eq!(harbour.status("brant")["shut_out"], true);
+
+    // The new boat takes the revoked one's place in the line, and learns the frame key over the air.
+    harbour.ok("enrol --fleet fleet --out . coot");
+    harbour.at_shore(IMPORT);
+    harbour.publish(3);
+    harbour.wait_for("auk", "delivered", 3);
+    harbour.wait_for("brant", "heard_release", 3);
+    assert_eq!(harbour.events("brant", "progress").len(), 0);
+    harbour.stop("brant", Signal::TERM);
+    harbour.copy("brant/driftnet.toml", "coot/driftnet.toml");
+    harbour.start("coot");
+    harbour.wait_running("coot", 2);
+    let staged = harbour.at_shore("stage 3 --percent 99");
+    assert!(staged.contains("auk") && staged.contains("coot") && !staged.contains("brant"), "{staged}");
+    harbour.refused("revoke brant --fleet fleet", &["revoked already"]);
+    harbour.refused("enrol --fleet fleet --out again brant", &["already"]);
+}
+
+#[test]
+fn a_stolen_shore_is_replaced() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.ok("export records --records-only --config auk/driftnet.toml");
+    harbour.ok("revoke shore --fleet fleet");
+    harbour.ok("rotate rollout --fleet fleet --records records");
+    harbour.ok(&format!("{IMPORT} --config auk/driftnet.toml"));
+    harbour.wait_until("the old shore hears", || harbour.status("shore")["amendments"] == 2);
+    assert_eq!(harbour.status("shore")["shut_out"], true);
+    harbour.refused("stage 2 --percent 100 --config shore/driftnet.toml", &["rotated"]);
+
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "");
+    harbour.start("shore");
+    harbour.wait_for("shore", "built", 2);
+    harbour.release(3);
+    harbour.wait_running("auk", 3);
+}
+
+#[test]
+fn retired_keys_sign_nothing_new() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out early");
+    rotate(&mut harbour, "records");
+    harbour.refused("import early --config shore/driftnet.toml", &["did not keep it"]);
+    let publish = "publish model2 --version 2 --key fleet/release.key --config shore/driftnet.toml";
+    harbour.refused(publish, &["retired"]);
+}
+
+#[test]
+fn a_release_is_withdrawn_only_on_purpose() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.release(3);
+    harbour.wait_running("auk", 3);
+    harbour.at_shore("export records --records-only");
+    harbour.refused("rotate release --fleet fleet --records records --withdraw 9", &["version 9"]);
+    harbour.ok("rotate release --fleet fleet --records records --withdraw 2 --withdraw 3");
+    harbour.refused(&format!("{IMPORT} --config shore/driftnet.toml"), &["version 3, 2", "--withdraw"]);
+    harbour.at_shore(&format!("{IMPORT} --withdraw"));
+    harbour.wait_running("auk", 1);
+}

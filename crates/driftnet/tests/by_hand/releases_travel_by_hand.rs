@@ -1,0 +1,61 @@
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::harbour::Harbour;
+
+#[test]
+fn an_export_brings_an_island_up_to_date_without_shore() {
+    let mut harbour = Harbour::new(&["auk", "brant", "coot"]);
+    harbour.start("shore");
+    (2..=4).for_each(|version| harbour.release(version));
+    harbour.at_shore("rollback 4");
+    harbour.ok("revoke coot --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    assert!(harbour.at_shore("export laptop").contains("Deltas: 2, 3."));
+    harbour.stop("shore", Signal::TERM);
+
+    ["auk", "brant"].iter().for_each(|boat| harbour.start(boat));
+    for _ in 0..2 {
+        harbour.ok("import laptop --config brant/driftnet.toml");
+    }
+    harbour.wait_running("auk", 3);
+    harbour.wait_running("brant", 3);
+    assert_eq!(harbour.count("auk", "activated", 4) + harbour.count("brant", "activated", 4), 0);
+    assert!(harbour.ok("export back --after 2 --config auk/driftnet.toml").contains("Deltas: 3."));
+}
+
+#[test]
+fn a_release_is_signed_where_no_station_runs() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.at_shore("export records --records-only");
+    harbour.stop("shore", Signal::TERM);
+    fs::copy(harbour.path("shore/driftnet.toml"), harbour.path("driftnet.toml")).unwrap();
+
+    harbour.write_model(3);
+    let publish = "publish model3 --version 3 --key fleet/release.key --records records --out signed";
+    harbour.refused(&format!("{publish} --base-model model1"), &["version 2"]);
+    harbour.ok(&format!("{publish} --base-model model2"));
+
+    harbour.start("shore");
+    harbour.at_shore("import signed");
+    harbour.at_shore("stage 3 --percent 100");
+    harbour.wait_running("auk", 3);
+}
+
+#[test]
+fn a_delta_larger_than_the_daemons_memory_is_imported_and_one_cut_short_is_refused() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.write_model_with_head(2, 45_000_000);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out parcel");
+    fs::write(harbour.path("short"), &fs::read(harbour.path("parcel")).unwrap()[..30_000_000]).unwrap();
+    harbour.refused("import short --config shore/driftnet.toml", &["cut short"]);
+    assert_eq!(harbour.status("shore")["records"], 0);
+
+    harbour.at_shore("import parcel");
+    harbour.wait_for("shore", "built", 2);
+    let peak = harbour.peak_memory("shore");
+    assert!(peak < 32_000_000, "shore took {peak} bytes");
+}

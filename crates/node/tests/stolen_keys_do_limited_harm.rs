@@ -1,0 +1,246 @@
+//! The attacks of docs/threat-model.md that need a key or a boat, each played against one boat.
+
+mod bench;
+mod office;
+
+use bench::{Bench, FLEET, fleet::Published};
+use driftnet_node::{
+    Frame, Keyring, shore,
+    wire::{BadFrame, Body, ChunkId, Digest, Message, StreamId},
+};
+use driftnet_release::*;
+use driftnet_store::{Lane, version_folder};
+use office::{Office, boat_key};
+
+#[test]
+fn the_rollout_key_alone_runs_no_model_and_the_release_key_alone_runs_none_either() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let (mut with_rollout_key, mut with_release_key) = (office.clone(), office.clone());
+    let impostor =
+        Secret::from_text(&office.keys.rollout_key.to_text().replace("rollout", "release")).unwrap();
+    let forged = with_rollout_key.publish(2);
+    assert_eq!(forged.release.sign(&impostor, &FLEET.trust), Err(VerifyError::WrongKey("release")));
+    bench.hear(&with_rollout_key.stage(&forged));
+    bench.hear_part(&forged, Part::Delta);
+
+    let unstaged = with_release_key.publish(3);
+    bench.hear(&unstaged.records[0]);
+    bench.pass(1);
+    bench.hear_part(&unstaged, Part::Delta);
+    bench.pass(60);
+    assert!(bench.runs(&FLEET.factory));
+    let honest = office.release_to(&mut bench, 4);
+    assert!(bench.runs(&honest));
+}
+
+#[test]
+fn a_retired_rollout_key_cannot_touch_a_later_release() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let mut thief = office.clone();
+    // Not even by forbidding the number in advance, while the key is still in force.
+    let in_advance = thief.clone().publish(2);
+    bench.hear(&thief.rollback(&in_advance));
+    bench.hear(&office.rotate());
+    let second = office.release_to(&mut bench, 2);
+    bench.hear(&thief.rollback(&second));
+
+    let third = office.publish(3);
+    bench.hear(&third.records[0]);
+    bench.hear(&thief.stage(&third));
+    bench.pass(1);
+    bench.hear_part(&third, Part::Delta);
+    bench.pass(60);
+    assert!(bench.runs(&second));
+    assert_eq!(bench.node.ledger().digest(), office.ledger().digest());
+}
+
+#[test]
+fn retired_keys_cannot_backdate_a_release_or_a_stage() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let never_approved = office.publish(2);
+    let mut thief = office.clone();
+    bench.hear(&never_approved.records[0]);
+    bench.hear(&office.rotate());
+    bench.pass(1);
+    bench.hear_part(&never_approved, Part::Delta);
+
+    bench.hear(&thief.stage(&never_approved));
+    thief.release_to(&mut bench, 3);
+    assert!(bench.runs(&FLEET.factory));
+    assert_eq!(bench.node.ledger().digest(), office.ledger().digest());
+}
+
+#[test]
+fn a_rotation_takes_back_what_a_thief_with_both_keys_made_a_boat_run() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let honest = office.release_to(&mut bench, 2);
+    let forged = office.clone().release_to(&mut bench, u32::MAX);
+    assert!(bench.runs(&forged));
+
+    bench.hear(&office.rotate());
+    bench.work(&[Lane::Records]);
+    bench.pass(1);
+    assert!(bench.runs(&honest) && !bench.path(version_folder(&forged.release)).exists());
+
+    // The thief's version number no longer stands in the way, after a restart too.
+    let mut bench = bench.restart();
+    assert!(shore::base_for(bench.node.ledger(), Version(3), None).is_ok());
+    let next = office.release_to(&mut bench, 3);
+    assert!(bench.runs(&next));
+}
+
+#[test]
+fn a_boat_killed_as_it_saves_the_rotation_does_not_restart_into_the_withdrawn_version() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    office.clone().release_to(&mut bench, 2);
+    bench.hear(&office.rotate());
+    bench.run_job(Lane::Records);
+    let mut bench = bench.restart();
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn a_rotation_never_undoes_a_rollback_even_one_that_the_root_never_saw() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let [second, third] = [2, 3].map(|version| office.release_to(&mut bench, version));
+    let mut crew = office.clone();
+    bench.hear(&crew.rollback(&third));
+    bench.hear(&office.rotate());
+    bench.hear(&office.rotate());
+    bench.hear(&office.stage(&third));
+    bench.pass(60);
+    let mut bench = bench.restart();
+    bench.pass(60);
+    assert!(bench.runs(&second));
+
+    bench.hear(&office.rollback(&second));
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn a_retired_rollout_key_has_one_rollback_for_each_old_release_and_cannot_fill_a_disk() {
+    let mut office = Office::new();
+    let (second, thief) = (office.publish(2).release, office.keys.clone());
+    office.rotate();
+    let stands = |release, version| {
+        let rollback = Rollback { release, version: Version(version), epoch: Epoch::FIRST };
+        office.keys.trust.upholds(&rollback.sign(&thief.rollout_key, &thief.trust).unwrap())
+    };
+    assert!(stands(second.id(), 2));
+    assert!(!stands(second.id(), 3) && !stands(ReleaseId(Hash::of(b"made up")), 2));
+}
+
+#[test]
+fn a_retired_root_cannot_mislead_a_boat_that_has_heard_of_its_retirement() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let mut thief = office.clone();
+    bench.hear(&office.rotate());
+    thief.publish(9);
+    let fork = thief.rotate();
+    assert_eq!(office.keys.trust.verify(fork.bytes.clone()), Err(VerifyError::Fork));
+    bench.hear(&fork);
+    bench.hear(&thief.revoke(1));
+    thief.release_to(&mut bench, 10);
+    let mut bench = bench.restart();
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
+    assert_eq!(bench.node.ledger().digest(), office.ledger().digest());
+}
+
+#[test]
+fn a_revoked_boat_opens_only_gossip_and_its_symbols_are_not_heeded() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    bench.hear(&office.revoke(2));
+    bench.sent.clear();
+    // The bench's neighbour goes on under the founding key, so the boat goes on asking.
+    let second = office.release_to(&mut bench, 2);
+    assert!(bench.runs(&FLEET.factory));
+
+    let [revoked, remaining] = [2, 3].map(|id| {
+        let mut keyring = Keyring::new(&FrameKey([0; 32]));
+        keyring.follow(&office.keys.trust, BoatId(id), &boat_key(id));
+        keyring
+    });
+    let (gossip, rest): (Vec<_>, Vec<_>) =
+        bench.sent.iter().partition(|sent| Frame::open(&revoked, sent).is_ok());
+    assert!(!gossip.is_empty() && !rest.is_empty());
+    assert!(rest.iter().all(|sent| Frame::open(&remaining, sent).is_ok()));
+    assert!(gossip.iter().all(|sent| match Frame::open(&revoked, sent).unwrap().body {
+        Body::Messages(all) => all.iter().all(|message| matches!(
+            message,
+            Message::Hello(..) | Message::Inventory(..) | Message::Piece(..)
+        )),
+        _ => false,
+    }));
+    assert_eq!(Frame::open(&Keyring::new(&FrameKey([9; 32])), gossip[0]), Err(BadFrame::Foreign));
+    assert!(
+        office.keys.trust.frame_key(BoatId(3), &boat_key(2)).is_none(),
+        "it cannot open another's envelope"
+    );
+
+    bench.generation = Generation(1);
+    bench.hear_part(&second, Part::Delta);
+    bench.pass(30);
+    assert!(bench.runs(&second));
+}
+
+#[test]
+fn replayed_records_move_no_boat_back() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let [second, third, fourth] = [2, 3, 4].map(|version| office.release_to(&mut bench, version));
+    bench.hear(&office.rollback(&fourth));
+    office.records.iter().rev().for_each(|record| bench.hear(record));
+    [&second, &fourth].iter().for_each(|version| bench.hear_part(version, Part::Delta));
+    bench.pass(60);
+    assert!(bench.runs(&third));
+}
+
+#[test]
+fn one_releases_stage_and_bytes_do_nothing_for_another() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let [second, third] = [2, 3].map(|version| office.publish(version));
+    bench.hear(&second.records[0]);
+    bench.hear(&third.records[0]);
+    bench.hear(&office.stage(&second));
+    bench.pass(1);
+    bench.hear_part(&third, Part::Delta);
+    let mut bytes = third.chunks[0].bytes.to_vec();
+    bytes.resize(second.chunks[0].bytes.len(), 0);
+    let swapped = Chunk::verify(bytes.clone().into(), Hash::of(&bytes), &Direct).unwrap();
+    bench.hear_part(&Published { chunks: vec![swapped], ..second }, Part::Delta);
+    bench.pass(60);
+    assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn a_neighbour_that_only_claims_to_know_more_delays_activation_for_a_bounded_time() {
+    let (mut bench, second) = (Bench::new(), bench::publish(2, &FLEET.factory));
+    bench.pass(30);
+    for second_of_lying in 0..25 {
+        bench.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(second_of_lying + 1))]));
+        if second_of_lying == 0 {
+            bench.deliver(&second);
+        }
+        bench.pass(1);
+        assert!(second_of_lying > 15 || bench.runs(&FLEET.factory));
+    }
+    assert!(bench.runs(&second));
+}
+
+#[test]
+fn endless_data_is_cut_off_at_its_signed_length() {
+    let (mut bench, second) = (Bench::new(), bench::publish(2, &FLEET.factory));
+    let padded = [&second.records[0].bytes[..], &[0; MAX_RECORD_SIZE]].concat();
+    assert_eq!(FLEET.trust.verify(padded.into()), Err(VerifyError::Malformed));
+
+    bench.hear(&second.records[0]);
+    bench.pass(1);
+    let stream = StreamId::new(second.release.id(), Part::Delta);
+    for number in second.release.layout(Part::Delta).chunks()..=u16::MAX {
+        let symbol = Symbol { number: 0, bytes: vec![0; SYMBOL_SIZE].into() };
+        bench.receive(BoatId(3), Body::Symbol(ChunkId { stream, number }, symbol));
+    }
+    assert!(!bench.run_job(Lane::Chunks));
+}
