@@ -50,6 +50,8 @@ pub enum Happening {
         version: Version,
         via: String,
     },
+    Rotate,
+    Revoke,
     Cut,
     Heal,
     Move {
@@ -66,13 +68,16 @@ pub enum Happening {
     /// The last line.
     End,
 
-    // What a boat said. It may say the first three again after a restart.
+    // What a boat said. It may say the first four again after a restart.
     HeardStage {
         version: Version,
         percent: f64,
     },
     HeardRollback {
         version: Version,
+    },
+    HeardAmendment {
+        number: u32,
     },
     Delivered {
         version: Version,

@@ -19,6 +19,7 @@ pub fn happening(event: &Event, chart: &Chart) -> Option<Happening> {
     Some(match *event {
         Event::HeardStage { version, percent, .. } => Happening::HeardStage { version: version.0, percent },
         Event::HeardRollback { version } => Happening::HeardRollback { version: version.0 },
+        Event::HeardAmendment { number } => Happening::HeardAmendment { number },
         Event::Delivered { version } => Happening::Delivered { version: version.0 },
         Event::Activated { version } => Happening::Activated { version: version.0 },
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },

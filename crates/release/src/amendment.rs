@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Envelopes, Hash, Member, Public, RecordId, ReleaseId, Version, role,
+    BoatId, Envelopes, FrameKey, Hash, Member, Public, RecordId, ReleaseId, Roster, Version, role,
     signed::{Statement, kind},
 };
 
@@ -57,6 +57,19 @@ pub struct Rotation {
 }
 
 impl Change {
+    /// Revokes `boats`, and sends a new frame key to `shore` and the rest of `fleet`. `seeds` must be random.
+    pub fn revoke(
+        boats: BTreeSet<BoatId>,
+        fleet: &Roster,
+        shore: Public<role::Boat>,
+        seeds: [[u8; 32]; 2],
+    ) -> Self {
+        let remaining = fleet.boats.iter().filter(|boat| !boats.contains(&boat.id));
+        let stations = remaining.map(|boat| (boat.id, boat.key)).chain([(BoatId::SHORE, shore)]);
+        let frame_key = Envelopes::seal(&FrameKey(seeds[0]), seeds[1], stations);
+        Self::Revoke { boats, shore, frame_key }
+    }
+
     pub fn rotation(&self) -> Option<&Rotation> {
         match self {
             Self::Rotate(rotation) => Some(rotation),

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use driftnet_release::{BoatId, Change, Envelopes, FrameKey, Public, Role, Roster, Version, role};
+use driftnet_release::{BoatId, Change, Public, Role, Roster, Version, role};
 
 use super::{carry, fleet::Fleet, say};
 use crate::identity::{self, Plate, random_seed};
@@ -93,11 +93,8 @@ impl Revoke {
             identity::new_key::<role::Boat>(&fleet.folder)?.0.public()
         };
 
-        let remaining = roster.boats.iter().filter(|boat| !boats.contains(&boat.id));
-        let stations = remaining.map(|boat| (boat.id, boat.key)).chain([(BoatId::SHORE, shore)]);
-        let frame_key = Envelopes::seal(&FrameKey(random_seed()), random_seed(), stations);
         let remaining = roster.boats.len() - boats.len();
-        fleet.amend(Change::Revoke { boats, shore, frame_key }, &root)?;
+        fleet.amend(Change::revoke(boats, &roster, shore, [random_seed(), random_seed()]), &root)?;
 
         if !shore_named.is_empty() {
             say("Rotate the rollout key too, then make another station with `driftnet new-shore`.")?;

@@ -118,6 +118,8 @@ impl Director<'_> {
                 let via = self.select(index, via.as_ref().unwrap_or(&shore), fleet);
                 return self.rollback(now, version, &via, fleet);
             }
+            Action::Rotate {} => return fleet.rotate().map(|()| self.record(now, SHORE, Happening::Rotate)),
+            Action::Revoke { .. } => fleet.revoke(&chosen).map(|()| Happening::Revoke)?,
             Action::Cut { .. } => Happening::Cut,
             Action::Heal { .. } => Happening::Heal,
             Action::Move { by, over, .. } => Happening::Move { by, over },

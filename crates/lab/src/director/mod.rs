@@ -8,7 +8,7 @@ mod settled;
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use driftnet_node::shore::Plan;
 
 use self::events::Progress;
@@ -57,6 +57,16 @@ pub trait Fleet {
 
     /// Signs a rollback, and hands it to that station alone.
     fn rollback(&mut self, version: Version, via: Station) -> Result<()>;
+
+    /// Replaces the root, release and rollout keys, by way of shore.
+    fn rotate(&mut self) -> Result<()> {
+        bail!("only `sim` can rotate keys")
+    }
+
+    /// Shuts these boats out and replaces the frame key, by way of shore.
+    fn revoke(&mut self, _boats: &[Station]) -> Result<()> {
+        bail!("only `sim` can revoke boats")
+    }
 
     /// Kills, starts, pauses or resumes a station. `from` and `to` always differ.
     fn set_life(&mut self, station: Station, from: Life, to: Life);

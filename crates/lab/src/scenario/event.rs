@@ -41,6 +41,8 @@ pub enum Action {
     Rollout { version: Version, stages: Option<Vec<f64>>, soak: Option<Span> },
     Stage { version: Version, percent: f64 },
     Rollback { version: Version, via: Option<Boats> },
+    Rotate {},
+    Revoke { boats: Boats },
     Cut { boats: Boats },
     Heal { boats: Option<Boats> },
     Move { boats: Boats, by: Point, over: Span },
@@ -75,9 +77,14 @@ impl Action {
     /// Its own `boats` key, if it has one.
     pub fn boats(&self) -> Option<&Boats> {
         match self {
-            Self::Publish(_) | Self::Rollout { .. } | Self::Stage { .. } | Self::Rollback { .. } => None,
+            Self::Publish(_)
+            | Self::Rollout { .. }
+            | Self::Stage { .. }
+            | Self::Rollback { .. }
+            | Self::Rotate {} => None,
             Self::Heal { boats } | Self::Radio { boats, .. } => boats.as_ref(),
             Self::Cut { boats }
+            | Self::Revoke { boats }
             | Self::Move { boats, .. }
             | Self::Kill { boats }
             | Self::Start { boats }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_node::{Bundle, Event, Frame, Output, Role, Settings, Time, shore::Order};
+use driftnet_node::{Bundle, Event, Frame, Ledger, Output, Role, Settings, Time, shore::Order};
 use driftnet_release::{BoatId, Version};
 use driftnet_store::Done;
 use rand::RngExt;
@@ -105,6 +105,10 @@ impl Boat {
 
     pub fn hand_over(&mut self, errand: Errand) {
         self.errands.push_back(errand);
+    }
+
+    pub fn ledger(&self) -> Option<&Ledger> {
+        self.daemon.as_ref().map(|daemon| daemon.node.ledger())
     }
 
     pub fn holds(&self, version: Version) -> f64 {

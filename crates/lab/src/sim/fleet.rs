@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use driftnet_node::shore::{Order, Picks, Plan, Staging};
 use driftnet_release::{Part, Version, Watch};
 use driftnet_store::Store;
@@ -166,6 +166,19 @@ impl Fleet for SimFleet {
     fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
         let bundle = self.operator.rollback(Version(version), via)?;
         self.disturb(via).0.hand_over(Errand::Submit(bundle));
+        Ok(())
+    }
+
+    fn rotate(&mut self) -> Result<()> {
+        let bundle =
+            self.operator.rotate(self.boats[SHORE].ledger().context("shore is down, and cannot export")?)?;
+        self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
+        Ok(())
+    }
+
+    fn revoke(&mut self, boats: &[Station]) -> Result<()> {
+        let bundle = self.operator.revoke(boats)?;
+        self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }
 

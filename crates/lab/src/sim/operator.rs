@@ -1,4 +1,4 @@
-//! The person with the keys: founds the fleet, and signs releases and rollbacks.
+//! The person with the keys: founds the fleet, and signs releases, rollbacks and amendments.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -8,19 +8,19 @@ use driftnet_node::{
     shore::{self, Shore},
 };
 use driftnet_release::{
-    BoatId, Charter, Content, Index, Manifest, Math, Member, MemoryModel, Packed, Record, Release, Role,
-    Roster, Secret, Trust, Verified, Version, pack, role,
+    BoatId, Change, Charter, Content, Epoch, Index, Keys, Manifest, Math, Member, MemoryModel, Packed,
+    Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack, role,
 };
 use rand::RngExt;
 
 use crate::{
     model::Model,
-    scenario::{SHORE, Scenario, Station},
+    scenario::{Action, SHORE, Scenario, Station},
     seed::dice,
 };
 
 pub(super) struct Operator {
-    release_key: Secret<role::Release>,
+    seed: u64,
     shore: Shore,
     /// What has been handed to shore, whether or not shore is up to take it.
     ledger: Ledger,
@@ -30,11 +30,11 @@ pub(super) struct Operator {
 impl Operator {
     pub fn new(scenario: &Scenario, factory: &Model, math: &dyn Math) -> Result<Self> {
         let (seed, chart, factory) = (scenario.seed, &scenario.chart, factory.as_file());
-        let (root, release_key, rollout_key) = (key(seed, SHORE), key(seed, SHORE), key(seed, SHORE));
+        let root = epoch_key(seed, Epoch::FIRST);
         let charter = Charter {
             root: root.public(),
-            release: release_key.public(),
-            rollout: rollout_key.public(),
+            release: epoch_key(seed, Epoch::FIRST).public(),
+            rollout: epoch_key(seed, Epoch::FIRST).public(),
             factory: Index::of(&factory, math)?.model(),
         };
         let trust = charter.sign(&root)?;
@@ -46,9 +46,13 @@ impl Operator {
             })
         };
         let roster = Roster { boats: chart.boats().map(member).collect::<Result<_>>()? };
+        // Shore is given each rollout key ahead of the rotation that brings it in.
+        let rotations =
+            scenario.events.iter().filter(|event| matches!(event.action, Action::Rotate {})).count();
+        let rollout_keys = (0..=rotations as u32).map(|n| epoch_key(seed, Epoch(Epoch::FIRST.0 + n)));
         Ok(Self {
-            release_key,
-            shore: Shore::new(vec![rollout_key], Roster::verify(&roster.sign(&root, &trust), &trust)?),
+            seed,
+            shore: Shore::new(rollout_keys.collect(), Roster::verify(&roster.sign(&root, &trust), &trust)?),
             ledger: Ledger::new(trust),
             models: BTreeMap::from([(Version::FACTORY, factory)]),
         })
@@ -82,7 +86,7 @@ impl Operator {
         let Packed { model, delta, chunks } =
             pack(base, self.model(base.version), &files, |len| radio.cut(len), |_, _| {})?;
         let manifest = Manifest { version, epoch: self.trust().epoch(), model, delta: Some(delta) };
-        let record = manifest.sign(&self.release_key, self.trust())?;
+        let record = manifest.sign(&self.key(), self.trust())?;
         let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };
         self.models.insert(version, files);
         Ok((release, Bundle { chunks, ..self.for_shore(record) }))
@@ -91,6 +95,35 @@ impl Operator {
     pub fn rollback(&mut self, version: Version, via: Station) -> Result<Bundle> {
         let record = self.shore.rollback(&self.ledger, version)?;
         Ok(if via == SHORE { self.for_shore(record) } else { bundle(record) })
+    }
+
+    /// Keeps all that is in `export`, which is shore's ledger.
+    pub fn rotate(&mut self, export: &Ledger) -> Result<Bundle> {
+        export.records().for_each(|record| _ = self.ledger.insert(record.clone()));
+        let (seed, next) = (self.seed, Epoch(self.trust().epoch().0 + 1));
+        let keys = Keys {
+            root: epoch_key(seed, next).public(),
+            release: epoch_key(seed, next).public(),
+            rollout: epoch_key(seed, next).public(),
+        };
+        self.amend(Change::Rotate(Rotation { keys, ..self.ledger.closing(&[])? }))
+    }
+
+    pub fn revoke(&mut self, boats: &[Station]) -> Result<Bundle> {
+        let mut dice = dice(self.seed, "revocation", self.trust().generation().0.into());
+        let boats = boats.iter().map(|&boat| BoatId(boat as u16)).collect();
+        let (roster, shore) = (self.shore.roster(&self.ledger), key(self.seed, SHORE).public());
+        self.amend(Change::revoke(boats, &roster, shore, dice.random()))
+    }
+
+    fn amend(&mut self, change: Change) -> Result<Bundle> {
+        let record = change.sign(&self.key(), self.trust())?;
+        Ok(self.for_shore(record))
+    }
+
+    /// The one in force.
+    fn key<R: Role>(&self) -> Secret<R> {
+        epoch_key(self.seed, self.trust().epoch())
     }
 
     fn for_shore(&mut self, record: Verified<Record>) -> Bundle {
@@ -103,6 +136,10 @@ fn bundle(record: Verified<Record>) -> Bundle {
     Bundle { records: vec![record], chunks: Vec::new() }
 }
 
-pub(super) fn key<R: Role>(seed: u64, station: Station) -> Secret<R> {
-    Secret::from_seed(dice(seed, R::NAME, station as u64).random())
+fn epoch_key<R: Role>(seed: u64, epoch: Epoch) -> Secret<R> {
+    Secret::from_seed(dice(seed, R::NAME, (epoch.0 - Epoch::FIRST.0).into()).random())
+}
+
+pub(super) fn key(seed: u64, station: Station) -> Secret<role::Boat> {
+    Secret::from_seed(dice(seed, role::Boat::NAME, station as u64).random())
 }

@@ -73,11 +73,10 @@ impl Office {
 
     /// Of a fleet of three boats.
     pub fn revoke(&mut self, boat: u16) -> Verified<Record> {
-        let remaining = (0..=3).filter(|&id| id != boat && !self.keys.trust.is_revoked(BoatId(id)));
-        let stations = remaining.map(|id| (BoatId(id), boat_key(id).public()));
-        let seed = self.records.len() as u8;
-        let frame_key = Envelopes::seal(&FrameKey([100 + seed; 32]), [200 + seed; 32], stations);
-        self.amend(Change::Revoke { boats: [BoatId(boat)].into(), shore: boat_key(0).public(), frame_key })
+        let member = |id| Member { id: BoatId(id), name: format!("boat{id}"), key: boat_key(id).public() };
+        let fleet = Roster { boats: (1..=3).map(member).collect() }.amended(&self.keys.trust);
+        let seeds = [100, 200].map(|seed| [seed + self.records.len() as u8; 32]);
+        self.amend(Change::revoke([BoatId(boat)].into(), &fleet, boat_key(0).public(), seeds))
     }
 
     fn amend(&mut self, change: Change) -> Verified<Record> {
