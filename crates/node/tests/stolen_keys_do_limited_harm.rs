@@ -170,7 +170,7 @@ fn a_revoked_boat_opens_only_gossip_and_its_symbols_are_not_heeded() {
     assert!(gossip.iter().all(|sent| match Frame::open(&revoked, sent).unwrap().body {
         Body::Messages(all) => all.iter().all(|message| matches!(
             message,
-            Message::Hello(..) | Message::Inventory(..) | Message::Piece(..)
+            Message::Hello(..) | Message::Inventory(..) | Message::Piece(..) | Message::Chain { .. }
         )),
         _ => false,
     }));

@@ -5,6 +5,7 @@
 //! so a rollback crosses a hop in one frame.
 
 mod alarm;
+mod chain;
 mod fetches;
 mod neighbours;
 mod replies;
@@ -122,6 +123,9 @@ impl Gossip {
                     self.fetches.offered(io, sender, tag);
                 }
             }
+            Message::Chain { first, tags } => {
+                chain::follow(io, ledger, &mut self.fetches, sender, *first, tags)
+            }
             Message::WantRecord { from, record, have } => match ledger.record(*record) {
                 Some(record) if *from == io.id => self.replies.add(io, sender, record, have),
                 Some(_) => {}
@@ -155,7 +159,8 @@ impl Gossip {
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
                 io.send(None, &[replies::piece(record, 0), hello.clone()]);
             }
-            io.send(None, &[hello.clone(), self.inventory(ledger)]);
+            let lists = [Some(hello.clone()), chain::listing(io, ledger), Some(self.inventory(ledger))];
+            io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());
         }
         if io.now >= self.hello_at {
             self.neighbours.forget_the_silent(io);
@@ -178,7 +183,8 @@ impl Gossip {
     }
 
     fn inventory(&mut self, ledger: &Ledger) -> Message {
-        let mut records: Vec<_> = ledger.records().collect();
+        let mut records: Vec<_> =
+            ledger.records().filter(|record| record.content.version().is_some()).collect();
         records.sort_by_key(|record| Reverse(record.content.version()));
         let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
         let turn = older.iter().cycle().skip(self.next_listed).take(OLDER_LISTED.min(older.len()));

@@ -81,6 +81,10 @@ impl Seal {
 fn is_gossip(message: &Message) -> bool {
     matches!(
         message,
-        Message::Hello(..) | Message::Inventory(..) | Message::WantRecord { .. } | Message::Piece(..)
+        Message::Hello(..)
+            | Message::Inventory(..)
+            | Message::WantRecord { .. }
+            | Message::Piece(..)
+            | Message::Chain { .. }
     )
 }

@@ -112,6 +112,11 @@ pub enum Message {
         from: BoatId,
         number: u16,
     },
+    /// My amendments in order, from the one at this place.
+    Chain {
+        first: u32,
+        tags: Vec<RecordTag>,
+    },
 }
 
 /// On links: I have time to send you one of these, and would rather it were the first.
