@@ -6,8 +6,7 @@ use crate::harbour::Harbour;
 
 #[test]
 fn an_export_brings_an_island_up_to_date_without_shore() {
-    let mut harbour = Harbour::new(&["auk", "brant", "coot"]);
-    harbour.start("shore");
+    let mut harbour = Harbour::with_boats_away(&["auk", "brant", "coot"]);
     (2..=4).for_each(|version| harbour.release(version));
     harbour.at_shore("rollback 4");
     harbour.ok("revoke coot --fleet fleet");
