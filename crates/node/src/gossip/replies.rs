@@ -13,6 +13,11 @@ use crate::{
 /// Whoever finds the queue full asks again, probably of a boat that has the record by then.
 const MAX_QUEUED: usize = 64;
 
+/// On a channel, providers who cannot hear each other would collide all through a record of more pieces than this.
+/// So they leave random gaps, of up to this many frames.
+const LONG: u8 = 8;
+const SPACING: u32 = 8;
+
 #[derive(Default)]
 pub(super) struct Replies {
     queue: VecDeque<Reply>,
@@ -61,7 +66,9 @@ impl Replies {
             && let Some(record) = ledger.record(reply.record)
         {
             io.send(reply.to, &[piece(record, reply.number), Message::Hello(ledger.digest())]);
-            self.next_at = io.now + io.radio.airtime(record.bytes.len().min(MAX_DATAGRAM));
+            let airtime = io.radio.airtime(record.bytes.len().min(MAX_DATAGRAM));
+            let sparse = io.radio.kind == RadioKind::Channel && count(record) > LONG;
+            self.next_at = if sparse { io.between(airtime, airtime * SPACING) } else { io.now + airtime };
         }
     }
 }
