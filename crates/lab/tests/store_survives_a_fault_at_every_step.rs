@@ -30,6 +30,7 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
         build(&THIRD, Some(&SECOND)),
         Job::Swap(third.clone()),
         Job::Mark(third.clone(), Mark::Loaded),
+        Job::SaveNote("sick".into()),
         Job::SaveRecords(vec![FLEET.rollback(third)]),
         Job::Swap(second.clone()),
         Job::RemoveVersion(third.clone()),

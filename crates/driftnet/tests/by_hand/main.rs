@@ -9,4 +9,5 @@ mod keys_change_at_sea;
 mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;
 mod releases_travel_by_hand;
+mod rollouts_run_themselves;
 mod stations_survive;

@@ -1,0 +1,50 @@
+use rustix::process::Signal;
+
+use crate::harbour::Harbour;
+
+/// Two boats whose `health` scores well, except that on version 3 it runs `sick`.
+fn fleet(sick: &str) -> Harbour {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    let health = format!("if [ $DRIFTNET_VERSION = 3 ]; then {sick}; else echo score 0.95; fi");
+    for boat in ["auk", "brant"] {
+        harbour.configure(
+            boat,
+            &format!("[detector]\nhealth = '{health}'\nhealth_every = '1s'\nhealth_limit = '1s'"),
+        );
+    }
+    harbour.start_all();
+    harbour
+}
+
+#[test]
+fn a_gated_rollout_waits_for_the_operator_through_a_kill() {
+    let mut harbour = fleet("true");
+    harbour.publish(2);
+    harbour.refused("rollout 2 --stages 50,25 --config shore/driftnet.toml", &["must rise"]);
+    harbour.refused("rollout 2 pause --config shore/driftnet.toml", &["no rollout"]);
+    harbour.refused("rollout 2 --config auk/driftnet.toml", &["only shore"]);
+    harbour.at_shore("rollout 2 --stages 50,100 --soak 2s --gate --pin brant");
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    harbour.wait_until("it is healthy", || harbour.at_shore("status").contains("at 50%: healthy"));
+    assert!(harbour.is_current("auk", 1) && harbour.is_current("brant", 2));
+    assert!(harbour.at_shore("status --boats").contains("0.950  runs 2"));
+
+    harbour.at_shore("rollout 2 promote");
+    harbour.wait_running("auk", 2);
+    harbour.at_shore("rollout 2 abort");
+    harbour.wait_running("brant", 1);
+    let log = harbour.at_shore("status --audit");
+    assert!(log.contains("staged to 50% by shore") && log.contains("rolled back by the operator"), "{log}");
+}
+
+#[test]
+fn a_health_command_that_hangs_or_prints_no_score_counts_against_the_release() {
+    for sick in ["sleep 600", "echo fine"] {
+        let harbour = fleet(sick);
+        harbour.publish(3);
+        harbour.at_shore("rollout 3 --stages 50,100 --soak 6s --exclude auk");
+        harbour.wait_for("brant", "heard_rollback", 3);
+        assert_eq!(harbour.count("auk", "activated", 3), 0);
+    }
+}

@@ -1,0 +1,87 @@
+mod common;
+#[allow(dead_code, reason = "each test file uses its own share")]
+mod simulated;
+
+use driftnet_lab::{history::Happening, verdicts};
+use simulated::{RADIOS, Run, event};
+
+const RECALLED: &str = "running = 1\nrolled_back = [2]\never_ran_at_most = { version = 2, boats = 3 }";
+const EVERYWHERE: &str = "running = 2\nrolled_back = []";
+
+/// A small release, left to shore with three canaries.
+fn rollout(keys: &str) -> String {
+    event("at = '1m'", "publish", &format!("version = 2\ndelta = '200kB'\n{keys}"))
+        + &event("after = '0s'", "rollout", "version = 2\nstages = [25, 50, 100]\nsoak = '1m'")
+}
+
+fn staged_at(run: &Run, wanted: f64) -> f64 {
+    run.times(Some("shore"), |event| matches!(event, Happening::Stage { percent, .. } if *percent == wanted))
+        [0]
+}
+
+#[test]
+fn a_good_release_soaks_at_each_stage_and_reaches_every_boat() {
+    for radio in RADIOS {
+        let run = Run::passing(radio, &[rollout("")], EVERYWHERE);
+        assert!(staged_at(&run, 50.0) - staged_at(&run, 25.0) > 50.0);
+        assert!(staged_at(&run, 100.0) - staged_at(&run, 50.0) > 50.0);
+    }
+}
+
+#[test]
+fn a_release_that_is_sick_or_does_not_load_stops_at_the_canaries() {
+    for (radio, keys) in
+        RADIOS.into_iter().flat_map(|radio| [(radio, "health = 0.8"), (radio, "starts = false")])
+    {
+        Run::passing(radio, &[rollout(keys)], RECALLED);
+    }
+}
+
+#[test]
+fn shore_watches_manual_stages() {
+    for percent in [25, 100] {
+        let publish =
+            event("at = '1m'", "publish", "version = 2\ndelta = '200kB'\nhealth = 0.8\nsick_after = '2m'");
+        let stage = event("after = '0s'", "stage", &format!("version = 2\npercent = {percent}"));
+        Run::passing(RADIOS[0], &[publish, stage], "running = 1\nrolled_back = [2]");
+    }
+}
+
+#[test]
+fn reports_wait_out_a_partition_and_so_does_shore() {
+    for (keys, expect) in [("", EVERYWHERE), ("health = 0.8\nsick_after = '30s'", RECALLED)] {
+        let cut = event("after = '25s'", "cut", "boats = 'shore'");
+        let run = Run::passing(RADIOS[0], &[rollout(keys), cut, event("at = '10m'", "heal", "")], expect);
+        let signed =
+            run.times(Some("shore"), |e| matches!(e, Happening::Stage { .. } | Happening::Rollback { .. }));
+        assert!((600.0..680.0).contains(&signed[1]), "{signed:?}");
+    }
+}
+
+#[test]
+fn dead_canaries_hold_the_rollout_until_they_return() {
+    let (kill, start) =
+        (event("after = '0s'", "kill", "boats = 'canaries'"), event("at = '8m'", "start", "boats = 'same'"));
+    let run = Run::passing(RADIOS[1], &[rollout(""), kill, start], EVERYWHERE);
+    assert_eq!(run.times(None, |event| *event == Happening::Kill).len(), 3);
+    assert!(staged_at(&run, 50.0) > 530.0);
+}
+
+#[test]
+fn shore_carries_on_after_kills() {
+    let kills = (0..6).map(|_| {
+        event("after = '35s'", "kill", "boats = 'shore'") + &event("after = '5s'", "start", "boats = 'shore'")
+    });
+    let kills: String = kills.collect();
+    for radio in RADIOS {
+        Run::passing(radio, &[rollout(""), kills.clone()], EVERYWHERE);
+        Run::passing(radio, &[rollout("health = 0.8"), kills.clone()], RECALLED);
+    }
+}
+
+#[test]
+fn the_table_of_verdicts_tells_good_from_bad() {
+    let table = verdicts::table(2, 1);
+    assert!(table.contains("| Good | 1000 | 0 | 0 | 0 | 0 | 2 |"), "{table}");
+    assert!(table.contains("| Drop of 0.05 | 1000 | 2 | 0 | 0 | 0 | 0 |"), "{table}");
+}

@@ -1,0 +1,202 @@
+//! The shore station on a disk whose power can be cut. The test plays the boats: 200, on four islands.
+
+#[path = "../../../release/tests/common/mod.rs"]
+pub mod fleet;
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use driftnet_lab::sim::disk::MemoryDisk;
+use driftnet_node::{Role, shore::*, wire::*, *};
+use driftnet_release::*;
+use driftnet_store::{Job, Store};
+use fleet::{Fleet, Published, noise, one_file};
+
+pub const BOATS: u16 = 200;
+pub const ISLAND: u16 = 50;
+pub const NEW: Version = Version(2);
+
+pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 2000))));
+pub static RELEASE: LazyLock<Published> =
+    LazyLock::new(|| FLEET.publish(&FLEET.factory, one_file(&noise(1, 2000))));
+static SHORE: LazyLock<Shore> = LazyLock::new(|| {
+    let member = |boat| Member { id: BoatId(boat), name: format!("boat{boat}"), key: key(boat).public() };
+    let roster = Roster { boats: (1..=BOATS).map(member).collect() }.sign(&FLEET.root, &FLEET.trust);
+    Shore::new(vec![FLEET.rollout_key.clone()], Roster::verify(&roster, &FLEET.trust).unwrap())
+});
+
+pub fn key(boat: u16) -> Secret<role::Boat> {
+    Secret::from_seed(Hash::of(&boat.to_le_bytes()).0)
+}
+
+pub struct Station {
+    pub node: Node,
+    pub disk: Arc<MemoryDisk>,
+    /// Every cohort that was ever let out to sea, with its percent.
+    pub cohorts: Vec<(f64, BTreeSet<BoatId>)>,
+    /// The power is cut in the middle of the job after this many more.
+    pub jobs_until_cut: usize,
+    store: Store,
+    answers: Vec<(Ticket, Result<(), String>)>,
+    now: Duration,
+    serial: u32,
+}
+
+impl Station {
+    /// It holds the release, and has heard nobody.
+    pub fn new() -> Self {
+        let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
+        Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
+        let (node, store) = start(&disk, Duration::ZERO);
+        let (cohorts, answers, now, serial) = Default::default();
+        let mut station =
+            Self { node, disk, cohorts, jobs_until_cut: usize::MAX, store, answers, now, serial };
+        let bundle = Bundle { records: RELEASE.records.clone(), chunks: RELEASE.chunks.clone() };
+        station.node.submit(station.time(), bundle);
+        station.carry_out();
+        station
+    }
+
+    pub fn restart(&mut self) {
+        (self.node, self.store) = start(&self.disk, self.now);
+        self.answers.clear();
+        self.carry_out();
+    }
+
+    /// `None` if the power was cut before the answer.
+    pub fn order(&mut self, order: Order) -> Option<Result<(), String>> {
+        self.answers.clear();
+        let ticket = self.node.order(self.time(), order);
+        self.carry_out();
+        for _ in 0..60 {
+            if let Some((_, result)) = self.answers.iter().find(|(answered, _)| *answered == ticket) {
+                return Some(result.clone());
+            }
+            self.wait(1);
+        }
+        None
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            self.node.handle_timeout(self.time());
+            self.carry_out();
+        }
+    }
+
+    pub fn view(&self) -> FleetView {
+        self.node.fleet(self.time()).unwrap()
+    }
+
+    pub fn percent(&self) -> f64 {
+        self.node.ledger().staged_percent(&RELEASE.release)
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.node.ledger().is_rolled_back(&RELEASE.release)
+    }
+
+    /// A boat in range has the same records. These boats report, each as `amend` has it, and shore has a look.
+    pub fn hear(&mut self, boats: impl IntoIterator<Item = u16>, amend: impl Fn(&mut Report)) {
+        self.receive(Message::Hello(self.node.ledger().digest()));
+        for boat in boats {
+            let mut report = self.report(boat);
+            amend(&mut report);
+            self.deliver(report.sign(&key(boat), &FLEET.trust));
+        }
+        self.wait(6);
+    }
+
+    /// It is well, and has soaked on whatever the stages let it run. An island's first boat is its strait.
+    pub fn report(&mut self, boat: u16) -> Report {
+        self.serial += 1;
+        let staged = self.node.ledger().allows(&RELEASE.release, BoatId(boat));
+        let running = Some(if staged { NEW } else { Version::FACTORY });
+        let (score, strait) = (Some(Score::new(0.95)), (boat - 1) / ISLAND * ISLAND + 1);
+        Report {
+            boat: BoatId(boat),
+            boot: 0,
+            serial: self.serial,
+            state: State { running, newest: NEW, held_percent: 100, waiting: None, refused: None },
+            health: Health { score, trial: Some(NEW), baseline: score, watched_s: 300, fell_at_s: None },
+            hops: 2,
+            neighbours: vec![BoatId(if boat == strait { 0 } else { strait })],
+        }
+    }
+
+    pub fn deliver(&mut self, report: Bytes) {
+        self.serial += 1;
+        let letters = vec![Letter { haste: Haste::Soon, report }];
+        self.receive(Message::Reports(Batch {
+            to: BoatId::SHORE,
+            number: self.serial as u16,
+            hops: 1,
+            letters,
+        }));
+    }
+
+    pub fn receive(&mut self, message: Message) {
+        let body = Body::Messages(vec![message]);
+        self.node
+            .handle_frame(self.time(), &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body });
+        self.carry_out();
+    }
+
+    fn time(&self) -> Time {
+        Time(0) + self.now
+    }
+
+    fn carry_out(&mut self) {
+        let mut jobs = VecDeque::new();
+        loop {
+            while let Some(output) = self.node.poll_output() {
+                match output {
+                    Output::Job(job) => jobs.push_back(job),
+                    Output::Submitted { ticket, result } => self.answers.push((ticket, result)),
+                    Output::Event(Event::Cohort { percent, boats, .. }) => {
+                        self.cohorts.push((percent, boats.into_iter().collect()));
+                    }
+                    _ => {}
+                }
+            }
+            if !jobs.pop_front().is_some_and(|job| self.run(job)) {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the power stayed on.
+    fn run(&mut self, job: Job) -> bool {
+        let (done, usage) = self.disk.timed(self.now, || self.store.run(job));
+        self.jobs_until_cut = self.jobs_until_cut.wrapping_sub(1);
+        let cut = self.jobs_until_cut == usize::MAX;
+        if cut {
+            self.disk.power_cut(self.now + usage.took * (self.serial % 5) / 4, self.serial.into());
+        }
+        self.now += usage.took;
+        if cut {
+            self.restart()
+        } else {
+            self.node.handle_done(self.time(), done)
+        }
+        !cut
+    }
+}
+
+fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
+    let (store, contents) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
+    let settings = Settings {
+        id: BoatId::SHORE,
+        key: key(0),
+        frame_key: FrameKey([0; 32]),
+        radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000 },
+        role: Role::Shore { shore: SHORE.clone(), unix_s: 0 },
+        seed: now.as_secs(),
+    };
+    (Node::new(settings, contents, Time(0) + now), store)
+}

@@ -1,0 +1,209 @@
+mod shore_alone;
+
+use std::sync::Arc;
+
+use driftnet_node::{shore::*, wire::*};
+use driftnet_release::{BoatId, Report, Version, Watch};
+use shore_alone::*;
+
+fn well(_: &mut Report) {}
+
+/// Staged boats that pass the test say that their score fell a minute after they switched.
+fn sick(test: impl Fn(u16) -> bool) -> impl Fn(&mut Report) {
+    move |report| {
+        report.health.fell_at_s = (report.state.running == Some(NEW) && test(report.boat.0)).then_some(60);
+    }
+}
+
+fn storm(report: &mut Report) {
+    report.health.fell_at_s = Some(900);
+}
+
+fn stage(percent: f64, picks: Picks) -> Order {
+    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks })
+}
+
+/// With nine canaries staged.
+fn rolling_out(plan: Plan) -> Station {
+    let mut shore = Station::new();
+    shore.hear(1..=BOATS, well);
+    assert_eq!(shore.order(Order::Begin(NEW, Plan { stages: vec![4.5, 25.0, 100.0], ..plan })), Some(Ok(())));
+    shore.wait(2);
+    assert_eq!(shore.cohorts[0].1.len(), 9);
+    shore
+}
+
+fn canaries(shore: &Station) -> Vec<u16> {
+    shore.cohorts[0].1.iter().map(|boat| boat.0).collect()
+}
+
+fn verdict(shore: &Station) -> Verdict {
+    shore.view().trial.unwrap().finding.unwrap().verdict
+}
+
+#[test]
+fn cohorts_are_exact_nested_and_spread_over_the_boats_that_were_heard() {
+    let mut shore = Station::new();
+    shore.hear(1..=3 * ISLAND, well);
+    for percent in [3.0, 25.0, 80.0] {
+        assert_eq!(shore.order(stage(percent, Picks::default())), Some(Ok(())));
+    }
+    let [(_, first), (_, second), (_, third)] = &shore.cohorts[..] else { panic!() };
+    assert_eq!([first.len(), second.len(), third.len()], [6, 50, 160]);
+    assert!(first.is_subset(second) && second.is_subset(third));
+    let on_island = |island| first.iter().filter(|boat| (boat.0 - 1) / ISLAND == island).count();
+    assert_eq!([0, 1, 2, 3].map(on_island), [2, 2, 2, 0]);
+    assert!(second.iter().all(|boat| boat.0 <= 3 * ISLAND));
+}
+
+#[test]
+fn the_operator_pins_and_excludes_boats() {
+    let mut shore = Station::new();
+    shore.hear(1..=10, well);
+    let names = |boats: &[u16]| boats.iter().map(|boat| format!("boat{boat}")).collect();
+    let picks = |pin, exclude| Picks { pin: names(pin), exclude: names(exclude) };
+    for wrong in [picks(&[999], &[]), picks(&[1], &[1]), picks(&[1, 2, 3, 4, 5, 6, 7], &[])] {
+        assert!(shore.order(stage(3.0, wrong)).unwrap().is_err());
+    }
+    assert_eq!(shore.order(stage(3.0, picks(&[200], &[1, 2, 3, 4, 5]))), Some(Ok(())));
+    assert_eq!(canaries(&shore), [6, 7, 8, 9, 10, 200]);
+}
+
+#[test]
+fn silence_and_half_a_soak_never_promote() {
+    let mut shore = rolling_out(Plan::default());
+    let canaries = canaries(&shore);
+    shore.hear(1..=BOATS, |report| report.health.watched_s = 299);
+    shore.hear(canaries[..6].to_vec(), well);
+    shore.wait(600);
+    assert_eq!(shore.percent(), 4.5);
+    let awaited = shore.view().trial.unwrap().finding.unwrap().evidence.awaited;
+    assert!(awaited.iter().map(|boat| boat.0).eq(canaries[6..].iter().copied()));
+    shore.hear([canaries[6]], well);
+    assert_eq!(shore.percent(), 25.0);
+}
+
+#[test]
+fn two_liars_among_nine_neither_veto_a_release_nor_hide_one() {
+    let mut shore = rolling_out(Plan::default());
+    let liars = canaries(&shore)[..2].to_vec();
+    shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
+    assert_eq!(shore.percent(), 25.0);
+
+    let mut shore = rolling_out(Plan::default());
+    shore.hear(1..=BOATS, sick(|boat| !liars.contains(&boat)));
+    shore.wait(20);
+    assert!(shore.is_rolled_back() && shore.percent() == 4.5);
+    let evidence = shore.view().audit.into_iter().find_map(|entry| match entry.deed {
+        Deed::Judged { finding, .. } if finding.verdict == Verdict::Sick => Some(finding.evidence),
+        _ => None,
+    });
+    assert_eq!(evidence.unwrap().down.len(), 7);
+}
+
+#[test]
+fn forged_and_replayed_reports_count_for_nothing() {
+    let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
+    let mut replays = Vec::new();
+    for boat in canaries(&shore) {
+        let mut report = shore.report(boat);
+        report.health.fell_at_s = Some(10);
+        replays.push(report.sign(&key(boat), &FLEET.trust));
+        shore.deliver(Report { serial: u32::MAX, ..report }.sign(&key(boat + 1), &FLEET.trust));
+    }
+    shore.hear(1..=BOATS, well);
+    replays.into_iter().for_each(|report| shore.deliver(report));
+    shore.wait(60);
+    assert_eq!(verdict(&shore), Verdict::Healthy);
+}
+
+#[test]
+fn a_storm_holds_a_rollout_and_after_the_last_soak_only_alerts() {
+    let mut shore = rolling_out(Plan::default());
+    shore.hear(1..=BOATS, storm);
+    shore.wait(60);
+    assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Weather));
+    (0..3).for_each(|_| shore.hear(1..=BOATS, well));
+    assert_eq!((shore.percent(), shore.view().rollout), (100.0, None));
+
+    shore.restart();
+    for island in 0..4 {
+        shore.hear(island * ISLAND + 1..=(island + 1) * ISLAND, storm);
+        shore.wait(60);
+    }
+    assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::FleetWideDrop));
+    assert!(!shore.is_rolled_back());
+}
+
+#[test]
+fn a_gate_or_a_pause_stops_stages_and_never_a_rollback() {
+    let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
+    shore.hear(1..=BOATS, well);
+    assert_eq!((shore.percent(), verdict(&shore)), (4.5, Verdict::Healthy));
+    assert_eq!((shore.order(Order::Promote(NEW)), shore.percent()), (Some(Ok(())), 25.0));
+
+    let mut shore = rolling_out(Plan::default());
+    assert_eq!(shore.order(Order::Pause(NEW)), Some(Ok(())));
+    shore.restart();
+    shore.hear(1..=BOATS, well);
+    assert_eq!(shore.percent(), 4.5);
+    assert_eq!(shore.order(Order::Resume(NEW)), Some(Ok(())));
+    assert_eq!(shore.order(Order::Pause(NEW)), Some(Ok(())));
+    assert_eq!(shore.percent(), 25.0);
+    shore.hear(1..=BOATS, sick(|_| true));
+    shore.wait(20);
+    assert!(shore.is_rolled_back());
+    assert!(shore.order(Order::Resume(Version(2))).unwrap().is_err());
+}
+
+#[test]
+fn an_old_disk_signs_only_rollbacks_until_it_has_the_records_of_the_boats() {
+    let mut shore = Station::new();
+    let old = shore.disk.fork();
+    shore.hear(1..=ISLAND, well);
+    assert_eq!(shore.order(stage(3.0, Picks::default())), Some(Ok(())));
+    let (digest, records) =
+        (shore.node.ledger().digest(), shore.node.ledger().records().cloned().collect::<Vec<_>>());
+
+    shore.disk = Arc::new(old.fork());
+    shore.restart();
+    shore.receive(Message::Hello(digest));
+    shore.wait(10);
+    assert!(!shore.view().recovered);
+    for record in records {
+        let piece = Piece { record: record.id.into(), number: 0, count: 1, bytes: record.bytes.clone() };
+        shore.receive(Message::Piece(piece));
+    }
+    shore.hear(ISLAND + 1..=BOATS, well);
+    assert_eq!(shore.order(stage(3.0, Picks::default())), Some(Ok(())));
+    assert!(shore.cohorts.iter().all(|(_, boats)| boats.len() == 6 && boats.last() <= Some(&BoatId(ISLAND))));
+
+    shore.disk = Arc::new(old);
+    shore.restart();
+    assert!(shore.order(stage(3.0, Picks::default())).unwrap().unwrap_err().contains("only rollbacks"));
+    assert_eq!((shore.order(Order::Abort(NEW)), shore.is_rolled_back()), (Some(Ok(())), true));
+}
+
+#[test]
+fn a_power_cut_in_any_job_costs_only_time() {
+    for (job, torn, bad) in (0..14).flat_map(|job| (0..5).map(move |torn| (job, torn, torn % 2 == 1))) {
+        let mut shore = Station::new();
+        shore.hear(1..=BOATS - torn, well);
+        shore.jobs_until_cut = job;
+        while shore.order(Order::Begin(NEW, Plan::default())).is_none() {}
+        for _ in 0..12 {
+            let late = shore.percent() > 3.0;
+            shore.hear(1..=BOATS - torn, sick(|_| bad && late));
+        }
+        assert_eq!(
+            (shore.is_rolled_back(), shore.percent()),
+            (bad, if bad { 25.0 } else { 100.0 }),
+            "job {job}"
+        );
+        assert_eq!(shore.view().rollout, None);
+        for (percent, boats) in &shore.cohorts {
+            assert_eq!(boats.len() as f64, percent * 2.0);
+            assert!(shore.cohorts.iter().all(|(wider, more)| wider < percent || boats.is_subset(more)));
+        }
+    }
+}
