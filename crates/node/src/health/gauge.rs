@@ -13,7 +13,7 @@ const KEPT: usize = 30;
 /// Samples in a reported score; and in the baseline of a boat that had none when the trial began.
 const RECENT: usize = 6;
 /// The score is down once the shortfalls add up to this many drops. With noise of two thirds of a drop, that
-/// happens by chance about once in a million samples.
+/// happens by chance about once in 100,000 samples.
 const LIMIT: f64 = 3.0;
 
 #[derive(Default)]

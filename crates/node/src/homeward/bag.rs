@@ -13,6 +13,8 @@ use crate::{
 
 /// Two from each boat of a large fleet: 400 kB at worst.
 const CAPACITY: usize = 2048;
+/// A signature.
+const SHORTEST: usize = 64;
 
 /// How long a report waits at each hop for others to share its frame. Alone it costs three times the air.
 fn linger(haste: Haste) -> Duration {
@@ -30,7 +32,7 @@ pub(super) struct Bag([VecDeque<(Letter, Time)>; 3]);
 impl Bag {
     /// When the bag is full, the oldest of the least urgent goes.
     pub fn add(&mut self, now: Time, letter: Letter) {
-        if letter.report.len() > MAX_REPORT_SIZE {
+        if !(SHORTEST..=MAX_REPORT_SIZE).contains(&letter.report.len()) {
             return;
         }
         let leave_at = now + linger(letter.haste);

@@ -24,8 +24,8 @@ use crate::{
 const QUIET: Duration = seconds(15);
 /// Longer than any release should take. After it the air counts as free, or a greedy boat could silence all.
 const PATIENCE: Duration = seconds(1800);
-/// To give a neighbour up after this many tries is a mistake once in 3,000 batches at 20% loss.
-const TRIES: u8 = 8;
+/// The wait for a receipt is at least this, times the tries so far: two trips over a usual radio.
+const RECEIPT: Duration = millis(80);
 /// A bag that holds this many fills a frame, and need not wait for more.
 const FULL_FRAME: usize = 14;
 /// Batches that we remember taking, in case our receipt is lost.
@@ -36,22 +36,22 @@ struct Pace {
     least: Haste,
     /// Bytes of reports in a frame.
     room: usize,
-    /// The least wait for a receipt. Up to as much again is added at random.
-    receipt: Duration,
+    /// Before a neighbour is given up.
+    tries: u8,
 }
 
-const FREE: Pace = Pace { least: Haste::Whenever, room: 1400, receipt: millis(150) };
-/// A frame must fit in a silence between symbols, and its receipt may have to wait for the next.
-const BUSY: Pace = Pace { least: Haste::Urgent, room: 400, receipt: millis(900) };
+/// At 20% loss, eight tries give up on a live neighbour once in 3,000 batches.
+const FREE: Pace = Pace { least: Haste::Whenever, room: 1400, tries: 8 };
+/// A frame must fit in a silence between symbols, where it often meets another.
+const BUSY: Pace = Pace { least: Haste::Urgent, room: 800, tries: 12 };
 
 pub(crate) struct Courier {
     slope: Slope,
     bag: Bag,
     flight: Option<Flight>,
     number: u16,
-    taken: VecDeque<(BoatId, u16)>,
-    /// Receipts that wait for a silence.
-    owed: Vec<(BoatId, u16)>,
+    /// Newest first.
+    taken: VecDeque<Receipt>,
     free_at: Time,
     /// When to speak, once there is something to say.
     speak_at: Time,
@@ -63,6 +63,14 @@ struct Flight {
     retry_at: Time,
 }
 
+struct Receipt {
+    from: BoatId,
+    number: u16,
+    count: u8,
+    /// It is still to be sent.
+    owed: bool,
+}
+
 impl Courier {
     pub fn new(io: &mut Io) -> Self {
         Self {
@@ -71,7 +79,6 @@ impl Courier {
             flight: None,
             number: io.rng.u16(..),
             taken: VecDeque::new(),
-            owed: Vec::new(),
             free_at: io.now,
             speak_at: Time::NEVER,
         }
@@ -110,8 +117,12 @@ impl Courier {
                 arrived = self.accept(io, sender, batch);
                 self.plan(io);
             }
-            &Message::Taken { from, number } if from == io.id => {
-                self.flight.take_if(|flight| (flight.batch.to, flight.batch.number) == (sender, number));
+            &Message::Taken { from, number, count } if from == io.id => {
+                let answered =
+                    |flight: &mut Flight| (flight.batch.to, flight.batch.number) == (sender, number);
+                let letters =
+                    self.flight.take_if(answered).into_iter().flat_map(|flight| flight.batch.letters);
+                letters.skip(count.into()).for_each(|letter| self.bag.add(io.now, letter));
                 self.plan(io);
             }
             _ => {}
@@ -142,8 +153,10 @@ impl Courier {
             return;
         }
         self.speak_at = Time::NEVER;
-        for (from, number) in self.owed.drain(..) {
-            io.send(Some(from), &[Message::Taken { from, number }]);
+        for Receipt { from, number, count, owed } in &mut self.taken {
+            if std::mem::take(owed) {
+                io.send(Some(*from), &[Message::Taken { from: *from, number: *number, count: *count }]);
+            }
         }
         if self.has_batch(io) {
             self.send_batch(io);
@@ -151,24 +164,23 @@ impl Courier {
     }
 
     fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
-        let name = (sender, batch.number);
-        if self.owed.len() < REMEMBERED && !self.owed.contains(&name) {
-            self.owed.push(name);
-        }
-        if self.taken.contains(&name) {
-            return &[];
-        }
-        self.taken.push_front(name);
+        let earlier =
+            self.taken.iter().position(|taken| (taken.from, taken.number) == (sender, batch.number));
+        let had = earlier.and_then(|at| self.taken.remove(at)).map_or(0, |taken| taken.count);
+        let count = had.max(batch.letters.len() as u8);
+        self.taken.push_front(Receipt { from: sender, number: batch.number, count, owed: true });
         self.taken.truncate(REMEMBERED);
+        let new = batch.letters.get(had.into()..count.into()).unwrap_or_default();
         if io.id == BoatId::SHORE {
-            return &batch.letters;
+            return new;
         }
-        batch.letters.iter().for_each(|letter| self.bag.add(io.now, letter.clone()));
+        new.iter().for_each(|letter| self.bag.add(io.now, letter.clone()));
         &[]
     }
 
     fn plan(&mut self, io: &mut Io) {
-        if self.speak_at == Time::NEVER && (!self.owed.is_empty() || self.has_batch(io)) {
+        let owed = self.taken.front().is_some_and(|newest| newest.owed);
+        if self.speak_at == Time::NEVER && (owed || self.has_batch(io)) {
             self.speak_at = io.next_silence();
         }
     }
@@ -184,11 +196,13 @@ impl Courier {
 
     fn send_batch(&mut self, io: &mut Io) {
         let pace = self.pace(io);
-        let fits = |batch: &Batch| batch.letters.iter().map(Letter::size).sum::<usize>() <= pace.room;
-        let (batch, tries) = match self.flight.take() {
-            Some(Flight { batch, tries, .. }) if tries < TRIES && fits(&batch) => (batch, tries),
+        let size = |batch: &Batch| batch.letters.iter().map(Letter::size).sum::<usize>();
+        let (mut batch, tries) = match self.flight.take() {
+            Some(Flight { batch, tries, .. }) if tries < pace.tries && size(&batch) <= pace.room => {
+                (batch, tries)
+            }
             Some(Flight { batch, tries, .. }) => {
-                if tries == TRIES {
+                if tries >= pace.tries {
                     self.slope.forget(batch.to);
                 }
                 batch.letters.into_iter().for_each(|letter| self.bag.add(io.now, letter));
@@ -197,13 +211,13 @@ impl Courier {
             None => {
                 let Some(to) = self.slope.next_hop(io) else { return };
                 self.number = self.number.wrapping_add(1);
-                let letters = self.bag.take(pace.least, pace.room);
-                (Batch { to, number: self.number, hops: self.slope.hops(), letters }, 0)
+                (Batch { to, number: self.number, hops: self.slope.hops(), letters: Vec::new() }, 0)
             }
         };
+        batch.letters.extend(self.bag.take(pace.least, pace.room - size(&batch)));
         io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
         // On a slow radio, the frame's own time in the air counts.
-        let wait = pace.receipt + (io.air_free_at() - io.now);
+        let wait = RECEIPT * u32::from(tries + 1) + (io.air_free_at() - io.now);
         self.flight = Some(Flight { batch, tries: tries + 1, retry_at: io.between(wait, wait * 2) });
     }
 

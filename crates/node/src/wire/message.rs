@@ -107,10 +107,11 @@ pub enum Message {
     /// With every `Hello` that is not part of an exchange of records.
     Bearing(Bearing),
     Reports(Batch),
-    /// `from`, I have your batch of this number.
+    /// `from`, I have the first `count` letters of your batch.
     Taken {
         from: BoatId,
         number: u16,
+        count: u8,
     },
     /// My amendments in order, from the one at this place.
     Chain {

@@ -16,7 +16,8 @@ pub struct Bearing {
     pub shore_boot: u16,
 }
 
-/// Reports for `to` to take on, if it is fewer than `hops` from shore.
+/// Reports for `to` to take on, if it is fewer than `hops` from shore. When it is sent again, it may have
+/// more letters at its end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub to: BoatId,
