@@ -2,7 +2,6 @@
 //!
 //! Nothing here can affect safety: a transfer only chooses among the chunks that [`Cargo`] wants and offers.
 
-mod adverts;
 mod channel;
 mod links;
 

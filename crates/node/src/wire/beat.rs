@@ -22,12 +22,25 @@ pub struct Ballot {
     /// The claims of the sender's neighbours, and of boats further off.
     pub echoes: Vec<(BoatId, Claim)>,
     pub rumours: Vec<(BoatId, Claim)>,
+    pub lesson: Option<Lesson>,
     /// Now and then, for boats that are new to it.
     pub beat: Option<Beat>,
 }
 
 impl Ballot {
     pub const TICK: u64 = 32;
+
+    pub fn sent_at(&self) -> u64 {
+        // Far beyond any real beat, and far from overflow.
+        self.clock.min(1 << 48) * Self::TICK
+    }
+}
+
+/// How much two senders' neighbours may overlap, out of 255, and how many rounds ago a sender found that out.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lesson {
+    pub limit: u8,
+    pub age: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +59,12 @@ pub struct Claim {
     pub chunk: u16,
     /// Rises with each change. Zero is only a bid, odd is a claim, even is a claim withdrawn.
     pub revision: u8,
+}
+
+impl Claim {
+    pub fn is_made(&self) -> bool {
+        self.revision % 2 == 1
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ mod keyring;
 mod message;
 mod reports;
 
-pub use beat::{Ballot, Beat, Claim, Needs, Tempo};
+pub use beat::{Ballot, Beat, Claim, Lesson, Needs, Tempo};
 pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM};
 pub(crate) use frame::{Sealer, fits};
 pub use keyring::Keyring;

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use driftnet_release::BoatId;
 
+use super::adverts::Demand;
 use crate::{
     Time,
     cargo::Cargo,
     io::Io,
     time::{millis, seconds},
-    transfer::adverts::Demand,
     trickle::Trickle,
     wire::{Advert, ChunkId, Message, StreamId},
 };
@@ -94,7 +94,10 @@ impl Pull {
         }
     }
 
-    pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId) {
+    pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId, resting: bool) {
+        if !resting {
+            self.stir(io);
+        }
         self.heard_traffic(io, cargo, chunk);
         if let Some(asking) = self.asking.as_mut().filter(|asking| asking.chunk == chunk) {
             asking.tries = 0;
@@ -110,7 +113,7 @@ impl Pull {
     }
 
     /// Something is moving nearby, so advertise soon.
-    pub fn stir(&mut self, io: &mut Io) {
+    fn stir(&mut self, io: &mut Io) {
         self.trickle.disagree(io);
     }
 

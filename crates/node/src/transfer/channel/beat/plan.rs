@@ -2,10 +2,7 @@
 
 use driftnet_release::BitSet;
 
-use super::{
-    neighbourhood::{Neighbour, Size},
-    schedule::Schedule,
-};
+use super::neighbour::{Neighbour, Scale};
 
 #[derive(Default)]
 pub(super) struct Plan {
@@ -15,54 +12,24 @@ pub(super) struct Plan {
     pub good: Vec<f64>,
 }
 
-/// Turns symbols that a listener lacks into frames that will bring them.
-#[derive(Clone, Copy)]
-pub(super) struct Yield {
-    pub size: Size,
-    delivery: f64,
-    /// The frames to spare for a whole chunk. Chance grows with the root of the count, and so do they.
-    margin: f64,
-}
-
-impl Yield {
-    pub fn new(size: Size, schedule: &Schedule) -> Self {
-        let delivery = f64::from(schedule.tempo.delivery) / 255.0;
-        let margin = (f64::from(schedule.tempo.frames) - f64::from(size.symbols) / delivery).max(0.0);
-        Self { size, delivery, margin }
-    }
-
-    pub fn frames(&self, symbols: u16) -> f64 {
-        f64::from(symbols) / self.delivery
-            + self.margin * (f64::from(symbols) / f64::from(self.size.symbols)).sqrt()
-    }
-
-    pub fn frames_for(&self, boat: &Neighbour, chunk: u16) -> f64 {
-        self.frames(boat.missing(chunk, self.size))
-    }
-}
-
 impl Plan {
     /// Gives each of the round's `slots` to the chunk that the most weight of listeners could still use.
-    pub fn new(boats: &[Neighbour], have: &BitSet, slots: u32, yields: Yield) -> Self {
-        let mut whole = vec![0.0; yields.size.chunks.into()];
+    pub fn new(boats: &[Neighbour], have: &BitSet, slots: u32, scale: &Scale) -> Self {
+        let mut whole = vec![0.0; scale.chunks.into()];
         let mut wants = Vec::new();
         for boat in boats {
             for chunk in boat.needs.chunks.common(have) {
-                match boat.missing(chunk, yields.size) {
-                    symbols if symbols == yields.size.symbols => whole[usize::from(chunk)] += boat.weight,
+                match boat.missing(chunk, scale) {
+                    symbols if symbols == scale.symbols => whole[usize::from(chunk)] += boat.weight,
                     symbols => wants.push((chunk, symbols, boat.weight)),
                 }
             }
         }
-        wants.extend(
-            (0..).zip(whole).filter(|want| want.1 > 0.0).map(|want| (want.0, yields.size.symbols, want.1)),
-        );
-        let shares = share_out(wants, slots, yields);
-        let usable = |boat| {
-            shares
-                .iter()
-                .map(|&(chunk, frames)| yields.frames_for(boat, chunk).min(frames.into()))
-                .sum::<f64>()
+        wants
+            .extend((0..).zip(whole).filter(|want| want.1 > 0.0).map(|want| (want.0, scale.symbols, want.1)));
+        let shares = share_out(wants, slots, scale);
+        let usable = |boat: &Neighbour| {
+            shares.iter().map(|&(chunk, frames)| boat.frames(chunk, scale).min(frames.into())).sum::<f64>()
         };
         let good = boats.iter().map(|boat| boat.weight * usable(boat)).collect();
         Self { shares, good }
@@ -75,9 +42,9 @@ impl Plan {
 
 /// `wants` are chunk, symbols and weight. A chunk's first frames serve all who want it, its last only those
 /// who lack the most, so each is cut into slices of falling worth and the best slices fill the round.
-fn share_out(mut wants: Vec<(u16, u16, f64)>, mut slots: u32, yields: Yield) -> Vec<(u16, u32)> {
+fn share_out(mut wants: Vec<(u16, u16, f64)>, mut slots: u32, scale: &Scale) -> Vec<(u16, u32)> {
     wants.sort_by_key(|&(chunk, symbols, _)| (chunk, std::cmp::Reverse(symbols)));
-    let frames = |want: Option<&(u16, u16, f64)>| want.map_or(0, |want| yields.frames(want.1).round() as u32);
+    let frames = |want: Option<&(u16, u16, f64)>| want.map_or(0, |want| scale.frames(want.1).round() as u32);
     let mut slices = Vec::new();
     for wants in wants.chunk_by(|a, b| a.0 == b.0) {
         let mut worth = 0.0;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, Code, Part};
 
-use super::{conductor::Conductor, gauge::Gauge};
+use super::{conductor::Conductor, gauge::Gauge, pulse::Pulse};
 use crate::{
     Time,
     cargo::Cargo,
@@ -19,7 +19,7 @@ use crate::{
 /// Well inside the radio's queue of 64, even if it drains a third slower than we think.
 pub(super) const BATCH: u8 = 40;
 /// About this many listeners time each batch.
-const TIMERS: u32 = 4;
+const TIMERS: u32 = 3;
 
 const PING_EVERY: Duration = millis(6);
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
@@ -93,7 +93,7 @@ impl Sounding {
 
     pub fn handle(&mut self, io: &Io, sender: BoatId, message: &Message) {
         match *message {
-            Message::Pong { to, sent, heard } if (to, sender) == (io.id, self.asker) && self.sent == 0 => {
+            Message::Pong { to, sent, heard } if (to, sender) == (io.id, self.asker) => {
                 self.trips
                     .push((heard.wrapping_sub(sent) as i32, (io.now.0 as u32).wrapping_sub(heard) as i32));
                 self.trips.truncate(MAX_PINGS as usize);
@@ -118,7 +118,10 @@ impl Sounding {
         if io.now < self.wake_at {
             return true;
         }
-        if self.trips.len() < PONGS as usize && self.pings < MAX_PINGS {
+        // By now the gossip about the release has died down, and nobody has a chunk to send yet.
+        let late = self.sent + 2 * u16::from(BATCH) >= self.code.needed();
+        if late && self.trips.len() < PONGS as usize && self.pings < MAX_PINGS {
+            self.began += PING_EVERY;
             io.send(None, &[Message::Ping { to: self.asker, sent: io.now.0 as u32 }]);
             (self.pings, self.wake_at) = (self.pings + 1, io.now + PING_EVERY);
             return true;
@@ -135,13 +138,12 @@ impl Sounding {
     }
 
     /// The beat to start, if the neighbours answered.
-    pub fn finish(self, io: &Io) -> Option<(Beat, Conductor)> {
+    pub fn finish(mut self, io: &Io) -> Option<Pulse> {
+        self.conductor.begin();
         let (latency, delay) = self.latency()?;
         let tempo = self.conductor.tempo(0, delay)?;
-        Some((
-            Beat { stream: self.chunk.stream, conductor: io.id, latency, tempo, next: None },
-            self.conductor,
-        ))
+        let beat = Beat { stream: self.chunk.stream, conductor: io.id, latency, tempo, next: None };
+        Pulse::conduct(io, beat, self.conductor)
     }
 
     fn send_batch(&mut self, io: &mut Io, cargo: &mut Cargo, whole: u16) {
@@ -167,14 +169,14 @@ impl Sounding {
         let way = |pick: &dyn Fn(&(i32, i32)) -> i32| {
             let mut times: Vec<_> = self.trips.iter().map(|trip| i64::from(pick(trip))).collect();
             times.sort_unstable();
-            (times[0], 2 * (times[times.len() / 2] - times[0]))
+            (times[0], 3 * (times[times.len() / 3] - times[0]))
         };
         let (least_out, jitter_out) = way(&|trip| trip.0.wrapping_sub(out));
         let (least_back, jitter_back) = way(&|trip| trip.1.wrapping_sub(back));
         let jitter = (jitter_out + jitter_back) / 2;
         // The least of n samples lies about 1/n of the jitter above the floor.
         let least = (i64::from(out.wrapping_add(back)) + least_out + least_back) / 2
-            - jitter / self.trips.len() as i64;
+            - (jitter / self.trips.len() as i64).min(700);
         Some((u32::try_from(least.max(0)).ok()?, u32::try_from(least.max(0) + jitter).ok()?))
     }
 }

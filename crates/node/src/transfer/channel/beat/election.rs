@@ -7,18 +7,15 @@
 
 use std::cmp::Reverse;
 
-use driftnet_release::BoatId;
+use driftnet_release::{BitSet, BoatId};
 
-use super::{
-    neighbourhood::{Neighbour, Neighbourhood},
-    plan::{Plan, Yield},
-};
+use super::{neighbour::Scale, neighbourhood::Neighbourhood, plan::Plan};
 use crate::wire::Claim;
 
 /// A score is this many times a logarithm.
 const SCALE: f64 = 32.0;
 /// How much a score favours a sender that suits all of its neighbours, since it silences them all.
-const TIDINESS: f64 = 0.5;
+const TIDINESS: f64 = 1.0;
 /// A claim must bring this many times the good that it spoils, and this share of the good it could do alone.
 const HARM: f64 = 3.0;
 const LEAST_SHARE: f64 = 0.3;
@@ -56,8 +53,11 @@ struct Known {
     stands: bool,
 }
 
-pub(super) fn is_claimed(claim: Claim) -> bool {
-    claim.revision % 2 == 1
+/// A sender out of our range that shares some of our neighbours.
+#[derive(Clone, Copy)]
+pub(super) struct Rival {
+    pub overlap: f64,
+    pub is_stronger: bool,
 }
 
 impl Election {
@@ -87,10 +87,26 @@ impl Election {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
     }
 
-    /// Bids, claims or withdraws, by what is known now.
-    pub fn decide(&mut self, around: &Neighbourhood, plan: &Plan, yields: Yield, may_claim: bool) {
+    pub fn nearest_rival(&self, around: &Neighbourhood) -> Option<Rival> {
+        let rivals =
+            self.known.iter().filter(|known| known.stands && !known.is_neighbour).map(|known| Rival {
+                overlap: around.overlap(known.boat),
+                is_stronger: (known.claim.score, known.boat) > self.rank(),
+            });
+        rivals.filter(|rival| rival.overlap > 0.0).max_by(|a, b| a.overlap.total_cmp(&b.overlap))
+    }
+
+    /// Bids, claims or withdraws, by what is known now. `reserve` is the most overlap allowed with a stronger sender.
+    pub fn decide(
+        &mut self,
+        around: &Neighbourhood,
+        plan: &Plan,
+        scale: &Scale,
+        reserve: f64,
+        may_claim: bool,
+    ) {
         self.settle(around);
-        let (before, claimed) = (self.own, is_claimed(self.own));
+        let (before, claimed) = (self.own, self.own.is_made());
         let (score, chunk) = (score(around, plan), plan.main_chunk());
         if !claimed || chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
             self.own = Claim { score, chunk, ..before };
@@ -100,8 +116,8 @@ impl Election {
             |known: &&Known| (known.claim.score.saturating_add(handicap), known.boat) > self.rank();
         let stronger: Vec<_> = self.known.iter().filter(|known| known.stands).filter(stronger).collect();
         let claims = (claimed || may_claim && self.is_our_turn(around, &stronger))
-            && !stronger.iter().any(|known| known.is_neighbour)
-            && is_worth_it(around, plan, yields, &stronger);
+            && !stronger.iter().any(|known| known.is_neighbour || around.overlap(known.boat) > reserve)
+            && is_worth_it(around, plan, scale, &stronger);
         if claims != claimed || claims && self.own != before {
             self.own.revision = before.revision.saturating_add(if claims == claimed { 2 } else { 1 });
             self.own_changed = self.step;
@@ -109,18 +125,20 @@ impl Election {
     }
 
     /// How many ballots this boat should send in this step, on average.
-    pub fn urge(&self, around: &Neighbourhood, needs: impl Fn(u16) -> bool) -> f64 {
+    pub fn urge(&self, around: &Neighbourhood, needs: &BitSet) -> f64 {
         let own = match self.own.revision > 0 && self.is_news(self.own_changed) {
             true => OWN_REPEATS,
-            false => f64::from(is_claimed(self.own)),
+            false => f64::from(self.own.is_made()),
         };
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let news =
-            near().any(|known| (known.stands || !is_claimed(known.claim)) && self.is_news(known.changed));
+            near().any(|known| (known.stands || !known.claim.is_made()) && self.is_news(known.changed));
         let echo = if news { ECHOES / around.boats().len() as f64 } else { 0.0 };
         let mut heard = near().filter(|known| known.stands);
-        let clash =
-            heard.next().zip(heard.next()).filter(|(a, b)| needs(a.claim.chunk) || needs(b.claim.chunk));
+        let clash = heard
+            .next()
+            .zip(heard.next())
+            .filter(|(a, b)| needs.contains(a.claim.chunk) || needs.contains(b.claim.chunk));
         let witnesses = clash
             .and_then(|(a, b)| Some(around.get(a.boat)?.hears.common(&around.get(b.boat)?.hears).count()));
         own.max(echo).max(witnesses.map_or(0.0, |witnesses| ALARMS / witnesses.max(1) as f64))
@@ -129,7 +147,7 @@ impl Election {
     /// The claims to pass on: of neighbours, and of boats that a neighbour hears.
     pub fn echoes(&self, around: &Neighbourhood) -> [Vec<(BoatId, Claim)>; 2] {
         let matters =
-            |known: &&Known| known.is_neighbour || around.boats().iter().any(|boat| hears(boat, known));
+            |known: &&Known| known.is_neighbour || around.boats().iter().any(|boat| boat.hears(known.boat));
         let mut known: Vec<_> = self.known.iter().filter(matters).collect();
         known.sort_by_key(|k| {
             Reverse((k.is_neighbour && k.stands, k.is_neighbour && self.is_news(k.changed), k.changed))
@@ -145,15 +163,15 @@ impl Election {
             let (stronger, rest) = self.known.split_at_mut(at);
             let overridden =
                 stronger.iter().any(|other| other.stands && around.adjacent(other.boat, rest[0].boat));
-            rest[0].stands = is_claimed(rest[0].claim) && !overridden;
+            rest[0].stands = rest[0].claim.is_made() && !overridden;
         }
     }
 
     fn is_our_turn(&self, around: &Neighbourhood, stronger: &[&Known]) -> bool {
         let rivals = around.boats().iter().filter(|boat| {
-            (boat.bid, BoatId(boat.id)) > self.rank()
-                && !stronger.iter().any(|known| hears(boat, known))
-                && !self.known.iter().any(|known| known.boat.0 == boat.id)
+            (boat.bid, boat.id) > self.rank()
+                && !stronger.iter().any(|known| boat.hears(known.boat))
+                && !self.known.iter().any(|known| known.boat == boat.id)
         });
         (rivals.count() as f64) < IMPATIENCE.powi(self.step as i32 - 1)
     }
@@ -165,10 +183,6 @@ impl Election {
     fn is_news(&self, changed: usize) -> bool {
         self.step <= changed + NEWS_FOR
     }
-}
-
-fn hears(boat: &Neighbour, known: &Known) -> bool {
-    boat.hears.contains(known.boat.0)
 }
 
 fn score(around: &Neighbourhood, plan: &Plan) -> u16 {
@@ -183,13 +197,13 @@ fn score(around: &Neighbourhood, plan: &Plan) -> u16 {
 }
 
 /// We would serve the neighbours that hear no stronger sender, and jam those that hear exactly one.
-fn is_worth_it(around: &Neighbourhood, plan: &Plan, yields: Yield, stronger: &[&Known]) -> bool {
+fn is_worth_it(around: &Neighbourhood, plan: &Plan, scale: &Scale, stronger: &[&Known]) -> bool {
     let (mut served, mut spoilt) = (0.0, 0.0);
     for (boat, good) in around.boats().iter().zip(&plan.good) {
-        let mut heard = stronger.iter().filter(|known| hears(boat, known));
+        let mut heard = stronger.iter().filter(|known| boat.hears(known.boat));
         match (heard.next(), heard.next()) {
             (None, _) => served += good,
-            (Some(sender), None) => spoilt += boat.weight * yields.frames_for(boat, sender.claim.chunk),
+            (Some(sender), None) => spoilt += boat.weight * boat.frames(sender.claim.chunk, scale),
             (Some(_), Some(_)) => {}
         }
     }

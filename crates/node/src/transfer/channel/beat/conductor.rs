@@ -1,0 +1,137 @@
+//! Sets a beat's tempo from what listeners measure: a round should bring one whole chunk to nearly all of
+//! them. Too long wastes its end; too short and the next hop waits a round for a few symbols.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_release::BoatId;
+
+use crate::wire::Tempo;
+
+/// Standard deviations of chance loss that a round allows for. Uneven links and fades spread listeners far more
+/// than chance does, but it is quicker to top those up than to wait for them in every round.
+const MARGIN: f64 = 3.0;
+/// Until a listener says otherwise.
+const ASSUMED_DELIVERY: f64 = 0.8;
+/// Frames are paced this much slower than measured, so that the radio's queue stays empty.
+const SLACK: f64 = 0.001;
+/// The error of one timing, with 10 ms of jitter.
+const TIMING_ERROR: f64 = 0.006;
+/// The share of ballots that should arrive before the election's next step.
+const IN_TIME: f64 = 0.85;
+
+/// Of each kind of measurement; and of the timings that were taken before the beat.
+const KEPT: usize = 128;
+const SOUNDINGS_KEPT: usize = 16;
+
+/// A tempo is changed only for a difference larger than one of these.
+const FRAME_TIME_STEP: f64 = 0.002;
+const FRAMES_STEP: f64 = 0.008;
+const DELAY_STEP: f64 = 0.25;
+
+pub(super) struct Conductor {
+    /// K.
+    needed: f64,
+    nominal: Duration,
+    frame_times: VecDeque<f64>,
+    delays: VecDeque<f64>,
+    /// Newest first, with whoever gave the figure while it may yet be improved on.
+    deliveries: VecDeque<(Option<BoatId>, f64)>,
+}
+
+impl Conductor {
+    pub fn new(needed: u16, nominal: Duration) -> Self {
+        Self {
+            needed: needed.into(),
+            nominal,
+            frame_times: VecDeque::new(),
+            delays: VecDeque::new(),
+            deliveries: VecDeque::new(),
+        }
+    }
+
+    pub fn timed(&mut self, frame_time: u32) {
+        let nominal = self.nominal.as_secs_f64() * 1e6;
+        self.frame_times.push_front(f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0));
+        self.frame_times.truncate(KEPT);
+    }
+
+    /// A listener's figure for this round so far. It replaces its earlier one.
+    pub fn delivered(&mut self, listener: BoatId, delivery: u8) {
+        self.deliveries.retain(|&(from, _)| from != Some(listener));
+        self.deliveries.push_front((Some(listener), (f64::from(delivery) + 0.5) / 255.0));
+        self.deliveries.truncate(KEPT);
+    }
+
+    pub fn end_round(&mut self) {
+        self.deliveries.iter_mut().for_each(|(from, _)| *from = None);
+    }
+
+    /// What was measured before the beat was measured in noise, so it soon gives way.
+    pub fn begin(&mut self) {
+        self.frame_times.truncate(SOUNDINGS_KEPT);
+        self.end_round();
+    }
+
+    /// A ballot took `delay` to arrive, by the beat's clock.
+    pub fn heard(&mut self, listener: BoatId, delay: u64, delivery: u8) {
+        if delivery > 0 {
+            self.delivered(listener, delivery);
+        }
+        self.delays.push_front(delay as f64);
+        self.delays.truncate(KEPT);
+    }
+
+    pub fn frame_time(&self) -> Duration {
+        // Other traffic can only stretch a batch, so those far above the quickest quarter are left out.
+        let Some(quick) = quantile(self.frame_times.iter().copied(), 0.25) else { return self.nominal };
+        let clean = self.frame_times.iter().filter(|&&time| (time / quick - 1.0).abs() < 4.0 * TIMING_ERROR);
+        let (sum, count) = clean.fold((quick, 1.0), |(sum, count), time| (sum + time, count + 1.0));
+        Duration::from_secs_f64(sum / count * (1.0 + SLACK + TIMING_ERROR / f64::sqrt(count)) / 1e6)
+    }
+
+    pub fn frames_for_a_chunk(&self) -> u16 {
+        let usual = self.delivery();
+        let deviation = ((1.0 - usual).max(0.01) / self.needed).sqrt();
+        (self.needed / usual / (1.0 - MARGIN * deviation).max(0.6)) as u16 + 1
+    }
+
+    pub fn tempo(&self, from: u64, delay: u32) -> Option<Tempo> {
+        (!self.frame_times.is_empty()).then(|| Tempo {
+            from,
+            frame_time: self.frame_time().as_micros() as u32,
+            delay,
+            delivery: (self.delivery() * 255.0).round() as u8,
+            frames: self.frames_for_a_chunk(),
+        })
+    }
+
+    /// A better tempo to begin at `from`, if there is one worth the change.
+    pub fn revise(&self, old: &Tempo, from: u64) -> Option<Tempo> {
+        let differs = |new: f64, old: f64, step: f64| (new / old - 1.0).abs() > step;
+        let delay = quantile(self.delays.iter().copied(), IN_TIME).filter(|_| self.delays.len() >= KEPT / 8);
+        self.tempo(from, delay.map_or(old.delay, |delay| delay as u32)).filter(|new| {
+            differs(new.delay.into(), old.delay.into(), DELAY_STEP)
+                || differs(new.frame_time.into(), old.frame_time.into(), FRAME_TIME_STEP)
+                || differs(new.frames.into(), old.frames.into(), FRAMES_STEP)
+        })
+    }
+
+    /// The mean of the middle half, which a few deaf or jammed listeners do not move.
+    fn delivery(&self) -> f64 {
+        let mut samples: Vec<_> = self.deliveries.iter().map(|&(_, delivery)| delivery).collect();
+        samples.sort_by(f64::total_cmp);
+        let middle = &samples[samples.len() / 4..samples.len() - samples.len() / 4];
+        if middle.is_empty() {
+            ASSUMED_DELIVERY
+        } else {
+            (middle.iter().sum::<f64>() / middle.len() as f64).max(0.2)
+        }
+    }
+}
+
+fn quantile(samples: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
+    let mut samples: Vec<_> = samples.collect();
+    samples.sort_by(f64::total_cmp);
+    let at = share * samples.len().checked_sub(1)? as f64;
+    Some(samples[at as usize] + at.fract() * (samples[at.ceil() as usize] - samples[at as usize]))
+}

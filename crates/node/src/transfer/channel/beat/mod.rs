@@ -1,0 +1,157 @@
+//! While a release moves, neighbours keep a common beat and elect a few senders for each round of one chunk.
+//!
+//! A holder that is asked for a lot takes a [`sounding`] of the radio and starts a beat, of which it is the
+//! [`conductor`]. Boats join it by ear ([`pulse`]), and leave when nothing moves near them. In each of its
+//! [`rounds`], the winners take their [`turn`], while everyone holds the next [`election`] in the silences of
+//! the [`schedule`]: each boat tells its [`outlook`], makes a [`plan`] for its [`neighbourhood`], and bids.
+
+mod conductor;
+mod election;
+mod gauge;
+mod neighbour;
+mod neighbourhood;
+mod outlook;
+mod plan;
+mod pulse;
+mod reserve;
+mod rounds;
+mod schedule;
+mod sounding;
+mod turn;
+mod voice;
+
+use std::time::Duration;
+
+use driftnet_release::BoatId;
+
+use self::{gauge::Gauge, neighbourhood::Neighbourhood, pulse::Pulse, rounds::Rounds, sounding::Sounding};
+use crate::{
+    Time,
+    cargo::Cargo,
+    io::Io,
+    time::millis,
+    wire::{Ballot, ChunkId, Message, StreamId},
+};
+
+/// How long to leave the air to a neighbour's sounding after each sign of it: two of its batches.
+const SOUNDING_LASTS: Duration = millis(600);
+
+/// Starts, joins and leaves beats. A boat keeps one at a time.
+#[derive(Default)]
+pub(super) struct Keeper {
+    around: Neighbourhood,
+    gauge: Gauge,
+    sounding: Option<Sounding>,
+    rounds: Option<Rounds>,
+    quiet_until: Time,
+}
+
+impl Keeper {
+    /// Whether this boat has no air to answer a pull.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.is_sounding(now) || self.rounds.as_ref().is_some_and(Rounds::is_sending)
+    }
+
+    /// Whether pulling this stream would only get in a beat's way.
+    pub fn displaces(&self, now: Time, stream: StreamId) -> bool {
+        self.is_sounding(now) || self.is_taken(stream)
+    }
+
+    /// Answers an ask by starting a beat, if that is worth it. The asker lacks `more` chunks.
+    pub fn try_to_start(&mut self, io: &Io, cargo: &Cargo, asker: BoatId, chunk: ChunkId, more: u16) -> bool {
+        if !self.is_taken(chunk.stream) && sounding::is_worth_a_beat(cargo, chunk, more) {
+            self.sounding = Some(Sounding::new(io, cargo, asker, chunk));
+        }
+        self.sounding.is_some()
+    }
+
+    /// Returns whether the message made this boat join a beat.
+    pub fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) -> bool {
+        self.around.heard(io, sender, message);
+        sounding::assist(io, &self.gauge, sender, message);
+        if let Some(sounding) = &mut self.sounding {
+            sounding.handle(io, sender, message);
+        }
+        let mut joined = false;
+        match message {
+            Message::Ballot(ballot) => joined = self.consider_joining(io, cargo, ballot),
+            Message::Ping { .. } | Message::TimeBatch { .. } if self.rounds.is_none() => {
+                self.quiet_until = io.now + SOUNDING_LASTS;
+                // Two soundings would measure each other.
+                self.sounding.take_if(|_| sender < io.id);
+            }
+            _ => {}
+        }
+        if let Some(rounds) = &mut self.rounds {
+            rounds.handle_message(io, &mut self.around, sender, message);
+        }
+        joined
+    }
+
+    pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16) {
+        let Some(code) = cargo.code(chunk) else { return };
+        self.gauge.heard(io.now, sender, chunk, number, code.length());
+        if let Some(rounds) = self.rounds.as_mut().filter(|rounds| rounds.stream() == chunk.stream) {
+            rounds.handle_symbol(io, sender, chunk.number, number, code.length());
+        }
+    }
+
+    /// Call every second or so.
+    pub fn review(&mut self, io: &mut Io) {
+        self.around.poll(io, self.rounds.is_some());
+    }
+
+    pub fn deadline(&self) -> Time {
+        let sounding = self.sounding.as_ref().map_or(Time::NEVER, Sounding::deadline);
+        sounding.min(self.rounds.as_ref().map_or(Time::NEVER, Rounds::deadline))
+    }
+
+    /// Returns a chunk to pull and from whom, if the beat is leaving this boat hungry.
+    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, may_send: bool) -> Option<(BoatId, ChunkId)> {
+        if let Some(sounding) = self.sounding.take_if(|sounding| !sounding.poll(io, cargo))
+            && let Some(pulse) = sounding.finish(io)
+        {
+            self.keep(io, cargo, pulse);
+        }
+        let rounds = self.rounds.as_mut()?;
+        let mut wish = None;
+        if rounds.is_over(io) {
+            wish = rounds.wish(io, &self.around);
+            if !rounds.begin_next(io, cargo, &mut self.around, &mut self.gauge, may_send) {
+                self.rounds = None;
+                io.keep_silences(None);
+                return None;
+            }
+        }
+        rounds.poll(io, cargo, &self.around, &self.gauge);
+        wish
+    }
+
+    fn is_sounding(&self, now: Time) -> bool {
+        self.sounding.is_some() || now < self.quiet_until
+    }
+
+    /// Whether a beat carries this stream already, or carries another that matters here.
+    fn is_taken(&self, stream: StreamId) -> bool {
+        self.rounds.as_ref().is_some_and(|rounds| rounds.stream() == stream || rounds.is_engaged())
+    }
+
+    fn consider_joining(&mut self, io: &mut Io, cargo: &Cargo, ballot: &Ballot) -> bool {
+        let Some(beat) = ballot.beat.filter(|_| ballot.warmth > 0) else { return false };
+        let better = |rounds: &Rounds| match rounds.stream() == beat.stream {
+            true => rounds.pulse().is_younger_than(io, &beat, ballot),
+            false => !rounds.is_engaged(),
+        };
+        self.rounds.as_ref().is_none_or(better)
+            && Pulse::follow(io, beat, ballot).is_some_and(|pulse| self.keep(io, cargo, pulse))
+    }
+
+    fn keep(&mut self, io: &mut Io, cargo: &Cargo, pulse: Pulse) -> bool {
+        let Some(rounds) = Rounds::new(io, cargo, pulse) else { return false };
+        if self.rounds.as_ref().is_none_or(|old| old.stream() != rounds.stream()) {
+            rounds.presume(cargo, &mut self.around);
+        }
+        (self.rounds, self.sounding, self.quiet_until) = (Some(rounds), None, io.now);
+        true
+    }
+}

@@ -1,0 +1,167 @@
+//! One neighbour on the channel: whom it hears, what it needs, and how much that matters.
+
+use driftnet_release::{BitSet, BoatId, Layout};
+
+use crate::{
+    Time,
+    wire::{Ballot, Needs, Tempo},
+};
+
+/// The most partial chunks that a ballot lists.
+pub(super) const MAX_PARTIAL: usize = 6;
+
+/// A boat that lacks `n` chunks weighs `e^(LAG × n) × (1 + n)^FINISH`: the last boat is the one that counts.
+const LAG: f64 = 0.7;
+const FINISH: f64 = 1.5;
+/// A boat is deaf if it hears, or gains, less than this share of the usual. It may be lying. Either way its
+/// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
+const DEAF_BELOW: f64 = 0.45;
+const DEAF_WEIGHT: f64 = 0.3;
+/// How much of a boat's record is left after each chunk that it is sent, and its credit to begin with.
+const MEMORY: f64 = 0.85;
+const CREDIT: f64 = 1.5;
+/// After this many rounds without a ballot, a boat is taken to need nothing.
+const GONE_AFTER: u8 = 6;
+
+/// What needs are measured against in this round.
+pub(super) struct Scale {
+    pub chunks: u16,
+    /// K.
+    pub symbols: u16,
+    own_lack: f64,
+    delivery: f64,
+    /// The frames to spare for a whole chunk.
+    margin: f64,
+}
+
+impl Scale {
+    pub fn new(layout: Layout, tempo: Tempo, own_lack: usize) -> Self {
+        let (symbols, delivery) = (layout.code(0).needed(), f64::from(tempo.delivery) / 255.0);
+        let margin = (f64::from(tempo.frames) - f64::from(symbols) / delivery).max(0.0);
+        Self { chunks: layout.chunks(), symbols, own_lack: own_lack as f64, delivery, margin }
+    }
+
+    /// How many frames bring this many symbols. Chance grows with the root of the count, and so does the margin.
+    pub fn frames(&self, symbols: u16) -> f64 {
+        let symbols = f64::from(symbols);
+        symbols / self.delivery + self.margin * (symbols / f64::from(self.symbols)).sqrt()
+    }
+
+    fn weight(&self, lack: f64) -> f64 {
+        // The largest deltas would overflow.
+        let lag = LAG.min(600.0 / f64::from(self.chunks));
+        (lag * lack).exp() * (1.0 + lack).powf(FINISH)
+    }
+}
+
+pub(super) struct Neighbour {
+    pub id: BoatId,
+    pub hears: BitSet,
+    pub heard_at: Time,
+    /// At the end of this round: as it last said, less what it has been sent since.
+    pub needs: Needs,
+    pub weight: f64,
+    pub bid: u16,
+    /// Rounds since its last ballot.
+    silent: u8,
+    hears_little: bool,
+    /// In chunks: what it last said it lacks, and lately what it was sent and what it gained.
+    lacked: f64,
+    sent: f64,
+    gained: f64,
+}
+
+impl Neighbour {
+    pub fn new(id: BoatId, hears: BitSet, heard_at: Time) -> Self {
+        let needs = Needs::default();
+        Self {
+            id,
+            hears,
+            heard_at,
+            needs,
+            weight: 0.0,
+            bid: 0,
+            silent: 0,
+            hears_little: false,
+            lacked: 0.0,
+            sent: 0.0,
+            gained: 0.0,
+        }
+    }
+
+    pub fn hears(&self, boat: BoatId) -> bool {
+        self.hears.contains(boat.0)
+    }
+
+    /// Symbols of the chunk that it lacks.
+    pub fn missing(&self, chunk: u16, scale: &Scale) -> u16 {
+        if !self.needs.chunks.contains(chunk) {
+            return 0;
+        }
+        let partial = self.needs.partial.iter().find(|partial| partial.0 == chunk);
+        partial.map_or(scale.symbols, |partial| partial.1.min(scale.symbols))
+    }
+
+    /// Frames of the chunk that it could use.
+    pub fn frames(&self, chunk: u16, scale: &Scale) -> f64 {
+        scale.frames(self.missing(chunk, scale))
+    }
+
+    pub fn is_deaf(&self) -> bool {
+        self.hears_little || self.gained + CREDIT < DEAF_BELOW * (self.sent + CREDIT)
+    }
+
+    /// Forgets any earlier beat. Until it speaks, and not for long, it is taken to lack these.
+    pub fn presume(&mut self, lacks: &BitSet, scale: &Scale) {
+        *self = Self::new(self.id, std::mem::take(&mut self.hears), self.heard_at);
+        (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
+        self.weigh(scale);
+    }
+
+    pub fn told(&mut self, ballot: &Ballot, scale: &Scale) {
+        self.hears.extend(ballot.echoes.iter().map(|(boat, _)| boat.0));
+        if ballot.delivery > 0 {
+            self.hears_little = f64::from(ballot.delivery) / 255.0 < DEAF_BELOW * scale.delivery;
+        }
+        if self.needs != ballot.needs {
+            self.needs.chunks = ballot.needs.chunks.common(&BitSet::full(scale.chunks)).collect();
+            self.needs.partial = ballot.needs.partial.iter().take(MAX_PARTIAL).copied().collect();
+        }
+        let lacks = self.lacks(scale);
+        if self.lacked > 0.0 {
+            self.gained = (self.gained + self.lacked - lacks).clamp(0.0, self.sent + CREDIT);
+        }
+        (self.lacked, self.silent) = (lacks, 0);
+        self.weigh(scale);
+    }
+
+    /// It is being sent enough of the chunk, with nobody else in its range sending.
+    pub fn is_sent(&mut self, chunk: u16, scale: &Scale) {
+        let share = f64::from(self.missing(chunk, scale)) / f64::from(scale.symbols);
+        let kept = MEMORY.powf(share);
+        (self.sent, self.gained) = (self.sent * kept + share, self.gained * kept);
+        self.needs.chunks.remove(chunk);
+        self.weigh(scale);
+    }
+
+    pub fn end_round(&mut self) {
+        (self.bid, self.silent) = (0, self.silent.saturating_add(1));
+        if self.silent > GONE_AFTER {
+            (self.needs, self.weight) = (Needs::default(), 0.0);
+        }
+    }
+
+    fn lacks(&self, scale: &Scale) -> f64 {
+        let partial = self.needs.partial.iter().filter(|partial| self.needs.chunks.contains(partial.0));
+        let held: f64 = partial.map(|partial| f64::from(scale.symbols.saturating_sub(partial.1))).sum();
+        (self.needs.chunks.len() as f64 - held / f64::from(scale.symbols)).max(0.0)
+    }
+
+    fn weigh(&mut self, scale: &Scale) {
+        let lacks = self.lacks(scale);
+        self.weight = match self.is_deaf() {
+            true => DEAF_WEIGHT * scale.weight(lacks.min(scale.own_lack + 1.0)),
+            false => scale.weight(lacks),
+        };
+    }
+}

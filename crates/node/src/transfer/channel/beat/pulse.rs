@@ -1,0 +1,146 @@
+//! A beat's clock and tempo, as one boat has them.
+//!
+//! No ballot is quicker than the radio's latency, so if one seems to be, our clock is behind and is put
+//! forward. That keeps every boat within a millisecond of the fastest clock nearby, with no leader to lose.
+
+use std::{ops::Range, time::Duration};
+
+use super::{conductor::Conductor, schedule::Schedule};
+use crate::{
+    Time,
+    io::Io,
+    wire::{Ballot, Beat},
+};
+
+/// For this many steps of the election, a change of tempo or a newcomer makes the beat worth describing.
+const NEWS_FOR: u8 = 4;
+/// A change of tempo is announced one round ahead, and up to this many once the beat has had time to spread.
+const LONGEST_NOTICE: u64 = 4;
+const ROUNDS_FOR_MORE_NOTICE: u64 = 6;
+
+pub(super) struct Pulse {
+    pub beat: Beat,
+    /// The round that we are in.
+    pub schedule: Schedule,
+    /// If this boat began the beat.
+    pub conductor: Option<Conductor>,
+    /// The beat's clock, less ours.
+    offset: u64,
+    news: u8,
+}
+
+/// What a ballot says about the beat.
+#[derive(PartialEq, Eq)]
+pub(super) enum Hearing {
+    /// It is from another beat, or from long ago.
+    Strange,
+    InStep,
+    /// We had missed a change of tempo, and are now in a different round.
+    Realigned,
+}
+
+impl Pulse {
+    /// Begins just ahead of an election, with time for the neighbours to hear of it.
+    pub fn conduct(io: &Io, beat: Beat, conductor: Conductor) -> Option<Self> {
+        let roll_call = Schedule::at(&beat, 0)?.step(0)?.start;
+        Self::new(io, beat, roll_call.saturating_sub(3 * u64::from(beat.tempo.delay)), Some(conductor))
+    }
+
+    pub fn follow(io: &Io, beat: Beat, ballot: &Ballot) -> Option<Self> {
+        Self::new(io, beat, earliest_arrival(ballot, &beat), None)
+    }
+
+    fn new(io: &Io, beat: Beat, now: u64, conductor: Option<Conductor>) -> Option<Self> {
+        let schedule = Schedule::at(&beat, now)?;
+        Some(Self { beat, schedule, conductor, offset: now.wrapping_sub(io.now.0), news: NEWS_FOR })
+    }
+
+    pub fn now(&self, io: &Io) -> u64 {
+        io.now.0.wrapping_add(self.offset)
+    }
+
+    /// A moment on the beat's clock, on ours. Never in the past.
+    pub fn local(&self, io: &Io, at: u64) -> Time {
+        io.now + Duration::from_micros(at.saturating_sub(self.now(io)))
+    }
+
+    /// Of two beats that meet, the older goes on.
+    pub fn is_younger_than(&self, io: &Io, other: &Beat, ballot: &Ballot) -> bool {
+        other.conductor != self.beat.conductor && earliest_arrival(ballot, other) > self.now(io)
+    }
+
+    pub fn hear(&mut self, io: &Io, ballot: &Ballot) -> Hearing {
+        let name = |beat: &Beat| (beat.stream, beat.conductor);
+        let arrival = earliest_arrival(ballot, &self.beat);
+        let round = self.schedule.span.end - self.schedule.span.start;
+        if ballot.tag != self.beat.tag()
+            || ballot.beat.is_some_and(|beat| name(&beat) != name(&self.beat))
+            || arrival + round < self.now(io)
+        {
+            self.news = self.news.max(1);
+            return Hearing::Strange;
+        }
+        self.offset = self.offset.wrapping_add(arrival.saturating_sub(self.now(io)));
+        let newest = |beat: &Beat| beat.next.unwrap_or(beat.tempo).from;
+        let Some(beat) = ballot.beat.filter(|beat| newest(beat) != newest(&self.beat)) else {
+            return Hearing::InStep;
+        };
+        self.news = NEWS_FOR;
+        match Schedule::at(&beat, self.now(io)).filter(|_| newest(&beat) > newest(&self.beat)) {
+            Some(schedule) if schedule.tempo != self.schedule.tempo => {
+                (self.beat, self.schedule) = (beat, schedule);
+                return Hearing::Realigned;
+            }
+            Some(_) => self.beat = beat,
+            None => {}
+        }
+        Hearing::InStep
+    }
+
+    /// Moves on to the round that the clock is now in.
+    pub fn advance(&mut self, io: &Io) -> Option<()> {
+        let now = self.now(io);
+        if let Some(next) = self.beat.next.take_if(|next| now >= next.from) {
+            self.beat.tempo = next;
+        }
+        self.schedule = Schedule::at(&self.beat, now)?;
+        if let Some(conductor) = &mut self.conductor {
+            conductor.end_round();
+            let Range { start, end } = self.schedule.span;
+            let notice = (start / (end - start) / ROUNDS_FOR_MORE_NOTICE + 1).min(LONGEST_NOTICE);
+            if self.beat.next.is_none()
+                && let Some(next) = conductor.revise(&self.beat.tempo, end + notice * (end - start))
+            {
+                (self.beat.next, self.news) = (Some(next), NEWS_FOR);
+            }
+        }
+        Some(())
+    }
+
+    pub fn next_round(&self) -> Option<Schedule> {
+        Schedule::at(&self.beat, self.schedule.span.end)
+    }
+
+    /// Whether neighbours may not know the beat as we do.
+    pub fn is_news(&self) -> bool {
+        self.news > 0
+    }
+
+    pub fn age_news(&mut self) {
+        self.news = self.news.saturating_sub(1);
+    }
+
+    /// Tells the rest of the node when it can be heard.
+    pub fn publish_silences(&self, io: &mut Io) {
+        let (now, next) = (self.now(io), self.next_round());
+        let silences = self.schedule.silences().chain(next.iter().flat_map(|next| next.silences().take(1)));
+        let to_come = silences.filter(|span| span.start > now);
+        let local = to_come.map(|span| self.local(io, span.start)..self.local(io, span.end)).collect();
+        io.keep_silences(Some(local));
+    }
+}
+
+/// The least that the beat's clock can read as this ballot arrives.
+fn earliest_arrival(ballot: &Ballot, beat: &Beat) -> u64 {
+    ballot.sent_at() + u64::from(beat.latency)
+}

@@ -1,0 +1,304 @@
+//! One boat's way through a beat's rounds: its turn to send, if it won one, and the election of the next.
+
+use driftnet_release::{BitSet, BoatId, Part};
+
+use super::{
+    election::{Election, Rival},
+    gauge::Gauge,
+    neighbour::Scale,
+    neighbourhood::Neighbourhood,
+    outlook::Outlook,
+    plan::Plan,
+    pulse::{Hearing, Pulse},
+    reserve::Reserve,
+    schedule::STEPS,
+    turn::{self, Turn},
+    voice::{Reasons, Voice},
+};
+use crate::{
+    Time,
+    cargo::Cargo,
+    io::Io,
+    wire::{Ballot, ChunkId, Message, StreamId},
+};
+
+/// About this many ballots in a roll call describe the beat, for newcomers.
+const DESCRIBED: f64 = 8.0;
+/// A new beat is announced this many times.
+const ANNOUNCEMENTS: u64 = 4;
+/// Rounds without warmth before the beat is left, and without a useful symbol before pulling as well.
+const COLD_AFTER: u8 = 4;
+const HUNGRY_AFTER: u8 = 12;
+/// A round that we reach this late, in microseconds, was slept through.
+const OVERSLEPT: u64 = 200_000;
+
+pub(super) struct Rounds {
+    pulse: Pulse,
+    scale: Scale,
+    voice: Voice,
+    outlook: Outlook,
+    needs_changed: bool,
+    plan: Plan,
+    election: Election,
+    reserve: Reserve,
+    turn: Option<Turn>,
+    /// The sender that this round's turn might be slowed by, until it is.
+    rival: Option<Rival>,
+    since: Since,
+    deadline: Time,
+}
+
+/// Rounds since each thing last happened.
+struct Since {
+    /// We had something to give; a neighbour had; a neighbour's neighbour had.
+    giving: [u8; 3],
+    /// We had something to give to a neighbour that is not deaf.
+    serving: u8,
+    fed: u8,
+}
+
+impl Rounds {
+    pub fn new(io: &mut Io, cargo: &Cargo, pulse: Pulse) -> Option<Self> {
+        let stream = cargo.stream(pulse.beat.stream).filter(|stream| stream.part == Part::Delta)?;
+        let (now, conducting) = (pulse.now(io), pulse.conductor.is_some());
+        let mut rounds = Self {
+            scale: Scale::new(stream.layout, pulse.schedule.tempo, stream.want.len()),
+            voice: Voice::default(),
+            outlook: Outlook::default(),
+            needs_changed: true,
+            plan: Plan::default(),
+            election: Election::new(io.id),
+            reserve: Reserve::default(),
+            turn: None,
+            rival: None,
+            since: Since { giving: [if conducting { 0 } else { u8::MAX }, u8::MAX, 0], serving: 0, fed: 0 },
+            deadline: io.now,
+            pulse,
+        };
+        if conducting {
+            let frame = u64::from(rounds.pulse.schedule.tempo.frame_time);
+            rounds.voice.speak_at((0..ANNOUNCEMENTS).map(|n| now + n * frame));
+        }
+        rounds.open_election(io);
+        Some(rounds)
+    }
+
+    /// A boat that is only starting takes its neighbours to be starting too, so it can bid before they speak.
+    pub fn presume(&self, cargo: &Cargo, around: &mut Neighbourhood) {
+        let starting = cargo.stream(self.stream()).is_some_and(|stream| stream.have.len() < 2);
+        around.presume(&BitSet::full(if starting { self.scale.chunks } else { 0 }), &self.scale);
+    }
+
+    pub fn pulse(&self) -> &Pulse {
+        &self.pulse
+    }
+
+    pub fn stream(&self) -> StreamId {
+        self.pulse.beat.stream
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    /// Whether this boat, or a neighbour that it can serve, still gains by the beat.
+    pub fn is_engaged(&self) -> bool {
+        self.since.serving <= 1 || !self.outlook.needs.chunks.is_empty() && self.since.fed <= HUNGRY_AFTER
+    }
+
+    pub fn handle_message(
+        &mut self,
+        io: &mut Io,
+        around: &mut Neighbourhood,
+        sender: BoatId,
+        message: &Message,
+    ) {
+        match *message {
+            Message::Ballot(ref ballot) => self.heard_ballot(io, around, sender, ballot),
+            Message::Timing { to, frame_time, .. } if to == io.id => {
+                self.pulse.conductor.iter_mut().for_each(|conductor| conductor.timed(frame_time));
+            }
+            Message::Backlog { sender, slot, slots } if sender == io.id => {
+                self.heard_backlog(io, slot.into(), slots.into());
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_symbol(&mut self, io: &mut Io, sender: BoatId, chunk: u16, number: u16, code_length: u16) {
+        if self.outlook.needs.chunks.contains(chunk) {
+            self.since.fed = 0;
+        }
+        if turn::watch(io, &self.pulse, sender, number, code_length) {
+            // Two neighbours both won. Any rule will do that they agree on, and that varies.
+            let lot = |boat: BoatId| boat.0 ^ self.pulse.schedule.span.start as u16;
+            self.turn.take_if(|_| lot(sender) > lot(io.id));
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, around: &Neighbourhood, gauge: &Gauge) {
+        let now = self.pulse.now(io);
+        if let Some(step) = self.voice.step_due(now) {
+            self.take_step(io, cargo, around, gauge, step);
+        }
+        if self.voice.ballot_due(now) {
+            self.send_ballot(io, around);
+        }
+        self.turn.take_if(|turn| !turn.poll(io, cargo, &self.pulse.schedule, now));
+        self.set_deadline(io);
+    }
+
+    pub fn is_over(&self, io: &Io) -> bool {
+        self.pulse.now(io) >= self.pulse.schedule.span.end
+    }
+
+    /// If the beat is not feeding us: a chunk that a neighbour seems to have, to pull from it.
+    pub fn wish(&self, io: &mut Io, around: &Neighbourhood) -> Option<(BoatId, ChunkId)> {
+        let givers = around.boats().iter().filter(|boat| self.since.fed > HUNGRY_AFTER && boat.bid > 0);
+        let first = |lacks| self.outlook.needs.chunks.without(lacks).next();
+        let offers = givers.filter_map(|boat| Some((boat.id, first(&boat.needs.chunks)?)));
+        let (provider, number) = offers.min_by_key(|_| io.rng.u32(..))?;
+        Some((provider, ChunkId { stream: self.stream(), number }))
+    }
+
+    /// Closes the election and begins the next round. Returns whether the beat goes on here.
+    pub fn begin_next(
+        &mut self,
+        io: &mut Io,
+        cargo: &Cargo,
+        around: &mut Neighbourhood,
+        gauge: &mut Gauge,
+        may_send: bool,
+    ) -> bool {
+        self.deliberate(io, cargo, around, gauge, false);
+        let awake = self.pulse.now(io) < self.pulse.schedule.span.end + OVERSLEPT;
+        let wins = self.election.own.is_made() && awake && may_send;
+        let winners: Vec<_> = self.election.winners().map(|(boat, claim)| (boat, claim.chunk)).collect();
+        around.foresee(&winners, wins.then_some(&self.plan.shares), &self.scale);
+        self.reserve.end_round(self.rival.is_some());
+        self.rival = self.election.nearest_rival(around).filter(|_| wins);
+        self.turn = wins.then(|| Turn::new(self.stream(), &self.plan.shares, self.pulse.conductor.is_some()));
+        gauge.clear();
+        let Since { giving, serving, fed } = &mut self.since;
+        giving.iter_mut().chain([serving, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));
+        let (Some(()), Some(stream)) = (self.pulse.advance(io), cargo.stream(self.stream())) else {
+            return false;
+        };
+        self.scale = Scale::new(stream.layout, self.pulse.schedule.tempo, stream.want.len());
+        self.open_election(io);
+        self.since.giving.iter().any(|&rounds| rounds <= COLD_AFTER)
+    }
+
+    fn open_election(&mut self, io: &mut Io) {
+        self.election = Election::new(io.id);
+        self.voice.await_step(io, &self.pulse.schedule, self.pulse.now(io), 0);
+        self.pulse.publish_silences(io);
+    }
+
+    fn take_step(
+        &mut self,
+        io: &mut Io,
+        cargo: &mut Cargo,
+        around: &Neighbourhood,
+        gauge: &Gauge,
+        step: usize,
+    ) {
+        self.election.step = step;
+        self.deliberate(io, cargo, around, gauge, step > 0);
+        let reasons = Reasons {
+            election: self.election.urge(around, &self.outlook.needs.chunks),
+            needs_changed: self.needs_changed,
+            beat_is_news: self.pulse.is_news(),
+        };
+        self.voice.take_step(io, &self.pulse.schedule, self.pulse.now(io), around.boats().len(), &reasons);
+        if step > 0 {
+            self.pulse.age_news();
+        }
+        self.pulse.publish_silences(io);
+        if step + 2 >= STEPS
+            && self.election.own.is_made()
+            && let Some(next) = self.pulse.next_round()
+        {
+            Turn::new(self.stream(), &self.plan.shares, false).prepare(io, cargo, &next, 0);
+        }
+    }
+
+    fn deliberate(&mut self, io: &Io, cargo: &Cargo, around: &Neighbourhood, gauge: &Gauge, may_claim: bool) {
+        let outlook = Outlook::new(io, cargo, gauge, &self.pulse, self.scale.symbols);
+        self.needs_changed |= outlook.needs.chunks != self.outlook.needs.chunks;
+        self.plan = Plan::new(around.boats(), &outlook.have, self.pulse.schedule.slots, &self.scale);
+        self.outlook = outlook;
+        self.election.decide(around, &self.plan, &self.scale, self.reserve.limit(), may_claim);
+        for (boat, _) in around.boats().iter().zip(&self.plan.good).filter(|&(_, &good)| good > 0.0) {
+            self.since.giving[0] = 0;
+            self.since.serving *= u8::from(boat.is_deaf());
+        }
+    }
+
+    fn send_ballot(&mut self, io: &mut Io, around: &Neighbourhood) {
+        let roll_call = self.election.step == 0;
+        let describe =
+            self.pulse.is_news() || roll_call && io.rng.f64() * (around.boats().len() as f64) < DESCRIBED;
+        let [echoes, rumours] = self.election.echoes(around);
+        let ballot = Ballot {
+            tag: self.pulse.beat.tag(),
+            clock: self.pulse.now(io) / Ballot::TICK,
+            warmth: 2 - self.since.giving.iter().take(2).take_while(|&&rounds| rounds > 1).count() as u8,
+            delivery: self.outlook.delivery,
+            needs: self.outlook.needs.clone(),
+            own: self.election.own,
+            echoes,
+            rumours,
+            lesson: self.reserve.lesson(),
+            beat: describe.then_some(self.pulse.beat),
+        };
+        self.needs_changed = false;
+        io.send_with_riders(Message::Ballot(Box::new(ballot)), roll_call);
+    }
+
+    fn heard_ballot(&mut self, io: &mut Io, around: &mut Neighbourhood, sender: BoatId, ballot: &Ballot) {
+        match self.pulse.hear(io, ballot) {
+            Hearing::Strange => return,
+            Hearing::InStep => {}
+            Hearing::Realigned => {
+                self.turn = None;
+                self.open_election(io);
+            }
+        }
+        self.set_deadline(io);
+        if ballot.warmth > 0 {
+            self.since.giving[3 - usize::from(ballot.warmth.min(2))] = 0;
+        }
+        let delay = self.pulse.now(io).saturating_sub(ballot.sent_at());
+        self.pulse.conductor.iter_mut().for_each(|conductor| conductor.heard(sender, delay, ballot.delivery));
+        ballot.lesson.into_iter().for_each(|lesson| self.reserve.hear(lesson));
+        let Some(boat) = around.get_mut(sender) else { return };
+        boat.told(ballot, &self.scale);
+        if self.pulse.schedule.span.contains(&ballot.sent_at()) {
+            boat.bid = ballot.own.score;
+            for &(boat, claim) in [(sender, ballot.own)].iter().chain(&ballot.echoes).chain(&ballot.rumours) {
+                self.election.learn(around, boat, claim);
+            }
+        }
+    }
+
+    /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole chunk is better than two halves, so the
+    /// weaker stops; if neither knows which that is, a coin decides.
+    fn heard_backlog(&mut self, io: &mut Io, slot: u32, late: u32) {
+        if !self.turn.as_mut().is_some_and(|turn| turn.back_off(slot, late)) {
+            return;
+        }
+        let rival = self.rival.take().inspect(|rival| self.reserve.slowed_by(rival.overlap));
+        self.turn
+            .take_if(|turn| rival.is_some_and(|rival| rival.is_stronger) || turn.is_stuck() && io.rng.bool());
+    }
+
+    fn set_deadline(&mut self, io: &Io) {
+        let others = self.voice.deadline().into_iter().chain(self.turn.as_ref().map(Turn::deadline));
+        self.deadline = self.pulse.local(io, others.fold(self.pulse.schedule.span.end, u64::min));
+    }
+}

@@ -1,0 +1,142 @@
+//! An elected sender's round: one symbol in each slot, on time or not at all. A late symbol would spill into
+//! a silence, and deafen the election that is held there.
+
+use driftnet_release::{BoatId, Symbol, Verified};
+
+use super::{pulse::Pulse, schedule::Schedule, sounding};
+use crate::{
+    cargo::Cargo,
+    io::Io,
+    wire::{ChunkId, Message, StreamId},
+};
+
+/// Symbols are prepared this many slots before they are due.
+const PREPARE_AHEAD: u32 = 48;
+
+/// The conductor leaves this many slots between the batches that it has timed.
+const TIME_EVERY: u32 = 80;
+/// A backlog that grows by more than this for each slot means that the radio is sharing the air.
+const SHARING: f64 = 0.2;
+
+const STRIKES: u8 = 3;
+/// A sender is told when its symbols come this many slots later than any latency explains. A radio's queue
+/// cannot explain the second figure. About this many listeners tell it for each late symbol.
+const BACKLOG: u32 = 4;
+const MAX_BACKLOG: u32 = 128;
+const COMPLAINERS: f64 = 0.5;
+
+pub(super) struct Turn {
+    stream: StreamId,
+    /// Each chunk, with the slot at which its share ends.
+    shares: Vec<(u16, u32)>,
+    slot: u32,
+    /// Whether to queue a batch all at once now and then, for listeners to time; and where the last one ends.
+    timed: bool,
+    batch_end: u32,
+    /// The slot since which the radio's queue should have been empty.
+    resumed: u32,
+    strikes: u8,
+    wake_at: u64,
+}
+
+impl Turn {
+    pub fn new(stream: StreamId, shares: &[(u16, u32)], timed: bool) -> Self {
+        let ends = shares.iter().scan(0, |end, &(chunk, frames)| {
+            *end += frames;
+            Some((chunk, *end))
+        });
+        Self {
+            stream,
+            shares: ends.collect(),
+            slot: 0,
+            timed,
+            batch_end: 0,
+            resumed: 0,
+            strikes: 0,
+            wake_at: 0,
+        }
+    }
+
+    /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
+    pub fn back_off(&mut self, slot: u32, late: u32) -> bool {
+        let Some(since) = slot.checked_sub(self.resumed) else { return false };
+        self.slot += late;
+        self.resumed = self.slot;
+        let sharing = f64::from(late) > SHARING * f64::from(since);
+        self.strikes = self.strikes.saturating_add(sharing.into());
+        sharing
+    }
+
+    /// Whether backing off has not helped.
+    pub fn is_stuck(&self) -> bool {
+        self.strikes >= STRIKES
+    }
+
+    /// On the beat's clock.
+    pub fn deadline(&self) -> u64 {
+        self.wake_at
+    }
+
+    /// Has the symbols for `slot` made ready.
+    pub fn prepare(
+        &self,
+        io: &mut Io,
+        cargo: &mut Cargo,
+        schedule: &Schedule,
+        slot: u32,
+    ) -> Option<(ChunkId, Verified<Symbol>)> {
+        let share = self.shares.iter().find(|share| slot < share.1.min(schedule.slots))?;
+        let chunk = ChunkId { stream: self.stream, number: share.0 };
+        Some((chunk, cargo.symbol(io, chunk, schedule.symbol(slot, cargo.code(chunk)?.length()))?))
+    }
+
+    /// Returns whether the turn goes on.
+    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, schedule: &Schedule, now: u64) -> bool {
+        let frame = u64::from(schedule.tempo.frame_time);
+        self.slot = self.slot.max(schedule.slot_at(now));
+        while self.slot < self.shares.last().map_or(0, |share| share.1).min(schedule.slots) {
+            let (due, run_begins) = schedule.slot(self.slot);
+            // One frame ahead, so that a late timer leaves no gap.
+            let queue_at =
+                if self.slot < self.batch_end { now } else { run_begins.max(due.saturating_sub(frame)) };
+            if now < queue_at {
+                self.wake_at = queue_at;
+                return true;
+            }
+            let Some((chunk, symbol)) =
+                self.prepare(io, cargo, schedule, self.slot).filter(|_| !io.is_hushed())
+            else {
+                self.batch_end = self.slot;
+                self.wake_at = now.max(due) + frame;
+                return true;
+            };
+            self.prepare(io, cargo, schedule, self.slot + PREPARE_AHEAD);
+            let batch_end = self.slot + u32::from(sounding::BATCH);
+            if self.timed
+                && self.slot > self.batch_end + TIME_EVERY
+                && schedule.slot(batch_end).1 == run_begins
+            {
+                self.batch_end = batch_end;
+            }
+            io.send_symbol(None, chunk, &symbol);
+            self.slot += 1;
+            if self.slot == self.batch_end {
+                sounding::ask_for_timing(io, symbol.number);
+            }
+        }
+        false
+    }
+}
+
+/// A listener's check on a symbol, whose number tells its slot. Tells a sender that is falling behind, and returns
+/// whether the symbol is from a turn in this round.
+pub(super) fn watch(io: &mut Io, pulse: &Pulse, sender: BoatId, number: u16, code_length: u16) -> bool {
+    let (schedule, length) = (&pulse.schedule, u32::from(code_length));
+    let due = schedule.slot_at(pulse.now(io).saturating_sub(schedule.tempo.delay.into()));
+    let slot = (u32::from(number) + length - u32::from(schedule.symbol(0, code_length))) % length;
+    let late = due.saturating_sub(slot + 1);
+    if (BACKLOG..MAX_BACKLOG).contains(&late) && io.rng.f64() * f64::from(io.degree) < COMPLAINERS {
+        io.send(None, &[Message::Backlog { sender, slot: slot as u16, slots: late as u8 + 1 }]);
+    }
+    slot.abs_diff(due) <= 4 * BACKLOG
+}
