@@ -15,6 +15,8 @@ const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 const LINKS_CHUNK: f64 = 0.26;
 const CHANNEL_CHUNK: f64 = 4.3;
 const FEWEST_SYMBOLS: f64 = 32.0;
+/// On links a small delta has this many chunks, if they can be half that size: its time is nearly all hops.
+const LINKS_FEWEST_CHUNKS: f64 = 40.0;
 const MOST_SYMBOLS: f64 = 1024.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,11 +47,12 @@ impl Radio {
     /// so the best number of chunks grows with the root of the size.
     pub fn cut(&self, delta_len: u64) -> Cut {
         let symbols = delta_len.div_ceil(SYMBOL_SIZE as u64).max(1);
-        let (per_root, expansion) = match self.kind {
-            RadioKind::Links => (LINKS_CHUNK, 4),
-            RadioKind::Channel => (CHANNEL_CHUNK, 8),
+        let small = (symbols as f64 / LINKS_FEWEST_CHUNKS).clamp(FEWEST_SYMBOLS / 2.0, FEWEST_SYMBOLS);
+        let (per_root, fewest, expansion) = match self.kind {
+            RadioKind::Links => (LINKS_CHUNK, small, 4),
+            RadioKind::Channel => (CHANNEL_CHUNK, FEWEST_SYMBOLS, 8),
         };
-        let per_chunk = ((symbols as f64).sqrt() * per_root).clamp(FEWEST_SYMBOLS, MOST_SYMBOLS) as u64;
+        let per_chunk = ((symbols as f64).sqrt() * per_root).clamp(fewest, MOST_SYMBOLS) as u64;
         let even = symbols.div_ceil(symbols.div_ceil(per_chunk));
         Cut { chunk_size: even as u32 * SYMBOL_SIZE as u32, expansion }
     }
