@@ -7,18 +7,17 @@ use std::{collections::VecDeque, time::Duration};
 
 use driftnet_release::BoatId;
 
-use super::needs::Needs;
+use super::{latest_end, needs::Needs};
 use crate::{
     Time,
     cargo::Cargo,
     io::Io,
     time::{millis, seconds},
-    wire::{ChunkId, MAX_DATAGRAM, Message, Offer, Receipt, StreamId},
+    wire::{ChunkId, Message, Offer, Receipt, StreamId},
 };
 
 /// Downloads at once, not counting those with only a `TAIL` of symbols missing.
 const AT_ONCE: usize = 5;
-
 const TAIL: u16 = 6;
 const MAX_DOWNLOADS: usize = 12;
 
@@ -27,10 +26,8 @@ const RECEIPT_EVERY: u16 = 4;
 const PAUSE: Duration = millis(90);
 const REPEAT: Duration = millis(220);
 
-/// A download ends unfinished after this much silence, or this many times the chunk's own airtime: enough for
-/// a quarter of a radio at 80% loss.
+/// A download ends unfinished after this much silence.
 const SILENCE: Duration = millis(1500);
-const SLOWEST: u32 = 25;
 /// How long to refuse a provider that sent little or nothing, and one whose chunk failed its hash.
 const SHUN_SLOW: Duration = millis(1500);
 const SHUN_WRONG: Duration = seconds(20);
@@ -103,7 +100,7 @@ impl Downloads {
             receipt_at: io.now + REPEAT,
             offer: Some(offer.serial),
             heard_at: io.now,
-            ends_at: io.now + SILENCE + io.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into(),
+            ends_at: latest_end(io, missing),
         });
         Some(Receipt { chunk, next, missing })
     }

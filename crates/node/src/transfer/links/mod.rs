@@ -29,7 +29,7 @@ use crate::{
     cargo::Cargo,
     io::Io,
     time::millis,
-    wire::{ChunkId, Message, Offer},
+    wire::{ChunkId, MAX_DATAGRAM, Message, Offer},
 };
 
 /// Calling out our needs takes a frame for each neighbour, and only has to get offers started. It gets this
@@ -38,6 +38,11 @@ const CALL_SHARE: f64 = 0.004;
 const SHORTEST_CALL: Duration = millis(200);
 /// A boat that is far behind calls for a few streams at a time.
 const MAX_CALLED: usize = 4;
+
+/// Neither end lets a chunk take longer than this, and this many airtimes for each symbol missing: enough for
+/// a quarter of a radio at 80% loss. So a neighbour that drips symbols or receipts holds nothing for long.
+const GRACE: Duration = millis(1500);
+const SLOWEST: u32 = 25;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -61,7 +66,7 @@ impl Transfer for Links {
                     && let Some(receipt) = receipt
                 {
                     self.needs.met(sender, receipt.chunk);
-                    self.uploads.begin(io.now, cargo, sender, receipt);
+                    self.uploads.begin(io, cargo, sender, receipt);
                 }
             }
             Message::Receipt(receipt) => self.uploads.acknowledge(io.now, sender, *receipt),
@@ -121,4 +126,8 @@ impl Links {
         }
         io.send(Some(provider), &answer);
     }
+}
+
+fn latest_end(io: &Io, missing: u16) -> Time {
+    io.now + GRACE + io.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
 }

@@ -68,7 +68,8 @@ impl Offers {
 
     /// Returns whether the offer was open. Each is good for one chunk, so nobody is served unbidden.
     pub fn answered(&mut self, now: Time, boat: BoatId, serial: u8, taken: bool) -> bool {
-        let Some(at) = self.open.iter().position(|open| (open.to, open.serial) == (boat, serial)) else {
+        let is_it = |open: &Open| (open.to, open.serial, open.declined) == (boat, serial, false);
+        let Some(at) = self.open.iter().position(is_it) else {
             return false;
         };
         self.round_trips.truncate(TRIPS_KEPT - 1);
@@ -106,8 +107,8 @@ impl Offers {
         self.offer_at = if idle { Time::NEVER } else { io.now + OFFER_EVERY };
 
         let (to, stream, useful) = chosen?;
-        let serial = self.serial.wrapping_add(1);
-        self.serial = serial;
+        let serial = self.serial;
+        self.serial = serial.wrapping_add(1);
         self.open.push(Open { to, serial, made_at: io.now, declined: false });
         needs.offered(to, stream);
         Some((to, Offer { serial, stream, chunks: scarcest(io, useful, needs.scarcity(stream)) }))

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, Code};
 
+use super::latest_end;
 use crate::{
     Time,
     cargo::Cargo,
@@ -18,7 +19,7 @@ use crate::{
 /// No new upload is offered beyond these, stalled or not: the cargo keeps symbols ready for no more.
 const MAX_UPLOADS: usize = 8;
 const MAX_SYMBOLS: usize = 1000;
-/// A lone link needs several, so that the next chunk flows while the last waits for its final receipt.
+/// A lone link needs several, and as many again in their tails, or it idles while a last receipt is on its way.
 const MAX_TO_ONE: usize = 3;
 
 /// Symbols in flight for each upload, besides its share of a round trip's worth. It covers the gap between
@@ -58,6 +59,7 @@ struct Upload {
     missing: u16,
     heard_at: Time,
     active_at: Time,
+    ends_at: Time,
 }
 
 impl Uploads {
@@ -66,9 +68,12 @@ impl Uploads {
     }
 
     pub fn has_room_for(&self, boat: BoatId) -> bool {
-        let theirs = self.active.iter().filter(|upload| upload.to == boat && upload.unsent() > TAIL);
+        let theirs = || self.active.iter().filter(|upload| upload.to == boat);
         let symbols: usize = self.active.iter().map(|upload| usize::from(upload.code.needed())).sum();
-        self.active.len() < MAX_UPLOADS && symbols < MAX_SYMBOLS && theirs.count() < MAX_TO_ONE
+        self.active.len() < MAX_UPLOADS
+            && symbols < MAX_SYMBOLS
+            && theirs().count() < 2 * MAX_TO_ONE
+            && theirs().filter(|upload| upload.unsent() > TAIL).count() < MAX_TO_ONE
     }
 
     /// How many uploads have plenty to send, and a receiver that answers.
@@ -76,9 +81,11 @@ impl Uploads {
         self.active.iter().filter(|upload| upload.unsent() > TAIL && now - upload.heard_at < STALLED).count()
     }
 
-    pub fn begin(&mut self, now: Time, cargo: &Cargo, to: BoatId, Receipt { chunk, next, missing }: Receipt) {
+    pub fn begin(&mut self, io: &Io, cargo: &Cargo, to: BoatId, Receipt { chunk, next, missing }: Receipt) {
         let Some(code) = cargo.code(chunk) else { return };
         let (next, missing) = (next % code.length(), missing.min(code.needed()));
+        let (now, ends_at) = (io.now, latest_end(io, missing));
+        self.active.retain(|upload| (upload.to, upload.chunk) != (to, chunk));
         self.active.push(Upload {
             to,
             chunk,
@@ -88,6 +95,7 @@ impl Uploads {
             missing,
             heard_at: now,
             active_at: now,
+            ends_at,
         });
         self.send_at = now;
     }
@@ -112,7 +120,7 @@ impl Uploads {
 
     pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, round_trip: Duration) {
         let now = io.now;
-        self.active.retain(|u| u.missing > 0 && now - u.heard_at < GIVE_UP && cargo.offers(u.chunk));
+        self.active.retain(|upload| upload.goes_on(now) && cargo.offers(upload.chunk));
         let airtime = io.radio.airtime(MAX_DATAGRAM);
         let pipe = round_trip.div_duration_f64(airtime);
         let window = WINDOW + pipe / self.load(now).max(1) as f64;
@@ -136,6 +144,10 @@ impl Uploads {
 }
 
 impl Upload {
+    fn goes_on(&self, now: Time) -> bool {
+        self.missing > 0 && now < self.ends_at.min(self.heard_at + GIVE_UP)
+    }
+
     /// What will still be missing if all in flight arrive. Allowing for losses would waste air, and the other
     /// uploads fill the round trips that it would save.
     fn unsent(&self) -> u16 {
