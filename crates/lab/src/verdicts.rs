@@ -121,8 +121,8 @@ impl Rollout {
                     .verdict
                 {
                     Verdict::Sick => return Outcome::RolledBack { stage },
-                    Verdict::Healthy => break,
-                    Verdict::NotEnoughEvidence(_) => {}
+                    verdict if verdict.allows(*stages.get(stage + 1).unwrap_or(&percent)) => break,
+                    _ => {}
                 }
             }
         }

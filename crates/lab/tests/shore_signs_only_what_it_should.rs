@@ -102,6 +102,18 @@ fn two_liars_among_nine_neither_veto_a_release_nor_hide_one() {
 }
 
 #[test]
+fn a_few_sick_canaries_are_settled_by_the_next_stage() {
+    let mut shore = rolling_out(Plan::default());
+    let spared = canaries(&shore)[3..].to_vec();
+    let island = sick(|boat| !spared.contains(&boat) && boat <= 2 * ISLAND);
+    shore.hear(1..=BOATS, &island);
+    assert_eq!(shore.percent(), 25.0);
+    shore.hear(1..=BOATS, &island);
+    shore.wait(20);
+    assert!(shore.is_rolled_back() && shore.percent() == 25.0);
+}
+
+#[test]
 fn forged_and_replayed_reports_count_for_nothing() {
     let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
     let mut replays = Vec::new();
@@ -133,6 +145,22 @@ fn a_storm_holds_a_rollout_and_after_the_last_soak_only_alerts() {
     }
     assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::FleetWideDrop));
     assert!(!shore.is_rolled_back());
+}
+
+#[test]
+fn in_the_last_soak_the_old_hands_tell_a_storm_from_a_late_sickness() {
+    for late_sickness in [false, true] {
+        let mut shore = rolling_out(Plan::default());
+        (0..2).for_each(|_| shore.hear(1..=BOATS, well));
+        let old_hands = shore.cohorts[1].1.clone();
+        shore.hear(1..=BOATS, |report| {
+            let old_hand = old_hands.contains(&report.boat);
+            report.health.watched_s = if old_hand { 500 } else { 100 };
+            report.health.fell_at_s = (old_hand || !late_sickness).then_some(report.health.watched_s);
+        });
+        shore.wait(60);
+        assert_eq!((shore.percent(), shore.is_rolled_back()), (100.0, late_sickness));
+    }
 }
 
 #[test]

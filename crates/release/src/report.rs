@@ -61,7 +61,7 @@ pub struct Health {
     pub baseline: Option<Score>,
     /// How long its samples of the running version cover.
     pub watched_s: u32,
-    /// If its score is down: what `watched_s` was when it fell.
+    /// If its score is down: what `watched_s` was when it fell. Zero if it fell on an earlier version.
     pub fell_at_s: Option<u32>,
 }
 

@@ -78,9 +78,9 @@ impl Knowledge {
             Happening::Rollout { version, .. } => self.rollout = Some(version),
             Happening::Audit { version, ref deed } => {
                 self.rollout.take_if(|rollout| *rollout == version && matches!(deed, Deed::Ended(_)));
-                let confirming = Verdict::NotEnoughEvidence(Doubt::Confirming);
+                let sick = [Verdict::NotEnoughEvidence(Doubt::Confirming), Verdict::Sick];
                 self.confirming =
-                    matches!(deed, Deed::Judged { finding, .. } if finding.verdict == confirming);
+                    matches!(deed, Deed::Judged { finding, .. } if sick.contains(&finding.verdict));
             }
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),
             Happening::HeardRollback { version } => _ = state.rollbacks.insert(version),

@@ -142,6 +142,9 @@ impl<'a> Director<'a> {
             }
             _ => {}
         }
+        if matches!(event, Happening::Stage { .. } | Happening::Rollback { .. }) {
+            self.settled_since = None;
+        }
         self.knowledge.note(&self.scenario.chart, station, &event);
         let boat = self.scenario.chart.name(station).to_owned();
         self.history.push(Line { t: self.since_zero(at), boat, event });

@@ -64,6 +64,12 @@ pub const KINDS: &[Kind] = &[
         ..GOOD
     },
     Kind { name: "Good; two of nine canaries lie", boats: 300, liar: |rank, _| rank < 2, ..GOOD },
+    Kind {
+        name: "Good; two boats of the second stage lie",
+        boats: 100,
+        liar: |rank, _| (3..5).contains(&rank),
+        ..GOOD
+    },
     Kind { name: "Good; six boats anywhere lie", liar: |_, number| number < 6, ..GOOD },
     BAD,
     Kind { boats: 100, ..BAD },
@@ -78,6 +84,7 @@ pub const KINDS: &[Kind] = &[
     Kind { name: "Drop of 0.01", drop: (0.01, ALL), ..GOOD },
     Kind { name: "Drop of 0.05 on an island of 135", drop: (0.05, 135), ..GOOD },
     Kind { name: "Drop of 0.05 on an island of 36", drop: (0.05, 36), ..GOOD },
+    Kind { name: "Drop of 0.05 on an island of 14", drop: (0.05, 14), boats: 100, ..GOOD },
     Kind { name: "Half its health commands fail", failures: [0.0, 0.5], ..GOOD },
     Kind { name: "Does not load", loads: false, ..GOOD },
 ];

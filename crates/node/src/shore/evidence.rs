@@ -41,9 +41,11 @@ pub struct Evidence {
     /// Staged boats that went down during their own soak.
     pub down_in_soak: usize,
     pub refused: usize,
-    /// Boats of earlier stages that came through their own soak well, and how many of them are down now.
+    /// Boats of earlier stages whose own soak is over, and how many of them are down now.
     pub proven: usize,
     pub proven_down: usize,
+    /// Staged boats that are down and have not switched yet, so that the version is not to blame.
+    pub down_before: usize,
     /// The boats that the widest stage added, and how many of them have reported a whole soak.
     pub newcomers: usize,
     pub soaked: usize,
@@ -86,10 +88,11 @@ impl Evidence {
             staged.extend(runs.then_some(health));
             let refused = state.refused == Some(version);
             // Without a baseline the boat has restarted since it switched, and this is not its first soak.
-            let early = health.baseline.and(health.fell_at_s).is_some_and(|at| at <= watch.soak_s);
-            let proven =
-                witness.place == Place::Veteran && runs && health.watched_s >= watch.soak_s && !early;
+            let early =
+                health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
+            let proven = witness.place == Place::Veteran && runs && health.watched_s >= watch.soak_s;
             evidence.count_staged(witness.boat, refused || runs && down, refused || early, proven);
+            evidence.down_before += usize::from(down && !runs && !refused);
             evidence.refused += usize::from(refused);
         }
         evidence.staged.describe(&staged);

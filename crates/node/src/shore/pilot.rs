@@ -157,12 +157,13 @@ impl Pilot {
         let Some(rollout) = self.clerk.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
         let version = rollout.version;
         let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
-        let healthy = percent > 0.0 && verdict == Some(Verdict::Healthy);
+        let verdict = verdict.filter(|_| percent > 0.0);
+        let may_widen = |to| !rollout.plan.gate && verdict.is_some_and(|verdict| verdict.allows(to));
         let ending = match rollout.next(percent) {
             _ if !helm.ledger.live().any(|release| release.version == version) => Ending::RolledBack,
             _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
-            None if healthy => Ending::Complete,
-            Some(next) if !rollout.paused && (percent == 0.0 || healthy && !rollout.plan.gate) => {
+            None if verdict == Some(Verdict::Healthy) => Ending::Complete,
+            Some(next) if !rollout.paused && (percent == 0.0 || may_widen(next.percent)) => {
                 return self.advance(helm, &next);
             }
             _ => return,

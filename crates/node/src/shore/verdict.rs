@@ -24,6 +24,10 @@ const SILENT: usize = 6;
 const USUALLY_DOWN: usize = 20;
 /// With one staged boat in this many down, whatever the cause, a bad version could be hiding among them.
 const STORM: usize = 4;
+/// A stage of a fifth of the fleet is the last word before 100%. In a small fleet it has too few of an island's
+/// boats for any test, so there it is enough that one staged boat in 25 is down, and no other at all.
+const LAST_WORD: usize = 5;
+const ISLAND: usize = 25;
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
 
@@ -42,12 +46,21 @@ pub enum Doubt {
     Soaking,
     /// More staged boats are down than others, though not so many that it proves anything.
     Suspect,
+    /// The same, and the soak is over. Only a wider stage can tell more.
+    Inconclusive,
     /// Many boats are down, on old and new versions alike.
     Weather,
     /// It looks sick, and will be rolled back if it stays so.
     Confirming,
     /// Scores fell with no boat left to compare with. The operator must decide.
     FleetWideDrop,
+}
+
+impl Verdict {
+    /// Whether the version may go on to this share of the fleet. Only a healthy one goes to most of it.
+    pub fn allows(self, percent: f64) -> bool {
+        self == Self::Healthy || self == Self::NotEnoughEvidence(Doubt::Inconclusive) && percent <= 50.0
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,14 +103,19 @@ fn weigh(evidence: &Evidence) -> (Verdict, f64) {
     let others = if alone { usual } else { Tally(others.down, others.boats) };
     let staged = Tally(staged.down, staged.boats);
     let worse = staged.is_worse(others, level);
-    let sick = if alone { !soak_over && is_sick_in_last_soak(evidence, usual) } else { worse };
-
     let Tally(down, boats) = staged.believed();
+    let island =
+        soak_over && boats * LAST_WORD >= boats + others.1 && others.0 == 0 && down * ISLAND >= boats.max(1);
+    let sick = if alone { !soak_over && is_sick_in_last_soak(evidence, usual) } else { worse || island };
+    let suspect = down * others.1 > others.0 * boats;
     let verdict = match () {
         () if sick => Verdict::Sick,
         () if worse => Verdict::NotEnoughEvidence(Doubt::FleetWideDrop),
-        () if down * others.1 > others.0 * boats => Verdict::NotEnoughEvidence(Doubt::Suspect),
-        () if down * STORM > boats => Verdict::NotEnoughEvidence(Doubt::Weather),
+        () if down * STORM > boats && others.0 * 2 * STORM > others.1 => {
+            Verdict::NotEnoughEvidence(Doubt::Weather)
+        }
+        () if suspect && soak_over => Verdict::NotEnoughEvidence(Doubt::Inconclusive),
+        () if suspect => Verdict::NotEnoughEvidence(Doubt::Suspect),
         () if !soak_over => Verdict::NotEnoughEvidence(Doubt::Soaking),
         () => Verdict::Healthy,
     };
@@ -107,13 +125,13 @@ fn weigh(evidence: &Evidence) -> (Verdict, f64) {
 /// No boat is left on an old version, but some have run the new one much longer than the rest. Weather fells
 /// both kinds alike, so it is the version if either kind is worse off.
 fn is_sick_in_last_soak(evidence: &Evidence, usual: Tally) -> bool {
-    let Evidence { staged, down_in_soak, proven, proven_down, .. } = *evidence;
+    let Evidence { staged, down_in_soak, down_before, proven, proven_down, .. } = *evidence;
     let many_fell = Tally(down_in_soak, staged.boats).is_worse(usual, DURING_SOAK);
     if proven < FEWEST_CANARIES {
         return many_fell;
     }
     let (old_hands, rest) =
-        (Tally(proven_down, proven), Tally(staged.down - proven_down, staged.boats - proven));
+        (Tally(proven_down, proven), Tally(staged.down + down_before - proven_down, staged.boats - proven));
     old_hands.is_worse(rest, DURING_SOAK) || many_fell && rest.is_worse(old_hands, DURING_SOAK)
 }
 
