@@ -7,7 +7,7 @@ use driftnet_node::{
     Event, Frame,
     wire::{Body, StreamId},
 };
-use driftnet_release::{Code, Math, Part, Release, Symbol};
+use driftnet_release::{Code, Math, Part, Release, Symbol, xor_into};
 
 use crate::{
     history::Happening,
@@ -62,15 +62,21 @@ impl Codewords {
         let Some((version, codewords)) = self.streams.get(&chunk.stream) else {
             return Some(Happening::SentBad { version: 0 });
         };
-        let truth = codewords.get(usize::from(chunk.number)).and_then(|Codeword { chunk, code, symbols }| {
-            symbols
-                .get_or_init(|| math.encode(*code, chunk, 0..code.length()))
-                .get(usize::from(symbol.number))
-        });
-        let Some(truth) = truth.filter(|&truth| truth == symbol) else {
+        let truth = |chunk: u16| {
+            let Codeword { chunk, code, symbols } = codewords.get(usize::from(chunk))?;
+            let symbols = symbols.get_or_init(|| math.encode(*code, chunk, 0..code.length()));
+            symbols.get(usize::from(symbol.number)).map(|symbol| symbol.bytes.clone())
+        };
+        let blend_in = |sum: Bytes, &chunk: &u16| {
+            let mut sum = sum.to_vec();
+            xor_into(&mut sum, &truth(chunk)?);
+            Some(sum.into())
+        };
+        let truth = truth(chunk.number).and_then(|own| symbol.blend.chunks().iter().try_fold(own, blend_in));
+        let Some(truth) = truth.filter(|truth| *truth == symbol.bytes) else {
             return Some(Happening::SentBad { version: *version });
         };
-        symbol.clone_from(truth);
+        symbol.bytes = truth;
         None
     }
 }

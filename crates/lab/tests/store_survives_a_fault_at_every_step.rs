@@ -89,7 +89,7 @@ fn check(disk: MemoryDisk, confirmed: usize) {
     run_all(&store, contents.built.iter().cloned().map(Job::Verify));
     for (release, held) in &contents.deltas {
         let chunk = |number| ChunkRef { release: release.clone(), part: Part::Delta, number };
-        run_all(&store, held.iter().map(|number| Job::Encode(chunk(number), 0..1)));
+        run_all(&store, held.iter().map(|number| Job::Encode(chunk(number), Blend::NONE, 0..1)));
     }
     done.iter().for_each(|job| assert!(is_kept(job, begun, &contents), "lost after {confirmed} jobs"));
     for folder in ["", CHUNKS, "versions"] {

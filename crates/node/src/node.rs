@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_release::{BoatId, Content, FrameKey, Part, Record, Release, Secret, Verified, Version, role};
-use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Mark};
+use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Lacks, Mark};
 
 use crate::{
     Bundle, Event, Frame, Hook, Keyring, Ledger, Output, Radio, ReleaseStatus, Role, Status, Ticket, Time,
@@ -104,8 +104,15 @@ impl Node {
             Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
             Body::Symbol(chunk, symbol) => {
                 self.io.symbol_at = Some(now);
-                self.cargo.handle_symbol(&mut self.io, *chunk, symbol);
-                self.transfer.handle_symbol(&mut self.io, &self.cargo, frame.sender, *chunk, symbol.number);
+                if let Some(chunk) = self.cargo.handle_symbol(&mut self.io, *chunk, symbol) {
+                    self.transfer.handle_symbol(
+                        &mut self.io,
+                        &self.cargo,
+                        frame.sender,
+                        chunk,
+                        symbol.number,
+                    );
+                }
             }
             Body::Messages(messages) => {
                 for message in self.keyring().heeded(frame, messages) {
@@ -149,8 +156,8 @@ impl Node {
         self.io.now = now;
         let Self { io, ledger, cargo, shelf, builder, activator, .. } = self;
         match done {
-            Done::Encode(chunk, Ok(symbols)) => {
-                cargo.handle_encoded(&chunk, symbols);
+            Done::Encode(_, Ok(symbols)) => {
+                cargo.handle_encoded(symbols);
                 return self.transfer.poll(io, cargo);
             }
             Done::Encode(chunk, Err(error)) => self.handle_unreadable(&chunk, &error),
@@ -332,12 +339,15 @@ impl Node {
     }
 
     fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
-        self.cargo.handle_encoded(chunk, Vec::new());
+        self.cargo.handle_encoded(Vec::new());
         if let JobError::Disk(error) = error {
             self.io.disk_error(error);
         }
         if chunk.part == Part::Delta {
-            self.cargo.lose(&chunk.release, [chunk.number]);
+            match error {
+                JobError::Lacks(Lacks::Delta(blended)) => self.cargo.lose(&chunk.release, blended.iter()),
+                _ => self.cargo.lose(&chunk.release, [chunk.number]),
+            }
             self.io.event(Event::Damaged { version: chunk.release.version });
         } else {
             self.shelf.found_damaged(&mut self.io, &chunk.release);

@@ -53,7 +53,7 @@ impl Radio {
             RadioKind::Channel => (CHANNEL_CHUNK, FEWEST_SYMBOLS, 8),
         };
         let per_chunk = ((symbols as f64).sqrt() * per_root).clamp(fewest, MOST_SYMBOLS) as u64;
-        let even = symbols.div_ceil(symbols.div_ceil(per_chunk));
-        Cut { chunk_size: even as u32 * SYMBOL_SIZE as u32, expansion }
+        // Even to the byte, so that the last chunk has the same code as the rest and can be blended with them.
+        Cut { chunk_size: delta_len.max(1).div_ceil(symbols.div_ceil(per_chunk)) as u32, expansion }
     }
 }

@@ -4,7 +4,7 @@ mod bench;
 
 use bench::{Bench, FLEET, publish};
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{BoatId, Part, SYMBOL_SIZE, Symbol};
+use driftnet_release::{Blend, BoatId, Part, SYMBOL_SIZE, Symbol};
 use driftnet_store::Lane;
 use fastrand::Rng;
 
@@ -48,7 +48,7 @@ fn symbol(dice: &mut Rng, streams: &[StreamId]) -> Body {
     let mut number = || if dice.bool() { 0 } else { dice.u16(..) >> dice.u8(..16) };
     let (chunk, number) = (number(), number());
     let chunk = ChunkId { stream: streams[dice.usize(..streams.len())], number: chunk };
-    Body::Symbol(chunk, Symbol { number, bytes: vec![7; SYMBOL_SIZE].into() })
+    Body::Symbol(chunk, Symbol { number, blend: Blend::NONE, bytes: vec![7; SYMBOL_SIZE].into() })
 }
 
 /// A kind, then numbers with a true name among the first few.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Code, Hash, Math, Verified};
+use crate::{Blend, Code, Hash, Math, Verified, xor_into};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
@@ -15,6 +15,7 @@ pub struct Chunk {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Symbol {
     pub number: u16,
+    pub blend: Blend,
     pub bytes: Bytes,
 }
 
@@ -39,7 +40,34 @@ impl Chunk {
 }
 
 impl Verified<Chunk> {
-    pub fn encode(&self, code: Code, wanted: Range<u16>, math: &dyn Math) -> Vec<Verified<Symbol>> {
-        math.encode(code, &self.bytes, wanted).into_iter().map(Verified).collect()
+    /// Symbols of this chunk, with the `others` that `blend` names blended in.
+    pub fn encode(
+        &self,
+        code: Code,
+        wanted: Range<u16>,
+        blend: Blend,
+        others: &[Self],
+        math: &dyn Math,
+    ) -> Vec<Verified<Symbol>> {
+        assert_eq!(blend.chunks().len(), others.len());
+        if blend.is_empty() {
+            return math.encode(code, &self.bytes, wanted).into_iter().map(Verified).collect();
+        }
+        let chunks: Vec<_> = others.iter().chain([self]).map(|chunk| &chunk.bytes).collect();
+        let bytes = math.encode_sum(code, &chunks, &wanted.clone().collect::<Vec<_>>());
+        wanted.zip(bytes).map(|(number, bytes)| Verified(Symbol { number, blend, bytes })).collect()
+    }
+}
+
+impl Symbol {
+    /// Takes `others`, the chunks that all of these symbols have blended in, back out of them.
+    pub fn unblend(symbols: &mut [Self], code: Code, others: &[Verified<Chunk>], math: &dyn Math) {
+        let chunks: Vec<_> = others.iter().map(|chunk| &chunk.bytes).collect();
+        let numbers: Vec<_> = symbols.iter().map(|symbol| symbol.number).collect();
+        for (symbol, known) in symbols.iter_mut().zip(math.encode_sum(code, &chunks, &numbers)) {
+            let mut bytes = symbol.bytes.to_vec();
+            xor_into(&mut bytes, &known);
+            (symbol.blend, symbol.bytes) = (Blend::NONE, bytes.into());
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 use bytes::Bytes;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
-use crate::Symbol;
+use crate::{Blend, Symbol, xor_into};
 
 /// What is left of a 1,472-byte frame after its headers.
 pub const SYMBOL_SIZE: usize = 1436;
@@ -34,6 +34,12 @@ impl Code {
         Self { chunk_len, repair: padded * usize::from(expansion - 1) }
     }
 
+    /// The same code, for a chunk that is padded differently.
+    pub fn for_len(&self, chunk_len: usize) -> Self {
+        assert_eq!(chunk_len.div_ceil(SYMBOL_SIZE), self.needed().into());
+        Self { chunk_len, ..*self }
+    }
+
     pub fn chunk_len(&self) -> usize {
         self.chunk_len
     }
@@ -50,27 +56,32 @@ impl Code {
 
     /// The symbols numbered `wanted`.
     pub fn encode(&self, chunk: &[u8], wanted: Range<u16>) -> Vec<Symbol> {
-        assert!(chunk.len() == self.chunk_len && wanted.end <= self.length());
+        assert!(chunk.len() == self.chunk_len);
+        let bytes = self.encode_sum(&[chunk], &wanted.clone().collect::<Vec<_>>());
+        wanted.zip(bytes).map(|(number, bytes)| Symbol { number, blend: Blend::NONE, bytes }).collect()
+    }
+
+    /// These symbols of the XOR of `chunks`, which must all have this code's K.
+    pub fn encode_sum(&self, chunks: &[impl AsRef<[u8]>], numbers: &[u16]) -> Vec<Bytes> {
         let k = usize::from(self.needed());
-        let mut source = chunk.to_vec();
-        source.resize(k * SYMBOL_SIZE, 0);
-        let (start, end) = (usize::from(wanted.start), usize::from(wanted.end));
-        let mut out = source[start.min(k) * SYMBOL_SIZE..end.min(k) * SYMBOL_SIZE].to_vec();
-        let systematic = out.len();
-        out.resize(wanted.len() * SYMBOL_SIZE, 0);
-        for stripe in stripes().filter(|_| end > k) {
-            let mut encoder = ReedSolomonEncoder::new(k, self.repair, stripe.len()).expect(FITS);
-            for symbol in source.chunks(SYMBOL_SIZE) {
-                encoder.add_original_shard(&symbol[stripe.clone()]).expect(FITS);
-            }
-            let encoded = encoder.encode().expect(FITS);
-            let repair = encoded.recovery_iter().skip(start.saturating_sub(k));
-            for (symbol, column) in out[systematic..].chunks_mut(SYMBOL_SIZE).zip(repair) {
-                symbol[stripe.clone()].copy_from_slice(column);
+        let mut source = vec![0; k * SYMBOL_SIZE];
+        chunks.iter().for_each(|chunk| xor_into(&mut source, chunk.as_ref()));
+        let mut out = vec![0; numbers.len() * SYMBOL_SIZE];
+        for stripe in stripes() {
+            let column = |number: usize| &source[number * SYMBOL_SIZE..][stripe.clone()];
+            let mut encoder = numbers.iter().any(|&number| number >= self.needed()).then(|| {
+                let mut encoder = ReedSolomonEncoder::new(k, self.repair, stripe.len()).expect(FITS);
+                (0..k).for_each(|number| encoder.add_original_shard(column(number)).expect(FITS));
+                encoder
+            });
+            let encoded = encoder.as_mut().map(|encoder| encoder.encode().expect(FITS));
+            for (symbol, number) in out.chunks_mut(SYMBOL_SIZE).zip(numbers.iter().map(|&n| usize::from(n))) {
+                let repair = number.checked_sub(k).and_then(|number| encoded.as_ref()?.recovery(number));
+                symbol[stripe.clone()].copy_from_slice(repair.unwrap_or_else(|| column(number)));
             }
         }
         let mut out = Bytes::from(out);
-        wanted.map(|number| Symbol { number, bytes: out.split_to(SYMBOL_SIZE) }).collect()
+        numbers.iter().map(|_| out.split_to(SYMBOL_SIZE)).collect()
     }
 
     /// The chunk, if `symbols` are enough, distinct and well formed. One wrong symbol spoils it silently.

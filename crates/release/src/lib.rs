@@ -5,6 +5,7 @@
 
 mod amendment;
 mod bitset;
+mod blend;
 mod chunk;
 mod code;
 mod delta;
@@ -24,6 +25,7 @@ mod verify;
 
 pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use bitset::BitSet;
+pub use blend::{Blend, xor_into};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE};
 pub use delta::{Packed, Patch, pack};

@@ -95,6 +95,11 @@ impl Layout {
         start..self.len.min(start + size)
     }
 
+    /// Whether both chunks exist and share one code. Only the last can differ.
+    pub fn can_blend(&self, a: u16, b: u16) -> bool {
+        a.max(b) < self.chunks() && self.code(a).needed() == self.code(b).needed()
+    }
+
     pub fn code(&self, chunk: u16) -> Code {
         let range = self.range(chunk);
         Code::new((range.end - range.start) as usize, self.cut.expansion)

@@ -17,6 +17,11 @@ pub trait Math: Send + Sync {
         code.encode(chunk, wanted)
     }
 
+    /// See [`Code::encode_sum`].
+    fn encode_sum(&self, code: Code, chunks: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {
+        code.encode_sum(chunks, numbers)
+    }
+
     /// `_expected` names the chunk that the caller hopes for. It may speed the answer, never change it.
     fn decode(&self, code: Code, symbols: &[Symbol], _expected: Hash) -> Option<Bytes> {
         code.decode(symbols)

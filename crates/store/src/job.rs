@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified};
+use driftnet_release::{BadChunk, BitSet, Blend, Chunk, Part, Record, Release, Symbol, Verified};
 
 use crate::Mark;
 
@@ -22,11 +22,12 @@ pub enum Job {
     SaveNote(Bytes),
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
-    /// Decodes a chunk, checks it against its hash and saves it. A model's block needs the index first.
+    /// Decodes a chunk, checks it against its hash and saves it. Here and in `Encode`, a blended chunk that is
+    /// missing or rotten gives [`Lacks::Delta`]. A model's block needs the index first.
     Assemble(ChunkRef, Vec<Symbol>),
     /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
     /// fails the check is removed.
-    Encode(ChunkRef, Range<u16>),
+    Encode(ChunkRef, Blend, Range<u16>),
     /// Makes the version's folder whole. Each block comes from wherever it verifies: the folder itself, the
     /// delta applied to `base`, a chunk fetched for it, or any other built version. For the factory version,
     /// its parity too. A folder that is not whole is never visible under its final name for the first time.

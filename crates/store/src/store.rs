@@ -84,8 +84,10 @@ impl Store {
             Job::SaveDelta(release, chunks) => {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))
             }
-            Job::Assemble(chunk, symbols) => Done::Assemble(chunk.clone(), self.assemble(&chunk, &symbols)),
-            Job::Encode(chunk, wanted) => Done::Encode(chunk.clone(), self.encode(&chunk, wanted)),
+            Job::Assemble(chunk, symbols) => Done::Assemble(chunk.clone(), self.assemble(&chunk, symbols)),
+            Job::Encode(chunk, blend, wanted) => {
+                Done::Encode(chunk.clone(), self.encode(&chunk, blend, wanted))
+            }
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol};
+use driftnet_release::{Blend, Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, xor_into};
 
 /// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
 const CODEWORD_BUDGET: usize = 1 << 30;
@@ -112,9 +112,30 @@ impl Math for SharedMath {
 
     fn encode(&self, code: Code, chunk: &Bytes, wanted: Range<u16>) -> Vec<Symbol> {
         let symbols = self.with_codeword(code, self.hash(&self.keep(chunk)), |_, codeword| {
-            wanted.map(|number| Symbol { number, bytes: codeword[usize::from(number)].clone() }).collect()
+            wanted
+                .map(|number| Symbol {
+                    number,
+                    blend: Blend::NONE,
+                    bytes: codeword[usize::from(number)].clone(),
+                })
+                .collect()
         });
         symbols.expect("the chunk was just kept, and is as long as its code says")
+    }
+
+    /// The code is linear, so the symbols of a sum are the sums of the symbols.
+    fn encode_sum(&self, code: Code, chunks: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {
+        let mut sums = vec![vec![0; SYMBOL_SIZE]; numbers.len()];
+        for chunk in chunks {
+            let added =
+                self.with_codeword(code.for_len(chunk.len()), self.hash(&self.keep(chunk)), |_, codeword| {
+                    sums.iter_mut()
+                        .zip(numbers)
+                        .for_each(|(sum, &number)| xor_into(sum, &codeword[usize::from(number)]));
+                });
+            added.expect("the chunk was just kept");
+        }
+        sums.into_iter().map(Bytes::from).collect()
     }
 
     /// Enough distinct symbols of a codeword can only decode to its chunk, so every byte is compared.

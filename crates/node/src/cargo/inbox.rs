@@ -3,12 +3,15 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{BitSet, Code, SYMBOL_SIZE, Symbol};
+use driftnet_release::{BitSet, Blend, Code, SYMBOL_SIZE, Symbol};
 
 use crate::wire::ChunkId;
 
 /// A third of the daemon's 32 MB.
 const MAX_SYMBOLS: usize = 10_000_000 / SYMBOL_SIZE;
+
+/// Taking each blend out of a chunk's symbols costs an encoding.
+const MAX_BLENDS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -22,6 +25,7 @@ struct Partial {
     length: u16,
     count: u16,
     seen: BitSet,
+    blends: Vec<Blend>,
     symbols: Vec<Symbol>,
 }
 
@@ -30,16 +34,31 @@ impl Inbox {
         self.partials.get(&chunk).map_or(0, |partial| partial.count)
     }
 
+    pub fn is_full(&self, chunk: ChunkId) -> bool {
+        self.partials.get(&chunk).is_some_and(Partial::is_full)
+    }
+
+    /// `blend` is what the symbol holds besides this chunk.
     /// Returns the chunk's symbols once there are enough. It then takes no more until it is removed.
-    pub fn add(&mut self, chunk: ChunkId, symbol: &Symbol, code: impl Fn() -> Code) -> Option<Vec<Symbol>> {
+    pub fn add(
+        &mut self,
+        chunk: ChunkId,
+        symbol: &Symbol,
+        blend: Blend,
+        code: impl Fn() -> Code,
+    ) -> Option<Vec<Symbol>> {
         if self.total >= MAX_SYMBOLS {
             self.remove(self.least_useful(chunk)?);
         }
         let partial = self.partials.entry(chunk).or_insert_with(|| Partial::new(code()));
-        if partial.is_full() || symbol.number >= partial.length || !partial.seen.insert(symbol.number) {
+        if partial.is_full()
+            || symbol.number >= partial.length
+            || !partial.admits(blend)
+            || !partial.seen.insert(symbol.number)
+        {
             return None;
         }
-        partial.symbols.push(symbol.clone());
+        partial.symbols.push(Symbol { blend, ..symbol.clone() });
         partial.count += 1;
         self.total += 1;
         partial.is_full().then(|| std::mem::take(&mut partial.symbols))
@@ -67,8 +86,16 @@ impl Partial {
             length: code.length(),
             count: 0,
             seen: BitSet::default(),
+            blends: Vec::new(),
             symbols: Vec::new(),
         }
+    }
+
+    fn admits(&mut self, blend: Blend) -> bool {
+        if !blend.is_empty() && !self.blends.contains(&blend) && self.blends.len() < MAX_BLENDS {
+            self.blends.push(blend);
+        }
+        blend.is_empty() || self.blends.contains(&blend)
     }
 
     fn is_full(&self) -> bool {

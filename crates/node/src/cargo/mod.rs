@@ -7,8 +7,8 @@ mod supply;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_release::{BitSet, Code, Layout, Part, Release, Symbol, Verified};
-use driftnet_store::{ChunkRef, Job, JobError};
+use driftnet_release::{BitSet, Blend, Code, Layout, Part, Release, Symbol, Verified};
+use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use self::{inbox::Inbox, supply::Supply};
 use crate::{
@@ -82,8 +82,23 @@ impl Cargo {
 
     /// A symbol of an offered chunk. If it is not ready, it is prepared: ask again when a job has ended.
     pub fn symbol(&mut self, io: &mut Io, chunk: ChunkId, number: u16) -> Option<Verified<Symbol>> {
-        let stream = self.streams.get(&chunk.stream).filter(|_| self.offers(chunk))?;
-        self.supply.get(io, stream, chunk, number)
+        self.blended_symbol(io, chunk, Blend::NONE, number)
+    }
+
+    pub fn blended_symbol(
+        &mut self,
+        io: &mut Io,
+        chunk: ChunkId,
+        blend: Blend,
+        number: u16,
+    ) -> Option<Verified<Symbol>> {
+        let offered = blend
+            .chunks()
+            .iter()
+            .chain([&chunk.number])
+            .all(|&number| self.offers(ChunkId { number, ..chunk }));
+        let stream = self.streams.get(&chunk.stream).filter(|_| offered)?;
+        self.supply.get(io, stream, chunk, blend, number)
     }
 }
 
@@ -162,13 +177,35 @@ impl Cargo {
         self.serving = serving;
     }
 
-    pub fn handle_symbol(&mut self, io: &mut Io, chunk: ChunkId, symbol: &Symbol) {
-        let Some(stream) = self.streams.get(&chunk.stream).filter(|s| s.want.contains(chunk.number)) else {
-            return;
+    /// Returns the chunk that the symbol is of, to this boat: none if it blends two that are lacking.
+    pub fn handle_symbol(&mut self, io: &mut Io, chunk: ChunkId, symbol: &Symbol) -> Option<ChunkId> {
+        let stream = self.streams.get(&chunk.stream)?;
+        let (number, blend) = if symbol.blend.is_empty() {
+            (chunk.number, Blend::NONE)
+        } else {
+            self.sort_out(stream, chunk, symbol.blend)?
         };
-        if let Some(symbols) = self.inbox.add(chunk, symbol, || stream.layout.code(chunk.number)) {
-            io.job(Job::Assemble(stream.chunk(chunk.number), symbols));
+        let chunk = ChunkId { number, ..chunk };
+        if stream.want.contains(number)
+            && let Some(symbols) = self.inbox.add(chunk, symbol, blend, || stream.layout.code(number))
+        {
+            io.job(Job::Assemble(stream.chunk(number), symbols));
         }
+        Some(chunk)
+    }
+
+    /// Splits a blend into the one chunk that is lacking, if any is, and the rest. A chunk that is being decoded
+    /// counts as held, since its job is ahead in the lane.
+    fn sort_out(&self, stream: &Stream, chunk: ChunkId, blend: Blend) -> Option<(u16, Blend)> {
+        let all = || blend.chunks().iter().copied().chain([chunk.number]);
+        let sound =
+            stream.part == Part::Delta && all().all(|other| stream.layout.can_blend(chunk.number, other));
+        let mut lacking = all().filter(|&number| {
+            !stream.have.contains(number) && !self.inbox.is_full(ChunkId { number, ..chunk })
+        });
+        let number = lacking.next().unwrap_or(chunk.number);
+        (sound && lacking.next().is_none())
+            .then(|| (number, all().filter(|&other| other != number).collect()))
     }
 
     pub fn handle_assembled(&mut self, io: &mut Io, chunk: &ChunkRef, result: &Result<(), JobError>) {
@@ -183,12 +220,13 @@ impl Cargo {
                 io.disk_error(error);
                 self.rest_until = io.now + DISK_REST;
             }
+            Err(JobError::Lacks(Lacks::Delta(blended))) => self.lose(&chunk.release, blended.iter()),
             Err(_) => io.event(Event::BadSymbols { version: chunk.release.version }),
         }
     }
 
-    pub fn handle_encoded(&mut self, chunk: &ChunkRef, symbols: Vec<Verified<Symbol>>) {
-        self.supply.fill(id_of(chunk), symbols);
+    pub fn handle_encoded(&mut self, symbols: Vec<Verified<Symbol>>) {
+        self.supply.fill(symbols);
     }
 
     fn open(&mut self, release: &Release, part: Part) -> &mut Stream {

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use driftnet_release::{SYMBOL_SIZE, Symbol, Verified};
+use driftnet_release::{Blend, SYMBOL_SIZE, Symbol, Verified};
 use driftnet_store::Job;
 
 use super::Stream;
@@ -20,6 +20,7 @@ pub(super) struct Supply(VecDeque<Batch>);
 
 struct Batch {
     chunk: ChunkId,
+    blend: Blend,
     numbers: Range<u16>,
     /// Empty while the job runs.
     symbols: Vec<Verified<Symbol>>,
@@ -31,9 +32,12 @@ impl Supply {
         io: &mut Io,
         stream: &Stream,
         chunk: ChunkId,
+        blend: Blend,
         number: u16,
     ) -> Option<Verified<Symbol>> {
-        if let Some(at) = self.0.iter().position(|b| b.chunk == chunk && b.numbers.contains(&number)) {
+        if let Some(at) =
+            self.0.iter().position(|b| (b.chunk, b.blend) == (chunk, blend) && b.numbers.contains(&number))
+        {
             let batch = &self.0[at];
             let symbol = batch.symbols.get(usize::from(number - batch.numbers.start))?.clone();
             let batch = self.0.remove(at)?;
@@ -44,16 +48,16 @@ impl Supply {
             // Enough for one listener at a third loss.
             let code = stream.layout.code(chunk.number);
             let numbers = number..code.length().min(number + code.needed() * 3 / 2 + 16);
-            io.job(Job::Encode(stream.chunk(chunk.number), numbers.clone()));
-            self.0.push_back(Batch { chunk, numbers, symbols: Vec::new() });
+            io.job(Job::Encode(stream.chunk(chunk.number), blend, numbers.clone()));
+            self.0.push_back(Batch { chunk, blend, numbers, symbols: Vec::new() });
             self.trim();
         }
         None
     }
 
-    /// The answer to the oldest job for this chunk. Empty if it failed.
-    pub fn fill(&mut self, chunk: ChunkId, symbols: Vec<Verified<Symbol>>) {
-        let at = self.0.iter().position(|batch| batch.chunk == chunk && batch.symbols.is_empty());
+    /// The answer to the oldest job. Empty if it failed.
+    pub fn fill(&mut self, symbols: Vec<Verified<Symbol>>) {
+        let at = self.0.iter().position(|batch| batch.symbols.is_empty());
         let at = at.expect("a batch stays until its job ends");
         if symbols.is_empty() {
             self.0.remove(at);

@@ -1,6 +1,6 @@
 //! What boats on a shared channel say to keep a beat and elect its senders. Times are in microseconds.
 
-use driftnet_release::{BitSet, BoatId};
+use driftnet_release::{BitSet, Blend, BoatId};
 use serde::{Deserialize, Serialize};
 
 use super::StreamId;
@@ -55,8 +55,9 @@ pub struct Needs {
 pub struct Claim {
     /// The logarithm of the good that it would do. Zero for none.
     pub score: u16,
-    /// The chunk that most of the round would go to.
+    /// The chunk that most of the round would go to, and those blended with it.
     pub chunk: u16,
+    pub blend: Blend,
     /// Rises with each change. Zero is only a bid, odd is a claim, even is a claim withdrawn.
     pub revision: u8,
 }

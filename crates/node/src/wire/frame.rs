@@ -69,7 +69,10 @@ impl Body {
                 let stream = StreamId(bytes.try_get_u32_le().ok()?);
                 let chunk = ChunkId { stream, number: bytes.try_get_u16_le().ok()? };
                 let number = bytes.try_get_u16_le().ok()?;
-                (bytes.len() == SYMBOL_SIZE).then_some(Self::Symbol(chunk, Symbol { number, bytes }))
+                let distances = bytes.split_to(bytes.len().checked_sub(SYMBOL_SIZE)?);
+                let blend =
+                    distances.iter().map(|&by| chunk.number.wrapping_add_signed((by as i8).into())).collect();
+                Some(Self::Symbol(chunk, Symbol { number, blend, bytes }))
             }
             MESSAGES => {
                 let (mut rest, mut messages) = (&bytes[..], Vec::new());
@@ -109,6 +112,7 @@ impl Sealer {
         frame.put_u32_le(chunk.stream.0);
         frame.put_u16_le(chunk.number);
         frame.put_u16_le(symbol.number);
+        frame.extend(symbol.blend.chunks().iter().map(|other| other.wrapping_sub(chunk.number) as u8));
         frame.put_slice(&symbol.bytes);
         finish(frame, self.keyring.newest())
     }

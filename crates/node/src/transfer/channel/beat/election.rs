@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 
 use driftnet_release::{BitSet, BoatId};
 
-use super::{neighbour::Scale, neighbourhood::Neighbourhood, plan::Plan};
+use super::{blending, neighbour::Scale, neighbourhood::Neighbourhood, plan::Plan};
 use crate::wire::Claim;
 
 /// A score is this many times a logarithm.
@@ -107,9 +107,9 @@ impl Election {
     ) {
         self.settle(around);
         let (before, claimed) = (self.own, self.own.is_made());
-        let (score, chunk) = (score(around, plan), plan.main_chunk());
+        let (score, chunk) = (score(around, plan), plan.main.0);
         if !claimed || chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
-            self.own = Claim { score, chunk, ..before };
+            self.own = Claim { score, chunk, blend: plan.blend, ..before };
         }
         let handicap = if claimed { 0 } else { STICKINESS * self.step as u16 };
         let stronger =
@@ -135,10 +135,11 @@ impl Election {
             near().any(|known| (known.stands || !known.claim.is_made()) && self.is_news(known.changed));
         let echo = if news { ECHOES / around.boats().len() as f64 } else { 0.0 };
         let mut heard = near().filter(|known| known.stands);
-        let clash = heard
-            .next()
-            .zip(heard.next())
-            .filter(|(a, b)| needs.contains(a.claim.chunk) || needs.contains(b.claim.chunk));
+        let clash = heard.next().zip(heard.next()).filter(|(a, b)| {
+            [a.claim, b.claim].iter().any(|claim| {
+                claim.blend.chunks().iter().chain([&claim.chunk]).any(|&chunk| needs.contains(chunk))
+            })
+        });
         let witnesses = clash
             .and_then(|(a, b)| Some(around.get(a.boat)?.hears.common(&around.get(b.boat)?.hears).count()));
         own.max(echo).max(witnesses.map_or(0.0, |witnesses| ALARMS / witnesses.max(1) as f64))
@@ -203,7 +204,10 @@ fn is_worth_it(around: &Neighbourhood, plan: &Plan, scale: &Scale, stronger: &[&
         let mut heard = stronger.iter().filter(|known| boat.hears(known.boat));
         match (heard.next(), heard.next()) {
             (None, _) => served += good,
-            (Some(sender), None) => spoilt += boat.weight * boat.frames(sender.claim.chunk, scale),
+            (Some(sender), None) => {
+                spoilt += blending::benefit(boat, sender.claim.chunk, sender.claim.blend, u32::MAX, scale)
+                    .map_or(0.0, |b| b.1)
+            }
             (Some(_), Some(_)) => {}
         }
     }

@@ -5,6 +5,7 @@
 //! [`rounds`], the winners take their [`turn`], while everyone holds the next [`election`] in the silences of
 //! the [`schedule`]: each boat tells its [`outlook`], makes a [`plan`] for its [`neighbourhood`], and bids.
 
+mod blending;
 mod conductor;
 mod election;
 mod gauge;

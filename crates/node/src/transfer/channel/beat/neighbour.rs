@@ -25,6 +25,7 @@ const GONE_AFTER: u8 = 6;
 
 /// What needs are measured against in this round.
 pub(super) struct Scale {
+    pub layout: Layout,
     pub chunks: u16,
     /// K.
     pub symbols: u16,
@@ -38,7 +39,7 @@ impl Scale {
     pub fn new(layout: Layout, tempo: Tempo, own_lack: usize) -> Self {
         let (symbols, delivery) = (layout.code(0).needed(), f64::from(tempo.delivery) / 255.0);
         let margin = (f64::from(tempo.frames) - f64::from(symbols) / delivery).max(0.0);
-        Self { chunks: layout.chunks(), symbols, own_lack: own_lack as f64, delivery, margin }
+        Self { layout, chunks: layout.chunks(), symbols, own_lack: own_lack as f64, delivery, margin }
     }
 
     /// How many frames bring this many symbols. Chance grows with the root of the count, and so does the margin.

@@ -5,8 +5,17 @@ use std::time::Duration;
 
 use driftnet_release::{BitSet, BoatId};
 
-use super::neighbour::{Neighbour, Scale};
-use crate::{Time, io::Io, time::seconds, wire::Message};
+use super::{
+    blending,
+    neighbour::{Neighbour, Scale},
+    plan::Plan,
+};
+use crate::{
+    Time,
+    io::Io,
+    time::seconds,
+    wire::{Claim, Message},
+};
 
 /// As many as one frame can list.
 const MAX_NEIGHBOURS: usize = 600;
@@ -80,21 +89,27 @@ impl Neighbourhood {
         self.boats.iter_mut().for_each(|boat| boat.presume(lacks, scale));
     }
 
-    /// A round begins, with `others` sending these chunks, and perhaps this boat its `own` shares. A neighbour in
+    /// A round begins, with `others` sending what they claimed, and perhaps this boat its `own` plan. A neighbour in
     /// range of exactly one sender will get what it sends. Counting on that saves waiting to be told.
-    pub fn foresee(&mut self, others: &[(BoatId, u16)], own: Option<&Vec<(u16, u32)>>, scale: &Scale) {
+    pub fn foresee(&mut self, others: &[(BoatId, Claim)], own: Option<&Plan>, scale: &Scale) {
         for boat in &mut self.boats {
             let mut heard = others.iter().filter(|&&(sender, _)| sender == boat.id || boat.hears(sender));
-            match (own, heard.next(), heard.next()) {
-                (None, Some(&(_, chunk)), None) => boat.is_sent(chunk, scale),
-                (Some(shares), None, _) => {
-                    for (at, &(chunk, frames)) in shares.iter().enumerate() {
-                        if at + 1 == shares.len() || boat.frames(chunk, scale) <= f64::from(frames + 1) {
+            let sent = match (own, heard.next(), heard.next()) {
+                (None, Some((_, claim)), None) => Some((claim.chunk, claim.blend)),
+                (Some(plan), None, _) => {
+                    for &(chunk, frames) in &plan.top_ups {
+                        if boat.frames(chunk, scale) <= f64::from(frames + 1) {
                             boat.is_sent(chunk, scale);
                         }
                     }
+                    Some((plan.main.0, plan.blend))
                 }
-                _ => {}
+                _ => None,
+            };
+            if let Some((chunk, _)) =
+                sent.and_then(|(main, blend)| blending::benefit(boat, main, blend, 0, scale))
+            {
+                boat.is_sent(chunk, scale);
             }
             boat.end_round();
         }

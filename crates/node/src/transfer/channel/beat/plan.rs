@@ -1,13 +1,18 @@
 //! What this boat would send if it won the next round, and the good that would do each neighbour.
 
-use driftnet_release::BitSet;
+use driftnet_release::{BitSet, Blend};
 
-use super::neighbour::{Neighbour, Scale};
+use super::{
+    blending,
+    neighbour::{Neighbour, Scale},
+};
 
 #[derive(Default)]
 pub(super) struct Plan {
-    /// Chunks with their frames, the largest share last: top-ups go first, and free their chunks sooner.
-    pub shares: Vec<(u16, u32)>,
+    /// Chunks with their frames. Top-ups go first, and free their chunks sooner.
+    pub top_ups: Vec<(u16, u32)>,
+    pub main: (u16, u32),
+    pub blend: Blend,
     /// For each neighbour in order: its weight, times the frames that it could use.
     pub good: Vec<f64>,
 }
@@ -27,16 +32,21 @@ impl Plan {
         }
         wants
             .extend((0..).zip(whole).filter(|want| want.1 > 0.0).map(|want| (want.0, scale.symbols, want.1)));
-        let shares = share_out(wants, slots, scale);
-        let usable = |boat: &Neighbour| {
-            shares.iter().map(|&(chunk, frames)| boat.frames(chunk, scale).min(frames.into())).sum::<f64>()
+        let mut shares = share_out(wants, slots, scale);
+        let Some((main, mut frames)) = shares.pop() else {
+            return Self { good: vec![0.0; boats.len()], ..Self::default() };
         };
-        let good = boats.iter().map(|boat| boat.weight * usable(boat)).collect();
-        Self { shares, good }
-    }
-
-    pub fn main_chunk(&self) -> u16 {
-        self.shares.last().map_or(0, |share| share.0)
+        let blend = blending::choose(boats, have, main, slots, scale);
+        frames += shares
+            .extract_if(.., |share| blend.chunks().contains(&share.0))
+            .map(|share| share.1)
+            .sum::<u32>();
+        let good = |boat: &Neighbour| {
+            let top_ups = shares.iter().map(|&(chunk, frames)| boat.frames(chunk, scale).min(frames.into()));
+            boat.weight * top_ups.sum::<f64>()
+                + blending::benefit(boat, main, blend, frames, scale).map_or(0.0, |b| b.1)
+        };
+        Self { good: boats.iter().map(good).collect(), top_ups: shares, main: (main, frames), blend }
     }
 }
 

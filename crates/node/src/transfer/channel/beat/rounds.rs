@@ -177,11 +177,11 @@ impl Rounds {
         self.deliberate(io, cargo, around, gauge, false);
         let awake = self.pulse.now(io) < self.pulse.schedule.span.end + OVERSLEPT;
         let wins = self.election.own.is_made() && awake && may_send;
-        let winners: Vec<_> = self.election.winners().map(|(boat, claim)| (boat, claim.chunk)).collect();
-        around.foresee(&winners, wins.then_some(&self.plan.shares), &self.scale);
+        let winners: Vec<_> = self.election.winners().collect();
+        around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
         self.reserve.end_round(self.rival.is_some());
         self.rival = self.election.nearest_rival(around).filter(|_| wins);
-        self.turn = wins.then(|| Turn::new(self.stream(), &self.plan.shares, self.pulse.conductor.is_some()));
+        self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, self.pulse.conductor.is_some()));
         gauge.clear();
         let Since { giving, serving, fed } = &mut self.since;
         giving.iter_mut().chain([serving, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));
@@ -223,7 +223,7 @@ impl Rounds {
             && self.election.own.is_made()
             && let Some(next) = self.pulse.next_round()
         {
-            Turn::new(self.stream(), &self.plan.shares, false).prepare(io, cargo, &next, 0);
+            Turn::new(self.stream(), &self.plan, false).prepare(io, cargo, &next, 0);
         }
     }
 

@@ -1,9 +1,9 @@
 //! An elected sender's round: one symbol in each slot, on time or not at all. A late symbol would spill into
 //! a silence, and deafen the election that is held there.
 
-use driftnet_release::{BoatId, Symbol, Verified};
+use driftnet_release::{Blend, BoatId, Symbol, Verified};
 
-use super::{pulse::Pulse, schedule::Schedule, sounding};
+use super::{plan::Plan, pulse::Pulse, schedule::Schedule, sounding};
 use crate::{
     cargo::Cargo,
     io::Io,
@@ -27,8 +27,8 @@ const COMPLAINERS: f64 = 0.5;
 
 pub(super) struct Turn {
     stream: StreamId,
-    /// Each chunk, with the slot at which its share ends.
-    shares: Vec<(u16, u32)>,
+    /// Each chunk, with the slot at which its share ends and what is blended in.
+    shares: Vec<(u16, u32, Blend)>,
     slot: u32,
     /// Whether to queue a batch all at once now and then, for listeners to time; and where the last one ends.
     timed: bool,
@@ -40,10 +40,11 @@ pub(super) struct Turn {
 }
 
 impl Turn {
-    pub fn new(stream: StreamId, shares: &[(u16, u32)], timed: bool) -> Self {
-        let ends = shares.iter().scan(0, |end, &(chunk, frames)| {
+    pub fn new(stream: StreamId, plan: &Plan, timed: bool) -> Self {
+        let shares = plan.top_ups.iter().map(|&share| (share, Blend::NONE)).chain([(plan.main, plan.blend)]);
+        let ends = shares.scan(0, |end, ((chunk, frames), blend)| {
             *end += frames;
-            Some((chunk, *end))
+            Some((chunk, *end, blend))
         });
         Self {
             stream,
@@ -87,7 +88,10 @@ impl Turn {
     ) -> Option<(ChunkId, Verified<Symbol>)> {
         let share = self.shares.iter().find(|share| slot < share.1.min(schedule.slots))?;
         let chunk = ChunkId { stream: self.stream, number: share.0 };
-        Some((chunk, cargo.symbol(io, chunk, schedule.symbol(slot, cargo.code(chunk)?.length()))?))
+        Some((
+            chunk,
+            cargo.blended_symbol(io, chunk, share.2, schedule.symbol(slot, cargo.code(chunk)?.length()))?,
+        ))
     }
 
     /// Returns whether the turn goes on.
