@@ -93,3 +93,13 @@ fn an_address_that_is_reused_is_not_mistaken_for_its_earlier_bytes() {
         }
     }
 }
+
+#[test]
+fn remembered_blends_differ_from_real_blends_in_nothing() {
+    let chunks = [Bytes::from(noise(1, 10_000)), noise(2, 10_000).into(), noise(3, 9_990).into()];
+    let (code, chunks, numbers) = (Code::new(10_000, 4), chunks.each_ref(), [50, 0, 6, 7, 20]);
+    assert_eq!(
+        SharedMath::default().encode_sum(code, &chunks, &numbers),
+        Direct.encode_sum(code, &chunks, &numbers)
+    );
+}

@@ -1,0 +1,76 @@
+//! How fast a delta crosses a shared channel, in virtual time.
+
+#[allow(dead_code, reason = "its models are too small for these deltas")]
+mod common;
+
+use driftnet_lab::{
+    director::Outcome,
+    history::Happening,
+    scenario::{Point, Scenario},
+    sim::{self, Options},
+};
+
+/// Three times the air that the delta below takes at 2 Mbps and 20% loss: a relay hears, sends and keeps quiet.
+const FLOOR_S: f64 = 98.0;
+const PUBLISH: &str = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 2\ndelta = '6MB'\n";
+
+/// Six hops of two abreast, with a crowd at the far end.
+fn strait() -> Vec<Point> {
+    let relays = (1..=5).flat_map(|hop| [-0.15, 0.15].map(|y| [f64::from(hop) * 0.8, y]));
+    relays.chain((0..12).map(|n| [4.5 + f64::from(n % 4) / 10.0, f64::from(n / 4) / 5.0 - 0.2])).collect()
+}
+
+fn play(radio: &str, events: &str) -> Outcome {
+    let fleet = "[fleet]\npositions = ''\nmodel = '8MB'";
+    let text = format!("limit = '20m'\n{fleet}\n[radio]\nkind = 'channel'\n{radio}\n{PUBLISH}{events}");
+    let scenario = Scenario::parse(&text, common::chart(&strait())).unwrap();
+    let outcome = sim::run(&scenario, Options::default()).unwrap();
+    assert!(outcome.report.passed() && outcome.report.settled_s.is_some(), "{:#?}", outcome.report);
+    outcome
+}
+
+/// When the last boat, other than `but`, held the delta, in floors.
+fn last(outcome: &Outcome, but: &str) -> f64 {
+    let lines = outcome.history.iter().filter(|line| line.boat != but);
+    let delivered = lines.filter(|line| matches!(line.event, Happening::Delivered { .. }));
+    delivered.map(|line| line.t).fold(0.0, f64::max) / FLOOR_S
+}
+
+#[test]
+fn the_beat_fits_itself_to_a_radio_that_it_was_told_nothing_about() {
+    let radios = [
+        ("", 1.4),
+        ("loss = 0.0", 1.1),
+        ("latency = '2ms'\njitter = '1ms'", 1.4),
+        ("latency = '100ms'", 1.45),
+        ("rate = '1.4Mbps'\nnominal_rate = '2Mbps'", 2.0),
+        ("rate = '2.6Mbps'\nnominal_rate = '2Mbps'", 1.15),
+    ];
+    for (radio, floors) in radios {
+        let took = last(&play(radio, ""), "");
+        assert!(took < floors, "{radio}: {took}");
+    }
+}
+
+#[test]
+fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
+    let deaf = play("", "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.8\nboats = 'boat3'\n");
+    assert!(last(&deaf, "boat3") < 1.5, "{}", last(&deaf, "boat3"));
+}
+
+#[test]
+fn the_beat_outlives_a_relay_and_a_pause_of_its_conductor() {
+    let events = "[[event]]\nat = '40s'\ndo = 'kill'\nboats = 'boat5'\n\
+                  [[event]]\nat = '50s'\ndo = 'pause'\nboats = 'shore'\n\
+                  [[event]]\nat = '55s'\ndo = 'resume'\nboats = 'shore'\n";
+    let took = last(&play("", events), "");
+    assert!(took < 1.55, "{took}");
+}
+
+#[test]
+fn a_rollback_gets_through_full_air() {
+    let events = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 3\nbase = 1\ndelta = '1kB'\n\
+                  [[event]]\nat = '60s'\ndo = 'rollback'\nversion = 3\n\
+                  [expect]\nrollback_heard_within = '4s'\n";
+    play("", events);
+}
