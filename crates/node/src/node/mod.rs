@@ -1,12 +1,16 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
+mod records;
+mod status;
+
 use std::time::Duration;
 
-use driftnet_release::{BoatId, Content, FrameKey, Part, Record, Release, Secret, Verified, Version, role};
+use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Lacks, Mark};
 
+pub use self::status::{ReleaseStatus, Status};
 use crate::{
-    Bundle, Event, Frame, Hook, Keyring, Ledger, Output, Radio, ReleaseStatus, Role, Status, Ticket, Time,
+    Event, Frame, Hook, Keyring, Ledger, Output, Radio, Role, Ticket, Time,
     cargo::Cargo,
     duty::Duty,
     gossip::Gossip,
@@ -23,7 +27,6 @@ use crate::{
 
 /// Everything slower than the radio (retries, bounded waits) is looked at this often.
 const REVIEW: Duration = seconds(1);
-const SAVE_AGAIN: Duration = seconds(10);
 
 pub struct Settings {
     pub id: BoatId,
@@ -221,16 +224,6 @@ impl Node {
         ticket
     }
 
-    /// Takes signed records from the operator. [`Output::Submitted`] answers.
-    pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
-        self.io.now = now;
-        let pending =
-            |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);
-        let saved =
-            |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
-        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved)
-    }
-
     /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.
     /// It is too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {
@@ -265,79 +258,6 @@ impl Node {
         Some(pilot.view(now, &self.ledger))
     }
 
-    pub fn status(&self) -> Status {
-        let describe = |release: &Release| {
-            let delta_bytes = release.layout(Part::Delta).len;
-            ReleaseStatus {
-                version: release.version,
-                id: release.id().0.to_string(),
-                base: self.ledger.base_of(release).map(|base| base.version),
-                model_bytes: release.model.len,
-                delta_bytes,
-                held_bytes: delta_bytes - self.cargo.bytes_lacking(release),
-                staged_percent: self.ledger.staged_percent(release),
-                allowed: self.ledger.allows(release, self.io.id),
-                rolled_back: self.ledger.is_rolled_back(release),
-                built: self.shelf.has(release),
-                damaged: self.shelf.is_damaged(release),
-                failed: self.shelf.has_failed(release),
-            }
-        };
-        Status {
-            id: self.io.id,
-            running: self.activator.running().map(|release| release.version),
-            awake: self.gossip.awake(),
-            neighbours: self.io.degree,
-            records: self.ledger.records().len(),
-            amendments: self.ledger.trust().changes().count(),
-            epoch: self.ledger.trust().epoch(),
-            shut_out: self.keyring().generation() < self.ledger.trust().generation(),
-            held_for_s: self.activator.held_for(self.io.now).as_secs_f64().ceil() as u64,
-            releases: self.ledger.releases().into_iter().map(describe).collect(),
-        }
-    }
-
-    /// A verified record counts, and spreads, at once. Returns whether it is new.
-    fn admit(&mut self, record: &Verified<Record>) -> bool {
-        let new = self.ledger.insert(record.clone());
-        if new {
-            self.rekey();
-            self.gossip.learnt(&mut self.io, &self.ledger, record);
-            self.activator.interrupt(&mut self.io, &self.ledger);
-            self.unheard.push(record.clone());
-        }
-        new
-    }
-
-    fn rekey(&mut self) {
-        self.io.sealer.keyring.follow(self.ledger.trust(), self.io.id, &self.key);
-    }
-
-    fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
-        let claim = self.submissions.claim(&records);
-        for record in records {
-            // The operator can try anything else again, but a rollback must not wait for a disk.
-            if claim.is_some() && (result.is_ok() || matches!(record.content, Content::Rollback(_))) {
-                self.admit(&record);
-            }
-            if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
-                self.duty.announce(&mut self.io, &self.ledger, &self.unheard.swap_remove(at));
-            }
-            if result.is_err() && self.ledger.record(record.id.into()).is_some() {
-                self.unsaved.0.push(record);
-                self.unsaved.1 = self.io.now + SAVE_AGAIN;
-            }
-        }
-        let result = result.inspect_err(|error| self.io.disk_error(error));
-        if let Some((ticket, delta)) = claim {
-            if let Some(release) = delta.filter(|_| result.is_ok()) {
-                self.cargo.hold(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
-            }
-            let result = result.map_err(|error| format!("could not save the record: {error}"));
-            submissions::answer(&mut self.io, ticket, result);
-        }
-    }
-
     fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
         self.cargo.handle_encoded(Vec::new());
         if let JobError::Disk(error) = error {
@@ -356,11 +276,9 @@ impl Node {
 
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
+        self.save_again();
         let Self { io, ledger, gossip, cargo, shelf, builder, activator, .. } = self;
         self.review_at = io.now + REVIEW;
-        if io.now >= self.unsaved.1 && !self.unsaved.0.is_empty() {
-            io.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
-        }
         gossip.try_to_wake(io);
         activator.interrupt(io, ledger);
         if self.unheard.is_empty() {

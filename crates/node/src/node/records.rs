@@ -1,0 +1,71 @@
+//! How a record enters a node, from a neighbour or the operator, and reaches the disk.
+
+use std::time::Duration;
+
+use driftnet_release::{Content, Part, Record, Verified};
+use driftnet_store::{Job, JobError};
+
+use super::Node;
+use crate::{Bundle, Ticket, Time, submissions, time::seconds};
+
+/// After the disk refuses a record.
+const SAVE_AGAIN: Duration = seconds(10);
+
+impl Node {
+    /// Takes signed records from the operator. [`Output::Submitted`] answers.
+    pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
+        self.io.now = now;
+        let pending =
+            |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);
+        let saved =
+            |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
+        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved)
+    }
+
+    /// A verified record counts, and spreads, at once. Returns whether it is new.
+    pub(super) fn admit(&mut self, record: &Verified<Record>) -> bool {
+        let new = self.ledger.insert(record.clone());
+        if new {
+            self.rekey();
+            self.gossip.learnt(&mut self.io, &self.ledger, record);
+            self.activator.interrupt(&mut self.io, &self.ledger);
+            self.unheard.push(record.clone());
+        }
+        new
+    }
+
+    pub(super) fn rekey(&mut self) {
+        self.io.sealer.keyring.follow(self.ledger.trust(), self.io.id, &self.key);
+    }
+
+    pub(super) fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
+        let claim = self.submissions.claim(&records);
+        for record in records {
+            // The operator can try anything else again, but a rollback must not wait for a disk.
+            if claim.is_some() && (result.is_ok() || matches!(record.content, Content::Rollback(_))) {
+                self.admit(&record);
+            }
+            if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
+                self.duty.announce(&mut self.io, &self.ledger, &self.unheard.swap_remove(at));
+            }
+            if result.is_err() && self.ledger.record(record.id.into()).is_some() {
+                self.unsaved.0.push(record);
+                self.unsaved.1 = self.io.now + SAVE_AGAIN;
+            }
+        }
+        let result = result.inspect_err(|error| self.io.disk_error(error));
+        if let Some((ticket, delta)) = claim {
+            if let Some(release) = delta.filter(|_| result.is_ok()) {
+                self.cargo.hold(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
+            }
+            let result = result.map_err(|error| format!("could not save the record: {error}"));
+            submissions::answer(&mut self.io, ticket, result);
+        }
+    }
+
+    pub(super) fn save_again(&mut self) {
+        if self.io.now >= self.unsaved.1 && !self.unsaved.0.is_empty() {
+            self.io.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What a node can say of itself.
+
+use driftnet_release::{BoatId, Epoch, Part, Release, Version};
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub id: BoatId,
+    /// `None` at shore, and on a boat until the detector has been given a model.
+    pub running: Option<Version>,
+    /// False after a start, until records have been compared with the neighbours.
+    pub awake: bool,
+    pub neighbours: u32,
+    pub records: usize,
+    /// How many of them are amendments.
+    pub amendments: usize,
+    pub epoch: Epoch,
+    /// The fleet's frame key has been replaced, and this station was not sent the new one.
+    pub shut_out: bool,
+    /// Seconds left of its hold on activation, rounded up.
+    pub held_for_s: u64,
+    /// Newest first. The last is the factory version.
+    pub releases: Vec<ReleaseStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseStatus {
+    pub version: Version,
+    /// The hash of its manifest.
+    pub id: String,
+    pub base: Option<Version>,
+    pub model_bytes: u64,
+    pub delta_bytes: u64,
+    /// How much of the delta is verified and on disk.
+    pub held_bytes: u64,
+    pub staged_percent: f64,
+    /// Whether the records let this boat run it.
+    pub allowed: bool,
+    pub rolled_back: bool,
+    pub built: bool,
+    pub damaged: bool,
+    /// The detector would not load it.
+    pub failed: bool,
+}
+
+impl Node {
+    pub fn status(&self) -> Status {
+        let describe = |release: &Release| {
+            let delta_bytes = release.layout(Part::Delta).len;
+            ReleaseStatus {
+                version: release.version,
+                id: release.id().0.to_string(),
+                base: self.ledger.base_of(release).map(|base| base.version),
+                model_bytes: release.model.len,
+                delta_bytes,
+                held_bytes: delta_bytes - self.cargo.bytes_lacking(release),
+                staged_percent: self.ledger.staged_percent(release),
+                allowed: self.ledger.allows(release, self.io.id),
+                rolled_back: self.ledger.is_rolled_back(release),
+                built: self.shelf.has(release),
+                damaged: self.shelf.is_damaged(release),
+                failed: self.shelf.has_failed(release),
+            }
+        };
+        Status {
+            id: self.io.id,
+            running: self.activator.running().map(|release| release.version),
+            awake: self.gossip.awake(),
+            neighbours: self.io.degree,
+            records: self.ledger.records().len(),
+            amendments: self.ledger.trust().changes().count(),
+            epoch: self.ledger.trust().epoch(),
+            shut_out: self.keyring().generation() < self.ledger.trust().generation(),
+            held_for_s: self.activator.held_for(self.io.now).as_secs_f64().ceil() as u64,
+            releases: self.ledger.releases().into_iter().map(describe).collect(),
+        }
+    }
+}
