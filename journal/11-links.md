@@ -67,6 +67,8 @@ In `sim` at `678d04b`, on five seeds drawn after tuning (1721, 4643, 5687, 8760,
 | `kestrel-links` | 338, 340, 344, 344, 337 | 360 | 1.36 | 0.42 |
 | `open-water-links` | 324, 323, 323, 322, 324 | 360 | 1.36 | 0.28 |
 
+`9488594` then limited what one receiver can hold on to. Seed 8760 of `kestrel-links` took 341 s there.
+
 | Other figures | Baseline | Now |
 |---|---|---|
 | `bay-links` in `rig` (21 MB and 2 s of CPU a daemon) | 98.0 | 85.7 |
