@@ -6,8 +6,8 @@ use driftnet_node::shore::Deed;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    scenario::{Point, Version},
-    units::{Size, Span},
+    scenario::{Point, Rot, Version},
+    units::{Shift, Size, Span},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +65,24 @@ pub enum Happening {
     Start,
     Pause,
     Resume,
+    #[serde(rename = "power-cut")]
+    PowerCut,
+    Snapshot,
+    Restore,
+    Wipe,
+    Rot {
+        what: Rot,
+        /// Those whose model or delta was hit.
+        #[serde(default)]
+        versions: Vec<Version>,
+    },
+    #[serde(rename = "fill-disk")]
+    FillDisk,
+    #[serde(rename = "free-disk")]
+    FreeDisk,
+    Skew {
+        by: Shift,
+    },
     /// The last line.
     End,
 
@@ -87,6 +105,10 @@ pub enum Happening {
         version: Version,
     },
     LoadFailed {
+        version: Version,
+    },
+    /// It has found rot in the version's model or delta.
+    Damaged {
         version: Version,
     },
 
@@ -114,6 +136,13 @@ pub enum Happening {
     Exited {
         reason: String,
     },
+}
+
+impl Happening {
+    /// Whether it ends the station's daemon, if only to start another.
+    pub fn stops(&self) -> bool {
+        matches!(self, Self::Kill | Self::PowerCut | Self::Restore | Self::Wipe | Self::Exited { .. })
+    }
 }
 
 pub fn write(history: &[Line], mut out: impl Write) -> io::Result<()> {
@@ -145,10 +174,31 @@ impl Life {
 
     pub fn after(self, event: &Happening) -> Self {
         match (self, event) {
-            (_, Happening::Kill | Happening::Exited { .. }) => Self::Down,
+            (_, Happening::Restore | Happening::Wipe) => Self::Awake,
+            _ if event.stops() => Self::Down,
             (Self::Awake, Happening::Pause) => Self::Paused,
             (Self::Down, Happening::Start) | (Self::Paused, Happening::Resume) => Self::Awake,
             _ => self,
         }
+    }
+}
+
+/// Follows a station's lines, to tell when it may have lost records.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Memory {
+    rotted: bool,
+}
+
+impl Memory {
+    /// A daemon keeps its records while it lives, so rot in them counts only at the next start.
+    pub fn is_lost_by(&mut self, before: Life, event: &Happening) -> bool {
+        self.rotted |= matches!(event, Happening::Rot { what: Rot::Records, .. });
+        let lost = match event {
+            Happening::Restore | Happening::Wipe => true,
+            Happening::Start => self.rotted && before == Life::Down,
+            _ => false,
+        };
+        self.rotted &= !lost;
+        lost
     }
 }

@@ -85,6 +85,27 @@ fn parse(text: &str, units: &[(&str, u64)]) -> Result<u64, String> {
     }
 }
 
+/// A span either way, such as `"-3h"`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Shift {
+    pub back: bool,
+    pub span: Span,
+}
+
+impl TryFrom<String> for Shift {
+    type Error = String;
+    fn try_from(text: String) -> Result<Self, String> {
+        Ok(Self { back: text.starts_with('-'), span: text.strip_prefix('-').unwrap_or(&text).parse()? })
+    }
+}
+
+impl From<Shift> for String {
+    fn from(Shift { back, span }: Shift) -> String {
+        format!("{}{span}", if back { "-" } else { "" })
+    }
+}
+
 /// A number from 0 to 1.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 #[serde(try_from = "f64")]

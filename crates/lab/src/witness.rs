@@ -23,6 +23,7 @@ pub fn happening(event: &Event, chart: &Chart) -> Option<Happening> {
         Event::Delivered { version } => Happening::Delivered { version: version.0 },
         Event::Activated { version } => Happening::Activated { version: version.0 },
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
+        Event::Damaged { version } => Happening::Damaged { version: version.0 },
         Event::Cohort { version, percent, ref boats } => {
             let includes = boats.iter().map(|boat| chart.name(boat.0.into()).to_owned()).collect();
             Happening::Stage { version: version.0, percent, includes }

@@ -17,8 +17,10 @@ fn broken(story: &str) -> Vec<u8> {
         let words: Vec<_> = line.split_whitespace().collect();
         let (t, boat, event, version) = (words[0], words[1], words[2], words.get(3).unwrap_or(&"0"));
         let hash = words.get(4).unwrap_or(version);
+        // What rots is always version 3's.
+        let (what, version) = if event == "rot" { (version, &"0") } else { (&"", version) };
         text += &format!(
-            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":""}}"#
+            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","versions":[3]}}"#
         );
     }
     checker::check(&history::read(&text).unwrap()).iter().map(|violation| violation.promise).collect()
@@ -93,4 +95,31 @@ fn only_a_swap_cut_short_may_be_undone_by_a_restart() {
     assert_eq!(broken(&format!("1 a running 2; 8 a kill; {restart}")), [4]);
     let reloaded = "1 a running 2; 1 a activated 2; 2 a kill; 3 a start; 4 a running 2; 4.01 a kill";
     assert_eq!(broken(&format!("{reloaded}; {restart}")), [4]);
+}
+
+#[test]
+fn only_an_old_or_empty_disk_lets_a_boat_forget() {
+    let reverted = format!("{ROLLED_BACK}; 11 a running 1");
+    for (loss, promises) in [
+        ("20 a restore", &NONE[..]),
+        ("20 a wipe", &NONE),
+        ("20 a rot records; 21 a kill; 22 a start", &NONE),
+        ("20 a rot records", &[2]),
+        ("20 a rot chunks; 21 a power-cut; 22 a start", &[2]),
+        ("20 a snapshot; 21 a fill-disk", &[2]),
+    ] {
+        assert_eq!(broken(&format!("{reverted}; {loss}; 30 a running 2")), promises, "{loss}");
+    }
+    assert_eq!(broken(&format!("{reverted}; 20 a restore; 21 a running 2; 22 a heard_rollback 2")), [2]);
+    assert_eq!(broken("1 b wipe; 2 b running 2"), [4], "it still needs a stage");
+    assert_eq!(broken("1 a wipe"), [3]);
+}
+
+#[test]
+fn rot_lets_a_boat_fall_past_the_rotten_version_once() {
+    let rotted = "1 a running 2; 2 a running 3; 9 a rot running";
+    assert_eq!(broken(&format!("{rotted}; 10 a running 2; 11 a running 3")), NONE);
+    assert_eq!(broken(&format!("{rotted}; 10 a running 1")), [4]);
+    assert_eq!(broken(&format!("{rotted}; 10 a running 2; 11 a running 3; 12 a running 2")), [4]);
+    assert_eq!(broken(&format!("{rotted}; 10 a running 3 rotten")), [1]);
 }

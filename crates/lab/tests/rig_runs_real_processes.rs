@@ -137,12 +137,16 @@ fn signal(pid: i32, signal: Signal) {
     kill(Pid::from_raw(pid), signal).unwrap();
 }
 
+/// A busy machine may make the radio late, and that is all that it may do.
+fn only_lag(report: &Report) -> bool {
+    report.unmet == Vec::from_iter(report.rig.as_ref().unwrap().lag.complaint())
+}
+
 fn rides_out_faults_and_a_rollback(kind: &str) {
     let mut rig = Rig::start(kind, "2MB", FAULTS);
     let report = rig.report();
     let figures = report.rig.as_ref().unwrap();
-    // A busy machine may make the radio late, and that is all that it may do.
-    assert_eq!(report.unmet, Vec::from_iter(figures.lag.complaint()), "{report:#?}");
+    assert!(only_lag(&report), "{report:#?}");
     assert!(report.violations.is_empty() && report.settled_s.is_some(), "{report:#?}");
     assert_eq!(rig.child.wait().unwrap().success(), report.passed());
     assert_eq!(report.release(3).unwrap().delivered, 3);
@@ -223,4 +227,52 @@ fn a_scenario_that_the_disk_cannot_hold_is_refused_before_anything_starts() {
     let mut rig = Rig::start("links", "900000000GB", "");
     assert_eq!(rig.child.wait().unwrap().code(), Some(1));
     assert!(rig.read("stderr").contains("not enough space"), "{}", rig.read("stderr"));
+}
+
+#[test]
+fn disks_are_rotted_restored_and_wiped() {
+    let events = r#"
+        event = [
+            { at = "0s", do = "publish", version = 2, delta = "100kB" },
+            { after = "0s", do = "stage", version = 2, percent = 100 },
+            { when = { version = 2, boats = "far", hold = 1.0 }, do = "snapshot", boats = "middle" },
+            { after = "3s", do = "kill", boats = "near" },
+            { after = "0s", do = "rot", boats = "near", what = "running" },
+            { after = "0s", do = "rot", boats = "near", what = "chunks" },
+            { after = "0s", do = "rot", boats = "all", what = "records" },
+            { after = "0s", do = "skew", boats = "all", by = "-3h" },
+            { after = "0s", do = "start", boats = "near" },
+            { after = "0s", do = "restore", boats = "middle" },
+            { after = "0s", do = "wipe", boats = "far" },
+        ]
+        expect = { running = 2 }
+    "#;
+    let report = Rig::start("links", "1MB", events).report();
+    assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
+}
+
+#[test]
+fn a_rollback_outlasts_a_power_cut_on_a_full_disk() {
+    let events = r#"
+        event = [
+            { at = "0s", do = "publish", version = 2, delta = "100kB" },
+            { after = "0s", do = "stage", version = 2, percent = 100 },
+            { when = { version = 2, boats = "far", hold = 1.0 }, do = "power-cut", boats = "far" },
+            { after = "0s", do = "start", boats = "far" },
+            { after = "6s", do = "fill-disk", boats = "all" },
+            { after = "0s", do = "rollback", version = 2 },
+            { after = "2s", do = "power-cut", boats = "all" },
+            { after = "0s", do = "start", boats = "all" },
+            { after = "0s", do = "publish", version = 3, delta = "50kB" },
+            { after = "0s", do = "stage", version = 3, percent = 100 },
+            { after = "5s", do = "free-disk", boats = "all" },
+        ]
+        expect = { running = 3 }
+    "#;
+    let report = Rig::start("channel", "1MB", events).report();
+    assert!(report.violations.is_empty(), "{report:#?}");
+    if report.unmet.iter().any(|unmet| unmet.contains("need root")) {
+        return eprintln!("skipped: {}", report.unmet[0]);
+    }
+    assert!(only_lag(&report), "{report:#?}");
 }

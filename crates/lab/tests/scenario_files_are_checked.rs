@@ -31,7 +31,7 @@ fn mistakes_are_named_with_their_place() {
         ("[[event]]\nat = '0s'\ndo = 'sink'", "line 7"),
         ("[[event]]\nat = '0s'\ndo = 'kill'", "missing field `boats`"),
         ("[[event]]\nat = '0s'\nafter = '0s'\ndo = 'heal'", "line 5: the event needs exactly one"),
-        ("[[event]]\nat = '0s'\ndo = 'wipe'\nboats = 'all'", "line 7: the lab cannot run `wipe` yet"),
+        ("[[event]]\nat = '0s'\ndo = 'rot'\nboats = 'all'\nwhat = 'keel'", "unknown variant `keel`"),
         ("[[event]]\nat = '0s'\ndo = 'kill'\nboats = ['boat1', 'boat9']", "no boat is named \"boat9\""),
         ("[[event]]\nat = '0s'\ndo = 'kill'\nboats = 'random:x'", "is not a selector"),
         ("[[event]]\nat = '0s'\ndo = 'kill'\nboats = 'same'", "needs an earlier event"),

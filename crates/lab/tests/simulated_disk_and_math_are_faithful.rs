@@ -52,9 +52,8 @@ fn the_lab_sees_a_lost_fallback_and_forks_do_not_share_rot() {
     let (disk, _) = boat();
     let rotten = disk.fork();
     rotten.flip(&Path::new(CURRENT).join(WEIGHTS), 7).unwrap();
-    assert!(!rotten.has_fallback(ms(0), |_| true));
-    assert!(disk.has_fallback(ms(0), |_| true));
-    assert!(!disk.has_fallback(ms(0), |_| false));
+    assert!(rotten.fallbacks(ms(0)).is_empty());
+    assert_eq!(disk.fallbacks(ms(0)).len(), 1);
 }
 
 #[test]

@@ -251,7 +251,7 @@ fn a_mend_that_is_confirmed_on_a_retry_is_synced() {
     at_every_step(&disk, 1, ErrorKind::Other, |faulty, _| {
         let Ok((store, _)) = open(faulty.clone()) else { return };
         assert!((0..2).any(|_| outcome(store.run(build(&FLEET.factory, None))).is_ok()));
-        assert!(faulty.inner.has_fallback(NOW, |_| true));
+        assert!(!faulty.inner.fallbacks(NOW).is_empty());
     });
 }
 

@@ -22,5 +22,5 @@ pub use contents::{Contents, Mark};
 pub use disk::{Disk, Kind, RealDisk};
 pub use files::ModelFiles;
 pub use job::{ChunkRef, Done, Job, JobError, Lacks, Lane};
-pub use paths::{CHUNKS, CURRENT, RECORDS, chunk_file, version_folder};
+pub use paths::{CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, version_folder};
 pub use store::{Store, StoreError};

@@ -9,9 +9,9 @@ pub const CURRENT: &str = "current";
 /// The two copies of the log of records and marks.
 pub const RECORDS: [&str; 2] = ["records.a", "records.b"];
 pub const CHUNKS: &str = "chunks";
+pub const VERSIONS: &str = "versions";
 
 pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
-pub(crate) const VERSIONS: &str = "versions";
 pub(crate) const FACTORY_INDEX: &str = "factory.index";
 pub(crate) const FACTORY_PARITY: &str = "factory.parity";
 

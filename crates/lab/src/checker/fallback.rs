@@ -21,7 +21,7 @@ pub(super) fn check(boat: &str, log: &Log) -> Vec<Breach> {
             Happening::Running { .. } => without_model_since = None,
             _ => {}
         }
-        if !entry.life.is_up() {
+        if entry.event.stops() {
             without_model_since = Some(entry.awake);
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    history::{Happening, Life, Line},
+    history::{Happening, Life, Line, Memory},
     scenario::Version,
 };
 
@@ -32,6 +32,7 @@ impl Signed<'_> {
 #[derive(Default)]
 pub(crate) struct Log<'a> {
     pub entries: Vec<Entry<'a>>,
+    memory: Memory,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +42,8 @@ pub(crate) struct Entry<'a> {
     pub awake: f64,
     /// Its state once this has happened.
     pub life: Life,
+    /// Whether it starts here from a disk that may have lost records. Promises 2 and 4 then begin afresh.
+    pub forgets: bool,
     pub event: &'a Happening,
 }
 
@@ -51,7 +54,8 @@ impl<'a> Log<'a> {
             Some(last) => (last.awake, last.life),
             None => (0.0, Life::Awake),
         };
-        self.entries.push(Entry { t, awake, life: life.after(event), event });
+        let forgets = self.memory.is_lost_by(life, event);
+        self.entries.push(Entry { t, awake, life: life.after(event), forgets, event });
     }
 
     pub fn end(&self) -> Entry<'a> {

@@ -22,6 +22,7 @@ pub(super) fn check(log: &Log) -> Vec<Breach> {
     let mut heard = BTreeSet::new();
     for entry in &log.entries {
         match entry.event {
+            _ if entry.forgets => heard.clear(),
             Happening::HeardRollback { version } => _ = heard.insert(version),
             Happening::Running { version, .. } if heard.contains(version) => {
                 breaches.push((entry.t, format!("ran version {version} after hearing its rollback")));
@@ -43,6 +44,10 @@ pub(crate) fn reverts(log: &Log) -> Vec<Revert> {
     let (mut running, mut heard, mut since) = (None, BTreeSet::new(), None);
     for entry in &log.entries {
         let finished = match *entry.event {
+            _ if entry.forgets => {
+                (running, heard, since) = (None, BTreeSet::new(), None);
+                continue;
+            }
             Happening::HeardRollback { version } => {
                 if heard.insert(version) && running == Some(version) {
                     since.get_or_insert((version, entry));

@@ -1,68 +1,84 @@
 //! Promise 4: a boat activates a version only when a signed stage includes it, and only moves forward,
 //! except for signed rollbacks.
 //!
-//! One unsigned step back is allowed: a swap cut short has not happened. That is a kill just after the
-//! detector loaded a new version, and before the boat said that it had synced the fact.
+//! These unsigned steps back are allowed, and no others:
+//! - A swap cut short has not happened. That is a kill just after the detector loaded a new version, and
+//!   before the boat said that it had synced the fact.
+//! - A boat may fall past a model that rotted, once.
+//! - A boat that lost its records may start on anything that a stage once allowed it.
 
 use std::collections::BTreeSet;
 
 use super::{Breach, Log, log::Signed};
 use crate::{
     history::Happening,
-    scenario::{FACTORY, Version},
+    scenario::{FACTORY, Rot, Version},
 };
 
 /// Seconds awake in which a swap counts as unfinished. It needs a few syncs, so this is generous.
 const SWAP_MOMENT: f64 = 2.0;
 
 pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
-    let mut breaches = Vec::new();
-    let mut loaded = BTreeSet::from([FACTORY]);
-    let mut running = FACTORY;
-    // A version that loaded for the first time, the one before it, and when; until the boat says `activated`.
-    let mut unfinished = None;
+    let (mut breaches, mut course) = (Vec::new(), Course::new());
     for entry in &log.entries {
         match *entry.event {
+            _ if entry.forgets => course = Course { rotten: course.rotten, ..Course::new() },
             Happening::Running { version, .. } => {
                 let included = signed.stages.get(&version).and_then(|boats| boats.get(boat));
                 if version != FACTORY && included.is_none_or(|&at| at > entry.t) {
                     breaches.push((entry.t, format!("ran version {version}, and no stage included it")));
                 }
-                let rolled_back = signed.rolled_back_by(entry.t);
-                if let Some(kept) =
-                    last_known_good(&loaded, running, &rolled_back).filter(|&good| good > version)
-                {
+                if let Some(kept) = course.floor(&signed.rolled_back_by(entry.t)).filter(|&v| v > version) {
                     breaches
                         .push((entry.t, format!("stepped back to version {version}, past version {kept}")));
                 }
-                unfinished = loaded.insert(version).then_some((version, running, entry.awake));
-                running = version;
+                course.run(version, entry.awake);
             }
-            Happening::Activated { version } => _ = unfinished.take_if(|(swapped, ..)| *swapped == version),
-            Happening::Kill => {
-                if let Some((version, before, _)) =
-                    unfinished.take().filter(|(.., at)| entry.awake - at <= SWAP_MOMENT)
-                {
-                    loaded.remove(&version);
-                    running = before;
-                }
-            }
+            Happening::Activated { version } => _ = course.unfinished.take_if(|(new, ..)| *new == version),
+            Happening::Rot { what: Rot::Running, ref versions } => course.rotten.extend(versions),
+            Happening::Kill | Happening::PowerCut => course.cut_short(entry.awake),
             _ => {}
         }
     }
     breaches
 }
 
-/// The version below which the boat may not fall. It keeps one fallback built, so once that has been rolled
-/// back too, it may have to fall further than the next good version that it ever loaded.
-fn last_known_good(
-    loaded: &BTreeSet<Version>,
+/// The versions that a boat has been through.
+struct Course {
     running: Version,
-    rolled_back: &BTreeSet<Version>,
-) -> Option<Version> {
-    if !rolled_back.contains(&running) {
-        return Some(running);
+    loaded: BTreeSet<Version>,
+    /// Those that rotted, until the boat has fallen past them.
+    rotten: BTreeSet<Version>,
+    /// A version that loaded for the first time, the one before it, and when; until the boat says `activated`.
+    unfinished: Option<(Version, Version, f64)>,
+}
+
+impl Course {
+    fn new() -> Self {
+        Self { running: FACTORY, loaded: [FACTORY].into(), rotten: BTreeSet::new(), unfinished: None }
     }
-    let mut newest_two = loaded.iter().rev().take(2).copied();
-    newest_two.find(|version| !rolled_back.contains(version))
+
+    fn run(&mut self, version: Version, awake: f64) {
+        let passed = self.rotten.split_off(&(version + 1));
+        self.loaded.retain(|loaded| !passed.contains(loaded));
+        self.unfinished = self.loaded.insert(version).then_some((version, self.running, awake));
+        self.running = version;
+    }
+
+    fn cut_short(&mut self, awake: f64) {
+        if let Some((version, before, _)) =
+            self.unfinished.take().filter(|(.., at)| awake - at <= SWAP_MOMENT)
+        {
+            self.loaded.remove(&version);
+            self.running = before;
+        }
+    }
+
+    /// The version below which the boat may not fall. It must keep one fallback built, so once that is lost
+    /// too, it may have to fall further than the next good version that it ever loaded.
+    fn floor(&self, rolled_back: &BTreeSet<Version>) -> Option<Version> {
+        let newest_two = self.loaded.iter().rev().take(2);
+        let good = |version: &&Version| !rolled_back.contains(version) && !self.rotten.contains(version);
+        [&self.running].into_iter().chain(newest_two).find(good).copied()
+    }
 }

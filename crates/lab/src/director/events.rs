@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use driftnet_node::shore::Plan;
 
-use super::{Director, Fleet};
+use super::{Director, Fleet, Tamper};
 use crate::{
     history::{Happening, Life},
     scenario::{Action, Boats, Publish, SHORE, Selector, Station, Trigger, Version, When},
@@ -105,7 +105,18 @@ impl Director<'_> {
                 .with_medium(|medium| self.scenario.chart.stations().filter(|&s| medium.is_cut(s)).collect()),
             (None, _) => self.scenario.chart.boats().collect(),
         };
+        self.events[index].chosen.clone_from(&chosen);
+        let mut on_disks = |tamper: Tamper, event: Happening| {
+            chosen.iter().try_for_each(|&at| self.tamper(now, at, (tamper.clone(), event.clone()), fleet))
+        };
         let event = match *action {
+            Action::PowerCut { .. } => return on_disks(Tamper::CutPower, Happening::PowerCut),
+            Action::Snapshot { .. } => return on_disks(Tamper::Snapshot, Happening::Snapshot),
+            Action::Restore { .. } => return on_disks(Tamper::Restore, Happening::Restore),
+            Action::Wipe { .. } => return on_disks(Tamper::Wipe, Happening::Wipe),
+            Action::FillDisk { .. } => return on_disks(Tamper::Fill, Happening::FillDisk),
+            Action::FreeDisk { .. } => return on_disks(Tamper::Free, Happening::FreeDisk),
+            Action::Rot { what, .. } => return self.rot(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),
             Action::Stage { version, percent } => {
                 return fleet.stage(version, percent).map(|()| self.staging_since = Some(now));
@@ -128,9 +139,10 @@ impl Director<'_> {
             Action::Start { .. } => Happening::Start,
             Action::Pause { .. } => Happening::Pause,
             Action::Resume { .. } => Happening::Resume,
+            // No boat is given a wall clock, so there is nothing more to do than to say so.
+            Action::Skew { by, .. } => Happening::Skew { by },
         };
         self.inflict(now, &event, &chosen, fleet);
-        self.events[index].chosen = chosen;
         Ok(())
     }
 

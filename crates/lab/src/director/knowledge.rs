@@ -8,8 +8,9 @@ use std::{
 use driftnet_node::shore::{Deed, Doubt, Verdict};
 
 use crate::{
-    history::{Happening, Life},
-    scenario::{Chart, FACTORY, SHORE, Station, Version},
+    history::{Happening, Life, Memory},
+    scenario::{Chart, FACTORY, Rot, SHORE, Station, Version},
+    units::Micros,
 };
 
 pub(crate) struct Knowledge {
@@ -26,11 +27,17 @@ pub(crate) struct Knowledge {
 #[derive(Clone, Default)]
 pub(crate) struct State {
     pub life: Life,
+    /// `None` also while the model that it runs has rotted.
     pub running: Option<Version>,
     pub holds: BTreeSet<Version>,
     /// The widest stage that it has heard for each version, in percent. Stages are nested.
     pub stages: BTreeMap<Version, f64>,
     pub rollbacks: BTreeSet<Version>,
+    pub has_snapshot: bool,
+    last_ran: Option<Version>,
+    memory: Memory,
+    /// When it last lost its records. What it said before then no longer holds, however late the line comes.
+    forgot_at: Micros,
 }
 
 pub(crate) struct Release {
@@ -41,6 +48,10 @@ pub(crate) struct Release {
 }
 
 impl State {
+    pub fn last_ran(&self) -> Version {
+        self.last_ran.unwrap_or(FACTORY)
+    }
+
     pub fn hear_stage(&mut self, version: Version, percent: f64) {
         let widest = self.stages.entry(version).or_insert(percent);
         *widest = widest.max(percent);
@@ -59,9 +70,14 @@ impl Knowledge {
         }
     }
 
-    pub fn note(&mut self, chart: &Chart, station: Station, event: &Happening) {
+    pub fn note(&mut self, chart: &Chart, at: Micros, station: Station, event: &Happening) {
         let state = &mut self.stations[station];
+        let (forgets, stale) = (state.memory.is_lost_by(state.life, event), at < state.forgot_at);
         state.life = state.life.after(event);
+        if forgets {
+            self.forget(at, station);
+        }
+        let state = &mut self.stations[station];
         match *event {
             Happening::Publish { version, base, starts, .. } => {
                 state.holds.insert(version);
@@ -82,14 +98,36 @@ impl Knowledge {
                 self.confirming =
                     matches!(deed, Deed::Judged { finding, .. } if sick.contains(&finding.verdict));
             }
+            _ if stale => {}
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),
             Happening::HeardRollback { version } => _ = state.rollbacks.insert(version),
             Happening::Delivered { version } => _ = state.holds.insert(version),
-            Happening::Running { version, .. } => state.running = Some(version),
+            Happening::Running { version, .. } => {
+                (state.running, state.last_ran) = (Some(version), Some(version))
+            }
+            Happening::Snapshot => state.has_snapshot = true,
+            Happening::Rot { what: Rot::Running, ref versions } => {
+                _ = state.running.take_if(|v| versions.contains(v))
+            }
+            Happening::Rot { ref versions, .. } => state.holds.retain(|held| !versions.contains(held)),
             _ => {}
         }
-        if !state.life.is_up() {
+        if event.stops() || !state.life.is_up() {
             state.running = None;
+        }
+    }
+
+    /// A station says again at every start all that it still knows and holds.
+    fn forget(&mut self, at: Micros, station: Station) {
+        let state = &mut self.stations[station];
+        for (_, handed) in self.rollbacks.iter_mut().filter(|(version, _)| state.rollbacks.contains(version))
+        {
+            handed.retain(|&via| via != station);
+        }
+        *state =
+            State { life: state.life, has_snapshot: state.has_snapshot, forgot_at: at, ..State::default() };
+        if station == SHORE {
+            (self.rollout, self.confirming) = (None, false);
         }
     }
 

@@ -1,16 +1,19 @@
 //! Plays a scenario on a [`Fleet`], the same way for the simulator and the rig: fires its events, keeps the
 //! history, and decides when the run is over.
 
+mod disks;
 mod events;
 mod knowledge;
 mod select;
 mod settled;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, bail};
 use driftnet_node::shore::Plan;
+use driftnet_store::Disk;
 
+pub use self::disks::Tamper;
 use self::events::Progress;
 pub(crate) use self::knowledge::Knowledge;
 use crate::{
@@ -70,6 +73,16 @@ pub trait Fleet {
 
     /// Kills, starts, pauses or resumes a station. `from` and `to` always differ.
     fn set_life(&mut self, station: Station, from: Life, to: Life);
+
+    /// A station's data folder, to look at.
+    fn disk(&self, station: Station) -> Arc<dyn Disk>;
+
+    /// Says why not, if it cannot do this.
+    fn can(&self, _tamper: &Tamper) -> Result<()> {
+        Ok(())
+    }
+
+    fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()>;
 
     /// The share of the version's delta that an awake station holds.
     fn holds(&mut self, station: Station, version: Version) -> f64;
@@ -145,7 +158,7 @@ impl<'a> Director<'a> {
         if matches!(event, Happening::Stage { .. } | Happening::Rollback { .. }) {
             self.settled_since = None;
         }
-        self.knowledge.note(&self.scenario.chart, station, &event);
+        self.knowledge.note(&self.scenario.chart, at, station, &event);
         let boat = self.scenario.chart.name(station).to_owned();
         self.history.push(Line { t: self.since_zero(at), boat, event });
     }

@@ -107,7 +107,7 @@ impl Report {
 }
 
 fn running_at_end(log: &Log) -> Option<Version> {
-    let mut since_start = log.entries.iter().rev().take_while(|entry| entry.life.is_up());
+    let mut since_start = log.entries.iter().rev().take_while(|entry| !entry.event.stops());
     since_start.find_map(|entry| match *entry.event {
         Happening::Running { version, .. } => Some(version),
         _ => None,

@@ -23,9 +23,10 @@ use driftnet_store::{chunk_file, version_folder};
 
 use super::{radio::Sent, stand_in::hash_file};
 use crate::{
+    director::Tamper,
     history::Happening,
     model::{MODEL_FILE, Model},
-    scenario::{FACTORY, Station, Version},
+    scenario::{FACTORY, Rot, Station, Version},
     units::Micros,
     witness::Codewords,
 };
@@ -38,6 +39,8 @@ pub struct Audit {
     published: Arc<RwLock<Published>>,
     /// For each station, the versions that it has loaded and not heard a rollback for.
     good: Vec<BTreeSet<Version>>,
+    /// What the lab has ever rotted on each station. Claims about that are no longer checked.
+    rotted: BTreeSet<(Station, Rot)>,
     found: Sender<Finding>,
     findings: Receiver<Finding>,
     inspector: Option<(Sender<Check>, thread::JoinHandle<()>)>,
@@ -71,6 +74,8 @@ enum Claim {
     Delta(Version),
     /// At least one of these versions is whole.
     Fallback(BTreeSet<Version>),
+    /// No claim: it is dropped once all before it are checked.
+    Marker(Sender<()>),
 }
 
 impl Audit {
@@ -91,7 +96,14 @@ impl Audit {
                 }
             }
         })?;
-        Ok(Self { published, good, found, findings, inspector: Some((claims, inspector)) })
+        Ok(Self {
+            published,
+            good,
+            rotted: BTreeSet::new(),
+            found,
+            findings,
+            inspector: Some((claims, inspector)),
+        })
     }
 
     pub fn publish(&self, truth: Truth) {
@@ -139,6 +151,25 @@ impl Audit {
             Happening::Kill => Claim::Fallback(good.clone()),
             _ => return,
         };
+        let spoilt_by = if matches!(claim, Claim::Delta(_)) { Rot::Chunks } else { Rot::Running };
+        if !self.rotted.contains(&(station, spoilt_by)) {
+            self.inspect(at, station, claim);
+        }
+    }
+
+    /// Call before the lab tampers with a disk. It waits until the claims made so far are checked.
+    pub fn allow_for(&mut self, station: Station, tamper: &Tamper) {
+        let (marker, checked) = channel();
+        self.inspect(0, station, Claim::Marker(marker));
+        checked.iter().for_each(drop);
+        match *tamper {
+            Tamper::Restore | Tamper::Wipe => self.good[station] = BTreeSet::from([FACTORY]),
+            Tamper::Rot(what, _) => _ = self.rotted.insert((station, what)),
+            _ => {}
+        }
+    }
+
+    fn inspect(&self, at: Micros, station: Station, claim: Claim) {
         let (claims, _) = self.inspector.as_ref().expect("the audit is not finished");
         claims.send((at, station, claim)).expect("the inspector does not panic");
     }
@@ -166,6 +197,10 @@ struct Inspector {
 impl Inspector {
     fn refute(&mut self, data: &Path, claim: Claim) -> Option<Happening> {
         match claim {
+            Claim::Marker(marker) => {
+                drop(marker);
+                None
+            }
             Claim::Delta(version) => {
                 (!self.holds_delta(data, version)).then_some(Happening::FalseDelivery { version })
             }

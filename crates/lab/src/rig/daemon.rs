@@ -76,6 +76,11 @@ impl Daemon {
         self.held.get(&version).copied().unwrap_or(0.0)
     }
 
+    /// Its disk has been replaced.
+    pub fn forget(&mut self) {
+        self.held.clear();
+    }
+
     pub fn usage(&self) -> Usage {
         self.usage
     }

@@ -5,11 +5,13 @@ use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use driftnet_node::shore::Plan;
 use driftnet_release::{Content, Trust};
+use driftnet_store::{Disk, RealDisk};
 
 use super::{
     audit::{Audit, Finding, Truth},
     clock::Clock,
     daemon::Daemon,
+    disks::Disks,
     log::Entry,
     operator::{Operator, Parcel},
     radio::{Antennas, LiveRadio},
@@ -17,7 +19,7 @@ use super::{
     usage::RigFigures,
 };
 use crate::{
-    director::Fleet,
+    director::{Fleet, Tamper},
     history::{Happening, Life},
     model::Model,
     radio::Medium,
@@ -38,6 +40,7 @@ pub struct Processes<'a> {
     operator: Operator<'a>,
     radio: LiveRadio,
     audit: Audit,
+    disks: Disks,
     trust: Trust,
     /// Releases that are signed and not yet handed to shore, by version and base.
     packed: BTreeMap<(Version, Version), (Parcel, Truth)>,
@@ -54,14 +57,15 @@ impl<'a> Processes<'a> {
         operator.configure(scenario, &antennas, &StandIn::command_line(scenario)?)?;
         let daemons =
             stations.clone().map(|station| Daemon::new(station, &operator)).collect::<Result<_, _>>()?;
-        let audit = Audit::start(stations.map(|station| operator.data(station)).collect())?;
         let trust = operator.trust()?;
+        let disks = Disks::new(scenario, &operator);
+        let audit = Audit::start(stations.map(|station| operator.data(station)).collect())?;
         audit.publish(Truth::new(trust.factory(), Vec::new(), factory)?);
         let clock = Clock::start();
         let radio =
             LiveRadio::start(scenario, Arc::new(antennas), clock, audit.wiretap(operator.frame_key()?))?;
         let (packed, news) = Default::default();
-        Ok(Self { scenario, clock, daemons, operator, radio, audit, trust, packed, news })
+        Ok(Self { scenario, clock, daemons, operator, radio, audit, disks, trust, packed, news })
     }
 
     pub fn radio_is_broken(&self) -> bool {
@@ -198,6 +202,29 @@ impl Fleet for Processes<'_> {
             }
             _ => daemon.set_paused(to == Life::Paused),
         }
+    }
+
+    fn disk(&self, station: Station) -> Arc<dyn Disk> {
+        Arc::new(RealDisk::new(self.operator.data(station)))
+    }
+
+    fn can(&self, tamper: &Tamper) -> Result<()> {
+        self.disks.can(tamper)
+    }
+
+    fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()> {
+        self.catch_up(station)?;
+        self.audit.allow_for(station, &tamper);
+        if matches!(tamper, Tamper::Restore | Tamper::Wipe) {
+            self.daemons[station].forget();
+        }
+        // A copy of a folder that is being written to could hold what no crash would leave.
+        let freeze = tamper == Tamper::Snapshot && self.daemons[station].is_awake();
+        let mut set_paused = |paused| freeze.then(|| self.daemons[station].set_paused(paused));
+        set_paused(true);
+        let outcome = self.disks.tamper(station, tamper);
+        set_paused(false);
+        outcome
     }
 
     fn holds(&mut self, station: Station, version: Version) -> f64 {

@@ -12,6 +12,8 @@ use crate::scenario::{Action, Publish, Scenario};
 
 /// A station's keys, log and folders, and the room that its store reserves for records.
 const STATION_OVERHEAD: u64 = 2_000_000;
+/// For ext4's journal and tables.
+const VOLUME_OVERHEAD: u64 = 64_000_000;
 /// Besides the factory version, a station has built at most its running model, its fallback and the next one.
 const MOST_BUILT: u64 = 3;
 /// An antenna and a log for each station, and these for the radio's threads and the operator's commands.
@@ -50,9 +52,25 @@ fn space(scenario: &Scenario) -> f64 {
     }
     let on_boats = staged.values().sum::<u64>().min(boats * MOST_BUILT);
     // Shore builds every release. The factory model, its parity and the file being published make three more.
-    let models = on_boats + staged.len() as u64 + 3;
+    let mut models = on_boats + staged.len() as u64 + 3;
+    if needs_volumes(scenario) {
+        // Nothing can be shared between file systems.
+        models += boats + 1;
+    }
     // Every station holds each delta, and so does the parcel that brings it to shore.
     models as f64 * model + (boats + 2) as f64 * (scenario.total_delta() + STATION_OVERHEAD) as f64
+}
+
+/// Whether each station needs a file system of its own.
+pub fn needs_volumes(scenario: &Scenario) -> bool {
+    let mut actions = scenario.events.iter().map(|event| &event.action);
+    actions.any(|action| matches!(action, Action::PowerCut { .. } | Action::FillDisk { .. }))
+}
+
+/// Room for every version and one being mended, twice over. An image takes only what is written to it.
+pub fn volume_size(scenario: &Scenario) -> u64 {
+    let models = scenario.releases().count() as u64 + 2;
+    2 * (models * scenario.fleet.model.0 + scenario.total_delta()) + VOLUME_OVERHEAD
 }
 
 pub fn raise_file_limit(scenario: &Scenario) -> Result<()> {

@@ -2,6 +2,7 @@
 //! real time. docs/rig.md says how to use it.
 //!
 //! - `operator`, `daemon`, `fleet`: set the stations up and command them, as a person would.
+//! - `disks`, `volume`: wipe, rot and fill their disks, and cut their power.
 //! - `radio`: carries their datagrams over loopback.
 //! - `log`, `stand_in`, `health`, `audit`: find out what they did.
 
@@ -9,6 +10,7 @@ mod audit;
 mod binary;
 mod clock;
 mod daemon;
+mod disks;
 mod fleet;
 mod health;
 mod host;
@@ -17,6 +19,7 @@ mod operator;
 mod radio;
 mod stand_in;
 mod usage;
+mod volume;
 
 use std::{
     fs,
@@ -37,6 +40,7 @@ pub use self::{
     radio::Lag,
     stand_in::StandIn,
     usage::{RigFigures, Usage},
+    volume::{Volume, isolate},
 };
 use crate::{
     director::{Director, Fleet, Outcome},

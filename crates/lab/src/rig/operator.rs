@@ -47,8 +47,12 @@ impl<'a> Operator<'a> {
     }
 
     pub fn trust(&self) -> Result<Trust> {
-        let factory = RealDisk::new(self.root.join(FLEET).join("factory"));
-        Ok(Store::open(Arc::new(factory), Arc::new(Direct))?.1.trust)
+        Ok(Store::open(Arc::new(RealDisk::new(self.factory())), Arc::new(Direct))?.1.trust)
+    }
+
+    /// The fleet's own data folder, from which the stations' are made.
+    pub fn factory(&self) -> PathBuf {
+        self.root.join(FLEET).join("factory")
     }
 
     pub fn frame_key(&self) -> Result<FrameKey> {

@@ -1,13 +1,12 @@
 //! What happens in a scenario, and when.
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Boats, Point, Selector, Version};
-use crate::units::{Share, Size, Span};
+use crate::units::{Share, Shift, Size, Span};
 
 /// The contract's events that the lab cannot run yet.
-pub(super) const UNSUPPORTED_EVENTS: [&str; 9] =
-    ["power-cut", "snapshot", "restore", "wipe", "rot", "fill-disk", "free-disk", "skew", "hostile"];
+pub(super) const UNSUPPORTED_EVENTS: [&str; 1] = ["hostile"];
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Event {
@@ -51,6 +50,23 @@ pub enum Action {
     Start { boats: Boats },
     Pause { boats: Boats },
     Resume { boats: Boats },
+    PowerCut { boats: Boats },
+    Snapshot { boats: Boats },
+    Restore { boats: Boats },
+    Wipe { boats: Boats },
+    Rot { boats: Boats, what: Rot },
+    FillDisk { boats: Boats },
+    FreeDisk { boats: Boats },
+    Skew { boats: Boats, by: Shift },
+}
+
+/// Which part of a disk rots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Rot {
+    Chunks,
+    Running,
+    Records,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -88,6 +104,14 @@ impl Action {
             | Self::Move { boats, .. }
             | Self::Kill { boats }
             | Self::Start { boats }
+            | Self::PowerCut { boats }
+            | Self::Snapshot { boats }
+            | Self::Restore { boats }
+            | Self::Wipe { boats }
+            | Self::Rot { boats, .. }
+            | Self::FillDisk { boats }
+            | Self::FreeDisk { boats }
+            | Self::Skew { boats, .. }
             | Self::Pause { boats }
             | Self::Resume { boats } => Some(boats),
         }

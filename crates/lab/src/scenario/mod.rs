@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
-pub use event::{Action, Event, Publish, Trigger, When};
+pub use event::{Action, Event, Publish, Rot, Trigger, When};
 pub use file::Override;
 pub use selector::{Boats, Selector};
 

@@ -6,7 +6,7 @@ use driftnet_node::{Event, Frame, Ledger};
 use driftnet_release::Version;
 
 use super::{disk::MemoryDisk, world::World};
-use crate::history::Happening;
+use crate::{history::Happening, witness};
 
 pub(super) struct Audit {
     disk: Arc<MemoryDisk>,
@@ -24,27 +24,42 @@ impl Audit {
         world.codewords.check(frame, &*world.math).filter(|_| !std::mem::replace(&mut self.sent_bad, true))
     }
 
-    /// A finding, if the disk does not bear the event out.
-    pub fn event(&mut self, now: Duration, ledger: &Ledger, event: &Event) -> Option<Happening> {
-        match *event {
-            Event::Delivered { version } => {
-                let held = ledger.release(version).is_some_and(|release| self.disk.holds_delta(now, release));
-                (!held).then_some(Happening::FalseDelivery { version: version.0 })
-            }
+    /// The history's line for an event, and a finding if the disk does not bear it out.
+    pub fn event(
+        &mut self,
+        now: Duration,
+        ledger: &Ledger,
+        event: &Event,
+        world: &World,
+    ) -> [Option<Happening>; 2] {
+        let finding = match *event {
+            Event::Delivered { version } => match ledger.release(version) {
+                Some(release) if self.disk.holds_delta(now, release) => None,
+                // The boat cannot know yet. That is no lie, and no delivery either.
+                Some(release) if self.disk.has_rotten_delta(release) => return [None, None],
+                _ => Some(Happening::FalseDelivery { version: version.0 }),
+            },
             Event::Activated { version } => {
                 self.activated.insert(version);
                 self.fallbacks(now, ledger)
             }
             _ => None,
-        }
+        };
+        [witness::happening(event, &world.chart), finding]
+    }
+
+    /// The lab may have taken away the boat's note of what has loaded.
+    pub fn forget(&mut self) {
+        self.activated.clear();
     }
 
     /// `no_fallback`, unless the two newest versions that it activated and the factory version are each
-    /// whole on disk or rolled back.
+    /// whole on disk, rolled back, or rotted by the lab.
     pub fn fallbacks(&self, now: Duration, ledger: &Ledger) -> Option<Happening> {
         let needed: BTreeSet<_> = self.activated.iter().rev().take(2).chain([&Version::FACTORY]).collect();
-        let mut live = ledger.live().filter(|release| needed.contains(&release.version));
-        let kept = live.all(|release| self.disk.has_fallback(now, |found| found == release));
+        let (mut live, found) =
+            (ledger.live().filter(|release| needed.contains(&release.version)), self.disk.fallbacks(now));
+        let kept = live.all(|release| found.contains(release) || self.disk.has_rotten_model(now, release));
         (!kept).then_some(Happening::NoFallback)
     }
 }

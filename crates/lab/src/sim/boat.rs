@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    io,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -24,12 +25,12 @@ use super::{
     world::World,
 };
 use crate::{
+    director::Tamper,
     history::{Happening, Life},
-    scenario::{Scenario, Station},
+    scenario::{Rot, Scenario, Station},
     seed::{Dice, dice},
     sickness,
     units::Micros,
-    witness,
 };
 
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
@@ -51,7 +52,8 @@ pub(super) struct Boat {
     role: Role,
     now: Micros,
     clock: Clock,
-    disk: Arc<MemoryDisk>,
+    pub disk: Arc<MemoryDisk>,
+    snapshot: Option<MemoryDisk>,
     audit: Audit,
     daemon: Option<Box<Daemon>>,
     /// The node's deadline, and the true time at which its timer will fire.
@@ -81,6 +83,7 @@ impl Boat {
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             audit: Audit::new(disk.clone()),
             disk,
+            snapshot: None,
             daemon: None,
             timer: None,
             paused_at: None,
@@ -101,6 +104,22 @@ impl Boat {
             (Life::Down, Life::Awake) => self.start(world),
             (_, Life::Awake) => {}
         }
+    }
+
+    pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) -> io::Result<()> {
+        let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
+        if matches!(tamper, Tamper::Restore | Tamper::Wipe | Tamper::Rot(Rot::Records, _)) {
+            self.audit.forget();
+        }
+        match tamper {
+            Tamper::CutPower => self.disk.power_cut(now, self.seeds.random()),
+            Tamper::Snapshot => self.snapshot = Some(self.disk.snapshot(now)),
+            Tamper::Restore => self.disk.restore(self.snapshot.as_ref().expect("the director saw one taken")),
+            Tamper::Wipe => self.disk.restore(provisioned),
+            Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
+            Tamper::Rot(_, places) => places.iter().try_for_each(|(file, at)| self.disk.flip(file, *at))?,
+        }
+        Ok(())
     }
 
     pub fn hand_over(&mut self, errand: Errand) {
@@ -270,8 +289,8 @@ impl Boat {
     }
 
     fn witness(&mut self, event: &Event, daemon: &Daemon, world: &World) {
-        let finding = self.audit.event(self.disk_time(), daemon.node.ledger(), event);
-        self.note(witness::happening(event, &world.chart).into_iter().chain(finding));
+        let lines = self.audit.event(self.disk_time(), daemon.node.ledger(), event, world);
+        self.note(lines.into_iter().flatten());
     }
 
     fn note(&mut self, events: impl IntoIterator<Item = Happening>) {

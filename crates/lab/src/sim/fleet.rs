@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use driftnet_node::shore::{Order, Picks, Plan, Staging};
 use driftnet_release::{Part, Version, Watch};
-use driftnet_store::Store;
+use driftnet_store::{Disk, Store};
 use rayon::prelude::*;
 
 use super::{
@@ -16,7 +16,7 @@ use super::{
     world::World,
 };
 use crate::{
-    director::Fleet,
+    director::{Fleet, Tamper},
     history::{Happening, Life},
     model::Model,
     radio::{Arrival, Medium, Radio},
@@ -35,6 +35,8 @@ pub(super) struct SimFleet {
     radio: Radio<Arc<Packet>>,
     world: World,
     operator: Operator,
+    /// What every disk holds at first, and after a wipe.
+    provisioned: Arc<MemoryDisk>,
     boats: Vec<Boat>,
     /// In step with `boats`, but apart, since the radio writes to them millions of times a second.
     inboxes: Vec<Vec<Incoming>>,
@@ -49,8 +51,10 @@ impl SimFleet {
         let operator = Operator::new(scenario, factory, &*world.math)?;
         let files = operator.model(Version::FACTORY);
         world.add_model(operator.trust().factory(), files, factory.hash())?;
-        let disk = MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0);
-        Store::provision(&disk, operator.trust(), files)?;
+        let disk = Arc::new(MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0));
+        Store::provision(&*disk, operator.trust(), files)?;
+        // This reserves the room for records, as `new-fleet` does.
+        Store::open(disk.clone(), world.math.clone())?;
 
         let stations = scenario.chart.stations();
         let boats = stations.clone().into_par_iter().map(|station| {
@@ -66,6 +70,7 @@ impl SimFleet {
             inboxes: stations.clone().map(|_| Vec::new()).collect(),
             due: vec![0; stations.len()],
             sent: Vec::new(),
+            provisioned: disk,
             world,
             operator,
         })
@@ -186,6 +191,14 @@ impl Fleet for SimFleet {
         let now = self.now;
         let (boat, world) = self.disturb(station);
         boat.set_life(now, from, to, world);
+    }
+
+    fn disk(&self, station: Station) -> Arc<dyn Disk> {
+        self.boats[station].disk.clone()
+    }
+
+    fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()> {
+        Ok(self.boats[station].tamper(self.now, tamper, &self.provisioned)?)
     }
 
     fn holds(&mut self, station: Station, version: u32) -> f64 {

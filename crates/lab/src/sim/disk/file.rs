@@ -11,6 +11,8 @@ use crate::seed::Dice;
 pub(super) struct File {
     pub sealed: bool,
     pub executable: bool,
+    /// The lab has flipped a byte of it.
+    pub rotten: bool,
     extents: Extents,
     unsynced: Option<Box<Unsynced>>,
 }
@@ -43,6 +45,7 @@ impl File {
 
     /// Rot: no write, so nothing to sync, and no respect for permissions.
     pub fn flip(&mut self, offset: u64) {
+        self.rotten = true;
         self.extents.flip(offset);
         if let Some(unsynced) = &mut self.unsynced {
             unsynced.before.flip(offset);

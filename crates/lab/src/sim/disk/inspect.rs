@@ -6,6 +6,7 @@ use driftnet_release::{Hash, Index, Math, Part, Release};
 use driftnet_store::{Disk, Mark, ModelFiles, Store, chunk_file, version_folder};
 
 use super::MemoryDisk;
+use crate::model::MODEL_FILE;
 
 impl MemoryDisk {
     /// The hash of the index of whatever model is in `folder`, which is how a manifest names a model.
@@ -24,14 +25,29 @@ impl MemoryDisk {
         })
     }
 
-    /// Whether a power cut at `now` would leave a whole version that has loaded and is `allowed`.
-    pub fn has_fallback(&self, now: Duration, allowed: impl Fn(&Release) -> bool) -> bool {
+    /// Whether the lab has rotted a chunk of the delta, and the boat has not yet replaced it.
+    pub fn has_rotten_delta(&self, release: &Release) -> bool {
+        let mut chunks = 0..release.layout(Part::Delta).chunks();
+        chunks.any(|number| self.is_rotten(&chunk_file(release, Part::Delta, number)))
+    }
+
+    /// Whether a power cut at `now` would leave the model as the lab rotted it, or it is so at present.
+    pub fn has_rotten_model(&self, now: Duration, release: &Release) -> bool {
+        let file = version_folder(release).join(MODEL_FILE);
+        self.is_rotten(&file) || self.synced(now).is_rotten(&file)
+    }
+
+    fn is_rotten(&self, file: &Path) -> bool {
+        self.state().live.file(file).is_ok_and(|file| file.rotten)
+    }
+
+    /// The versions that have loaded, and that a power cut at `now` would leave whole.
+    pub fn fallbacks(&self, now: Duration) -> Vec<Release> {
         let synced = Arc::new(self.synced(now));
-        let Ok((_, contents)) = Store::open(synced.clone(), self.math.clone()) else { return false };
-        let whole = |release| synced.model_hash(&version_folder(release)) == Some(release.model.index);
-        contents
-            .marks
-            .iter()
-            .any(|(release, mark)| *mark == Mark::Loaded && allowed(release) && whole(release))
+        let Ok((_, contents)) = Store::open(synced.clone(), self.math.clone()) else { return Vec::new() };
+        let whole =
+            |release: &Release| synced.model_hash(&version_folder(release)) == Some(release.model.index);
+        let loaded = contents.marks.into_iter().filter(|(_, mark)| *mark == Mark::Loaded);
+        loaded.map(|(release, _)| release).filter(whole).collect()
     }
 }

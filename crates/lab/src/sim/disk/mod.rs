@@ -97,6 +97,17 @@ impl MemoryDisk {
         self.with_state(State::new(tree))
     }
 
+    /// A separate disk with what a reader would find at `now`.
+    pub fn snapshot(&self, now: Duration) -> Self {
+        self.with_state(State::new(self.state().at(now)))
+    }
+
+    /// Puts a copy of `other` in place of everything here. A full disk stays full.
+    pub fn restore(&self, other: &Self) {
+        let mut state = self.state();
+        *state = State { full: state.full, ..other.state().clone() };
+    }
+
     /// While it is full, whatever needs an inode or makes a file longer fails.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;

@@ -1,0 +1,139 @@
+//! The events that befall a station's disk.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, ensure};
+use driftnet_store::{CHUNKS, Disk, Kind, RECORDS, VERSIONS};
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::{Director, Fleet};
+use crate::{
+    history::{Happening, Life},
+    model::MODEL_FILE,
+    scenario::{Rot, Station, Version},
+    seed::{Dice, dice},
+    units::Micros,
+};
+
+/// Bytes that one `rot` flips: in the running model, or each in another chunk, or in the records.
+const FLIPS: usize = 2;
+
+/// What a fleet does to a disk. For the first three, the station is down.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Tamper {
+    /// Lose or tear what is not synced.
+    CutPower,
+    Restore,
+    Wipe,
+    Snapshot,
+    Fill,
+    Free,
+    /// Flip a byte at each of these places.
+    Rot(Rot, Vec<Place>),
+}
+
+/// A file in the data folder, and an offset in it.
+type Place = (PathBuf, u64);
+
+impl Director<'_> {
+    /// Does it to one station, which is stopped first and started afterwards if `event` says so.
+    pub(super) fn tamper(
+        &mut self,
+        now: Micros,
+        station: Station,
+        (tamper, event): (Tamper, Happening),
+        fleet: &mut impl Fleet,
+    ) -> Result<()> {
+        let (state, name) = (&self.knowledge.stations[station], self.scenario.chart.name(station));
+        ensure!(tamper != Tamper::Restore || state.has_snapshot, "{name} has no snapshot to restore");
+        fleet.can(&tamper)?;
+        let (life, stops) = (state.life, event.stops());
+        if stops && life.is_up() {
+            fleet.set_life(station, life, Life::Down);
+        }
+        // Before it, since a daemon that is running may notice at once.
+        let began = fleet.now(now);
+        let outcome = fleet.tamper(station, tamper);
+        let restarts = stops && life.after(&event).is_up();
+        self.record(if stops { fleet.now(now) } else { began }, station, event);
+        if restarts {
+            fleet.set_life(station, Life::Down, Life::Awake);
+        }
+        outcome
+    }
+
+    pub(super) fn rot(
+        &mut self,
+        now: Micros,
+        stations: &[Station],
+        what: Rot,
+        fleet: &mut impl Fleet,
+    ) -> Result<()> {
+        stations.iter().try_for_each(|&station| {
+            let aim = self.aim(station, what, fleet);
+            self.tamper(now, station, aim, fleet)
+        })
+    }
+
+    /// Chooses the bytes that rot.
+    fn aim(&mut self, station: Station, what: Rot, fleet: &impl Fleet) -> (Tamper, Happening) {
+        let (disk, dice) = (fleet.disk(station), &mut dice(self.dice.random(), "rot", 0));
+        let in_folder = |folder: &str| {
+            let names = disk.list(Path::new(folder)).unwrap_or_default().into_iter();
+            let names = names.filter(|name| !name.ends_with(".draft"));
+            names.map(|name| Path::new(folder).join(name)).collect::<Vec<_>>()
+        };
+        let places = match what {
+            Rot::Records => in_records(&*disk, dice),
+            Rot::Chunks => {
+                let (deltas, others): (Vec<_>, Vec<_>) = in_folder(CHUNKS).into_iter().partition(is_delta);
+                let files: Vec<_> = deltas.sample(dice, FLIPS).chain(others.choose(dice)).collect();
+                files.into_iter().filter_map(|file| anywhere(&*disk, file, dice)).collect()
+            }
+            Rot::Running => {
+                let running = Some(self.knowledge.stations[station].last_ran());
+                let folders = in_folder(VERSIONS).into_iter().filter(|path| path.extension().is_none());
+                let models =
+                    folders.filter(|path| version_of(path) == running).map(|path| path.join(MODEL_FILE));
+                let models = models.flat_map(|model| vec![model; FLIPS]);
+                models.filter_map(|model| anywhere(&*disk, &model, dice)).collect()
+            }
+        };
+        let hit = places.iter().map(|(file, _)| file).filter(|file| what == Rot::Running || is_delta(file));
+        let versions = hit.filter_map(|file| version_of(file)).collect::<BTreeSet<_>>().into_iter().collect();
+        (Tamper::Rot(what, places), Happening::Rot { what, versions })
+    }
+}
+
+fn is_delta(file: &impl AsRef<Path>) -> bool {
+    file.as_ref().to_string_lossy().contains(".delta.")
+}
+
+/// Names in `chunks/` and `versions/` begin with it.
+fn version_of(path: &Path) -> Option<Version> {
+    path.iter().nth(1)?.to_str()?.split_once('-')?.0.parse().ok()
+}
+
+fn len(disk: &dyn Disk, file: &Path) -> Option<u64> {
+    match disk.kind(file) {
+        Ok(Kind::File { len, .. }) if len > 0 => Some(len),
+        _ => None,
+    }
+}
+
+fn anywhere(disk: &dyn Disk, file: &Path, dice: &mut Dice) -> Option<Place> {
+    Some((file.to_owned(), dice.random_range(0..len(disk, file)?)))
+}
+
+/// The logs are mostly padding, so this aims at bytes in use. The first flip hits both copies of one entry.
+fn in_records(disk: &dyn Disk, dice: &mut Dice) -> Vec<Place> {
+    let [first, second] = RECORDS.map(PathBuf::from);
+    let bytes = len(disk, &first).and_then(|len| disk.read(&first, 0..len).ok()).unwrap_or_default();
+    let used: Vec<u64> = (0..).zip(&bytes).filter(|(_, byte)| **byte != 0).map(|(at, _)| at).collect();
+    let offsets: Vec<u64> = used.sample(dice, FLIPS).copied().collect();
+    let twin = offsets.first().map(|&at| (second, at));
+    offsets.into_iter().map(|at| (first.clone(), at)).chain(twin).collect()
+}

@@ -1,0 +1,128 @@
+//! Does to the stations' data folders what the scenario says.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File, Permissions},
+    io,
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Result, bail};
+
+use super::{
+    host,
+    operator::Operator,
+    volume::{self, FILLER, Volume},
+};
+use crate::{
+    director::Tamper,
+    scenario::{Scenario, Station},
+};
+
+pub struct Disks {
+    data: Vec<PathBuf>,
+    /// A data folder as it was provisioned.
+    provisioned: PathBuf,
+    /// For every station if the scenario needs them, or else why there are none.
+    volumes: Result<BTreeMap<Station, Volume>>,
+}
+
+impl Disks {
+    /// Call before any thread that reads the data folders is started.
+    pub fn new(scenario: &Scenario, operator: &Operator) -> Self {
+        let data: Vec<_> = scenario.chart.stations().map(|station| operator.data(station)).collect();
+        let provisioned = operator.factory();
+        let mount = |(station, folder): (Station, &PathBuf)| {
+            let volume = Volume::new(folder, host::volume_size(scenario))?;
+            replace(folder, &provisioned)?;
+            Ok((station, volume))
+        };
+        let volumes = if host::needs_volumes(scenario) {
+            volume::isolate().and_then(|()| data.iter().enumerate().map(mount).collect())
+        } else {
+            Ok(BTreeMap::new())
+        };
+        Self { data, provisioned, volumes }
+    }
+
+    pub fn can(&self, tamper: &Tamper) -> Result<()> {
+        if let (Tamper::CutPower | Tamper::Fill | Tamper::Free, Err(error)) = (tamper, &self.volumes) {
+            bail!(
+                "in `rig`, power cuts and full disks need root, loop devices and mkfs.ext4 ({error:#}); \
+                 run it as root, or use `sim`"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn tamper(&self, station: Station, tamper: Tamper) -> Result<()> {
+        let (data, snapshot) = (&self.data[station], self.data[station].with_file_name("snapshot"));
+        let volume = self.volumes.as_ref().ok().and_then(|volumes| volumes.get(&station));
+        let put_back = |copy: &Path| {
+            let full = volume.filter(|volume| volume.is_full());
+            full.map_or(Ok(()), Volume::free)?;
+            replace(data, copy)?;
+            full.map_or(Ok(()), Volume::fill)
+        };
+        match tamper {
+            Tamper::CutPower => volume.map_or(Ok(()), Volume::cut_power),
+            Tamper::Fill => volume.map_or(Ok(()), Volume::fill),
+            Tamper::Free => volume.map_or(Ok(()), Volume::free),
+            Tamper::Snapshot => Ok(replace(&snapshot, data)?),
+            Tamper::Restore => put_back(&snapshot),
+            Tamper::Wipe => put_back(&self.provisioned),
+            Tamper::Rot(_, places) => {
+                Ok(places.iter().try_for_each(|(file, at)| flip(&data.join(file), *at))?)
+            }
+        }
+    }
+}
+
+/// Makes `folder` a synced copy of `original`. Read-only files are shared where they can be.
+fn replace(folder: &Path, original: &Path) -> io::Result<()> {
+    fs::create_dir_all(folder)?;
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(entry.path())
+        } else {
+            fs::remove_file(entry.path())
+        }?;
+    }
+    for entry in fs::read_dir(original)? {
+        let entry = entry?;
+        let (about, from, to) = (entry.metadata()?, entry.path(), folder.join(entry.file_name()));
+        if about.is_dir() {
+            replace(&to, &from)?;
+        } else if about.is_symlink() {
+            symlink(fs::read_link(from)?, to)?;
+        } else if about.is_file() && entry.file_name() != FILLER {
+            let shared = about.permissions().readonly() && fs::hard_link(&from, &to).is_ok();
+            if !shared {
+                fs::copy(from, &to)?;
+                File::open(to)?.sync_all()?;
+            }
+        }
+    }
+    File::open(folder)?.sync_all()
+}
+
+/// A file that is shared is first replaced by a copy. One that the daemon has just removed is left at that.
+fn flip(path: &Path, offset: u64) -> io::Result<()> {
+    let flip = || {
+        let about = fs::metadata(path)?;
+        if about.nlink() > 1 {
+            let own = path.with_extension("draft");
+            fs::copy(path, &own)?;
+            fs::rename(own, path)?;
+        }
+        fs::set_permissions(path, Permissions::from_mode(about.mode() | 0o200))?;
+        let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+        file.set_permissions(about.permissions())?;
+        file.read_exact_at(&mut byte, offset)?;
+        file.write_all_at(&[!byte[0]], offset)?;
+        file.sync_all()
+    };
+    flip().or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
