@@ -87,6 +87,9 @@ fn an_address_that_is_reused_is_not_mistaken_for_its_earlier_bytes() {
         assert_eq!(math.hash(&pieces[0]), Direct.hash(&pieces[0]));
         assert_eq!(math.hash(&pieces[1]), Direct.hash(&pieces[1]));
         assert_eq!(math.join(&pieces), Direct.join(&pieces));
+        for (width, base) in [(Width::Two, &kept), (Width::Four, &kept), (Width::Four, &pieces[1])] {
+            assert_eq!(math.weave(width, &kept, Some(base)), Direct.weave(width, &kept, Some(base)));
+        }
         if seed % 3 == 0 {
             assert_eq!(math.keep(&pieces[1]), pieces[1]);
         }

@@ -5,12 +5,14 @@
 //! follow them, and check each block against the index.
 
 mod matcher;
+mod numbers;
 mod pack;
 mod patch;
 mod recipe;
 
 use serde::{Deserialize, Serialize};
 
+pub use numbers::Hint;
 pub use pack::{Packed, pack};
 pub use patch::Patch;
 

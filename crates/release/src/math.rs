@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{BLOCK_SIZE, Code, Hash, Symbol};
+use crate::{BLOCK_SIZE, Code, Hash, Symbol, Width};
 
 /// Each answer depends only on the arguments, so an implementation may remember answers. That is what lets
 /// one process simulate a thousand boats on real bytes.
@@ -33,6 +33,11 @@ pub trait Math: Send + Sync {
             [only] => only.clone(),
             _ => pieces.concat().into(),
         }
+    }
+
+    /// The numbers whose byte planes these are. With `base`, which is as long, they are differences from it.
+    fn weave(&self, width: Width, planes: &Bytes, base: Option<&Bytes>) -> Bytes {
+        width.weave(planes, base.map(|base| &base[..])).into()
     }
 
     /// Undoes zstd. `None` if the bytes are malformed, or would make more than a block.

@@ -17,8 +17,12 @@ fn apply(base: &MemoryModel, new: &Published) -> Option<Vec<Option<Bytes>>> {
 
 /// Checks the round trip, and returns the delta's length.
 fn delta_len(base: MemoryModel, new: MemoryModel) -> usize {
+    hinted_len(base, new, &[])
+}
+
+fn hinted_len(base: MemoryModel, new: MemoryModel, hints: &[Hint]) -> usize {
     let fleet = Fleet::new(base);
-    let new = fleet.publish(&fleet.factory, new);
+    let new = fleet.publish_with(&fleet.factory, new, hints);
     let made = apply(&fleet.factory.model, &new).unwrap();
     assert!(made.into_iter().eq(new.model.blocks.iter().cloned().map(Some)));
     new.release.layout(Part::Delta).len as usize
@@ -59,11 +63,40 @@ fn new_bytes_are_compressed_where_that_helps() {
     assert!(delta_len(one_file(b"x"), one_file(&b"kestrel ".repeat(300_000))) < 1000);
 }
 
+const WIDTHS: [(Width, usize); 4] = [(Width::One, 1), (Width::Two, 2), (Width::Four, 4), (Width::Eight, 8)];
+
+/// Each number of `size` bytes moves by -2 to 1, with carries and wrapping.
+fn nudged(numbers: &[u8], size: usize) -> Vec<u8> {
+    let nudge = |(number, by): (&[u8], u8)| {
+        let number = number.iter().rev().fold(0, |number, byte| number << 8 | u64::from(*byte));
+        number.wrapping_add_signed(i64::from(by % 4) - 2).to_le_bytes().into_iter().take(size)
+    };
+    numbers.chunks(size).zip(noise(9, numbers.len())).flat_map(nudge).collect()
+}
+
+#[test]
+fn a_tuned_tensor_costs_only_the_bits_that_moved_wherever_it_lies() {
+    let old = noise(1, 2_400_000);
+    for (width, size) in WIDTHS {
+        let (base, new) = ([&b"ab"[..], &old].concat(), [&b"abcde"[..], &nudged(&old, size)].concat());
+        let hint = Hint { range: 5..new.len() as u64, width, origin: Some(2) };
+        let two_bits_each = old.len() / size / 4;
+        let len = hinted_len(one_file(&base), one_file(&new), &[hint]);
+        assert!(len < two_bits_each + two_bits_each / 4, "{width:?}: {len}");
+    }
+}
+
 #[test]
 fn a_base_that_is_not_the_release_is_refused() {
     let fleet = Fleet::new(one_file(b"first"));
-    let packed =
-        pack(&fleet.factory.release, &one_file(b"rotten"), &one_file(b"new"), |_| unreachable!(), |_, _| {});
+    let packed = pack(
+        &fleet.factory.release,
+        &one_file(b"rotten"),
+        &one_file(b"new"),
+        &[],
+        |_| unreachable!(),
+        |_, _| {},
+    );
     assert!(matches!(packed, Err(ModelError::WrongBase)));
 }
 
@@ -92,8 +125,11 @@ fn resigned(fleet: &Fleet, honest: &Published, bytes: Vec<u8>) -> Published {
 fn a_malformed_delta_gives_the_right_block_or_none() {
     let base = noise(1, 20_000);
     let fleet = Fleet::new(one_file(&base));
-    for literals in [noise(2, 50), vec![7; 500]] {
-        let honest = fleet.publish(&fleet.factory, model(&[("a", &base[9000..]), ("b", &literals)]));
+    for literals in [noise(2, 50), vec![7; 500], nudged(&base[..400], 4)] {
+        let hint =
+            Hint { range: 11_000..11_000 + literals.len() as u64, width: Width::Four, origin: Some(0) };
+        let honest =
+            fleet.publish_with(&fleet.factory, model(&[("a", &base[9000..]), ("b", &literals)]), &[hint]);
         let bytes = &honest.chunks[0].bytes;
         for at in 1..bytes.len() {
             let with = |patch: &[u8]| [&bytes[..at - 1], patch, &bytes[at..]].concat();
@@ -123,6 +159,25 @@ proptest! {
         let new: Vec<u8> = new.collect();
         let (first, second) = new.split_at(pieces[0].1 % new.len());
         delta_len(one_file(&base), model(&[("a", first), ("b/c", second)]));
+    }
+
+    #[test]
+    fn any_hints_give_the_exact_model_and_never_a_larger_delta(
+        tensors in prop::collection::vec((0..4usize, 0..4u8, prop_oneof![0..40usize, 0..400_000usize]), 1..8),
+    ) {
+        let (base, mut new, mut hints) = (noise(1, 500_000), vec![0], Vec::new());
+        for (width, change, len) in tensors {
+            let ((width, size), start) = (WIDTHS[width], new.len() as u64);
+            new.extend(match change {
+                0 => base[..len].to_vec(),
+                1 => noise(2, len).iter().map(|byte| byte % 4).collect(),
+                _ => nudged(&base[..len], size),
+            });
+            let origin = [Some(0), None, Some(0), Some(77)][usize::from(change)];
+            hints.push(Hint { range: start..new.len() as u64, width, origin });
+        }
+        let plain = delta_len(one_file(&base), one_file(&new));
+        prop_assert!(hinted_len(one_file(&base), one_file(&new), &hints) <= plain);
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod amend;
 mod carry;
 mod enrol;
 mod fleet;
+mod forecast;
 mod publish;
 mod rollout;
 mod stage;

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use clap::Args;
+use clap::{ArgGroup, Args};
 use driftnet_node::{Ledger, shore};
 use driftnet_release::{BoatId, Manifest, Release, Version, pack};
 use driftnet_store::{ModelFiles, version_folder};
@@ -18,15 +18,17 @@ use serde::Serialize;
 use super::{
     Format, Station,
     carry::{self, Destination},
+    forecast::Forecast,
     open_model,
 };
-use crate::{ParcelWriter, control::Client, identity, report::Size};
+use crate::{ParcelWriter, control::Client, identity};
 
 /// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
 const BUILD_PATIENCE: Duration = Duration::from_secs(600);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("unsent").args(["out", "dry_run"]))]
 pub struct Publish {
     /// The model: a file or a folder
     model: PathBuf,
@@ -37,10 +39,13 @@ pub struct Publish {
     #[arg(long, value_name = "VERSION")]
     base: Option<u32>,
     /// The fleet's release.key
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
+    key: Option<PathBuf>,
+    /// Show the delta's size and how long it would take to deliver, and sign nothing
+    #[arg(long)]
+    dry_run: bool,
     /// Sign with no station, going by this `driftnet export`. --config is then read only for its radio
-    #[arg(long, value_name = "FILE", requires_all = ["base_model", "out"])]
+    #[arg(long, value_name = "FILE", requires = "base_model", requires = "unsent")]
     records: Option<PathBuf>,
     /// Your own copy of the base version's model [default: the station's]
     #[arg(long, value_name = "PATH")]
@@ -58,7 +63,8 @@ impl Publish {
         let config = self.station.config()?;
         let station = Client::new(&config);
         let ledger = self.ledger(&station)?;
-        let key = identity::read_key(&self.key, &ledger.trust().keys().release)?;
+        let key = self.key.as_ref().filter(|_| !self.dry_run);
+        let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
         let base = shore::base_for(&ledger, version, self.base.map(Version))?;
         let model = open_model(&self.model)?;
@@ -67,15 +73,16 @@ impl Publish {
             Some(path) => open_model(path)?,
             None => wait_for_build(&station, &config.data, base)?,
         };
+        let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model);
+        unparsed.iter().for_each(|file| eprintln!("Warning: {file}."));
         let radio = config.radio.nominal();
-        let packed = pack(base, &base_model, &model, |len| radio.cut(len), |_, _| ())
+        let packed = pack(base, &base_model, &model, &hints, |len| radio.cut(len), |_, _| ())
             .with_context(|| format!("cannot make a delta from version {}", base.version))?;
-        let published = Published {
-            version,
-            base: base.version,
-            delta_bytes: packed.delta.len,
-            chunks: packed.chunks.len(),
-        };
+        let forecast = Forecast::new(version, base.version, &packed.delta, radio);
+        forecast.warn_if_slow();
+        let Some(key) = key else { return self.format.print(&forecast) };
+        eprintln!("{forecast}");
+
         let manifest = Manifest {
             version,
             epoch: ledger.trust().epoch(),
@@ -87,7 +94,7 @@ impl Publish {
         let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
         parcel.delta(&record, packed.chunks.into_iter().map(Ok))?;
         self.destination.deliver(&parcel.finish()?, &station)?;
-        self.format.print(&published)
+        self.format.print(&Published(forecast))
     }
 
     fn ledger(&self, station: &Client) -> Result<Ledger> {
@@ -117,17 +124,11 @@ fn wait_for_build(station: &Client, data: &Path, base: &Release) -> Result<Model
 }
 
 #[derive(Serialize)]
-struct Published {
-    version: Version,
-    base: Version,
-    delta_bytes: u64,
-    chunks: usize,
-}
+struct Published(Forecast);
 
 impl fmt::Display for Published {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { version, base, delta_bytes, .. } = *self;
-        writeln!(f, "Signed version {version}, as a delta of {} from version {base}.", Size(delta_bytes))?;
-        write!(f, "No boat runs it until `driftnet stage {version} --percent N`.")
+        let version = self.0.version;
+        write!(f, "Signed version {version}. No boat runs it until `driftnet rollout {version}`.")
     }
 }

@@ -137,9 +137,18 @@ impl Harbour {
 
     /// Returns stdout.
     pub fn ok(&self, line: &str) -> String {
+        String::from_utf8(self.succeed(line).stdout).unwrap()
+    }
+
+    /// Returns stderr.
+    pub fn warnings(&self, line: &str) -> String {
+        String::from_utf8(self.succeed(line).stderr).unwrap()
+    }
+
+    fn succeed(&self, line: &str) -> Output {
         let output = self.run(line);
         assert!(output.status.success(), "`{line}` failed: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
+        output
     }
 
     pub fn refused(&self, line: &str, hints: &[&str]) {

@@ -6,6 +6,7 @@ mod a_hold_delays_activation;
 mod bad_input_loses_nothing;
 mod detector_takes_part;
 mod keys_change_at_sea;
+mod publishing_tells_the_cost_first;
 mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;
 mod releases_travel_by_hand;

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Blend, Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, xor_into};
+use driftnet_release::{Blend, Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, Width, xor_into};
 
 /// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
 const CODEWORD_BUDGET: usize = 1 << 30;
@@ -34,6 +34,7 @@ struct Memory {
     hashes: HashMap<Place, Hash>,
     joins: HashMap<Vec<Place>, Bytes>,
     decompressed: HashMap<Place, Bytes>,
+    woven: HashMap<(Width, Place, Option<Place>), Bytes>,
     codewords: HashMap<(Code, Hash), Codeword>,
     codeword_bytes: usize,
 }
@@ -169,6 +170,20 @@ impl Math for SharedMath {
         let joined = self.keep(&joined);
         self.learn().joins.insert(places, joined.clone());
         joined
+    }
+
+    fn weave(&self, width: Width, planes: &Bytes, base: Option<&Bytes>) -> Bytes {
+        let inputs = (width, place(planes), base.map(place));
+        if let Some(numbers) = self.recall().woven.get(&inputs) {
+            return numbers.clone();
+        }
+        let numbers = Direct.weave(width, planes, base);
+        if !base.into_iter().chain([planes]).all(|input| self.recall().keeps(place(input))) {
+            return numbers;
+        }
+        let numbers = self.keep(&numbers);
+        self.learn().woven.insert(inputs, numbers.clone());
+        numbers
     }
 
     fn decompress(&self, bytes: &Bytes) -> Option<Bytes> {

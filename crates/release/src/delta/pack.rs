@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Changed, FORMAT, Head, matcher::Matcher, recipe};
+use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe};
 use crate::{
     Chunk, Cut, Delta, Hash, Index, Model, ModelError, ModelSource, Release, Verified, block_range,
     index::block_count,
@@ -18,11 +18,13 @@ pub struct Packed {
 
 /// The delta that makes `new` from the release `base`, whose bytes are `base_model`.
 ///
-/// `cut` is told the delta's length. `progress` is told the bytes read so far, and how many there are.
+/// `hints` are in order of place, and do not overlap. `cut` is told the delta's length.
+/// `progress` is told the bytes read so far, and how many there are.
 pub fn pack(
     base: &Release,
     base_model: &dyn ModelSource,
     new: &dyn ModelSource,
+    hints: &[Hint],
     cut: impl FnOnce(u64) -> Cut,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Packed, ModelError> {
@@ -43,7 +45,8 @@ pub fn pack(
         if base_index.blocks().get(usize::from(number)) == Some(&hash) {
             head.blocks.push(None);
         } else {
-            let recipe = recipe::write(&block, &matcher.steps(range.start, &block)?);
+            let plain = matcher.steps(range.start, &block)?;
+            let recipe = best_recipe(range.start, &block, &plain, hints, base_model)?;
             head.blocks.push(Some(Changed { hash, recipe_len: recipe.len() as u32 }));
             recipes.extend(recipe);
         }

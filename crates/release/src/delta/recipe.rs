@@ -1,11 +1,14 @@
 //! How to make one block: steps that copy from the base or take the next literals, then the literals.
 
-use std::ops::Range;
+use std::{
+    io::{self, Write},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BLOCK_SIZE, Math};
+use crate::{BLOCK_SIZE, Math, ModelSource, Width};
 
 /// A block of literals, with room for steps, each of which saves more than it costs.
 pub(super) const MAX_RECIPE_SIZE: u32 = BLOCK_SIZE as u32 + 1024;
@@ -13,11 +16,35 @@ pub(super) const MAX_RECIPE_SIZE: u32 = BLOCK_SIZE as u32 + 1024;
 /// See journal/06-deltas.md for what other levels cost and save.
 const ZSTD_LEVEL: i32 = 9;
 
-/// New kinds of step go at the end. A boat that does not know one fetches that block whole.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// A plane of this many bytes pays for an entropy table of its own. See journal/28-tensors.md.
+const MIN_PLANE_APART: usize = 64;
+
+/// Statistics drift along a plane, so it gets a new table this often. The same journal has the figures.
+const TABLE_EVERY: usize = 8192;
+
+/// Each makes `len` bytes. New kinds go at the end: a boat that does not know one fetches that block whole.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Step {
-    Literal { len: u32 },
-    Copy { from: u64, len: u32 },
+    Literal {
+        len: u32,
+    },
+    Copy {
+        from: u64,
+        len: u32,
+    },
+    /// The next literals are the planes of numbers, or of their differences from those at `from` in the base.
+    Numbers {
+        from: Option<u64>,
+        len: u32,
+        width: Width,
+    },
+}
+
+impl Step {
+    pub fn len(self) -> usize {
+        let (Self::Literal { len } | Self::Copy { len, .. } | Self::Numbers { len, .. }) = self;
+        len as usize
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -27,21 +54,45 @@ enum Literals {
 }
 
 /// The recipe that makes `block` by `steps`.
-pub(super) fn write(block: &[u8], steps: &[Step]) -> Vec<u8> {
-    let (mut raw, mut rest) = (Vec::new(), block);
+pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io::Result<Vec<u8>> {
+    let (mut raw, mut breaks, mut rest) = (Vec::new(), Vec::new(), block);
     for step in steps {
-        let (Step::Literal { len } | Step::Copy { len, .. }) = step;
-        let bytes = rest.split_off(..*len as usize).expect("the steps cover the block");
-        if let Step::Literal { .. } = step {
-            raw.extend_from_slice(bytes);
+        let bytes = rest.split_off(..step.len()).expect("the steps cover the block");
+        match *step {
+            Step::Literal { .. } => raw.extend_from_slice(bytes),
+            Step::Copy { .. } => {}
+            Step::Numbers { from, len, width } => {
+                let plane_len = bytes.len() / width.bytes();
+                if plane_len >= MIN_PLANE_APART {
+                    breaks.extend((raw.len()..=raw.len() + bytes.len()).step_by(plane_len));
+                }
+                let old = from.map(|from| base.read(from..from + u64::from(len))).transpose()?;
+                raw.extend(width.split(bytes, old.as_deref()));
+            }
         }
     }
-    let squeezed = zstd::bulk::compress(&raw, ZSTD_LEVEL).expect("zstd sizes its own buffer");
+    let squeezed = compress(&raw, &breaks)?;
     let (kind, literals) =
         if squeezed.len() < raw.len() { (Literals::Zstd, squeezed) } else { (Literals::Raw, raw) };
     let mut recipe = postcard::to_stdvec(&(steps, kind)).expect("a Vec always has room");
     recipe.extend(literals);
-    recipe
+    Ok(recipe)
+}
+
+/// At each break, and often between them, zstd is flushed, which lets it begin a new entropy table.
+fn compress(raw: &[u8], breaks: &[usize]) -> io::Result<Vec<u8>> {
+    let mut encoder = zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?;
+    encoder.set_pledged_src_size(Some(raw.len() as u64))?;
+    let mut start = 0;
+    for &end in breaks {
+        for run in raw[start..end].chunks(TABLE_EVERY) {
+            encoder.write_all(run)?;
+            encoder.flush()?;
+        }
+        start = end;
+    }
+    encoder.write_all(&raw[start..])?;
+    encoder.finish()
 }
 
 /// `None` if the recipe is malformed, or `base` cannot give a range. Never makes more than a block.
@@ -55,14 +106,19 @@ pub(super) fn follow(
         Literals::Raw => recipe.slice_ref(rest),
         Literals::Zstd => math.decompress(&recipe.slice_ref(rest))?,
     };
+    let mut take = |len| (len <= literals.len()).then(|| literals.split_to(len));
+    let copy = |from: u64, len| base(from..from.checked_add(len as u64)?).filter(|old| old.len() == len);
     let mut room = BLOCK_SIZE;
     let pieces = steps.into_iter().map(|step| {
-        let (Step::Literal { len } | Step::Copy { len, .. }) = step;
-        let len = len as usize;
+        let len = step.len();
         room = room.checked_sub(len)?;
         match step {
-            Step::Literal { .. } => (len <= literals.len()).then(|| literals.split_to(len)),
-            Step::Copy { from, .. } => base(from..from.checked_add(len as u64)?),
+            Step::Literal { .. } => take(len),
+            Step::Copy { from, .. } => copy(from, len),
+            Step::Numbers { from: None, width, .. } => Some(math.weave(width, &take(len)?, None)),
+            Step::Numbers { from: Some(from), width, .. } => {
+                Some(math.weave(width, &take(len)?, Some(&copy(from, len)?)))
+            }
         }
     });
     Some(math.join(&pieces.collect::<Option<Vec<_>>>()?))

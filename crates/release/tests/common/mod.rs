@@ -43,9 +43,13 @@ impl Fleet {
 
     /// The version after `base`.
     pub fn publish(&self, base: &Published, model: MemoryModel) -> Published {
+        self.publish_with(base, model, &[])
+    }
+
+    pub fn publish_with(&self, base: &Published, model: MemoryModel, hints: &[Hint]) -> Published {
         let cut = |_| Cut { chunk_size: 64_000, expansion: 2 };
         let Packed { model: named, delta, chunks } =
-            pack(&base.release, &base.model, &model, cut, |_, _| {}).unwrap();
+            pack(&base.release, &base.model, &model, hints, cut, |_, _| {}).unwrap();
         let version = Version(base.release.version.0 + 1);
         let (release, record) =
             self.sign(&Manifest { version, epoch: self.trust.epoch(), model: named, delta: Some(delta) });
