@@ -18,8 +18,6 @@ pub struct Ballot {
     pub delivery: u8,
     /// What the sender expects to lack when this round ends.
     pub needs: Needs,
-    /// How many boats like itself wait for those chunks behind it, out of reach of any holder.
-    pub behind: u8,
     pub own: Claim,
     /// The claims of the sender's neighbours, and of boats further off.
     pub echoes: Vec<(BoatId, Claim)>,

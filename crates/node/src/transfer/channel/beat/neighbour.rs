@@ -12,8 +12,6 @@ pub(super) const MAX_PARTIAL: usize = 6;
 
 /// A boat that lacks `n` chunks weighs `e^(LAG × n) × (1 + n)^FINISH`: the last boat is the one that counts.
 const LAG: f64 = 0.7;
-const BACKING: f64 = 0.5;
-const POWER: f64 = 1.0;
 const FINISH: f64 = 1.5;
 /// A boat is deaf if it hears, or gains, less than this share of the usual. It may be lying. Either way its
 /// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
@@ -50,7 +48,7 @@ impl Scale {
         symbols / self.delivery + self.margin * (symbols / f64::from(self.symbols)).sqrt()
     }
 
-    pub fn weight(&self, lack: f64) -> f64 {
+    fn weight(&self, lack: f64) -> f64 {
         // The largest deltas would overflow.
         let lag = LAG.min(600.0 / f64::from(self.chunks));
         (lag * lack).exp() * (1.0 + lack).powf(FINISH)
@@ -68,7 +66,6 @@ pub(super) struct Neighbour {
     /// Rounds since its last ballot.
     silent: u8,
     hears_little: bool,
-    behind: u8,
     /// In chunks: what it last said it lacks, and lately what it was sent and what it gained.
     lacked: f64,
     sent: f64,
@@ -87,7 +84,6 @@ impl Neighbour {
             bid: 0,
             silent: 0,
             hears_little: false,
-            behind: 0,
             lacked: 0.0,
             sent: 0.0,
             gained: 0.0,
@@ -132,7 +128,6 @@ impl Neighbour {
             self.needs.chunks = ballot.needs.chunks.common(&BitSet::full(scale.chunks)).collect();
             self.needs.partial = ballot.needs.partial.iter().take(MAX_PARTIAL).copied().collect();
         }
-        self.behind = ballot.behind;
         let lacks = self.lacks(scale);
         if self.lacked > 0.0 {
             self.gained = (self.gained + self.lacked - lacks).clamp(0.0, self.sent + CREDIT);
@@ -157,15 +152,6 @@ impl Neighbour {
         }
     }
 
-    /// Its weight, less what it carries for the boats behind it.
-    pub fn own_weight(&self) -> f64 {
-        self.weight / self.backing()
-    }
-
-    fn backing(&self) -> f64 {
-        1.0 + BACKING * f64::from(self.behind).powf(POWER)
-    }
-
     fn lacks(&self, scale: &Scale) -> f64 {
         let partial = self.needs.partial.iter().filter(|partial| self.needs.chunks.contains(partial.0));
         let held: f64 = partial.map(|partial| f64::from(scale.symbols.saturating_sub(partial.1))).sum();
@@ -176,7 +162,7 @@ impl Neighbour {
         let lacks = self.lacks(scale);
         self.weight = match self.is_deaf() {
             true => DEAF_WEIGHT * scale.weight(lacks.min(scale.own_lack + 1.0)),
-            false => scale.weight(lacks) * self.backing(),
+            false => scale.weight(lacks),
         };
     }
 }

@@ -67,16 +67,6 @@ impl Neighbourhood {
         self.boats.iter().filter(|boat| boat.hears(other)).count() as f64 / self.boats.len().max(1) as f64
     }
 
-    /// The weight of the neighbours that lack all of `ours` and hear no boat that has any, in boats like this one.
-    pub fn behind(&self, ours: &BitSet, scale: &Scale) -> u8 {
-        let (waiting, holders): (Vec<_>, Vec<_>) =
-            self.boats.iter().partition(|boat| ours.without(&boat.needs.chunks).next().is_none());
-        let holders: BitSet = holders.iter().map(|boat| boat.id.0).collect();
-        let cut_off =
-            waiting.iter().filter(|boat| !ours.is_empty() && boat.hears.common(&holders).next().is_none());
-        (cut_off.map(|boat| boat.own_weight()).sum::<f64>() / scale.weight(ours.len() as f64)).round() as u8
-    }
-
     pub fn heard(&mut self, io: &Io, sender: BoatId, message: &Message) {
         let at = match self.find(sender) {
             Ok(at) => at,

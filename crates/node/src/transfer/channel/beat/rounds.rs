@@ -250,7 +250,6 @@ impl Rounds {
             warmth: 2 - self.since.giving.iter().take(2).take_while(|&&rounds| rounds > 1).count() as u8,
             delivery: self.outlook.delivery,
             needs: self.outlook.needs.clone(),
-            behind: around.behind(&self.outlook.needs.chunks, &self.scale),
             own: self.election.own,
             echoes,
             rumours,
