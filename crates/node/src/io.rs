@@ -85,6 +85,14 @@ impl Io {
         next.map_or(self.now, |silence| Time(self.rng.u64(silence.start.0..=silence.end.0)))
     }
 
+    /// When symbols may next be queued without spilling into a silence or a hush.
+    pub fn clear_for_symbols_at(&self) -> Time {
+        let frame = self.radio.airtime(wire::MAX_DATAGRAM);
+        let next = self.silences.iter().flatten().find(|silence| self.now < silence.end + frame / 4);
+        let silence = next.filter(|silence| silence.start < self.now + frame * 3 / 2);
+        silence.map_or(self.now, |silence| silence.end + frame / 4).max(self.hushed_until)
+    }
+
     pub fn keep_silences(&mut self, silences: Option<Vec<Range<Time>>>) {
         self.silences = silences;
     }

@@ -212,9 +212,11 @@ impl Pull {
                 self.burst = None;
                 return;
             };
-            let wait = if io.is_hushed() { BACKOFF } else { io.air_free_at() - io.now };
-            if wait > LEAD {
-                burst.at = io.now + (wait - LEAD);
+            // A pull that ran through a beat's silences would wreck its elections, and so cause more pulls.
+            let ready =
+                io.clear_for_symbols_at().max(io.now + (io.air_free_at() - io.now).saturating_sub(LEAD));
+            if ready > io.now {
+                burst.at = ready;
                 return;
             }
             burst.at = Time::NEVER;

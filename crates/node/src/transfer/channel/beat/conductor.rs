@@ -23,9 +23,9 @@ const IN_TIME: f64 = 0.85;
 const KEPT: usize = 128;
 const SOUNDINGS_KEPT: usize = 16;
 
-/// A tempo is changed only for a difference larger than one of these.
+/// A tempo is changed only for a difference larger than one of these: shares, and for frames a share of a deviation.
 const FRAME_TIME_STEP: f64 = 0.002;
-const FRAMES_STEP: f64 = 0.008;
+const FRAMES_STEP: f64 = 0.5;
 const DELAY_STEP: f64 = 0.25;
 
 pub(super) struct Conductor {
@@ -91,8 +91,12 @@ impl Conductor {
 
     pub fn frames_for_a_chunk(&self) -> u16 {
         let usual = self.delivery();
-        let deviation = ((1.0 - usual).max(0.01) / self.needed).sqrt();
-        (self.needed / usual / (1.0 - MARGIN * deviation).max(0.6)) as u16 + 1
+        (self.needed / usual / (1.0 - MARGIN * self.deviation()).max(0.6)) as u16 + 1
+    }
+
+    /// By what share chance alone moves the symbols that a listener gets in a round.
+    fn deviation(&self) -> f64 {
+        ((1.0 - self.delivery()).max(0.01) / self.needed).sqrt()
     }
 
     pub fn tempo(&self, from: u64, delay: u32) -> Option<Tempo> {
@@ -112,7 +116,7 @@ impl Conductor {
         self.tempo(from, delay.map_or(old.delay, |delay| delay as u32)).filter(|new| {
             differs(new.delay.into(), old.delay.into(), DELAY_STEP)
                 || differs(new.frame_time.into(), old.frame_time.into(), FRAME_TIME_STEP)
-                || differs(new.frames.into(), old.frames.into(), FRAMES_STEP)
+                || differs(new.frames.into(), old.frames.into(), FRAMES_STEP * self.deviation())
         })
     }
 

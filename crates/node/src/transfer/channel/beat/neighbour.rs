@@ -11,7 +11,7 @@ use crate::{
 pub(super) const MAX_PARTIAL: usize = 6;
 
 /// A boat that lacks `n` chunks weighs `e^(LAG × n) × (1 + n)^FINISH`: the last boat is the one that counts.
-const LAG: f64 = 0.7;
+const LAG: f64 = 0.9;
 const FINISH: f64 = 1.5;
 /// A boat is deaf if it hears, or gains, less than this share of the usual. It may be lying. Either way its
 /// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
@@ -21,7 +21,7 @@ const DEAF_WEIGHT: f64 = 0.3;
 const MEMORY: f64 = 0.85;
 const CREDIT: f64 = 1.5;
 /// After this many rounds without a ballot, a boat is taken to need nothing.
-const GONE_AFTER: u8 = 6;
+pub(super) const GONE_AFTER: u8 = 6;
 
 /// What needs are measured against in this round.
 pub(super) struct Scale {
@@ -64,7 +64,7 @@ pub(super) struct Neighbour {
     pub weight: f64,
     pub bid: u16,
     /// Rounds since its last ballot.
-    silent: u8,
+    pub silent: u8,
     hears_little: bool,
     /// In chunks: what it last said it lacks, and lately what it was sent and what it gained.
     lacked: f64,

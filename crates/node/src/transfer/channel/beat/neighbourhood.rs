@@ -7,7 +7,7 @@ use driftnet_release::{BitSet, BoatId};
 
 use super::{
     blending,
-    neighbour::{Neighbour, Scale},
+    neighbour::{GONE_AFTER, Neighbour, Scale},
     plan::Plan,
 };
 use crate::{
@@ -20,6 +20,10 @@ use crate::{
 /// As many as one frame can list.
 const MAX_NEIGHBOURS: usize = 600;
 const FORGET_AFTER: Duration = seconds(150);
+
+/// A roll call has failed if fewer than one in this many were heard, of at most as many as it has room for.
+const FEW_HEARD: usize = 8;
+const CROWD: usize = 64;
 
 /// After a twentieth of it has changed, a list is told a few times. Those take this share of the air, within
 /// these periods.
@@ -54,6 +58,12 @@ impl Neighbourhood {
 
     pub fn get_mut(&mut self, boat: BoatId) -> Option<&mut Neighbour> {
         self.find(boat).ok().map(|at| &mut self.boats[at])
+    }
+
+    /// Whether this round's ballots are getting through, going by who sent one in the rounds before.
+    pub fn was_heard(&self) -> bool {
+        let count = |rounds| self.boats.iter().filter(|boat| boat.silent <= rounds).count();
+        count(0) * FEW_HEARD >= count(GONE_AFTER).min(CROWD)
     }
 
     /// Whether two boats are known to hear each other.

@@ -134,7 +134,7 @@ impl Pulse {
     pub fn publish_silences(&self, io: &mut Io) {
         let (now, next) = (self.now(io), self.next_round());
         let silences = self.schedule.silences().chain(next.iter().flat_map(|next| next.silences().take(1)));
-        let to_come = silences.filter(|span| span.start > now);
+        let to_come = silences.filter(|span| span.end > now);
         let local = to_come.map(|span| self.local(io, span.start)..self.local(io, span.end)).collect();
         io.keep_silences(Some(local));
     }

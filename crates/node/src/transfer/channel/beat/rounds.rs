@@ -26,9 +26,14 @@ use crate::{
 const DESCRIBED: f64 = 8.0;
 /// A new beat is announced this many times.
 const ANNOUNCEMENTS: u64 = 4;
-/// Rounds without warmth before the beat is left, and without a useful symbol before pulling as well.
+/// Rounds without warmth before the beat is left.
 const COLD_AFTER: u8 = 4;
-const HUNGRY_AFTER: u8 = 12;
+/// How many boats in a neighbourhood claim a round although they heard next to nothing of its roll call.
+const BLIND_CLAIMS: usize = 2;
+/// A boat pulls as well after this many rounds without any symbol, or this many without a useful one. The
+/// second is long, since a beat that is busy with needier boats is doing right.
+const DESERTED_AFTER: u8 = 12;
+const HUNGRY_AFTER: u8 = 40;
 /// A round that we reach this late, in microseconds, was slept through.
 const OVERSLEPT: u64 = 200_000;
 
@@ -54,7 +59,15 @@ struct Since {
     giving: [u8; 3],
     /// We had something to give to a neighbour that is not deaf.
     serving: u8,
+    /// A symbol came; a useful one did.
+    heard: u8,
     fed: u8,
+}
+
+impl Since {
+    fn is_starved(&self) -> bool {
+        self.heard > DESERTED_AFTER || self.fed > HUNGRY_AFTER
+    }
 }
 
 impl Rounds {
@@ -71,7 +84,12 @@ impl Rounds {
             reserve: Reserve::default(),
             turn: None,
             rival: None,
-            since: Since { giving: [if conducting { 0 } else { u8::MAX }, u8::MAX, 0], serving: 0, fed: 0 },
+            since: Since {
+                giving: [if conducting { 0 } else { u8::MAX }, u8::MAX, 0],
+                serving: 0,
+                heard: 0,
+                fed: 0,
+            },
             deadline: io.now,
             pulse,
         };
@@ -103,7 +121,7 @@ impl Rounds {
 
     /// Whether this boat, or a neighbour that it can serve, still gains by the beat.
     pub fn is_engaged(&self) -> bool {
-        self.since.serving <= 1 || !self.outlook.needs.chunks.is_empty() && self.since.fed <= HUNGRY_AFTER
+        self.since.serving <= 1 || !self.outlook.needs.chunks.is_empty() && !self.since.is_starved()
     }
 
     pub fn handle_message(
@@ -126,6 +144,7 @@ impl Rounds {
     }
 
     pub fn handle_symbol(&mut self, io: &mut Io, sender: BoatId, chunk: u16, number: u16, code_length: u16) {
+        self.since.heard = 0;
         if self.outlook.needs.chunks.contains(chunk) {
             self.since.fed = 0;
         }
@@ -158,7 +177,9 @@ impl Rounds {
 
     /// If the beat is not feeding us: a chunk that a neighbour seems to have, to pull from it.
     pub fn wish(&self, io: &mut Io, around: &Neighbourhood) -> Option<(BoatId, ChunkId)> {
-        let givers = around.boats().iter().filter(|boat| self.since.fed > HUNGRY_AFTER && boat.bid > 0);
+        // One pull at a time in a neighbourhood is all that the air can bear on top of a beat.
+        let asks = self.since.is_starved() && io.rng.usize(..around.boats().len().max(1)) == 0;
+        let givers = around.boats().iter().filter(|boat| asks && boat.bid > 0);
         let first = |lacks| self.outlook.needs.chunks.without(lacks).next();
         let offers = givers.filter_map(|boat| Some((boat.id, first(&boat.needs.chunks)?)));
         let (provider, number) = offers.min_by_key(|_| io.rng.u32(..))?;
@@ -183,8 +204,8 @@ impl Rounds {
         self.rival = self.election.nearest_rival(around).filter(|_| wins);
         self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, self.pulse.conductor.is_some()));
         gauge.clear();
-        let Since { giving, serving, fed } = &mut self.since;
-        giving.iter_mut().chain([serving, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));
+        let Since { giving, serving, heard, fed } = &mut self.since;
+        giving.iter_mut().chain([serving, heard, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));
         let (Some(()), Some(stream)) = (self.pulse.advance(io), cargo.stream(self.stream())) else {
             return false;
         };
@@ -208,7 +229,10 @@ impl Rounds {
         step: usize,
     ) {
         self.election.step = step;
-        self.deliberate(io, cargo, around, gauge, step > 0);
+        // Boats that hear no bids would all claim, and their symbols would jam the next election too.
+        let may_claim = step > 0
+            && (around.was_heard() || io.rng.usize(..around.boats().len().max(1) * STEPS) < BLIND_CLAIMS);
+        self.deliberate(io, cargo, around, gauge, may_claim);
         let reasons = Reasons {
             election: self.election.urge(around, &self.outlook.needs.chunks),
             needs_changed: self.needs_changed,

@@ -142,5 +142,5 @@ pub(super) fn watch(io: &mut Io, pulse: &Pulse, sender: BoatId, number: u16, cod
     if (BACKLOG..MAX_BACKLOG).contains(&late) && io.rng.f64() * f64::from(io.degree) < COMPLAINERS {
         io.send(None, &[Message::Backlog { sender, slot: slot as u16, slots: late as u8 + 1 }]);
     }
-    slot.abs_diff(due) <= 4 * BACKLOG
+    slot <= due + u32::from(sounding::BATCH) + 4 * BACKLOG
 }
