@@ -44,8 +44,8 @@ and the lab had not yet looked again. A newly signed record now unsettles the fl
 | `good-then-bad`, `sim` | Passes. Version 2 runs everywhere after 724 s; version 3 runs on 30 boats, and its rollback is heard in 1.0 s |
 | `rollback-under-load`, `sim` | Passes. Heard in 2.7 s |
 | `bay-rollback-under-load-channel`, `rig` | Passes. Heard in 2.1 s |
-| `bay-rollback-under-load-links`, `rig` | Meets its `[expect]` (2.2 s), but **fails**: the rig's radio ran late (p99 24 ms; 10 allowed) |
+| `bay-rollback-under-load-links`, `rig` | Meets its `[expect]` (2.2 s), but **fails**: the rig's radio ran late (p99 24 ms; 10 allowed). A second run, after the corrections, did the same (2.2 s; 49 ms) |
 | `bay-good-then-bad-channel` and `-links`, `rig` | Each meets its `[expect]` (3 boats ran version 3; heard in 0.4 and 1.9 s), but **fails** the same way (14 and 42 ms) |
 
-The four rig runs shared a machine whose cores were all busy, and came before the three corrections in [18](18-the-verdict.md)
+The rig runs shared a machine whose cores were all busy, and the first four came before the three corrections in [18](18-the-verdict.md)
 were finished. They are to be repeated on a quiet one.
