@@ -6,6 +6,7 @@ use driftnet_node::shore::Deed;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    hostile::Tactic,
     scenario::{Point, Rot, Version},
     units::{Shift, Size, Span},
 };
@@ -82,6 +83,9 @@ pub enum Happening {
     FreeDisk,
     Skew {
         by: Shift,
+    },
+    Hostile {
+        tactic: Tactic,
     },
     /// The last line.
     End,
@@ -164,16 +168,30 @@ pub enum Life {
     Awake,
     Paused,
     Down,
+    /// Captured, for good. It can still be stopped and started.
+    Hostile {
+        tactic: Tactic,
+        acting: bool,
+    },
 }
 
 impl Life {
-    /// A paused boat is up.
+    /// A paused boat is up. A hostile one is not, which leaves it out of every count.
     pub fn is_up(self) -> bool {
-        self != Self::Down
+        matches!(self, Self::Awake | Self::Paused)
+    }
+
+    pub fn is_hostile(self) -> bool {
+        matches!(self, Self::Hostile { .. })
     }
 
     pub fn after(self, event: &Happening) -> Self {
         match (self, event) {
+            (_, &Happening::Hostile { tactic }) => Self::Hostile { tactic, acting: true },
+            (Self::Hostile { tactic, acting }, _) => {
+                let starts = matches!(event, Happening::Start | Happening::Resume);
+                Self::Hostile { tactic, acting: starts || acting && Self::Awake.after(event) == Self::Awake }
+            }
             (_, Happening::Restore | Happening::Wipe) => Self::Awake,
             _ if event.stops() => Self::Down,
             (Self::Awake, Happening::Pause) => Self::Paused,

@@ -7,6 +7,7 @@ pub mod checker;
 pub mod demo;
 pub mod director;
 pub mod history;
+pub mod hostile;
 pub mod model;
 pub mod radio;
 pub mod report;

@@ -37,7 +37,7 @@ pub struct Radio {
 
 impl Radio {
     /// How long a datagram should hold the air.
-    pub(crate) fn airtime(&self, len: usize) -> Duration {
+    pub fn airtime(&self, len: usize) -> Duration {
         let bits = (len as u64 + DATAGRAM_OVERHEAD) * 8;
         let backoff = if self.kind == RadioKind::Channel { MEAN_BACKOFF } else { Duration::ZERO };
         Duration::from_micros(bits * 1_000_000 / self.bits_per_second) + FRAME_GAP + backoff

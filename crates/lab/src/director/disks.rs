@@ -48,6 +48,11 @@ impl Director<'_> {
         fleet: &mut impl Fleet,
     ) -> Result<()> {
         let (state, name) = (&self.knowledge.stations[station], self.scenario.chart.name(station));
+        if state.life.is_hostile() {
+            // Its disk no longer matters, but its power does.
+            self.inflict(now, &event, &[station], fleet);
+            return Ok(());
+        }
         ensure!(tamper != Tamper::Restore || state.has_snapshot, "{name} has no snapshot to restore");
         fleet.can(&tamper)?;
         let (life, stops) = (state.life, event.stops());

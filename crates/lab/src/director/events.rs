@@ -135,6 +135,7 @@ impl Director<'_> {
             Action::Heal { .. } => Happening::Heal,
             Action::Move { by, over, .. } => Happening::Move { by, over },
             Action::Radio { loss, .. } => Happening::Radio { loss: loss.0 },
+            Action::Hostile { tactic, .. } => Happening::Hostile { tactic },
             Action::Kill { .. } => Happening::Kill,
             Action::Start { .. } => Happening::Start,
             Action::Pause { .. } => Happening::Pause,
@@ -146,9 +147,16 @@ impl Director<'_> {
         Ok(())
     }
 
-    fn inflict(&mut self, now: Micros, event: &Happening, stations: &[Station], fleet: &mut impl Fleet) {
+    pub(super) fn inflict(
+        &mut self,
+        now: Micros,
+        event: &Happening,
+        stations: &[Station],
+        fleet: &mut impl Fleet,
+    ) {
         fleet.with_medium(|medium| match *event {
             Happening::Cut => medium.cut(stations),
+            Happening::Hostile { .. } => medium.stop_counting(stations),
             Happening::Heal => medium.heal(stations),
             Happening::Move { by, over } => medium.sail(stations, by, over.0),
             Happening::Radio { loss } => medium.set_loss(stations, loss),

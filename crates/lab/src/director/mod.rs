@@ -71,7 +71,7 @@ pub trait Fleet {
         bail!("only `sim` can revoke boats")
     }
 
-    /// Kills, starts, pauses or resumes a station. `from` and `to` always differ.
+    /// Kills, starts, pauses, resumes or captures a station. `from` and `to` always differ.
     fn set_life(&mut self, station: Station, from: Life, to: Life);
 
     /// A station's data folder, to look at.
@@ -146,6 +146,7 @@ impl<'a> Director<'a> {
     pub fn record(&mut self, at: Micros, station: Station, event: Happening) {
         match event {
             _ if self.knowledge.is_repeat(&event) => return,
+            Happening::SentBad { .. } if self.knowledge.stations[station].life.is_hostile() => return,
             Happening::Stage { .. } => self.staging_since = None,
             Happening::HeardRollback { version }
                 if station == SHORE && !self.knowledge.rollbacks.contains_key(&version) =>

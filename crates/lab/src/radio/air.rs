@@ -23,20 +23,28 @@ pub(super) struct Meter {
     pub counting: bool,
     /// By each station since the run began, counting or not.
     pub sent_by: Vec<u64>,
+    /// Stations whose frames and links are not counted.
+    pub left_out: Vec<bool>,
     counted: u64,
     control: u64,
 }
 
 impl Meter {
     pub fn new(stations: usize) -> Self {
-        Self { counting: false, sent_by: vec![0; stations], counted: 0, control: 0 }
+        Self {
+            counting: false,
+            sent_by: vec![0; stations],
+            left_out: vec![false; stations],
+            counted: 0,
+            control: 0,
+        }
     }
 
     /// Notes one frame, and returns the bytes to charge to each link that it was sent on.
     pub fn note(&mut self, from: Station, length: usize) -> u64 {
         let bytes = (length + HEADERS) as u64;
         self.sent_by[from] += bytes;
-        let counted = if self.counting { bytes } else { 0 };
+        let counted = if self.counting && !self.left_out[from] { bytes } else { 0 };
         self.counted += counted;
         if length < CONTROL_BELOW {
             self.control += counted;
@@ -51,7 +59,7 @@ impl Meter {
         }
         let copies = |bytes: u64| bytes as f64 / copy as f64;
         let in_use: Vec<u64> = links.filter(|&bytes| copies(bytes) >= IN_USE).collect();
-        let boats = self.sent_by.len() - 1;
+        let boats = self.left_out[1..].iter().filter(|&&left_out| !left_out).count().max(1);
         AirUse {
             copies_per_link: copies(in_use.iter().sum()) / in_use.len().max(1) as f64,
             busiest_link: copies(in_use.iter().copied().max().unwrap_or(0)),

@@ -126,6 +126,11 @@ impl Medium {
         self.meter.counting = counting;
     }
 
+    /// Leaves these stations out of that count from now on.
+    pub fn stop_counting(&mut self, stations: &[Station]) {
+        stations.iter().for_each(|&station| self.meter.left_out[station] = true);
+    }
+
     /// What was counted, in copies of `copy` bytes.
     pub fn air_use(&self, copy: u64) -> AirUse {
         let links = self.links.iter().flatten().chain(self.parted.values());
@@ -163,7 +168,7 @@ impl Medium {
         intact.clear();
         corrupted.clear();
         for (&to, link) in self.hearers[from][towards.clone()].iter().zip(&mut self.links[from][towards]) {
-            link.bytes += bytes;
+            link.bytes += if self.meter.left_out[to] { 0 } else { bytes };
             if !clear(to) {
                 continue;
             }

@@ -125,11 +125,12 @@ fn release(line: &Line, logs: &Logs, up: &Survivors) -> Option<ReleaseFigures> {
     let staged = logs.signed.stages.get(&version).into_iter().flat_map(BTreeMap::keys);
     let running =
         Times::new(line.t, staged.filter_map(|boat| up.get(boat)).map(|log| first_ran(log, version)));
+    let honest = logs.boats.values().filter(|log| !log.end().life.is_hostile());
     Some(ReleaseFigures {
         version,
         delta_bytes: delta.0,
         delivered: delivered.finished.len(),
-        ever_ran: logs.boats.values().filter_map(|log| first_ran(log, version)).count(),
+        ever_ran: honest.filter_map(|log| first_ran(log, version)).count(),
         median_s: delivered.percentile(50),
         p99_s: delivered.percentile(99),
         last_s: delivered.percentile(100),

@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_node::shore::Plan;
-use driftnet_release::{Content, Trust};
+use driftnet_node::{Role, Settings, Time, shore::Plan};
+use driftnet_release::{BoatId, Content, Trust};
 use driftnet_store::{Disk, RealDisk};
 
 use super::{
+    attacker::Captured,
     audit::{Audit, Finding, Truth},
     clock::Clock,
     daemon::Daemon,
@@ -21,6 +22,7 @@ use super::{
 use crate::{
     director::{Fleet, Tamper},
     history::{Happening, Life},
+    hostile::{Attacker, Tactic},
     model::Model,
     radio::Medium,
     scenario::{SHORE, Scenario, Station, Version},
@@ -37,6 +39,8 @@ pub struct Processes<'a> {
     scenario: &'a Scenario,
     pub clock: Clock,
     daemons: Vec<Daemon>,
+    captured: BTreeMap<Station, Captured>,
+    antennas: Arc<Antennas>,
     operator: Operator<'a>,
     radio: LiveRadio,
     audit: Audit,
@@ -52,7 +56,7 @@ impl<'a> Processes<'a> {
     /// Provisions every station, then starts the clock and the radio. The stations are all down.
     pub fn new(scenario: &'a Scenario, operator: Operator<'a>, factory: &Model) -> Result<Self> {
         let stations = scenario.chart.stations();
-        let antennas = Antennas::raise(stations.len()).context("cannot open the radio's sockets")?;
+        let antennas = Arc::new(Antennas::raise(stations.len()).context("cannot open the radio's sockets")?);
         operator.provision(factory)?;
         operator.configure(scenario, &antennas, &StandIn::command_line(scenario)?)?;
         let daemons =
@@ -63,9 +67,22 @@ impl<'a> Processes<'a> {
         audit.publish(Truth::new(trust.factory(), Vec::new(), factory)?);
         let clock = Clock::start();
         let radio =
-            LiveRadio::start(scenario, Arc::new(antennas), clock, audit.wiretap(operator.frame_key()?))?;
-        let (packed, news) = Default::default();
-        Ok(Self { scenario, clock, daemons, operator, radio, audit, disks, trust, packed, news })
+            LiveRadio::start(scenario, antennas.clone(), clock, audit.wiretap(operator.frame_key()?))?;
+        let (captured, packed, news) = Default::default();
+        Ok(Self {
+            scenario,
+            clock,
+            daemons,
+            captured,
+            antennas,
+            operator,
+            radio,
+            audit,
+            disks,
+            trust,
+            packed,
+            news,
+        })
     }
 
     pub fn radio_is_broken(&self) -> bool {
@@ -114,6 +131,22 @@ impl<'a> Processes<'a> {
             let reason = format!("{status}; it last said: {}", daemon.last_words());
             self.news.push((self.clock.now(), station, Happening::Exited { reason }));
         }
+        Ok(())
+    }
+
+    /// Hands the station's keys, disk and address to an attacker.
+    fn capture(&mut self, station: Station, tactic: Tactic) -> Result<()> {
+        let (key, contents) = self.operator.loot(station)?;
+        let settings = Settings {
+            id: BoatId(station.try_into()?),
+            key,
+            frame_key: self.operator.frame_key()?,
+            radio: self.scenario.radio.as_told(),
+            role: Role::Boat { sample_every: None },
+            seed: self.scenario.seed ^ station as u64,
+        };
+        let attacker = Attacker::new(tactic, settings, contents, Time(self.clock.now()));
+        self.captured.insert(station, Captured::start(attacker, station, self.antennas.clone(), self.clock)?);
         Ok(())
     }
 
@@ -193,6 +226,14 @@ impl Fleet for Processes<'_> {
             (_, Life::Down) => {
                 daemon.kill();
                 self.audit.note(self.clock.now(), station, &Happening::Kill);
+            }
+            (_, Life::Hostile { tactic, acting }) => {
+                daemon.kill();
+                self.captured.remove(&station);
+                if acting && let Err(error) = self.capture(station, tactic) {
+                    let reason = format!("it could not be captured: {error:#}");
+                    self.news.push((self.clock.now(), station, Happening::Exited { reason }));
+                }
             }
             (Life::Down, _) => {
                 if let Err(error) = daemon.start(&self.operator) {

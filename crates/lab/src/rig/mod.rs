@@ -6,6 +6,7 @@
 //! - `radio`: carries their datagrams over loopback.
 //! - `log`, `stand_in`, `health`, `audit`: find out what they did.
 
+mod attacker;
 mod audit;
 mod binary;
 mod clock;

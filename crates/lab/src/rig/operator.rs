@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use driftnet::{Group, ParcelReader};
 use driftnet_node::{Bundle, shore::Plan};
-use driftnet_release::{Direct, FrameKey, Trust};
-use driftnet_store::{RealDisk, Store};
+use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
+use driftnet_store::{Contents, RealDisk, Store};
 
 use super::{health, radio::Antennas};
 use crate::{
@@ -57,6 +57,12 @@ impl<'a> Operator<'a> {
 
     pub fn frame_key(&self) -> Result<FrameKey> {
         Ok(FrameKey::from_text(&fs::read_to_string(self.root.join(FLEET).join("frame.key"))?)?)
+    }
+
+    /// What a thief finds on a stopped station.
+    pub fn loot(&self, station: Station) -> Result<(Secret<role::Boat>, Contents)> {
+        let key = Secret::from_text(&fs::read_to_string(self.folder(station).join("identity/boat.key"))?)?;
+        Ok((key, Store::open(Arc::new(RealDisk::new(self.data(station))), Arc::new(Direct))?.1))
     }
 
     pub fn folder(&self, station: Station) -> PathBuf {

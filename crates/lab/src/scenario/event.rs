@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Boats, Point, Selector, Version};
-use crate::units::{Share, Shift, Size, Span};
-
-/// The contract's events that the lab cannot run yet.
-pub(super) const UNSUPPORTED_EVENTS: [&str; 1] = ["hostile"];
+use crate::{
+    hostile::Tactic,
+    units::{Share, Shift, Size, Span},
+};
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Event {
@@ -50,6 +50,7 @@ pub enum Action {
     Start { boats: Boats },
     Pause { boats: Boats },
     Resume { boats: Boats },
+    Hostile { boats: Boats, tactic: Tactic },
     PowerCut { boats: Boats },
     Snapshot { boats: Boats },
     Restore { boats: Boats },
@@ -102,6 +103,7 @@ impl Action {
             Self::Cut { boats }
             | Self::Revoke { boats }
             | Self::Move { boats, .. }
+            | Self::Hostile { boats, .. }
             | Self::Kill { boats }
             | Self::Start { boats }
             | Self::PowerCut { boats }

@@ -9,10 +9,7 @@ use toml::{
     de::{DeTable, DeValue},
 };
 
-use super::{
-    Action, Boats, Chart, Event, FACTORY, Publish, Scenario, Selector, Trigger, Version,
-    event::UNSUPPORTED_EVENTS,
-};
+use super::{Action, Boats, Chart, Event, FACTORY, Publish, Scenario, Selector, Trigger, Version};
 use crate::units::SECOND;
 
 impl Scenario {
@@ -147,8 +144,6 @@ fn nest<'a>(event: &Spanned<DeValue<'a>>, text: &str) -> Result<Spanned<DeValue<
     let action = keys.remove("do").with_context(|| format!("line {header}: the event needs a `do`"))?;
     let (span, line) = (action.span(), line_of(action.span().start));
     let name = action.get_ref().as_str().with_context(|| format!("line {line}: `do` must be a string"))?;
-
-    ensure!(!UNSUPPORTED_EVENTS.contains(&name), "line {line}: the lab cannot run `{name}` yet");
     let trigger: DeTable = ["at", "when", "after"].iter().filter_map(|&key| keys.remove_entry(key)).collect();
     ensure!(trigger.len() == 1, "line {header}: the event needs exactly one of `at`, `when` and `after`");
 

@@ -133,6 +133,15 @@ pub struct RadioSettings {
 }
 
 impl RadioSettings {
+    /// All that a boat is told of it.
+    pub fn as_told(&self) -> driftnet_node::Radio {
+        let kind = match self.kind {
+            RadioKind::Channel => driftnet_node::RadioKind::Channel,
+            RadioKind::Links => driftnet_node::RadioKind::Links,
+        };
+        driftnet_node::Radio { kind, bits_per_second: self.nominal_rate().0 }
+    }
+
     /// The rate that boats are told, which need not be the true one.
     pub fn nominal_rate(&self) -> BitRate {
         self.nominal_rate.unwrap_or(self.rate)

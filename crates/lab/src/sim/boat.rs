@@ -12,11 +12,12 @@ use std::{
 use bytes::Bytes;
 use driftnet_node::{Bundle, Event, Frame, Ledger, Output, Role, Settings, Time, shore::Order};
 use driftnet_release::{BoatId, Version};
-use driftnet_store::Done;
+use driftnet_store::{Done, Store};
 use rand::RngExt;
 
 use super::{
     audit::Audit,
+    captured,
     clock::Clock,
     daemon::{Daemon, Work},
     disk::MemoryDisk,
@@ -27,6 +28,7 @@ use super::{
 use crate::{
     director::Tamper,
     history::{Happening, Life},
+    hostile::{Attacker, Tactic},
     scenario::{Rot, Scenario, Station},
     seed::{Dice, dice},
     sickness,
@@ -56,6 +58,7 @@ pub(super) struct Boat {
     snapshot: Option<MemoryDisk>,
     audit: Audit,
     daemon: Option<Box<Daemon>>,
+    attacker: Option<Box<Attacker>>,
     /// The node's deadline, and the true time at which its timer will fire.
     timer: Option<(Time, Micros)>,
     paused_at: Option<Micros>,
@@ -85,6 +88,7 @@ impl Boat {
             disk,
             snapshot: None,
             daemon: None,
+            attacker: None,
             timer: None,
             paused_at: None,
             paused_for: 0,
@@ -101,6 +105,10 @@ impl Boat {
         match (from, to) {
             (_, Life::Paused) => self.paused_at = Some(now),
             (_, Life::Down) => self.kill(),
+            (_, Life::Hostile { tactic, acting }) => {
+                self.kill();
+                self.attacker = acting.then(|| self.capture(tactic, world)).flatten();
+            }
             (Life::Down, Life::Awake) => self.start(world),
             (_, Life::Awake) => {}
         }
@@ -147,6 +155,10 @@ impl Boat {
         }
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
         let frames = inbox.drain(..arriving);
+        if let Some(attacker) = &mut self.attacker {
+            let own_turn = captured::run(attacker, self.station, window, frames, &mut self.sent);
+            return inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at));
+        }
         let own_turn = catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world)));
         let own_turn = own_turn.unwrap_or_else(|_| {
             self.kill();
@@ -164,7 +176,7 @@ impl Boat {
             self.now = self.now.max(at);
             let damaged = flips.zip(packet.datagram.as_ref()).map(|(flips, sent)| flips.apply(sent));
             match damaged.map(|damaged| Frame::open(daemon.node.keyring(), &damaged)) {
-                None => daemon.node.handle_frame(self.time(), &packet.frame),
+                None => packet.frame.iter().for_each(|frame| daemon.node.handle_frame(self.time(), frame)),
                 Some(Ok(frame)) => daemon.node.handle_frame(self.time(), &frame),
                 Some(Err(_)) => {}
             }
@@ -175,17 +187,24 @@ impl Boat {
         next
     }
 
-    fn start(&mut self, world: &World) {
-        let (id, frame_key) = (BoatId(self.station as u16), world.frame_key.clone());
-        let settings = Settings {
-            id,
+    fn settings(&mut self, world: &World) -> Settings {
+        Settings {
+            id: BoatId(self.station as u16),
             key: key(world.seed, self.station),
-            frame_key,
+            frame_key: world.frame_key.clone(),
             radio: world.radio,
             role: self.role.clone(),
             seed: self.seeds.random(),
-        };
-        match Daemon::start(settings, &self.disk, self.time(), world) {
+        }
+    }
+
+    fn capture(&mut self, tactic: Tactic, world: &World) -> Option<Box<Attacker>> {
+        let (_, contents) = Store::open(self.disk.clone(), world.math.clone()).ok()?;
+        Some(Box::new(Attacker::new(tactic, self.settings(world), contents, Time(self.now))))
+    }
+
+    fn start(&mut self, world: &World) {
+        match Daemon::start(self.settings(world), &self.disk, self.time(), world) {
             Ok(daemon) => self.daemon = Some(Box::new(daemon)),
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
         }
@@ -264,7 +283,7 @@ impl Boat {
         let finding = self.audit.frame(&mut frame, world);
         self.note(finding);
         let (to, length) = (to.map(|to| to.0.into()), datagram.len());
-        let packet = Arc::new(Packet { frame, datagram: world.corrupts.then_some(datagram) });
+        let packet = Arc::new(Packet { frame: Some(frame), datagram: world.corrupts.then_some(datagram) });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
     }
 

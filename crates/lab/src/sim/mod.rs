@@ -7,6 +7,7 @@
 
 mod audit;
 mod boat;
+mod captured;
 mod clock;
 mod daemon;
 pub mod disk;

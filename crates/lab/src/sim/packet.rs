@@ -9,7 +9,8 @@ use crate::{radio::Flips, scenario::Station, units::Micros};
 
 /// A datagram, opened once for all of its receivers.
 pub(super) struct Packet {
-    pub frame: Frame,
+    /// `None` for an attacker's noise.
+    pub frame: Option<Frame>,
     /// Kept only if the radio can flip its bits. Memory that is freed at once is reused while it is still
     /// in the processor's cache.
     pub datagram: Option<Bytes>,

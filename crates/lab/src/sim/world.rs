@@ -6,13 +6,13 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_node::{Radio, RadioKind};
+use driftnet_node::Radio;
 use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, Version};
 use rand::RngExt;
 
 use super::math::SharedMath;
 use crate::{
-    scenario::{self, Chart, Scenario},
+    scenario::{Chart, Scenario},
     seed::dice,
     sickness::Sickness,
     units::{Micros, SECOND},
@@ -43,14 +43,10 @@ pub(super) struct World {
 
 impl World {
     pub fn new(scenario: &Scenario) -> Self {
-        let kind = match scenario.radio.kind {
-            scenario::RadioKind::Channel => RadioKind::Channel,
-            scenario::RadioKind::Links => RadioKind::Links,
-        };
         Self {
             seed: scenario.seed,
             frame_key: FrameKey(dice(scenario.seed, "frame key", 0).random()),
-            radio: Radio { kind, bits_per_second: scenario.radio.nominal_rate().0 },
+            radio: scenario.radio.as_told(),
             corrupts: scenario.radio.corrupt.0 > 0.0,
             math: Arc::default(),
             load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,

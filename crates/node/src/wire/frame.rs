@@ -63,7 +63,7 @@ impl Frame {
 }
 
 impl Body {
-    fn parse(mut bytes: Bytes) -> Option<Self> {
+    pub fn parse(mut bytes: Bytes) -> Option<Self> {
         match bytes.try_get_u8().ok()? {
             SYMBOL => {
                 let stream = StreamId(bytes.try_get_u32_le().ok()?);
@@ -90,13 +90,14 @@ impl Body {
 }
 
 /// Whether these messages can share one frame.
-pub(crate) fn fits(messages: &[Message]) -> bool {
+pub fn fits(messages: &[Message]) -> bool {
     let size =
         |message| postcard::experimental::serialized_size(message).map_or(MAX_DATAGRAM, |size| size + 2);
     HEADER_SIZE + 1 + messages.iter().map(size).sum::<usize>() + TAG_SIZE <= MAX_DATAGRAM
 }
 
-pub(crate) struct Sealer {
+/// Makes one station's frames.
+pub struct Sealer {
     pub keyring: Keyring,
     sender: BoatId,
     sequence: u32,

@@ -1,0 +1,87 @@
+//! Things that look right and are not: symbols, records, reports and messages.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use driftnet_node::{Ledger, wire::Message};
+use driftnet_release::{
+    BoatId, Charter, Chunk, Code, Direct, Epoch, Hash, Health, Manifest, Math, Record, Report, Rollback,
+    SYMBOL_SIZE, Score, Secret, Stage, State, Symbol, Verified, Version, Watch,
+};
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{
+    seed::{Dice, dice},
+    sickness::WELL,
+};
+
+pub(super) fn noise(dice: &mut Dice, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    dice.fill(&mut bytes[..]);
+    bytes.into()
+}
+
+pub(super) fn wrong_bytes(seed: u64) -> Bytes {
+    noise(&mut dice(seed, "wrong bytes", 0), SYMBOL_SIZE)
+}
+
+/// Only a verified symbol can be sealed, so the arithmetic that makes one is swapped for a liar's.
+pub(super) fn pass_off(symbol: Symbol) -> Verified<Symbol> {
+    struct Liar(Symbol);
+    impl Math for Liar {
+        fn encode(&self, _: Code, _: &Bytes, _: Range<u16>) -> Vec<Symbol> {
+            vec![self.0.clone()]
+        }
+    }
+    let nothing = Chunk::verify(Bytes::new(), Hash::of(&[]), &Direct).expect("it has its own hash");
+    nothing.encode(Code::new(0, 2), 0..1, Default::default(), &[], &Liar(symbol)).remove(0)
+}
+
+/// A manifest for the next version, or a stage or rollback for a true release, under keys of the forger's own.
+pub(super) fn record(ledger: &Ledger, dice: &mut Dice) -> Option<Verified<Record>> {
+    let (root, release_key, rollout_key) = (key(dice), key(dice), key(dice));
+    let (release, rollout) = (release_key.public(), rollout_key.public());
+    let charter = Charter { root: root.public(), release, rollout, ..*ledger.trust().charter() };
+    let (trust, newest) = (charter.sign(&root).ok()?, ledger.live().next()?);
+    let (release, version, epoch) = (newest.id(), newest.version, Epoch::FIRST);
+    match dice.random_range(0..3) {
+        0 => Manifest { version: Version(version.0 + 1), epoch, ..(**newest).clone() }
+            .sign(&release_key, &trust),
+        1 => Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default() }
+            .sign(&rollout_key, &trust),
+        _ => Rollback { release, version, epoch }.sign(&rollout_key, &trust),
+    }
+    .ok()
+}
+
+fn key<R: driftnet_release::Role>(dice: &mut Dice) -> Secret<R> {
+    Secret::from_seed(dice.random())
+}
+
+/// Says that `boat` was well, has run the version on trial for a whole soak, and has this score on it.
+pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, score: f64) -> Option<Report> {
+    let (release, stage) = ledger.on_trial()?;
+    let version = Some(release.version);
+    let state =
+        State { running: version, newest: release.version, held_percent: 100, waiting: None, refused: None };
+    let health = Health {
+        score: Some(Score::new(score)),
+        trial: version,
+        baseline: Some(Score::new(WELL)),
+        watched_s: stage.watch.soak_s + serial,
+        fell_at_s: (score < WELL).then_some(1),
+    };
+    Some(Report { boat, boot: 0, serial, state, health, hops: 1, neighbours: Vec::new() })
+}
+
+/// The message with a few of its bytes changed, if that is still a message.
+pub(super) fn mutated(message: &Message, dice: &mut Dice) -> Option<Message> {
+    let mut bytes = postcard::to_stdvec(message).ok()?;
+    for _ in 0..dice.random_range(1..=3) {
+        let at = dice.random_range(..bytes.len());
+        let changes = [bytes[at] ^ 1 << dice.random_range(0..8), dice.random(), 0, 0x7f];
+        bytes[at] = *changes.choose(dice)?;
+    }
+    bytes.extend(noise(dice, 32));
+    postcard::from_bytes(&bytes).ok()
+}

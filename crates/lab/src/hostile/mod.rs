@@ -1,0 +1,154 @@
+//! A captured boat, in the simulator and the rig alike. It has its own keys and the fleet's frame key, and knows
+//! only what was on its disk and what it hears.
+//!
+//! A [`puppet`] speaks the real protocol for it, so that it stays a plausible neighbour as the protocol changes.
+//! Its [`Tactic`] decides which of the puppet's frames go out, and which [`tricks`] are played besides.
+
+mod forgery;
+mod puppet;
+mod tricks;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftnet_node::{
+    Frame, Keyring, Radio, RadioKind, Settings, Time,
+    wire::{Body, MAX_DATAGRAM, Message, Sealer, fits},
+};
+use driftnet_release::BoatId;
+use driftnet_store::Contents;
+use serde::{Deserialize, Serialize};
+
+use self::{puppet::Puppet, tricks::Tricks};
+
+/// Of its radio's time.
+const SHARE: f64 = 0.1;
+/// The time that it can save up.
+const SAVINGS: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tactic {
+    Pollute,
+    Forge,
+    Replay,
+    Lie,
+    Greedy,
+    Slander,
+    Flatter,
+    Garbage,
+}
+
+impl Tactic {
+    pub const ALL: [Self; 8] = [
+        Self::Pollute,
+        Self::Forge,
+        Self::Replay,
+        Self::Lie,
+        Self::Greedy,
+        Self::Slander,
+        Self::Flatter,
+        Self::Garbage,
+    ];
+
+    fn claims_everything(self) -> bool {
+        matches!(self, Self::Pollute | Self::Lie)
+    }
+
+    /// Every tactic keeps up with the records and swallows the reports that it is given. None passes either on.
+    fn lets_out(self, message: &Message) -> bool {
+        match message {
+            Message::Piece(_) | Message::Reports(_) => false,
+            Message::Hello(_) | Message::Inventory(_) | Message::Chain { .. } => true,
+            Message::WantRecord { .. } | Message::Bearing(_) | Message::Taken { .. } => true,
+            _ => self.claims_everything() || self == Self::Greedy,
+        }
+    }
+}
+
+/// What an attacker would put on the air.
+enum Shot {
+    Frame { name: BoatId, to: Option<BoatId>, body: Body },
+    Noise(Bytes),
+}
+
+pub struct Attacker {
+    tactic: Tactic,
+    puppet: Puppet,
+    tricks: Tricks,
+    radio: Radio,
+    /// The moment up to which its share of the air is used.
+    spent_to: Time,
+    sequence: u32,
+}
+
+impl Attacker {
+    pub fn new(tactic: Tactic, settings: Settings, contents: Contents, now: Time) -> Self {
+        let (radio, tricks) = (settings.radio, Tricks::new(tactic, &settings));
+        let puppet = Puppet::new(settings, contents, tactic.claims_everything(), now);
+        Self { tactic, puppet, tricks, radio, spent_to: now, sequence: 0 }
+    }
+
+    pub fn keyring(&self) -> &Keyring {
+        self.puppet.node.keyring()
+    }
+
+    pub fn hear(&mut self, now: Time, frame: &Frame) {
+        self.puppet.node.handle_frame(now, frame);
+        self.tricks.hear(now, frame);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.puppet.node.poll_timeout().min(self.spent_to)
+    }
+
+    /// Call after `hear`, and at the deadline. Returns datagrams, each for one neighbour or for all.
+    pub fn poll(&mut self, now: Time) -> Vec<(Option<BoatId>, Bytes)> {
+        let mut sent = Vec::new();
+        for (to, Frame { sender: name, mut body, .. }) in self.puppet.poll(now) {
+            // Talk goes first, so symbols get only what it leaves.
+            let (wanted, savings) = match &mut body {
+                Body::Symbol(..) => (self.tactic == Tactic::Pollute, SAVINGS / 2),
+                Body::Messages(messages) => {
+                    messages.retain(|message| self.tactic.lets_out(message));
+                    (!messages.is_empty(), SAVINGS)
+                }
+            };
+            if wanted && self.spent_to - now < savings {
+                sent.extend(self.fire(now, Shot::Frame { name, to, body }, 0));
+            }
+        }
+        if now >= self.spent_to {
+            // A trick costs a whole frame. Hundreds of tiny ones a second would each spoil a symbol: that is jamming.
+            let shot = self.tricks.play(now, self.puppet.node.ledger());
+            sent.extend(shot.and_then(|shot| self.fire(now, shot, MAX_DATAGRAM)));
+            self.spent_to = self.spent_to.max(now + self.cost(MAX_DATAGRAM));
+        }
+        sent
+    }
+
+    fn fire(&mut self, now: Time, shot: Shot, least: usize) -> Option<(Option<BoatId>, Bytes)> {
+        let (to, datagram) = match shot {
+            Shot::Noise(bytes) => (self.tricks.victim(), bytes),
+            Shot::Frame { name, to, body } => (to, self.seal(name, body)?),
+        };
+        let to = to.filter(|_| self.radio.kind == RadioKind::Links);
+        let copies =
+            if self.radio.kind == RadioKind::Links && to.is_none() { self.tricks.crowd() } else { 1 };
+        self.spent_to = self.spent_to.max(now) + (self.cost(datagram.len()) * copies).max(self.cost(least));
+        Some((to, datagram))
+    }
+
+    fn seal(&mut self, name: BoatId, body: Body) -> Option<Bytes> {
+        self.sequence += 1;
+        let mut sealer = Sealer::new(self.keyring().clone(), name, self.sequence);
+        match body {
+            Body::Symbol(chunk, symbol) => Some(sealer.seal_symbol(chunk, &forgery::pass_off(symbol))),
+            Body::Messages(messages) => fits(&messages).then(|| sealer.seal_messages(&messages)),
+        }
+    }
+
+    fn cost(&self, length: usize) -> Duration {
+        self.radio.airtime(length).div_f64(SHARE)
+    }
+}

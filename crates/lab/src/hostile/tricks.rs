@@ -1,0 +1,227 @@
+//! What each tactic sends of its own accord, from what it has overheard.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use driftnet_node::{
+    Frame, Ledger, RadioKind, Settings, Time,
+    wire::{
+        Batch, Body, ChunkId, Digest, Haste, Letter, MAX_DATAGRAM, Message, PIECE_SIZE, Piece, RecordTag,
+        StreamId, UNREACHABLE,
+    },
+};
+use driftnet_release::{BitSet, BoatId, Part, Record, Secret, Symbol, role};
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{Shot, Tactic, forgery};
+use crate::seed::{Dice, dice};
+
+/// Of the newest frames, and of all frames ever heard.
+const KEPT: usize = 256;
+/// A burst is going on if a symbol was heard this lately. A false one is numbered up to so far ahead of it.
+const LIVE: Duration = Duration::from_millis(100);
+const AHEAD: u16 = 40;
+/// Made-up tags in a forger's inventory.
+const PHANTOMS: usize = 32;
+/// Reports in a batch. The first is in the attacker's own name.
+const LETTERS: usize = 6;
+
+pub(super) struct Tricks {
+    tactic: Tactic,
+    id: BoatId,
+    key: Secret<role::Boat>,
+    radio: RadioKind,
+    dice: Dice,
+    /// Each with its hops to shore.
+    neighbours: BTreeMap<BoatId, u8>,
+    /// Newest first.
+    recent: VecDeque<Frame>,
+    /// An even sample of all the frames `heard`.
+    archive: Vec<Frame>,
+    heard: usize,
+    last_symbol: Option<(Time, BoatId, ChunkId, Symbol)>,
+    serial: u32,
+}
+
+impl Tricks {
+    pub fn new(tactic: Tactic, settings: &Settings) -> Self {
+        Self {
+            tactic,
+            id: settings.id,
+            key: settings.key.clone(),
+            radio: settings.radio.kind,
+            dice: dice(settings.seed, "tricks", 0),
+            neighbours: BTreeMap::new(),
+            recent: VecDeque::new(),
+            archive: Vec::new(),
+            heard: 0,
+            last_symbol: None,
+            serial: 0,
+        }
+    }
+
+    pub fn hear(&mut self, now: Time, frame: &Frame) {
+        match &frame.body {
+            Body::Symbol(chunk, symbol) => {
+                self.last_symbol = Some((now, frame.sender, *chunk, symbol.clone()))
+            }
+            Body::Messages(messages) => {
+                if let Some(Message::Bearing(bearing)) =
+                    messages.iter().find(|m| matches!(m, Message::Bearing(_)))
+                {
+                    self.neighbours.insert(frame.sender, bearing.hops);
+                }
+            }
+        }
+        if matches!(self.tactic, Tactic::Replay | Tactic::Garbage) {
+            self.keep(frame);
+        }
+    }
+
+    /// How many frames a broadcast takes on links.
+    pub fn crowd(&self) -> u32 {
+        self.neighbours.len().max(1) as u32
+    }
+
+    pub fn victim(&mut self) -> Option<BoatId> {
+        self.neighbours.keys().copied().choose(&mut self.dice)
+    }
+
+    pub fn play(&mut self, now: Time, ledger: &Ledger) -> Option<Shot> {
+        let (name, to) = (self.id, self.victim()?);
+        let (name, body) = match self.tactic {
+            Tactic::Pollute => self.pollute(now, ledger)?,
+            Tactic::Forge => (name, Body::Messages(self.forge(ledger)?)),
+            Tactic::Replay => self.replay(ledger)?,
+            Tactic::Lie => return None,
+            Tactic::Greedy => (name, Body::Messages(vec![self.beg(ledger, to)?])),
+            Tactic::Slander => return self.report(ledger, 0.0),
+            Tactic::Flatter => return self.report(ledger, 1.0),
+            Tactic::Garbage if self.dice.random_ratio(1, 5) => {
+                let length = self.dice.random_range(..=MAX_DATAGRAM);
+                return Some(Shot::Noise(forgery::noise(&mut self.dice, length)));
+            }
+            Tactic::Garbage => self.mutate()?,
+        };
+        Some(Shot::Frame { name, to: Some(to), body })
+    }
+
+    fn keep(&mut self, frame: &Frame) {
+        self.recent.truncate(KEPT - 1);
+        self.recent.push_front(frame.clone());
+        self.heard += 1;
+        if self.archive.len() < KEPT {
+            self.archive.push(frame.clone());
+        } else if let Some(place) = self.archive.get_mut(self.dice.random_range(..self.heard)) {
+            *place = frame.clone();
+        }
+    }
+
+    /// A wrong symbol under an honest name. On a channel it joins that boat's burst; on links it is a guess.
+    fn pollute(&mut self, now: Time, ledger: &Ledger) -> Option<(BoatId, Body)> {
+        let bytes = forgery::wrong_bytes(self.dice.random());
+        if self.radio == RadioKind::Channel {
+            let (_, name, chunk, symbol) = self.last_symbol.clone().filter(|last| now - last.0 < LIVE)?;
+            let number = symbol.number.wrapping_add(self.dice.random_range(1..=AHEAD));
+            return Some((name, Body::Symbol(chunk, Symbol { number, bytes, ..symbol })));
+        }
+        let (chunk, needed) = self.any_chunk(ledger)?;
+        let symbol =
+            Symbol { number: self.dice.random_range(..2 * needed), blend: Default::default(), bytes };
+        Some((self.victim()?, Body::Symbol(chunk, symbol)))
+    }
+
+    /// Offers records that do not exist, or pushes one with a wrong signature.
+    fn forge(&mut self, ledger: &Ledger) -> Option<Vec<Message>> {
+        if self.dice.random() {
+            let tags = (0..PHANTOMS).map(|_| RecordTag(self.dice.random())).collect();
+            return Some(vec![Message::Hello(Digest(self.dice.random())), Message::Inventory(tags)]);
+        }
+        let record = forgery::record(ledger, &mut self.dice)?;
+        Some(vec![self.piece_of(&record)])
+    }
+
+    fn replay(&mut self, ledger: &Ledger) -> Option<(BoatId, Body)> {
+        let frame = match self.dice.random_range(0..5) {
+            0 => {
+                let record = ledger.records().choose(&mut self.dice)?;
+                return Some((self.id, Body::Messages(vec![self.piece_of(record)])));
+            }
+            1 | 2 => self.recent.iter().choose(&mut self.dice)?,
+            _ => self.archive.iter().choose(&mut self.dice)?,
+        };
+        Some((frame.sender, frame.body.clone()))
+    }
+
+    /// Besides all that the puppet asks for, and whether or not anyone else is speaking.
+    fn beg(&mut self, ledger: &Ledger, from: BoatId) -> Option<Message> {
+        if self.dice.random_ratio(1, 4) {
+            let record = ledger.records().choose(&mut self.dice)?.id.into();
+            return Some(Message::WantRecord { from, record, have: BitSet::default() });
+        }
+        let (chunk, missing) = self.any_chunk(ledger)?;
+        let more = ledger.live().next()?.layout(Part::Delta).chunks();
+        Some(match self.radio {
+            RadioKind::Channel => Message::Ask { from, chunk, missing, more },
+            RadioKind::Links => Message::Needs { stream: chunk.stream, chunks: BitSet::full(more) },
+        })
+    }
+
+    /// The other names are the canaries', or else the neighbours'.
+    fn report(&mut self, ledger: &Ledger, score: f64) -> Option<Shot> {
+        let lot = self.dice.random::<u16>();
+        let (&to, _) = self.neighbours.iter().min_by_key(|&(boat, hops)| (hops, boat.0 ^ lot))?;
+        let others = match &ledger.on_trial()?.1.boats {
+            Some(canaries) => canaries.iter().map(BoatId).sample(&mut self.dice, LETTERS - 1),
+            None => self.neighbours.keys().copied().sample(&mut self.dice, LETTERS - 1),
+        };
+        self.serial += 1;
+        let letter = |boat| {
+            let report = forgery::report(ledger, boat, self.serial, score)?.sign(&self.key, ledger.trust());
+            Some(Letter { haste: Haste::Urgent, report })
+        };
+        let letters = [self.id].into_iter().chain(others).filter_map(letter).collect();
+        let batch = Batch { to, number: self.serial as u16, hops: UNREACHABLE, letters };
+        Some(Shot::Frame { name: self.id, to: Some(to), body: Body::Messages(vec![Message::Reports(batch)]) })
+    }
+
+    /// A recent frame with some bytes changed: a symbol's, a message's, or the name's.
+    fn mutate(&mut self) -> Option<(BoatId, Body)> {
+        let (dice, of_symbol) = (&mut self.dice, |frame: &Frame| matches!(frame.body, Body::Symbol(..)));
+        // Most frames are symbols, but messages have more to get wrong.
+        let symbol = dice.random_ratio(1, 3);
+        let Frame { sender, body, .. } =
+            self.recent.iter().filter(|f| of_symbol(f) == symbol).choose(dice)?;
+        let body = match body.clone() {
+            Body::Symbol(chunk, symbol) if dice.random() => {
+                Body::Symbol(chunk, Symbol { bytes: forgery::noise(dice, symbol.bytes.len()), ..symbol })
+            }
+            Body::Symbol(chunk, symbol) => Body::Symbol(
+                chunk,
+                Symbol { number: symbol.number ^ 1 << dice.random_range(0..16), ..symbol },
+            ),
+            Body::Messages(all) => {
+                Body::Messages(all.iter().filter_map(|m| forgery::mutated(m, dice)).collect())
+            }
+        };
+        Some((if dice.random_ratio(1, 8) { BoatId(dice.random()) } else { *sender }, body))
+    }
+
+    /// A chunk of the newest live delta, and the symbols that it takes.
+    fn any_chunk(&mut self, ledger: &Ledger) -> Option<(ChunkId, u16)> {
+        let release = ledger.live().next().filter(|release| release.delta.is_some())?;
+        let (stream, layout) = (StreamId::new(release.id(), Part::Delta), release.layout(Part::Delta));
+        let number = self.dice.random_range(..layout.chunks());
+        Some((ChunkId { stream, number }, layout.code(number).needed()))
+    }
+
+    fn piece_of(&mut self, record: &Record) -> Message {
+        let count = record.bytes.len().div_ceil(PIECE_SIZE);
+        let number = self.dice.random_range(..count);
+        let bytes =
+            record.bytes.slice(number * PIECE_SIZE..record.bytes.len().min((number + 1) * PIECE_SIZE));
+        Message::Piece(Piece { record: record.id.into(), number: number as u8, count: count as u8, bytes })
+    }
+}

@@ -1,0 +1,35 @@
+//! A captured boat in the simulator. Its clock is true, and its timers are exact.
+
+use std::{ops::Range, sync::Arc};
+
+use driftnet_node::{Frame, Time};
+
+use super::packet::{Incoming, Outgoing, Packet};
+use crate::{hostile::Attacker, scenario::Station, units::Micros};
+
+/// Plays the attacker through a window, and returns when it next has something to do.
+pub(super) fn run(
+    attacker: &mut Attacker,
+    from: Station,
+    window: Range<Micros>,
+    frames: impl Iterator<Item = Incoming>,
+    sent: &mut Vec<Outgoing>,
+) -> Micros {
+    let (mut frames, mut at) = (frames.filter(|incoming| incoming.flips.is_none()).peekable(), window.start);
+    loop {
+        let due = attacker.deadline().0.max(at);
+        if let Some(incoming) = frames.next_if(|incoming| incoming.at <= due) {
+            at = at.max(incoming.at);
+            incoming.packet.frame.iter().for_each(|frame| attacker.hear(Time(at), frame));
+        } else if due < window.end {
+            at = due;
+        } else {
+            return due;
+        }
+        for (to, datagram) in attacker.poll(Time(at)) {
+            let (length, frame) = (datagram.len(), Frame::open(attacker.keyring(), &datagram).ok());
+            let packet = Arc::new(Packet { frame, datagram: Some(datagram) });
+            sent.push(Outgoing { at, from, to: to.map(|to| to.0.into()), length, packet });
+        }
+    }
+}
