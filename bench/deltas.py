@@ -76,7 +76,9 @@ def with_tool(make, apply, new, work):
 
 def with_zstd(old, new, work, level):
     zstd = ["zstd", "-qq", "--long=30", f"--patch-from={old}"]
-    return with_tool([*zstd, f"-{level}", new, "-o", "delta"], [*zstd, "-d", "delta", "-o", "made"], new, work)
+    return with_tool(
+        [*zstd, f"-{level}", new, "-o", "delta"], [*zstd, "-d", "delta", "-o", "made"], new, work
+    )
 
 
 def with_xdelta3(old, new, work):
@@ -101,7 +103,9 @@ def main():
         "zstd": lambda *paths: with_zstd(*paths, args.zstd_level),
         "xdelta3": with_xdelta3,
     }
-    print("| Case | Tool | Delta, MB | Of zstd's | Seconds to make | MB to apply |\n|---|---|---|---|---|---|")
+    print(
+        "| Case | Tool | Delta, MB | Of zstd's | Seconds to make | MB to apply |\n|---|---|---|---|---|---|"
+    )
     with tempfile.TemporaryDirectory() as folder:
         old, new = (Path(folder, f"{name}.{args.format}") for name in ["old", "new"])
         tensors = models.base(args.megabytes * 10**6)

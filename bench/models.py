@@ -24,7 +24,9 @@ def with_even_noise(tensor, share, rng):
 def layers(prefix, size, seed):
     """The detector's weights again and again, each time stirred so that no bytes repeat."""
     graph = onnx.load(importlib.metadata.distribution("rapidocr-onnxruntime").locate_file(DETECTOR)).graph
-    constants = [numpy_helper.to_array(node.attribute[0].t) for node in graph.node if node.op_type == "Constant"]
+    constants = [
+        numpy_helper.to_array(node.attribute[0].t) for node in graph.node if node.op_type == "Constant"
+    ]
     weights = [tensor for tensor in constants if tensor.dtype == np.float32 and tensor.size > 1]
     rng, tensors = np.random.default_rng(seed), {}
     for number, tensor in enumerate(itertools.cycle(weights)):

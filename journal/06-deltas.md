@@ -43,4 +43,4 @@ stand-in for weights:
 
 The guess was that a high level would be worth its time, since shore pays once and the fleet saves a thousand times. It gains
 nothing: weights have no repeats to find, only skewed exponents. Level 9 is kept, as the smallest at no cost in time. The real gain is in
-differences between tensors, which halved the delta in the study and is not built yet. No real model file has been measured here.
+differences between tensors, which halve the delta: see [28](28-tensors.md).
