@@ -92,6 +92,8 @@ impl Detector {
             .env("DRIFTNET_VERSION", call.version.to_string())
             .env("DRIFTNET_MODEL", self.data.join(&call.folder))
             .env("DRIFTNET_CURRENT", self.data.join(CURRENT))
+            // Only the daemon speaks to systemd for its unit.
+            .env_remove("NOTIFY_SOCKET")
             .stdin(Stdio::null())
             // Stderr is the log, which programs read.
             .stderr(io::stdout());

@@ -15,6 +15,7 @@ mod log;
 mod operator;
 mod station;
 mod udp;
+mod watchdog;
 mod workers;
 
 use std::{mem, panic, process, thread, time::UNIX_EPOCH};

@@ -14,6 +14,7 @@ use super::{
     log,
     operator::Operator,
     udp::Udp,
+    watchdog::Watchdog,
     workers::Workers,
 };
 
@@ -32,10 +33,12 @@ pub struct Station {
 impl Station {
     /// Returns when a signal asks it to.
     pub fn run(mut self, inbox: &Inbox) -> Result<()> {
+        let mut watchdog = Watchdog::ready();
         self.carry_out();
         loop {
+            watchdog.feed();
             let commands = self.detector.time_left().min(self.sampler.time_left());
-            let timeout = self.clock.until(self.node.poll_timeout()).min(commands);
+            let timeout = self.clock.until(self.node.poll_timeout()).min(commands).min(watchdog.time_left());
             let ready = inbox.sleep(&self.udp, timeout)?;
             if ready.datagram {
                 self.receive();
