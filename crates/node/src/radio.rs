@@ -17,6 +17,8 @@ const CHANNEL_CHUNK: f64 = 4.3;
 const FEWEST_SYMBOLS: f64 = 32.0;
 /// On links a small delta has this many chunks, if they can be half that size: its time is nearly all hops.
 const LINKS_FEWEST_CHUNKS: f64 = 40.0;
+/// An election spans about this many frames, and so a round is never shorter.
+const CHANNEL_FEWEST_SYMBOLS: f64 = 100.0;
 const MOST_SYMBOLS: f64 = 1024.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +52,7 @@ impl Radio {
         let small = (symbols as f64 / LINKS_FEWEST_CHUNKS).clamp(FEWEST_SYMBOLS / 2.0, FEWEST_SYMBOLS);
         let (per_root, fewest, expansion) = match self.kind {
             RadioKind::Links => (LINKS_CHUNK, small, 4),
-            RadioKind::Channel => (CHANNEL_CHUNK, FEWEST_SYMBOLS, 8),
+            RadioKind::Channel => (CHANNEL_CHUNK, CHANNEL_FEWEST_SYMBOLS, 8),
         };
         let per_chunk = ((symbols as f64).sqrt() * per_root).clamp(fewest, MOST_SYMBOLS) as u64;
         // Even to the byte, so that the last chunk has the same code as the rest and can be blended with them.

@@ -26,14 +26,14 @@ const PING_EVERY: Duration = millis(6);
 const PONGS: u32 = 30;
 const MAX_PINGS: u32 = 300;
 
-/// With less to move, the beat's silences would cost more than its order saves.
+/// A straggler's last chunks are left to pull, and so is a delta too small to time the radio with.
 const FEWEST_CHUNKS: usize = 3;
-const FEWEST_SYMBOLS: u16 = 60;
+const FEWEST_SYMBOLS: u16 = 50;
 
 pub(super) fn is_worth_a_beat(cargo: &Cargo, chunk: ChunkId, lacking: u16) -> bool {
     cargo.stream(chunk.stream).is_some_and(|stream| {
         stream.part == Part::Delta
-            && stream.have.len().min(lacking.into()) >= FEWEST_CHUNKS
+            && stream.have.len().min(lacking.into()) >= FEWEST_CHUNKS.min(stream.layout.chunks().into())
             && stream.layout.code(0).needed() >= FEWEST_SYMBOLS
     })
 }
