@@ -7,9 +7,13 @@ use driftnet_release::BoatId;
 
 use crate::wire::Tempo;
 
-/// Standard deviations of chance loss that a round allows for. Uneven links and fades spread listeners far more
-/// than chance does, but it is quicker to top those up than to wait for them in every round.
-const MARGIN: f64 = 3.0;
+/// Standard deviations of loss that a round allows for: of chance alone, and of uneven links and fades. Those
+/// spread listeners so far that it is quicker to top some up than to wait for all in every round.
+const CHANCE_MARGIN: f64 = 3.0;
+const UNEVEN_MARGIN: f64 = 1.2;
+const FEWEST_DELIVERIES: usize = 4;
+/// Even with no loss: a sender may start late, and a listener must decode before its own turn.
+const SPARE_FRAMES: f64 = 14.0;
 /// Until a listener says otherwise.
 const ASSUMED_DELIVERY: f64 = 0.8;
 /// Frames are paced this much slower than measured, so that the radio's queue stays empty.
@@ -23,9 +27,9 @@ const IN_TIME: f64 = 0.85;
 const KEPT: usize = 128;
 const SOUNDINGS_KEPT: usize = 16;
 
-/// A tempo is changed only for a difference larger than one of these: shares, and for frames a share of a deviation.
+/// A tempo is changed only for a difference larger than one of these: shares, and for frames a share of the margin.
 const FRAME_TIME_STEP: f64 = 0.002;
-const FRAMES_STEP: f64 = 0.5;
+const FRAMES_STEP: f64 = 0.17;
 const DELAY_STEP: f64 = 0.25;
 
 pub(super) struct Conductor {
@@ -90,13 +94,19 @@ impl Conductor {
     }
 
     pub fn frames_for_a_chunk(&self) -> u16 {
-        let usual = self.delivery();
-        (self.needed / usual / (1.0 - MARGIN * self.deviation()).max(0.6)) as u16 + 1
+        (self.needed / self.delivery() / (1.0 - self.margin()).max(0.6)) as u16 + 1
     }
 
-    /// By what share chance alone moves the symbols that a listener gets in a round.
-    fn deviation(&self) -> f64 {
-        ((1.0 - self.delivery()).max(0.01) / self.needed).sqrt()
+    /// The share of a round that is spare.
+    fn margin(&self) -> f64 {
+        let usual = self.delivery();
+        let chance = CHANCE_MARGIN * ((1.0 - usual) / self.needed).sqrt();
+        // Judged from the luckier listeners, since jamming spoils the rest.
+        let lucky = quantile(self.deliveries.iter().map(|&(_, delivery)| delivery), 0.84);
+        let uneven = lucky
+            .filter(|_| self.deliveries.len() >= FEWEST_DELIVERIES)
+            .map_or(0.0, |lucky| lucky / usual - 1.0);
+        chance.max(UNEVEN_MARGIN * uneven).max(SPARE_FRAMES / self.needed)
     }
 
     pub fn tempo(&self, from: u64, delay: u32) -> Option<Tempo> {
@@ -116,7 +126,7 @@ impl Conductor {
         self.tempo(from, delay.map_or(old.delay, |delay| delay as u32)).filter(|new| {
             differs(new.delay.into(), old.delay.into(), DELAY_STEP)
                 || differs(new.frame_time.into(), old.frame_time.into(), FRAME_TIME_STEP)
-                || differs(new.frames.into(), old.frames.into(), FRAMES_STEP * self.deviation())
+                || differs(new.frames.into(), old.frames.into(), FRAMES_STEP * self.margin())
         })
     }
 
