@@ -64,7 +64,7 @@ less than a decode takes, and `straits` needed 243 to 268 s; a floor of a dozen 
 - **A sounding in a storm.** We pinged at the moment of publishing, while the manifest's pieces filled the air. On one seed
   in six the "jitter" came out at 280 ms, and `isles` took 323 s for 219. Pings now wait until most of the first chunk
   is out, and the beat keeps measuring how long ballots take.
-- **A collapse that fed itself.** One run in about two hundred took 497 s for 210. Boats that the beat had rightly left
+- **A collapse that fed itself.** One run among some hundreds, with a weighting that we later dropped, took 497 s for 210. Boats that the beat had rightly left
   waiting began to pull, their bursts ran through the silences, nobody heard a bid, so everybody claimed, and thirty
   senders in one cell jammed the next election too. Forcing boats to pull after three rounds made it happen on every seed,
   and no run finished. Now pulls keep the silences, about one boat in a neighbourhood pulls at a time, and a boat that

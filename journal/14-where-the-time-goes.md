@@ -9,7 +9,7 @@ one of the slower:
 | The margin that lets nearly every listener finish within a round | 41 |
 | Silences for the election and for records | 27 |
 | Nine rounds beyond three a chunk: filling the pipeline, and the island's stragglers blocking its strait | 57 |
-| Publishing, sounding, and longer rounds before the tempo settles | 20 |
+| The rest: publishing, sounding, and longer rounds before the tempo settles | 20 |
 
 ## What we tried on it
 

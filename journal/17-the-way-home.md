@@ -42,7 +42,7 @@ of 0.05.
 On the 240 boats of `isles-channel`, seeds 1 to 8, the last delivery took a mean of 232.8 s with reports and 233.7 s without.
 Single runs range from 220 to 250 s, so that shows only that the cost is under about 3%. The share of the air is the better measure.
 
-**A miss.** While a release fills a shared channel, the slowest sick canary takes over 30 s. Each hop must wait for a silence
+**A miss, at first.** While a release filled a shared channel, the slowest sick canary took over 30 s. Each hop had to wait for a silence
 in the beat, and its receipt for another. The verdict does not wait for the slowest: it came about a minute after the sickness began.
 
 Our first guess was to wait a whole silence for the receipt before repeating. Repeating in every silence was better, and so
@@ -52,6 +52,15 @@ was a larger frame. Median and last, seed 1:
 |---|---|---|
 | 400 | 15 s, 48 s | 11 s, 35 s |
 | 800 | 22 s, 59 s | 8 s, 28 s |
+
+What met the target was to stop being polite. About half of the time no hidden sender is jamming the next hop, so a report of
+trouble, and its receipt, now go at once and in a silence by turns. A try that fails costs one symbol. With 30 sick canaries and
+20 MB moving, seeds 1 to 3:
+
+| | Median | Last |
+|---|---|---|
+| Only in silences | 8, 13, 15 s | 37, 39, 51 s |
+| **At once and in silences, by turns** | 10, 10, 14 s | **23, 15, 25 s** |
 
 **Not solved.** A captured boat that claims to be one hop from shore draws its neighbourhood's reports, and more, and can drop
 them. Silence promotes nothing, but it can delay a rollback. A hash chain from shore would stop a boat claiming to be nearer than

@@ -109,13 +109,13 @@ impl Reporter {
         let news = News::new(state, &health, stage, courier.roll_call());
         let alarming = news.down || state.refused.is_some();
         let haste = match cohort {
-            _ if alarming => Haste::Urgent,
+            _ if alarming => Haste::Alarm,
             Some(boats) if boats.len() <= FEW => Haste::Urgent,
             _ => Haste::Soon,
         };
         if self.news.replace(news) != Some(news) {
             let (soonest, latest) = match haste {
-                Haste::Urgent => (Duration::ZERO, Duration::ZERO),
+                Haste::Alarm | Haste::Urgent => (Duration::ZERO, Duration::ZERO),
                 _ => (SOONEST, LATEST),
             };
             self.due = (self.due.0.min(io.between(soonest, latest)), haste);

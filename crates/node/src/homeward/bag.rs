@@ -19,7 +19,7 @@ const SHORTEST: usize = 64;
 /// How long a report waits at each hop for others to share its frame. Alone it costs three times the air.
 fn linger(haste: Haste) -> Duration {
     match haste {
-        Haste::Urgent => Duration::ZERO,
+        Haste::Alarm | Haste::Urgent => Duration::ZERO,
         Haste::Soon => seconds(2),
         Haste::Whenever => seconds(40),
     }
@@ -27,7 +27,7 @@ fn linger(haste: Haste) -> Duration {
 
 /// A queue for each [`Haste`], of letters and when each should leave.
 #[derive(Default)]
-pub(super) struct Bag([VecDeque<(Letter, Time)>; 3]);
+pub(super) struct Bag([VecDeque<(Letter, Time)>; 4]);
 
 impl Bag {
     /// When the bag is full, the oldest of the least urgent goes.

@@ -55,6 +55,8 @@ pub(crate) struct Courier {
     free_at: Time,
     /// When to speak, once there is something to say.
     speak_at: Time,
+    /// Whether the last time was without waiting for a silence.
+    barged: bool,
 }
 
 struct Flight {
@@ -69,6 +71,7 @@ struct Receipt {
     count: u8,
     /// It is still to be sent.
     owed: bool,
+    is_alarm: bool,
 }
 
 impl Courier {
@@ -81,6 +84,7 @@ impl Courier {
             taken: VecDeque::new(),
             free_at: io.now,
             speak_at: Time::NEVER,
+            barged: false,
         }
     }
 
@@ -153,7 +157,7 @@ impl Courier {
             return;
         }
         self.speak_at = Time::NEVER;
-        for Receipt { from, number, count, owed } in &mut self.taken {
+        for Receipt { from, number, count, owed, .. } in &mut self.taken {
             if std::mem::take(owed) {
                 io.send(Some(*from), &[Message::Taken { from: *from, number: *number, count: *count }]);
             }
@@ -168,7 +172,13 @@ impl Courier {
             self.taken.iter().position(|taken| (taken.from, taken.number) == (sender, batch.number));
         let had = earlier.and_then(|at| self.taken.remove(at)).map_or(0, |taken| taken.count);
         let count = had.max(batch.letters.len() as u8);
-        self.taken.push_front(Receipt { from: sender, number: batch.number, count, owed: true });
+        self.taken.push_front(Receipt {
+            from: sender,
+            number: batch.number,
+            count,
+            owed: true,
+            is_alarm: batch.is_alarm(),
+        });
         self.taken.truncate(REMEMBERED);
         let new = batch.letters.get(had.into()..count.into()).unwrap_or_default();
         if io.id == BoatId::SHORE {
@@ -179,10 +189,15 @@ impl Courier {
     }
 
     fn plan(&mut self, io: &mut Io) {
-        let owed = self.taken.front().is_some_and(|newest| newest.owed);
-        if self.speak_at == Time::NEVER && (owed || self.has_batch(io)) {
-            self.speak_at = io.next_silence();
+        let owed = self.taken.front().filter(|newest| newest.owed);
+        if self.speak_at != Time::NEVER || owed.is_none() && !self.has_batch(io) {
+            return;
         }
+        // At once gets through unless a hidden sender is jamming, and then only a silence does: try each in turn.
+        let repeats_alarm = self.flight.as_ref().is_some_and(|flight| flight.batch.is_alarm());
+        let new_alarm = self.flight.is_none() && self.bag.leave_at(Haste::Alarm) <= io.now;
+        self.barged = new_alarm || !self.barged && (repeats_alarm || owed.is_some_and(|owed| owed.is_alarm));
+        self.speak_at = if self.barged { io.now } else { io.next_silence() };
     }
 
     fn has_batch(&self, io: &Io) -> bool {

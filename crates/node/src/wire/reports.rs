@@ -26,6 +26,12 @@ pub struct Batch {
     pub letters: Vec<Letter>,
 }
 
+impl Batch {
+    pub(crate) fn is_alarm(&self) -> bool {
+        self.letters.iter().any(|letter| letter.haste == Haste::Alarm)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Letter {
     pub haste: Haste,
@@ -42,7 +48,9 @@ impl Letter {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Haste {
-    /// From a canary, or a boat in trouble. It travels even while a release is moving.
+    /// From a boat in trouble. It is worth jamming a symbol for, and does not always wait for a silence.
+    Alarm,
+    /// From a canary. It travels even while a release is moving.
     Urgent,
     /// Something has changed.
     Soon,
