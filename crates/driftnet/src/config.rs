@@ -1,8 +1,8 @@
-//! A station's config file. docs/operating.md describes every key.
+//! A station's config file. docs/reference.md describes every key.
 
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddrV4},
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -19,6 +19,7 @@ pub const IDENTITY: &str = "identity";
 
 /// Any unprivileged port would do, as long as the whole fleet uses the same.
 const PORT: u16 = 7474;
+pub const DASHBOARD: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, PORT));
 
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,6 +36,8 @@ pub struct Config {
     pub detector: Detector,
     #[serde(default)]
     pub log: Log,
+    #[serde(default)]
+    pub web: Web,
 }
 
 fn default_data() -> PathBuf {
@@ -97,6 +100,11 @@ impl Radio {
     pub fn broadcast(&self) -> Option<SocketAddrV4> {
         let on_interface = self.interface.is_some() && self.neighbours.is_empty();
         self.broadcast.or(on_interface.then(|| SocketAddrV4::new(Ipv4Addr::BROADCAST, self.bind.port())))
+    }
+
+    /// All the addresses that a frame for everyone is sent to.
+    pub fn everyone(&self) -> Vec<SocketAddr> {
+        self.broadcast().iter().chain(&self.neighbours).map(|&to| to.into()).collect()
     }
 
     pub fn nominal(&self) -> driftnet_node::Radio {
@@ -175,6 +183,13 @@ impl TryFrom<toml::Value> for CommandLine {
         )?;
         Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
     }
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Web {
+    /// Unless it is set, a boat serves nothing and shore uses [`DASHBOARD`].
+    pub listen: Option<SocketAddr>,
 }
 
 #[derive(Debug, Default, Deserialize)]

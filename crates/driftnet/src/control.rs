@@ -43,6 +43,7 @@ pub enum Reply {
     Status {
         name: String,
         status: Status,
+        traffic: Traffic,
         fleet: Option<FleetView>,
     },
     Records {
@@ -54,6 +55,19 @@ pub enum Reply {
     /// The parcel or the hold is synced.
     Done,
     Refused(String),
+}
+
+/// What has passed through the radio's socket since the daemon started.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub sent: u64,
+    pub sent_bytes: u64,
+    /// With its own broadcasts, if the kernel hands them back.
+    pub received: u64,
+    pub received_bytes: u64,
+    /// Of those received: damaged, or not from this fleet.
+    pub rejected: u64,
+    pub errors: u64,
 }
 
 /// A socket's path may have only 108 bytes, so it is named through the open data folder.
@@ -91,12 +105,18 @@ pub struct Client<'a> {
 
 impl<'a> Client<'a> {
     pub fn new(config: &'a Config) -> Self {
-        Self { data: &config.data }
+        Self::at(&config.data)
+    }
+
+    pub fn at(data: &'a Path) -> Self {
+        Self { data }
     }
 
     pub fn status(&self) -> Result<Report> {
-        let Reply::Status { name, status, fleet } = self.ask(&Request::Status)? else { bail!(MISMATCH) };
-        Ok(Report { name, status, fleet })
+        let Reply::Status { name, status, traffic, fleet } = self.ask(&Request::Status)? else {
+            bail!(MISMATCH)
+        };
+        Ok(Report { name, status, traffic, fleet })
     }
 
     pub fn ledger(&self) -> Result<Ledger> {

@@ -28,8 +28,16 @@ pub fn create_with(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()
 
 /// Leaves either the old file or the new one.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
+    replace_as(path, bytes, PUBLIC)
+}
+
+pub fn replace_secret(path: &Path, bytes: &[u8]) -> Result<()> {
+    replace_as(path, bytes, SECRET)
+}
+
+fn replace_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let replace = || {
-        draft(path, PUBLIC, |mut file| Ok(file.write_all(bytes)?))?.persist(path)?;
+        draft(path, mode, |mut file| Ok(file.write_all(bytes)?))?.persist(path)?;
         anyhow::Ok(sync_parent(path)?)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))

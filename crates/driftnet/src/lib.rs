@@ -8,12 +8,16 @@ mod config;
 mod control;
 mod daemon;
 mod data;
+mod doctor;
 mod files;
+mod forecast;
 mod group;
 mod identity;
 mod lease;
 mod parcel;
+mod probe;
 mod report;
+mod web;
 
 pub use commands::Cli;
 pub use group::Group;

@@ -1,6 +1,7 @@
 //! A station's status, as `driftnet status` prints it.
 
 mod fleet;
+pub mod words;
 
 use std::fmt;
 
@@ -10,12 +11,14 @@ use serde::Serialize;
 
 use self::fleet::Summary;
 pub use self::fleet::{AuditLog, Boats};
+use crate::control::Traffic;
 
 #[derive(Serialize)]
 pub struct Report {
     pub name: String,
     #[serde(flatten)]
     pub status: Status,
+    pub traffic: Traffic,
     /// Only at shore.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet: Option<FleetView>,
@@ -23,7 +26,7 @@ pub struct Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { name, status, fleet } = self;
+        let Self { name, status, fleet, .. } = self;
         match status.running {
             _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
             Some(version) => writeln!(f, "Boat {name} (number {}) runs version {version}.", status.id)?,

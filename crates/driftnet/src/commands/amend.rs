@@ -2,13 +2,17 @@
 //!
 //! A new key is synced before the amendment that names it, so a crash can leave only a key that nothing uses.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use driftnet_release::{BoatId, Change, Public, Role, Roster, Version, role};
+use serde_json::json;
 
-use super::{carry, fleet::Fleet, say};
+use super::{Format, carry, fleet::Fleet};
 use crate::identity::{self, Plate, random_seed};
 
 #[derive(Args)]
@@ -35,7 +39,7 @@ enum Key {
 }
 
 impl Rotate {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let mut fleet = Fleet::open(&self.fleet)?;
         // Any other parcel would pass for a fleet with next to nothing to keep, so it must stand alone too.
         fleet.ledger = carry::read_records(&self.records, None)
@@ -44,29 +48,33 @@ impl Rotate {
         let root = fleet.root_key()?;
         let withdrawn: Vec<_> = self.withdraw.iter().copied().map(Version).collect();
         let mut rotation = fleet.ledger.closing(&withdrawn)?;
-        self.replace(Key::Root, &mut rotation.keys.root)?;
-        self.replace(Key::Release, &mut rotation.keys.release)?;
-        self.replace(Key::Rollout, &mut rotation.keys.rollout)?;
+        let made = [
+            self.replace(Key::Root, &mut rotation.keys.root)?,
+            self.replace(Key::Release, &mut rotation.keys.release)?,
+            self.replace(Key::Rollout, &mut rotation.keys.rollout)?,
+        ];
+        let made: BTreeMap<_, _> = made.into_iter().flatten().collect();
         fleet.amend(Change::Rotate(rotation), &root)?;
 
+        let mut lines: Vec<_> =
+            made.iter().map(|(role, path)| format!("The new {role} key is {path}.")).collect();
         if self.keys.contains(&Key::Rollout) {
-            say("Copy the new rollout key into shore's identity folder, and restart shore.")?;
+            lines.push("Copy the new rollout key into shore's identity folder, and restart shore.".into());
         }
         let live: Vec<_> = fleet.ledger.live().collect();
-        say(format_args!(
-            "Live versions after the rotation: {}.\n{}",
-            carry::versions(&live),
-            fleet.next_step()
-        ))
+        lines.push(format!("Live versions after the rotation: {}.", carry::versions(&live)));
+        lines.push(fleet.next_step());
+        format.tell(json!({ "keys": made, "live": carry::numbers(&live) }), lines.join("\n"))
     }
 
-    fn replace<R: Role>(&self, which: Key, key: &mut Public<R>) -> Result<()> {
-        if self.keys.contains(&which) {
-            let (new, path) = identity::new_key(&self.fleet)?;
-            *key = new.public();
-            say(format_args!("The new {} key is {}.", R::NAME, path.display()))?;
+    /// Returns the role and file of the new key, if one was asked for.
+    fn replace<R: Role>(&self, which: Key, key: &mut Public<R>) -> Result<Option<(&'static str, String)>> {
+        if !self.keys.contains(&which) {
+            return Ok(None);
         }
-        Ok(())
+        let (new, path) = identity::new_key(&self.fleet)?;
+        *key = new.public();
+        Ok(Some((R::NAME, path.display().to_string())))
     }
 }
 
@@ -81,7 +89,7 @@ pub struct Revoke {
 }
 
 impl Revoke {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let mut fleet = Fleet::open(&self.fleet)?;
         let (root, roster) = (fleet.root_key()?, fleet.roster()?.amended(fleet.trust()));
         let (shore_named, names): (Vec<_>, Vec<_>) =
@@ -96,13 +104,12 @@ impl Revoke {
         let remaining = roster.boats.len() - boats.len();
         fleet.amend(Change::revoke(boats, &roster, shore, [random_seed(), random_seed()]), &root)?;
 
+        let mut text =
+            format!("Made a new frame key for the {remaining} boats that remain.\n{}", fleet.next_step());
         if !shore_named.is_empty() {
-            say("Rotate the rollout key too, then make another station with `driftnet new-shore`.")?;
+            text += "\nRotate the rollout key too, then make another station with `driftnet new-shore`.";
         }
-        say(format_args!(
-            "Made a new frame key for the {remaining} boats that remain.\n{}",
-            fleet.next_step()
-        ))
+        format.tell(json!({ "revoked": self.names, "boats": remaining }), text)
     }
 }
 

@@ -9,10 +9,14 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
-use driftnet_release::{Chunk, Content, Direct, Part, Release, Verified};
+use driftnet_release::{Chunk, Content, Direct, Part, Release, Verified, Version};
 use driftnet_store::chunk_file;
+use serde_json::json;
 
-use super::{Station, list, say};
+use super::{
+    Format, Station, list,
+    terminal::{bar, busy},
+};
 use crate::{ParcelReader, ParcelWriter, control::Client, files};
 
 #[derive(Args)]
@@ -30,20 +34,24 @@ pub struct Export {
 }
 
 impl Export {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let config = self.station.config()?;
         let ledger = Client::new(&config).ledger()?;
         let wanted = |release: &&Release| !self.records_only && release.version.0 > self.after;
         let releases = ledger.in_demand().into_iter().rev().filter(wanted);
         let (held, lacking): (Vec<_>, Vec<_>) = releases.partition(|release| holds(&config.data, release));
         files::create_with(&self.file, files::SECRET, |file| {
-            write_export(file, &ledger, &held, &config.data)
+            busy("Exporting", || write_export(file, &ledger, &held, &config.data))
         })?;
 
         if !lacking.is_empty() {
             eprintln!("Left out, because this station lacks some of the delta: {}.", versions(&lacking));
         }
-        say(format_args!("Exported {} records. Deltas: {}.", ledger.records().len(), versions(&held)))
+        let records = ledger.records().len();
+        format.tell(
+            json!({ "records": records, "deltas": numbers(&held), "lacking": numbers(&lacking) }),
+            format_args!("Exported {records} records. Deltas: {}.", versions(&held)),
+        )
     }
 }
 
@@ -81,9 +89,12 @@ pub struct Import {
 }
 
 impl Import {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         self.import().with_context(|| format!("cannot import {}", self.file.display()))?;
-        say("The station has saved it, and is passing it on.")
+        format.tell(
+            json!({ "imported": self.file.to_string_lossy() }),
+            "The station has saved it, and is passing it on.",
+        )
     }
 
     fn import(&self) -> Result<()> {
@@ -92,7 +103,7 @@ impl Import {
         let before = station.ledger()?;
         let live: Vec<_> = before.live().cloned().collect();
         // This also reads all of the file, so that a damaged one has no effect at all.
-        let after = read_records(&self.file, Some(before))?;
+        let after = busy("Verifying", || read_records(&self.file, Some(before)))?;
         let withdrawn: Vec<_> =
             live.iter().filter(|release| !after.trust().upholds_release(release)).collect();
         ensure!(
@@ -101,7 +112,8 @@ impl Import {
              if that is intended, add --withdraw",
             versions(&withdrawn)
         );
-        station.submit(File::open(&self.file)?)
+        let file = File::open(&self.file)?;
+        station.submit(bar("Saving", file.metadata()?.len()).wrap_read(file))
     }
 }
 
@@ -121,7 +133,9 @@ pub struct Destination {
 
 impl Destination {
     pub fn deliver(&self, parcel: &[u8], station: &Client) -> Result<()> {
-        let Some(path) = &self.out else { return station.submit(parcel) };
+        let Some(path) = &self.out else {
+            return station.submit(bar("Saving", parcel.len() as u64).wrap_read(parcel));
+        };
         files::create(path, parcel, files::SECRET)?;
         eprintln!("No station has this until `driftnet import {}`.", path.display());
         Ok(())
@@ -129,5 +143,9 @@ impl Destination {
 }
 
 pub fn versions(releases: &[&Release]) -> String {
-    list(releases.iter().map(|release| release.version))
+    list(numbers(releases))
+}
+
+pub fn numbers(releases: &[&Release]) -> Vec<Version> {
+    releases.iter().map(|release| release.version).collect()
 }

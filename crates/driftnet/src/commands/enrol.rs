@@ -3,15 +3,21 @@
 //! A boat's folder gets its name only after the roster or amendment that holds its number is synced. So an enrolment that
 //! fails or is cut short can never lead to two boats with one number.
 
-use std::{collections::BTreeSet, path::PathBuf, thread};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    thread,
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_release::{BoatId, Change, Envelopes, Member, Roster, Secret, role};
+use serde_json::json;
 
 use super::{
+    Format,
     fleet::{Fleet, FleetArgs},
-    say,
+    terminal::bar,
 };
 use crate::{
     config,
@@ -54,7 +60,7 @@ impl Recruit {
 }
 
 impl Enrol {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let mut fleet = Fleet::open(&self.fleet.fleet)?;
         let (root, roster) = (fleet.root_key()?, fleet.roster()?);
         let recruits = self.recruits(&roster.ever_enrolled(fleet.trust()).collect::<Vec<_>>())?;
@@ -75,13 +81,16 @@ impl Enrol {
         // Each is finished even if another cannot be: the fleet holds their keys now.
         let finished: Vec<_> = folders.into_iter().map(DraftFolder::finish).collect();
         finished.into_iter().collect::<Result<()>>()?;
-        say(format_args!(
-            "Enrolled {} in {}; the fleet has {}. Give each boat its folder, and set its radio in {}.\n{next_step}",
+        let enrolled: BTreeMap<_, _> =
+            recruits.iter().map(|new| (&new.plate.name, new.plate.number)).collect();
+        let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
+        let text = format!(
+            "Enrolled {} in {}; the fleet has {boats}. Give each boat its folder, and set its radio in {}.\n{next_step}",
             recruits.len(),
             self.out.display(),
-            fleet.roster()?.amended(fleet.trust()).boats.len(),
-            config::FILE_NAME,
-        ))
+            config::FILE_NAME
+        );
+        format.tell(json!({ "enrolled": enrolled, "boats": boats }), text)
     }
 
     fn recruits(&self, so_far: &[&Member]) -> Result<Vec<Recruit>> {
@@ -106,9 +115,11 @@ impl Enrol {
     }
 
     fn draft_folders(&self, fleet: &Fleet, recruits: &[Recruit]) -> Result<Vec<DraftFolder>> {
+        let progress = bar("Enrolling", recruits.len() as u64);
         let draft = |Recruit { plate, key }: &Recruit| {
             fleet.draft_station(&self.out.join(&plate.name), self.fleet.link, |folder| {
                 identity::write_key(folder, key)?;
+                progress.inc(1);
                 plate.write(folder)
             })
         };

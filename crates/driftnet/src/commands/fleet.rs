@@ -12,8 +12,9 @@ use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{Change, Charter, Direct, FrameKey, Index, Roster, Secret, Trust, Verified, role};
 use driftnet_store::{RealDisk, Store};
+use serde_json::json;
 
-use super::{carry, say};
+use super::{Format, carry, terminal::busy};
 use crate::{
     ParcelWriter, config,
     data::Data,
@@ -34,9 +35,9 @@ pub struct NewFleet {
 }
 
 impl NewFleet {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let model = super::open_model(&self.model)?;
-        let factory = Index::of(&model, &Direct)?.model();
+        let factory = busy("Reading the model", || Index::of(&model, &Direct))?.model();
         let [root, release, rollout, frame] = [(); 4].map(|()| random_seed());
         let (root, release, rollout) =
             (Secret::from_seed(root), Secret::from_seed(release), Secret::from_seed(rollout));
@@ -45,7 +46,8 @@ impl NewFleet {
         let trust = charter.sign(&root)?;
 
         let folder = DraftFolder::new(&self.fleet)?;
-        Store::provision(&RealDisk::new(folder.path().join(FACTORY)), &trust, &model)?;
+        let disk = RealDisk::new(folder.path().join(FACTORY));
+        busy("Copying the model", || Store::provision(&disk, &trust, &model))?;
         identity::write_key(folder.path(), &root)?;
         identity::write_key(folder.path(), &release)?;
         identity::write_key(folder.path(), &rollout)?;
@@ -53,11 +55,14 @@ impl NewFleet {
         identity::write_frame_key(folder.path(), &FrameKey(frame))?;
         files::replace(&identity::roster_path(folder.path()), &Roster::default().sign(&root, &trust))?;
         folder.finish()?;
-        say(format_args!(
-            "Made the fleet in {}. Back it up, and keep root.key and release.key away from shore.\n\
+        format.tell(
+            json!({ "fleet": self.fleet.to_string_lossy() }),
+            format_args!(
+                "Made the fleet in {}. Back it up, and keep root.key and release.key away from shore.\n\
              Next: `driftnet enrol`, then `driftnet new-shore`.",
-            self.fleet.display()
-        ))
+                self.fleet.display()
+            ),
+        )
     }
 }
 
@@ -71,7 +76,7 @@ pub struct NewShore {
 }
 
 impl NewShore {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let fleet = Fleet::open(&self.fleet.fleet)?;
         let key = identity::find_key(&fleet.folder, &fleet.trust().keys().rollout)?;
         let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
@@ -83,7 +88,7 @@ impl NewShore {
             files::replace(&identity::roster_path(folder), &roster)
         })?;
         station.finish()?;
-        say(format_args!(
+        format.tell(json!({ "shore": self.out.to_string_lossy(), "boats": boats }), format_args!(
             "Made the shore station for {boats} boats. Set its radio in {}, then run `driftnet shore` there.",
             self.out.join(config::FILE_NAME).display()
         ))

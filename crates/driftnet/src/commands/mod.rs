@@ -4,23 +4,22 @@ mod amend;
 mod carry;
 mod enrol;
 mod fleet;
-mod forecast;
 mod publish;
 mod rollout;
 mod stage;
 mod station;
+mod terminal;
 
 use std::{
     fmt::Display,
-    io::{self, Write},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
-use clap::{Args, Parser, Subcommand};
+use clap::{Args, CommandFactory, Parser, Subcommand};
 use driftnet_store::ModelFiles;
-use serde::Serialize;
 
+use self::terminal::{Format, say};
 use crate::{
     config::{self, Config},
     daemon::{self, Role},
@@ -32,6 +31,8 @@ use crate::{
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[derive(Subcommand)]
@@ -66,29 +67,39 @@ enum Command {
     Hold(station::Hold),
     /// Show what a running station knows, holds and runs; at shore, the whole fleet too
     Status(station::Status),
+    /// Print the address of shore's dashboard, with the token that lets it act
+    Dashboard(Station),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
     Recover(Station),
+    /// Check a station's config, keys, disk and radio
+    Doctor(station::Doctor),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Cli {
     pub fn run(self) -> Result<()> {
-        match self.command {
-            Command::NewFleet(command) => command.run(),
-            Command::Enrol(command) => command.run(),
-            Command::NewShore(command) => command.run(),
+        let Self { command, format } = self;
+        match command {
+            Command::NewFleet(command) => command.run(format),
+            Command::Enrol(command) => command.run(format),
+            Command::NewShore(command) => command.run(format),
             Command::Boat(station) => daemon::run(&station.config()?, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config()?, Role::Shore),
-            Command::Publish(command) => command.run(),
-            Command::Rollout(command) => command.run(),
-            Command::Stage(command) => command.run(),
-            Command::Rollback(command) => command.run(),
-            Command::Rotate(command) => command.run(),
-            Command::Revoke(command) => command.run(),
-            Command::Export(command) => command.run(),
-            Command::Hold(command) => command.run(),
-            Command::Import(command) => command.run(),
-            Command::Status(command) => command.run(),
-            Command::Recover(station) => station::recover(&station.config()?),
+            Command::Publish(command) => command.run(format),
+            Command::Rollout(command) => command.run(format),
+            Command::Stage(command) => command.run(format),
+            Command::Rollback(command) => command.run(format),
+            Command::Rotate(command) => command.run(format),
+            Command::Revoke(command) => command.run(format),
+            Command::Export(command) => command.run(format),
+            Command::Hold(command) => command.run(format),
+            Command::Import(command) => command.run(format),
+            Command::Status(command) => command.run(format),
+            Command::Dashboard(station) => station::dashboard(&station.config()?, format),
+            Command::Doctor(command) => command.run(format),
+            Command::Completions { shell } => complete(shell),
+            Command::Recover(station) => station::recover(&station.config()?, format),
         }
     }
 }
@@ -106,17 +117,10 @@ impl Station {
     }
 }
 
-#[derive(Args)]
-struct Format {
-    /// Print one JSON object, for programs
-    #[arg(long)]
-    json: bool,
-}
-
-impl Format {
-    fn print(&self, result: &(impl Serialize + Display)) -> Result<()> {
-        if self.json { say(serde_json::to_string(result)?) } else { say(result) }
-    }
+fn complete(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "driftnet", &mut script);
+    say(String::from_utf8(script)?)
 }
 
 fn open_model(path: &Path) -> Result<ModelFiles> {
@@ -127,12 +131,4 @@ fn open_model(path: &Path) -> Result<ModelFiles> {
 fn list(items: impl IntoIterator<Item = impl Display>) -> String {
     let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
     if items.is_empty() { "none".into() } else { items.join(", ") }
-}
-
-/// Unlike `println!`, this does not mind a reader that has left, as `head` does.
-fn say(text: impl Display) -> Result<()> {
-    match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-        _ => Ok(()),
-    }
 }

@@ -18,10 +18,10 @@ use serde::Serialize;
 use super::{
     Format, Station,
     carry::{self, Destination},
-    forecast::Forecast,
     open_model,
+    terminal::bar,
 };
-use crate::{ParcelWriter, control::Client, identity};
+use crate::{ParcelWriter, control::Client, forecast::Forecast, identity};
 
 /// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
 const BUILD_PATIENCE: Duration = Duration::from_secs(600);
@@ -54,12 +54,10 @@ pub struct Publish {
     station: Station,
     #[command(flatten)]
     destination: Destination,
-    #[command(flatten)]
-    format: Format,
 }
 
 impl Publish {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let config = self.station.config()?;
         let station = Client::new(&config);
         let ledger = self.ledger(&station)?;
@@ -76,11 +74,16 @@ impl Publish {
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model);
         unparsed.iter().for_each(|file| eprintln!("Warning: {file}."));
         let radio = config.radio.nominal();
-        let packed = pack(base, &base_model, &model, &hints, |len| radio.cut(len), |_, _| ())
+        let progress = bar("Packing", 0);
+        let show = move |done, total| {
+            progress.set_length(total);
+            progress.set_position(done);
+        };
+        let packed = pack(base, &base_model, &model, &hints, |len| radio.cut(len), show)
             .with_context(|| format!("cannot make a delta from version {}", base.version))?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio);
         forecast.warn_if_slow();
-        let Some(key) = key else { return self.format.print(&forecast) };
+        let Some(key) = key else { return format.print(&forecast) };
         eprintln!("{forecast}");
 
         let manifest = Manifest {
@@ -94,7 +97,7 @@ impl Publish {
         let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
         parcel.delta(&record, packed.chunks.into_iter().map(Ok))?;
         self.destination.deliver(&parcel.finish()?, &station)?;
-        self.format.print(&Published(forecast))
+        format.print(&Published(forecast))
     }
 
     fn ledger(&self, station: &Client) -> Result<Ledger> {

@@ -6,8 +6,9 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_node::shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
 use driftnet_release::{Score, Version, Watch};
+use serde_json::json;
 
-use super::{Station, say};
+use super::{Format, Station};
 use crate::control::Client;
 
 #[derive(Args)]
@@ -68,7 +69,7 @@ impl Rules {
 }
 
 impl Rollout {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let (version, config) = (Version(self.version), self.station.config()?);
         let shore = Client::new(&config);
         let (order, outcome) = match self.action {
@@ -79,14 +80,14 @@ impl Rollout {
             None => {
                 let ((watch, picks), first) = (self.rules.parse()?, self.stages[0]);
                 let plan = Plan { stages: self.stages, watch, gate: self.gate, picks };
-                warn_of_weak_evidence(&shore.order(Order::Begin(version, plan))?, first);
-                return say(format_args!(
-                    "The rollout of version {version} has begun. `driftnet status` shows how it goes."
+                let fleet = shore.order(Order::Begin(version, plan))?;
+                warn_of_weak_evidence(&fleet, first);
+                return format.tell(json!({ "version": version, "rollout": fleet.rollout }), format_args!("The rollout of version {version} has begun. `driftnet status --watch` shows how it goes."
                 ));
             }
         };
-        shore.order(order)?;
-        say(format_args!("The rollout of version {version} {outcome}."))
+        let facts = json!({ "version": version, "rollout": shore.order(order)?.rollout });
+        format.tell(facts, format_args!("The rollout of version {version} {outcome}."))
     }
 }
 

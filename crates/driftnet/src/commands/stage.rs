@@ -7,12 +7,12 @@ use clap::Args;
 use driftnet_node::shore::{self, Order, Staging};
 use driftnet_release::Version;
 use serde::Serialize;
+use serde_json::json;
 
 use super::{
     Format, Station,
     carry::Destination,
     rollout::{Rules, warn_of_weak_evidence},
-    say,
 };
 use crate::{ParcelWriter, control::Client, identity};
 
@@ -29,12 +29,10 @@ pub struct Stage {
     rules: Rules,
     #[command(flatten)]
     station: Station,
-    #[command(flatten)]
-    format: Format,
 }
 
 impl Stage {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let (version, percent, (watch, picks)) = (Version(self.version), self.percent, self.rules.parse()?);
         let config = self.station.config()?;
         let shore = Client::new(&config);
@@ -44,7 +42,7 @@ impl Stage {
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));
         let included =
             fleet.boats.into_iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));
-        self.format.print(&Staged { version, percent, boats: included.map(|boat| boat.name).collect() })
+        format.print(&Staged { version, percent, boats: included.map(|boat| boat.name).collect() })
     }
 }
 
@@ -79,7 +77,7 @@ pub struct Rollback {
 
 impl Rollback {
     /// Signed here and not by the station, so that it works the same at shore and on an island.
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         let config = self.station.config()?;
         let station = Client::new(&config);
         let ledger = station.ledger()?;
@@ -92,9 +90,12 @@ impl Rollback {
         let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
         parcel.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
         self.destination.deliver(&parcel.finish()?, &station)?;
-        say(format_args!(
-            "Signed the rollback of version {}. Each boat reverts as it hears of it.",
-            self.version
-        ))
+        format.tell(
+            json!({ "rolled_back": self.version }),
+            format_args!(
+                "Signed the rollback of version {}. Each boat reverts as it hears of it.",
+                self.version
+            ),
+        )
     }
 }

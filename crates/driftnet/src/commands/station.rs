@@ -1,18 +1,33 @@
 //! Commands that work on any station.
 
-use std::time::Duration;
+use std::{
+    fs,
+    io::{self, IsTerminal, Write},
+    thread,
+    time::Duration,
+};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use humantime_serde::re::humantime;
+use serde_json::json;
 
-use super::{Format, Station, say};
+use super::{
+    Format, Station,
+    terminal::{busy, say},
+};
 use crate::{
     config::Config,
     control::Client,
     data::Data,
+    doctor,
     report::{AuditLog, Boats},
+    web,
 };
+
+const WATCH_EVERY: Duration = Duration::from_secs(2);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
+const NOT_SHORE: &str = "only shore knows the fleet; name its config with --config";
 
 #[derive(Args)]
 pub struct Hold {
@@ -24,49 +39,100 @@ pub struct Hold {
 }
 
 impl Hold {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, format: Format) -> Result<()> {
         Client::new(&self.station.config()?).hold(self.lease)?;
+        let facts = json!({ "held_for_s": self.lease.as_secs() });
         if self.lease.is_zero() {
-            return say("Activation is not held.");
+            return format.tell(facts, "Activation is not held.");
         }
-        say(format_args!(
-            "For {}, only a rollback changes the model.",
-            humantime::format_duration(self.lease)
-        ))
+        format.tell(
+            facts,
+            format_args!(
+                "For {}, only a rollback changes the model.",
+                humantime::format_duration(self.lease)
+            ),
+        )
     }
 }
 
 #[derive(Args)]
 pub struct Status {
     /// At shore: list every boat
-    #[arg(long, conflicts_with_all = ["audit", "json"])]
+    #[arg(long, conflicts_with = "audit")]
     boats: bool,
     /// At shore: list its orders, verdicts and signatures
-    #[arg(long, conflicts_with = "json")]
+    #[arg(long)]
     audit: bool,
+    /// Look again every two seconds, until interrupted
+    #[arg(long)]
+    watch: bool,
     #[command(flatten)]
     station: Station,
-    #[command(flatten)]
-    format: Format,
 }
 
 impl Status {
-    pub fn run(self) -> Result<()> {
-        let report = Client::new(&self.station.config()?).status()?;
-        let fleet =
-            report.fleet.as_ref().context("only shore knows the fleet; name its config with --config");
-        match self {
-            Self { boats: true, .. } => say(Boats(fleet?)),
-            Self { audit: true, .. } => say(AuditLog(fleet?)),
-            _ => self.format.print(&report),
+    pub fn run(self, format: Format) -> Result<()> {
+        let config = self.station.config()?;
+        let mut look = self.look(&config, format)?;
+        if !self.watch {
+            return say(look);
         }
+        let mut out = io::stdout();
+        let clear = if out.is_terminal() && !format.json { CLEAR_SCREEN } else { "" };
+        while writeln!(out, "{clear}{look}").is_ok() {
+            thread::sleep(WATCH_EVERY);
+            // A watch outlasts a restart of the station.
+            look = self.look(&config, format).unwrap_or_else(|error| {
+                let error = format!("{error:#}");
+                format.render(json!({ "error": error }), error)
+            });
+        }
+        Ok(())
+    }
+
+    fn look(&self, config: &Config, format: Format) -> Result<String> {
+        let report = Client::new(config).status()?;
+        let fleet = || report.fleet.as_ref().context(NOT_SHORE);
+        Ok(match self {
+            Self { boats: true, .. } => format.render(json!({ "boats": fleet()?.boats }), Boats(fleet()?)),
+            Self { audit: true, .. } => format.render(json!({ "audit": fleet()?.audit }), AuditLog(fleet()?)),
+            _ => format.render(&report, &report),
+        })
     }
 }
 
-pub fn recover(config: &Config) -> Result<()> {
+#[derive(Args)]
+pub struct Doctor {
+    /// Send nothing. The radio's test takes up to a minute, and about a second of air
+    #[arg(long)]
+    no_radio: bool,
+    #[command(flatten)]
+    station: Station,
+}
+
+impl Doctor {
+    pub fn run(self, format: Format) -> Result<()> {
+        let findings = busy("Examining", || doctor::examine(&self.station.config, !self.no_radio));
+        format.print(&findings)?;
+        ensure!(findings.problems() == 0, "this station is not fit for sea; mend each problem above");
+        Ok(())
+    }
+}
+
+pub fn dashboard(config: &Config, format: Format) -> Result<()> {
+    Client::new(config).status()?.fleet.context(NOT_SHORE)?;
+    let link = fs::read_to_string(config.data.join(web::LINK_FILE))
+        .context("shore could not serve the dashboard; its log says why")?;
+    format.tell(json!({ "url": link.trim() }), link.trim())
+}
+
+pub fn recover(config: &Config, format: Format) -> Result<()> {
     let data = Data::open(&config.data)?;
-    let release = data.store.recover(&data.contents).context(
+    let release = busy("Verifying", || data.store.recover(&data.contents)).context(
         "no version on this disk can be made current; start `driftnet boat`, which mends models from its neighbours",
     )?;
-    say(format_args!("`current` is version {}, verified.", release.version))
+    format.tell(
+        json!({ "current": release.version }),
+        format_args!("`current` is version {}, verified.", release.version),
+    )
 }

@@ -28,6 +28,7 @@ use signal_hook::{
     iterator::Signals,
 };
 
+pub use self::udp::bind;
 use self::{
     detector::Detector,
     inbox::{Letter, Post},
@@ -37,12 +38,15 @@ use self::{
     workers::Workers,
 };
 use crate::{
-    config::Config,
+    config::{self, Config},
     data::Data,
     identity::{self, Plate},
     lease,
+    probe::{Listener, ProbeKey},
+    web,
 };
 
+#[derive(Clone, Copy, PartialEq)]
 pub enum Role {
     Boat,
     Shore,
@@ -61,12 +65,14 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     };
     let frame_key = identity::read_frame_key(&config.identity)?;
     let key = identity::read_station_key(&config.identity)?;
+    let probes = Listener::new(ProbeKey::new(&frame_key), plate.number);
     let udp = Udp::open(&config.radio)?;
     match (desk::open(&lock, &config.data, &post), role) {
         // On a full disk, a boat must still hear a rollback.
         (Err(error), Role::Boat) => tracing::warn!(%error, "running without a control socket"),
         (result, _) => result.context("cannot make the control socket in the data folder")?,
     }
+    serve_web(config, role);
 
     let seed = getrandom::u64()?;
     let settings =
@@ -84,6 +90,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         detector: Detector::new(config, &plate.name, post.clone()),
         sampler: Detector::new(config, &plate.name, post),
         operator: Operator::new(plate.name.clone()),
+        probes,
     };
     tracing::info!(event = "started", name = plate.name, number = plate.number.0);
     let result = station.run(&inbox);
@@ -92,6 +99,16 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     // A worker may still be writing, so the lock must last until the process is gone.
     mem::forget(lock);
     result
+}
+
+/// A station that cannot be looked at must still do its work.
+fn serve_web(config: &Config, role: Role) {
+    let at_shore = role == Role::Shore;
+    if let Some(address) = config.web.listen.or(at_shore.then_some(config::DASHBOARD))
+        && let Err(error) = web::start(config, address, at_shore)
+    {
+        tracing::warn!(error = format!("{error:#}"), "running without metrics or a dashboard");
+    }
 }
 
 fn open_boat(config: &Config) -> driftnet_node::Role {

@@ -7,7 +7,7 @@ use driftnet_node::{Ledger, Node, Ticket, Time};
 use driftnet_release::{Record, Verified};
 
 use super::desk::{Call, Caller, Errand};
-use crate::control::Reply;
+use crate::control::{Reply, Traffic};
 
 pub struct Operator {
     name: String,
@@ -22,12 +22,12 @@ impl Operator {
         Self { name, waiting: BTreeMap::new() }
     }
 
-    pub fn serve(&mut self, Call { errand, caller }: Call, node: &mut Node, now: Time) {
+    pub fn serve(&mut self, Call { errand, caller }: Call, node: &mut Node, traffic: Traffic, now: Time) {
         let ledger = node.ledger();
         let (ticket, confirmation): (_, Confirmation) = match errand {
             Errand::Status => {
                 let (name, status, fleet) = (self.name.clone(), node.status(), node.fleet(now));
-                return caller.reply(Reply::Status { name, status, fleet });
+                return caller.reply(Reply::Status { name, status, traffic, fleet });
             }
             Errand::Records => return caller.reply(records(ledger, ledger.records())),
             Errand::Amendments => return caller.reply(records(ledger, ledger.amendments())),

@@ -17,6 +17,7 @@ use super::{
     watchdog::Watchdog,
     workers::Workers,
 };
+use crate::probe::Listener;
 
 pub struct Station {
     pub node: Node,
@@ -28,6 +29,7 @@ pub struct Station {
     /// For the `health` command, which must never stand in a revert's way.
     pub sampler: Detector,
     pub operator: Operator,
+    pub probes: Listener,
 }
 
 impl Station {
@@ -47,7 +49,9 @@ impl Station {
                 match letter {
                     Letter::Done(done) => self.node.handle_done(self.clock.now(), done),
                     Letter::Detector(exit) => self.finish_command(exit),
-                    Letter::Operator(call) => self.operator.serve(call, &mut self.node, self.clock.now()),
+                    Letter::Operator(call) => {
+                        self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
+                    }
                     Letter::Stop => return Ok(()),
                 }
                 self.carry_out();
@@ -65,6 +69,10 @@ impl Station {
     fn receive(&mut self) {
         let mut buffer = [0; MAX_DATAGRAM];
         let Some((datagram, from)) = self.udp.receive(&mut buffer) else { return };
+        if let Some(probe) = self.probes.key.open(datagram) {
+            let answer = self.probes.handle(self.clock.now(), probe);
+            return answer.into_iter().for_each(|answer| self.udp.answer_probe(from, &answer));
+        }
         match Frame::open(self.node.keyring(), datagram) {
             // The kernel hands a broadcast back to its sender.
             Ok(frame) if frame.sender == self.id => {}
@@ -73,7 +81,10 @@ impl Station {
                 self.node.handle_frame(self.clock.now(), &frame);
                 self.carry_out();
             }
-            Err(error) => tracing::debug!(%from, %error, "dropped a datagram"),
+            Err(error) => {
+                self.udp.traffic.rejected += 1;
+                tracing::debug!(%from, %error, "dropped a datagram");
+            }
         }
     }
 

@@ -4,7 +4,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
     os::fd::{AsFd, BorrowedFd},
     time::{Duration, Instant},
 };
@@ -14,7 +14,7 @@ use driftnet_node::RadioKind;
 use driftnet_release::BoatId;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
-use crate::config;
+use crate::{config, control::Traffic};
 
 /// About two seconds of a 2 Mbps radio, the kernel's bookkeeping included. The kernel may grant less.
 const RECEIVE_BUFFER: usize = 1 << 20;
@@ -24,6 +24,7 @@ const MAX_ADDRESSES: usize = 1024;
 const RECOVER_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Udp {
+    pub traffic: Traffic,
     socket: UdpSocket,
     radio: config::Radio,
     /// Where a frame for everyone goes.
@@ -39,11 +40,11 @@ struct Heard {
 
 impl Udp {
     pub fn open(radio: &config::Radio) -> Result<Self> {
-        let everyone = radio.broadcast().iter().chain(&radio.neighbours).map(|&to| to.into()).collect();
         Ok(Self {
-            socket: bind(radio)?,
+            traffic: Traffic::default(),
+            socket: bind(radio, radio.bind)?,
             radio: radio.clone(),
-            everyone,
+            everyone: radio.everyone(),
             addresses: BTreeMap::new(),
             failed: None,
         })
@@ -52,7 +53,11 @@ impl Udp {
     /// A datagram longer than `buffer` is cut short, and so fails its MAC.
     pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], SocketAddr)> {
         match self.socket.recv_from(buffer) {
-            Ok((len, from)) => return Some((&buffer[..len], from)),
+            Ok((len, from)) => {
+                self.traffic.received += 1;
+                self.traffic.received_bytes += len as u64;
+                return Some((&buffer[..len], from));
+            }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             Err(error) => self.recover(&error),
         }
@@ -76,13 +81,21 @@ impl Udp {
         let mut failure = None;
         for address in addresses {
             failure = self.socket.send_to(datagram, address).err().or(failure);
+            self.traffic.sent += 1;
+            self.traffic.sent_bytes += datagram.len() as u64;
         }
         if let Some(error) = failure {
             self.recover(&error);
         }
     }
 
+    pub fn answer_probe(&mut self, to: SocketAddr, datagram: &[u8]) {
+        // The doctor asks again.
+        let _ = self.socket.send_to(datagram, to);
+    }
+
     fn recover(&mut self, error: &io::Error) {
+        self.traffic.errors += 1;
         if self.failed.is_some_and(|at| at.elapsed() < RECOVER_EVERY) {
             return;
         }
@@ -90,13 +103,13 @@ impl Udp {
         tracing::warn!(%error, "frames are being lost before the radio; is its interface up?");
         // A radio that was unplugged returns as a new interface with the old name, which needs a new socket.
         // While the interface is still the same, the old socket holds the port and this fails.
-        if let Ok(socket) = bind(&self.radio) {
+        if let Ok(socket) = bind(&self.radio, self.radio.bind) {
             self.socket = socket;
         }
     }
 }
 
-fn bind(radio: &config::Radio) -> Result<UdpSocket> {
+pub fn bind(radio: &config::Radio, address: SocketAddrV4) -> Result<UdpSocket> {
     let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
     socket.set_broadcast(true)?;
@@ -106,9 +119,9 @@ fn bind(radio: &config::Radio) -> Result<UdpSocket> {
             .bind_device(Some(name.as_bytes()))
             .with_context(|| format!("cannot use interface {name}; set `interface` to one in `ip link`"))?;
     }
-    socket.bind(&radio.bind.into()).with_context(|| {
-        format!("cannot listen on {}; stop what uses that port, or change `bind`", radio.bind)
-    })?;
+    socket
+        .bind(&address.into())
+        .with_context(|| format!("cannot listen on {address}; stop what uses that port, or change `bind`"))?;
     if let Some(group) = radio.broadcast().map(|address| *address.ip()).filter(Ipv4Addr::is_multicast) {
         join(&socket, group).with_context(|| format!("cannot join {group}; set `interface`"))?;
     }

@@ -103,7 +103,8 @@ impl Harbour {
     }
 
     pub fn configure_radio(&self, station: &str, radio: &str) {
-        let config = format!("[log]\nformat = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n");
+        let config =
+            format!("web.listen = '127.0.0.1:0'\nlog.format = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n");
         fs::write(self.path(station).join("driftnet.toml"), config).unwrap();
     }
 
@@ -158,7 +159,7 @@ impl Harbour {
         assert!(hints.iter().all(|hint| error.contains(hint)), "`{line}` should mention {hints:?}: {error}");
     }
 
-    fn run(&self, line: &str) -> Output {
+    pub fn run(&self, line: &str) -> Output {
         Command::new(DRIFTNET).args(line.split_whitespace()).current_dir(&self.root).output().unwrap()
     }
 

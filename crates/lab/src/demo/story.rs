@@ -17,12 +17,22 @@ use crate::{
 pub struct Story {
     lines_read: usize,
     told: BTreeSet<String>,
+    gave_address: bool,
 }
 
 impl Story {
     /// What there is to tell since the last call.
     pub fn news(&mut self, scenario: &Scenario, view: &View) -> Vec<String> {
         let mut news = if self.lines_read == 0 { opening(scenario) } else { Vec::new() };
+        if !self.gave_address
+            && let Some(address) = view.dashboard()
+        {
+            news.push(format!(
+                "Shore's dashboard, for as long as this runs:\n{}\n",
+                style(address).underlined()
+            ));
+            self.gave_address = true;
+        }
         let history = view.director.history();
         let deeds = history[self.lines_read..].iter().filter_map(|line| deed(&line.event));
         let deeds = deeds.map(|deed| style(deed).bold().to_string());

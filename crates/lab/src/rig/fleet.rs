@@ -89,6 +89,11 @@ impl<'a> Processes<'a> {
         self.radio.is_broken()
     }
 
+    /// Its address, once shore serves it.
+    pub fn dashboard(&self) -> Option<String> {
+        self.daemons[SHORE].is_listening().then(|| self.operator.dashboard().ok()).flatten()
+    }
+
     pub fn held_share(&self, station: Station, version: Version) -> f64 {
         self.daemons[station].holds(version)
     }

@@ -72,6 +72,10 @@ pub struct View<'a> {
 }
 
 impl View<'_> {
+    pub fn dashboard(&self) -> Option<String> {
+        self.fleet.dashboard()
+    }
+
     pub fn held_share(&self, station: Station, version: Version) -> f64 {
         self.fleet.held_share(station, version)
     }

@@ -100,7 +100,10 @@ impl<'a> Operator<'a> {
                 [log]
                 format = "json"
             };
-            if station != SHORE {
+            if station == SHORE {
+                // Any free port, so that rigs can run side by side.
+                config.insert("web".into(), toml::toml! { listen = "127.0.0.1:0" }.into());
+            } else {
                 let (lab, root) = (activate[0].clone(), self.root.display().to_string());
                 let health = vec![lab, "health".into(), root, station.to_string()];
                 let every = format!("{}us", scenario.fleet.sample_every.0);
@@ -151,6 +154,10 @@ impl<'a> Operator<'a> {
 
     pub fn import(&self, Parcel(name): &Parcel, station: Station) -> Result<()> {
         self.run_at(station, &["import", name]).map(drop)
+    }
+
+    pub fn dashboard(&self) -> Result<String> {
+        Ok(String::from_utf8(self.run_at(SHORE, &["dashboard"])?)?.trim().into())
     }
 
     pub fn sicken(&self, version: Version, sickness: &Sickness) -> Result<()> {

@@ -6,6 +6,7 @@ use std::{
 };
 
 use driftnet_release::{BoatId, Report, Verified};
+use serde::{Deserialize, Serialize};
 
 use crate::{Time, health::HEARTBEAT, time::seconds};
 
@@ -14,7 +15,8 @@ const A_WHILE: Duration = seconds(3600);
 /// A report could be replayed once its boat has restarted this often since.
 const BOOTS_KEPT: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Heard {
     /// It has not missed a heartbeat.
     Lately,

@@ -16,7 +16,7 @@ const PROMISED: Duration = Duration::from_secs(15 * 60);
 /// That time is close to a fixed multiple of the time that the bare bytes take at the radio's rate. 45 MB at
 /// 2 Mbps is 180 s, and scenarios/kestrel-*.toml deliver it in about 840 s and 340 s. A smaller fleet is
 /// quicker. A delta of a few MB is slower than this says, since crossing the hops then takes most of the time.
-fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
+pub fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
     let multiple = match radio.kind {
         RadioKind::Channel => 840.0 / 180.0,
         RadioKind::Links => 340.0 / 180.0,

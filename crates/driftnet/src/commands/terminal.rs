@@ -1,0 +1,63 @@
+//! What commands print. Results go to stdout; warnings and progress go to stderr, the bars only to a terminal.
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    time::Duration,
+};
+
+use anyhow::Result;
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+#[derive(Args, Clone, Copy)]
+pub struct Format {
+    /// Print the result as one JSON object, for programs
+    #[arg(long, global = true, display_order = 100)]
+    pub json: bool,
+}
+
+impl Format {
+    pub fn print(self, result: &(impl Serialize + Display)) -> Result<()> {
+        self.tell(result, result)
+    }
+
+    /// The same result, for programs and for people.
+    pub fn tell(self, facts: impl Serialize, text: impl Display) -> Result<()> {
+        say(self.render(facts, text))
+    }
+
+    pub fn render(self, facts: impl Serialize, text: impl Display) -> String {
+        if self.json {
+            serde_json::to_string(&facts).expect("results are plain data")
+        } else {
+            text.to_string()
+        }
+    }
+}
+
+/// Unlike `println!`, this does not mind a reader that has left, as `head` does.
+pub fn say(text: impl Display) -> Result<()> {
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// It vanishes when it is dropped.
+pub fn bar(doing: &'static str, length: u64) -> ProgressBar {
+    styled(ProgressBar::new(length), doing, "{msg:10} {bar:40.cyan/dim} {percent:>3}%, {eta} left")
+}
+
+/// Shows a spinner during work whose length is not known.
+pub fn busy<T>(doing: &'static str, work: impl FnOnce() -> T) -> T {
+    let spinner = styled(ProgressBar::no_length(), doing, "{spinner:.cyan} {msg} ({elapsed})");
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    work()
+}
+
+fn styled(bar: ProgressBar, doing: &'static str, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the template is sound").progress_chars("━╸─");
+    bar.with_style(style).with_message(doing).with_finish(ProgressFinish::AndClear)
+}

@@ -1,0 +1,181 @@
+//! `driftnet doctor`: is this station fit to go to sea? It works whether or not the daemon is running.
+
+mod radio;
+mod survey;
+
+use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use driftnet_node::Ledger;
+use driftnet_release::{BoatId, Direct, Generation, Index, role};
+use driftnet_store::{CURRENT, ModelFiles};
+use serde::Serialize;
+
+use crate::{
+    config::{CommandLine, Config},
+    control::Client,
+    data::Data,
+    identity::{self, Plate},
+    report::Size,
+};
+
+/// A boat builds the next version while it keeps the one that it runs and the one before.
+const MODELS_OF_ROOM: u64 = 2;
+
+#[derive(Default, Serialize)]
+pub struct Findings {
+    checks: Vec<Finding>,
+}
+
+#[derive(Serialize)]
+struct Finding {
+    name: &'static str,
+    grade: Grade,
+    detail: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Grade {
+    Ok,
+    Warning,
+    Problem,
+}
+
+pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
+    let mut findings = Findings::default();
+    let Some(config) = findings.need("config", Config::load(config_file)) else { return findings };
+    findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
+    let plate = if identity::roster_path(&config.identity).exists() {
+        Ok(Plate::shore())
+    } else {
+        Plate::read(&config.identity)
+    };
+    let Some(plate) = findings.need("keys", plate) else { return findings };
+    let is_boat = plate.number != BoatId::SHORE;
+    if let Some(ledger) = findings.need("disk", records(&config)) {
+        findings.check("keys", keys(&config, &plate, &ledger));
+        findings.check("disk", room(&config.data, &ledger));
+        if is_boat {
+            findings.check("model", model(&config.data, &ledger));
+        }
+    }
+    if is_boat {
+        detector(&config, &mut findings);
+    }
+    if with_radio {
+        let examined = radio::examine(&config, plate.number, &mut findings);
+        findings.need("radio", examined);
+    }
+    findings
+}
+
+fn records(config: &Config) -> Result<Ledger> {
+    Client::new(config).ledger().or_else(|_| {
+        let contents = Data::open(&config.data)?.contents;
+        Ok(Ledger::with_records(contents.trust, contents.records))
+    })
+}
+
+fn keys(config: &Config, plate: &Plate, ledger: &Ledger) -> Result<String> {
+    let (folder, trust) = (&config.identity, ledger.trust());
+    identity::read_frame_key(folder)?;
+    let key = identity::read_station_key(folder)?;
+    let held = trust.frame_key(plate.number, &key).map_or(Generation::FOUNDING, |(generation, _)| generation);
+    ensure!(held == trust.generation(), "{} is revoked; enrol it again under a new name", plate.name);
+    if plate.number == BoatId::SHORE {
+        identity::read_roster(folder, trust)?;
+        identity::find_key(folder, &trust.keys().rollout)?;
+    }
+    ensure!(
+        identity::read_keys::<role::Root>(folder).is_err()
+            && identity::read_keys::<role::Release>(folder).is_err(),
+        "{} holds a root or release key; move it to a machine that runs no station",
+        folder.display()
+    );
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let exposed =
+            path.extension() == Some("key".as_ref()) && path.metadata()?.permissions().mode() & 0o007 != 0;
+        ensure!(!exposed, "every user can reach {0}; run `chmod o= {0}`", path.display());
+    }
+    Ok(format!("{} has all that it needs", plate.name))
+}
+
+fn room(data: &Path, ledger: &Ledger) -> Result<String> {
+    let written = tempfile::tempfile_in(data).and_then(|file| file.sync_all());
+    written.with_context(|| format!("cannot write in {}; run this as the station's user", data.display()))?;
+    let disk = rustix::fs::statvfs(data)?;
+    let model = ledger.live().next().expect("the factory version is always live").model.len;
+    let (free, wanted) = (Size(disk.f_bavail * disk.f_frsize), Size(MODELS_OF_ROOM * model));
+    ensure!(free.0 >= wanted.0, "{free} is free, and the next releases need {wanted}; make room");
+    Ok(format!("{free} free"))
+}
+
+fn model(data: &Path, ledger: &Ledger) -> Result<String> {
+    const ADVICE: &str = "stop the daemon, run `driftnet recover`, and start it again";
+    let read = || anyhow::Ok(Index::of(&ModelFiles::open(data.join(CURRENT))?, &Direct)?.model());
+    let model = read().with_context(|| format!("cannot read `current`; {ADVICE}"))?;
+    let release = ledger.live().find(|release| release.model == model);
+    let release = release.with_context(|| format!("`current` matches no live release; {ADVICE}"))?;
+    Ok(format!("`current` matches the manifest of version {}", release.version))
+}
+
+/// The commands are not run: `activate` would interrupt the detector.
+fn detector(config: &Config, findings: &mut Findings) {
+    let commands = [&config.detector.check, &config.detector.activate, &config.detector.health];
+    let missing = commands.into_iter().flatten().find(|command| !can_run(command, &config.folder));
+    let (grade, detail) = match (missing, commands) {
+        (Some(command), _) => (Grade::Problem, format!("cannot run {}; correct [detector]", command.program)),
+        (_, [_, None, _]) => {
+            (Grade::Warning, "set `activate`, or nothing tells the detector of a new model".into())
+        }
+        (_, [_, _, None]) => (Grade::Warning, "set `health`, or no rollout can advance by itself".into()),
+        _ => (Grade::Ok, "its commands are set".into()),
+    };
+    findings.add("detector", grade, detail);
+}
+
+fn can_run(CommandLine { program, .. }: &CommandLine, folder: &Path) -> bool {
+    let folders = match program.contains('/') {
+        true => vec![folder.to_owned()],
+        false => env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect(),
+    };
+    let mut files = folders.iter().filter_map(|folder| folder.join(program).metadata().ok());
+    files.any(|file| file.is_file() && file.permissions().mode() & 0o111 != 0)
+}
+
+impl Findings {
+    pub fn problems(&self) -> usize {
+        self.checks.iter().filter(|check| check.grade == Grade::Problem).count()
+    }
+
+    fn add(&mut self, name: &'static str, grade: Grade, detail: impl Into<String>) {
+        self.checks.push(Finding { name, grade, detail: detail.into() });
+    }
+
+    fn check(&mut self, name: &'static str, result: Result<String>) {
+        if let Some(detail) = self.need(name, result) {
+            self.add(name, Grade::Ok, detail);
+        }
+    }
+
+    /// Notes only a failure.
+    fn need<T>(&mut self, name: &'static str, result: Result<T>) -> Option<T> {
+        result.map_err(|error| self.add(name, Grade::Problem, format!("{error:#}"))).ok()
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let line = |Finding { name, grade, detail }: &Finding| {
+            let grade = match grade {
+                Grade::Ok => "ok",
+                Grade::Warning => "warning",
+                Grade::Problem => "PROBLEM",
+            };
+            format!("{grade:8} {name:9} {detail}")
+        };
+        f.write_str(&self.checks.iter().map(line).collect::<Vec<_>>().join("\n"))
+    }
+}

@@ -1,0 +1,86 @@
+//! Judges the radio by what a [`Survey`] found: does it reach anyone, how fast is it, and does it flood?
+
+use std::fs;
+
+use anyhow::{Result, bail, ensure};
+use driftnet_node::wire::MAX_DATAGRAM;
+use driftnet_release::BoatId;
+
+use super::{
+    Findings, Grade,
+    survey::{Path, Survey, TRAIN},
+};
+use crate::{config::Config, identity, probe::ProbeKey};
+
+/// Wi-Fi's own headers and gaps cost up to a tenth, so only a radio under this share of its rate is slow.
+const SLOW: f64 = 0.8;
+/// A frame that was sent twice costs one airtime more than one sent once. This much of that is taken as proof.
+const SECOND_HOP: f64 = 0.6;
+/// Microseconds. Less could be jitter, so on a radio of over 6 Mbps a second hop can pass unseen.
+const NOISE: f64 = 2000.0;
+/// A radio's retries can bring the odd frame twice.
+const ODD_REPEATS: u8 = 3;
+const FLOOD_ADVICE: &str =
+    "a release would jam the fleet. Put Driftnet below the mesh layer, as docs/radio.md shows";
+
+pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<()> {
+    if let Some(name) = &config.radio.interface {
+        let driver = fs::read_to_string(format!("/sys/class/net/{name}/uevent")).unwrap_or_default();
+        ensure!(!driver.contains("DEVTYPE=batadv"), "{name} is batman-adv, which floods: {FLOOD_ADVICE}");
+    }
+    let key = ProbeKey::new(&identity::read_frame_key(&config.identity)?);
+    let (answered, paths) = Survey::open(&config.radio, key, own)?.run(&config.radio)?;
+    if paths.is_empty() {
+        let problem = match answered {
+            0 => "no station answered; start one in range, and check its port, its fleet and both firewalls",
+            _ => "small frames get through, but full ones do not; the radio needs an MTU of 1,500",
+        };
+        findings.add("radio", Grade::Warning, problem);
+        return Ok(());
+    }
+    let heard: f64 = paths.iter().map(|path| f64::from(path.train.heard)).sum();
+    let loss = 100.0 - 100.0 * heard / paths.len() as f64 / f64::from(TRAIN);
+    findings.add("radio", Grade::Ok, format!("stations that answered: {answered}; frames lost: {loss:.0}%"));
+    let radio = config.radio.nominal();
+    let airtime = radio.airtime(MAX_DATAGRAM).as_micros() as f64;
+    findings.check("rate", rate(&paths, airtime, radio.bits_per_second as f64));
+    findings.check("flooding", flooding(&paths, airtime));
+    Ok(())
+}
+
+fn frame_time(path: &Path) -> Option<f64> {
+    path.train.frame_time(TRAIN / 4).map(|time| time.max(1.0))
+}
+
+fn rate(paths: &[Path], airtime: f64, nominal: f64) -> Result<String> {
+    let mut times: Vec<_> = paths.iter().filter_map(frame_time).collect();
+    times.sort_by(f64::total_cmp);
+    let Some(usual) = times.get(times.len() / 2) else {
+        bail!(
+            "too few frames arrived to time them; check the antenna, and that the radio can queue 64 frames"
+        )
+    };
+    let [measured, nominal] = [nominal * airtime / usual, nominal].map(|rate| rate / 1000.0);
+    ensure!(
+        measured >= SLOW * nominal,
+        "the radio is slower than configured: {measured:.0} kbps, not {nominal:.0}. Raise its broadcast rate, or \
+         lower `rate` on every station. If a release is moving, test again later"
+    );
+    Ok(format!("{measured:.0} kbps measured, {nominal:.0} configured"))
+}
+
+/// Flooding shows as frames that come twice, or else as stations that a frame takes several airtimes to reach.
+/// Those are compared with the nearest, since the cable to a radio can add a delay of its own.
+fn flooding(paths: &[Path], airtime: f64) -> Result<String> {
+    if let Some(path) = paths.iter().find(|path| path.singles.repeats > ODD_REPEATS) {
+        bail!("the radio floods broadcasts (station {} hears them twice): {FLOOD_ADVICE}", path.to);
+    }
+    let timed =
+        || paths.iter().filter_map(|path| Some((path.to, path.singles.size_cost()?, frame_time(path)?)));
+    let nearest = timed().map(|(_, cost, frame)| cost / frame).fold(f64::INFINITY, f64::min);
+    let least_extra = |frame: f64| (SECOND_HOP * frame.min(airtime)).max(NOISE);
+    if let Some((far, ..)) = timed().find(|&(_, cost, frame)| cost - nearest * frame > least_extra(frame)) {
+        bail!("the radio floods broadcasts (station {far} is reached through another radio): {FLOOD_ADVICE}");
+    }
+    Ok("no sign of it; the test is sure only while some station is two hops away".into())
+}

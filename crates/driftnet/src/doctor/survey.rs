@@ -1,0 +1,130 @@
+//! Sends probes through the radio, and collects what the daemons in reach saw of them.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{SocketAddr, SocketAddrV4, UdpSocket},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use driftnet_node::{RadioKind, wire::MAX_DATAGRAM};
+use driftnet_release::BoatId;
+
+use crate::{
+    config,
+    daemon::bind,
+    probe::{GROUPS, Kind, Notes, Probe, ProbeKey},
+};
+
+/// Well inside a radio's queue of 64.
+pub const TRAIN: u8 = 40;
+/// Of each size. With 10 ms of jitter, the quickest of this many is within half a millisecond of the floor.
+const SINGLES: u8 = 24;
+/// Frame times from one single to the next, so that none waits behind another, even if it is being repeated.
+const SPACING: u32 = 4;
+/// Each group is asked this many times, over a second apart. At 20% loss, one station in 60 is missed.
+const ASKINGS: u16 = 4;
+const ASK_EVERY: Duration = Duration::from_millis(130);
+/// Enough for a radio a hundred times slower than a 2 Mbps one to empty its queue.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// On links each takes seconds, so only this many are timed.
+const LINKS_TIMED: usize = 6;
+
+/// What one station saw.
+pub struct Path {
+    pub to: BoatId,
+    pub train: Notes,
+    pub singles: Notes,
+}
+
+pub struct Survey {
+    socket: UdpSocket,
+    key: ProbeKey,
+    own: BoatId,
+    start: Instant,
+}
+
+impl Survey {
+    /// On a port of its own, so that the station's daemon can go on running.
+    pub fn open(radio: &config::Radio, key: ProbeKey, own: BoatId) -> Result<Self> {
+        let socket = bind(radio, SocketAddrV4::new(*radio.bind.ip(), 0))?;
+        socket.set_nonblocking(false)?;
+        Ok(Self { socket, key, own, start: Instant::now() })
+    }
+
+    /// Returns how many stations answered, and the paths that were timed.
+    pub fn run(&self, radio: &config::Radio) -> Result<(usize, Vec<Path>)> {
+        let (everyone, nominal) = (radio.everyone(), radio.nominal().airtime(MAX_DATAGRAM));
+        let roll = self.session(&everyone, &[Kind::Small; 4], ASK_EVERY, 0)?;
+        if radio.kind == RadioKind::Channel && !roll.is_empty() {
+            return Ok((roll.len(), self.time(&everyone, roll.len(), nominal)?));
+        }
+        let each = roll.values().take(LINKS_TIMED).map(|&(address, _)| self.time(&[address], 1, nominal));
+        Ok((roll.len(), each.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect()))
+    }
+
+    fn time(&self, to: &[SocketAddr], expected: usize, nominal: Duration) -> Result<Vec<Path>> {
+        let trains = self.session(to, &[Kind::Train; TRAIN as usize], Duration::ZERO, expected)?;
+        let slowest = trains.values().filter_map(|(_, notes)| notes.frame_time(1)).fold(0.0, f64::max);
+        let frame = Duration::from_micros(slowest as u64).min(PATIENCE / TRAIN.into()).max(nominal);
+        let kinds = [Kind::Small, Kind::Large].repeat(SINGLES.into());
+        let singles = self.session(to, &kinds, frame * SPACING / 2, expected)?;
+        let path = |(to, (_, train))| Some(Path { to, train, singles: singles.get(&to)?.1 });
+        Ok(trains.into_iter().filter_map(path).collect())
+    }
+
+    /// Sends these probes, `gap` apart. Then asks until the `expected` stations have answered, or those that will.
+    fn session(
+        &self,
+        to: &[SocketAddr],
+        kinds: &[Kind],
+        gap: Duration,
+        expected: usize,
+    ) -> Result<BTreeMap<BoatId, (SocketAddr, Notes)>> {
+        let session = getrandom::u32()?;
+        for (&kind, number) in kinds.iter().zip(0..) {
+            let probe = Probe::Test { session, number, kind, sent: self.start.elapsed().as_micros() as i64 };
+            self.send(to, &probe, if kind == Kind::Small { 0 } else { MAX_DATAGRAM })?;
+            thread::sleep(gap);
+        }
+        let (mut answers, began, mut asked) = (BTreeMap::new(), Instant::now(), 0);
+        while asked < ASKINGS && (expected == 0 || answers.len() < expected) {
+            for group in 0..GROUPS {
+                self.send(to, &Probe::Question { session, group }, 0)?;
+                self.collect(session, &mut answers)?;
+            }
+            // Until the first answer, the questions may still be queued behind the probes.
+            if !answers.is_empty() || expected == 0 || began.elapsed() > PATIENCE {
+                asked += 1;
+            }
+        }
+        Ok(answers)
+    }
+
+    fn collect(&self, wanted: u32, answers: &mut BTreeMap<BoatId, (SocketAddr, Notes)>) -> io::Result<()> {
+        let (until, mut buffer) = (Instant::now() + ASK_EVERY, [0; MAX_DATAGRAM]);
+        while let Some(left) = until.checked_duration_since(Instant::now()).filter(|left| !left.is_zero()) {
+            self.socket.set_read_timeout(Some(left))?;
+            if let Ok((len, address)) = self.socket.recv_from(&mut buffer)
+                && let Some(Probe::Answer { session, from, notes }) = self.key.open(&buffer[..len])
+                && session == wanted
+                && from != self.own
+            {
+                answers.insert(from, (address, notes));
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&self, to: &[SocketAddr], probe: &Probe, len: usize) -> Result<()> {
+        let datagram = self.key.seal(probe, len);
+        to.iter().try_for_each(|address| {
+            let sent = self.socket.send_to(&datagram, address).map(drop);
+            sent.with_context(|| {
+                format!("cannot send to {address}; is the interface up, with an IPv4 address?")
+            })
+        })
+    }
+}

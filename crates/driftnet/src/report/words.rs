@@ -1,0 +1,77 @@
+//! Shore's findings and deeds in words, the same on the command line and on the dashboard.
+
+use std::fmt::Display;
+
+use driftnet_node::shore::{Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict};
+use driftnet_release::{State, Waiting};
+use humantime_serde::re::humantime::format_duration;
+
+pub fn deed(deed: &Deed) -> String {
+    let author = |by: &Author| if *by == Author::Shore { "shore" } else { "the operator" };
+    match deed {
+        Deed::Began(plan) => {
+            format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
+        }
+        Deed::Paused => "rollout paused".into(),
+        Deed::Resumed => "rollout resumed".into(),
+        Deed::Judged { percent, finding } => {
+            format!("at {percent}%, {}. {}", verdict(finding), grounds(finding))
+        }
+        Deed::Staged { percent, by } => format!("staged to {percent}% by {}", author(by)),
+        Deed::RolledBack { by } => format!("rolled back by {}", author(by)),
+        Deed::Ended(Ending::Complete) => "rollout complete".into(),
+        Deed::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
+        Deed::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),
+    }
+}
+
+pub fn verdict(finding: &Finding) -> String {
+    let doubt = match finding.verdict {
+        Verdict::Healthy => return "healthy".into(),
+        Verdict::Sick => return "sick".into(),
+        Verdict::NotEnoughEvidence(Doubt::Soaking) => "the soak is not covered yet",
+        Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are down than others",
+        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "the soak is over, and a few too many are down",
+        Verdict::NotEnoughEvidence(Doubt::Weather) => "scores are down on every version",
+        Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
+        Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {
+            return "ALERT: scores have fallen, and no boat is left to compare with; you must decide".into();
+        }
+    };
+    format!("not enough evidence ({doubt})")
+}
+
+pub fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
+    let group = |Group { boats, down, score, baseline }: Group| {
+        format!("{down} of {boats} down, score {} (was {})", or_dash(score), or_dash(baseline))
+    };
+    let (staged, others) = (group(evidence.staged), group(evidence.others));
+    format!(
+        "Staged: {staged}, {} failed to load. Others: {others}. p = {p_value:.1e}. Soaked: {} of {}.",
+        evidence.refused, evidence.soaked, evidence.newcomers
+    )
+}
+
+pub fn state(boat: &BoatView) -> String {
+    let Some(report) = &boat.report else { return "not heard from".into() };
+    let State { running, newest, waiting, .. } = report.state;
+    let next = match waiting {
+        None => String::new(),
+        Some(Waiting::Downloading) => format!(", downloading {newest}"),
+        Some(Waiting::NoStage) => format!(", waiting for a stage of {newest}"),
+        Some(Waiting::Installing) => format!(", installing {newest}"),
+        Some(Waiting::Held) => format!(", holding off {newest}"),
+        Some(Waiting::LoadFailed) => format!(", could not load {newest}"),
+        Some(Waiting::Mending) => format!(", mending {newest}"),
+    };
+    let health = if report.health.fell_at_s.is_some() { ", health down" } else { "" };
+    format!("runs {}{next}{health}", running.map_or("nothing".into(), |version| version.to_string()))
+}
+
+pub fn stages(percents: &[f64]) -> String {
+    percents.iter().map(|percent| format!("{percent}%")).collect::<Vec<_>>().join(", ")
+}
+
+pub fn or_dash(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}

@@ -1,0 +1,86 @@
+//! How the newest live release has spread, as far as shore has been told, and how long the rest should take.
+//!
+//! Boats keep quiet while a release moves past them, so the curve trails the truth. It begins when shore first
+//! sees the release, and again if shore restarts.
+
+use driftnet_node::{
+    Radio, Status,
+    shore::{BoatView, FleetView},
+};
+use driftnet_release::{State, Version};
+use serde::Serialize;
+
+use crate::forecast::delivery_time;
+
+/// With more, every other one is dropped.
+const MAX_POINTS: usize = 512;
+/// A boat's pace is believed from its first quarter on: before that, it was mostly waiting for the hops.
+const TELLING_PERCENT: u8 = 25;
+
+#[derive(Serialize)]
+pub struct Delivery {
+    version: Version,
+    #[serde(skip)]
+    began_s: u64,
+    elapsed_s: u64,
+    /// Boats that have yet to say that they hold it, and are not out of contact.
+    lacking: usize,
+    /// `None` once the estimate has run out.
+    remaining_s: Option<u64>,
+    /// One for each change.
+    points: Vec<Point>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+struct Point {
+    at_s: u64,
+    holding: usize,
+    running: usize,
+}
+
+impl Delivery {
+    pub fn follow(known: &mut Option<Self>, now_s: u64, status: &Status, fleet: &FleetView, radio: Radio) {
+        let newest = status.releases.iter().find(|release| !release.rolled_back);
+        known.take_if(|known| Some(known.version) != newest.map(|release| release.version));
+        let Some(release) = newest.filter(|release| release.version != Version::FACTORY) else { return };
+        let delivery = known.get_or_insert_with(|| Self::new(release.version, now_s));
+        delivery.elapsed_s = now_s - delivery.began_s;
+        delivery.count(fleet);
+        let takes_s =
+            delivery.slowest_s(fleet).unwrap_or(delivery_time(release.delta_bytes, radio).as_secs());
+        delivery.remaining_s = takes_s.checked_sub(delivery.elapsed_s);
+    }
+
+    fn new(version: Version, began_s: u64) -> Self {
+        Self { version, began_s, elapsed_s: 0, lacking: 0, remaining_s: None, points: Vec::new() }
+    }
+
+    fn count(&mut self, fleet: &FleetView) {
+        let holds = |boat: &BoatView| self.state(boat).is_some_and(|state| state.held_percent == 100);
+        let runs =
+            |boat: &BoatView| self.state(boat).is_some_and(|state| state.running == Some(self.version));
+        let count = |test: &dyn Fn(&BoatView) -> bool| fleet.boats.iter().filter(|boat| test(boat)).count();
+        let point = Point { at_s: self.elapsed_s, holding: count(&holds), running: count(&runs) };
+        self.lacking = count(&|boat| !boat.is_silent() && !holds(boat));
+        if self.points.last().is_none_or(|&last| point != Point { at_s: point.at_s, ..last }) {
+            if self.points.len() == MAX_POINTS {
+                self.points = self.points.iter().copied().step_by(2).collect();
+            }
+            self.points.push(point);
+        }
+    }
+
+    /// When the slowest boat that has told its progress will be done, at its pace so far.
+    fn slowest_s(&self, fleet: &FleetView) -> Option<u64> {
+        let ends = fleet.boats.iter().filter(|boat| !boat.is_silent()).filter_map(|boat| {
+            let held = self.state(boat)?.held_percent;
+            let took_s = self.elapsed_s.checked_sub(boat.heard_s_ago?)?;
+            (TELLING_PERCENT..100).contains(&held).then(|| took_s * 100 / u64::from(held))
+        });
+        ends.max()
+    }
+
+    fn state(&self, boat: &BoatView) -> Option<State> {
+        Some(boat.report.as_ref()?.state).filter(|state| state.newest == self.version)
+    }
+}

@@ -1,0 +1,143 @@
+//! A station's HTTP side: metrics, and at shore the dashboard.
+//!
+//! It is one more client of the control socket. Pages and scrapes are served from a [`Snapshot`] that is taken
+//! once a second, so no number of them can slow the protocol loop or stand in a rollback's way.
+
+mod delivery;
+mod guard;
+mod metrics;
+mod picture;
+
+use std::{
+    fs,
+    net::{SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    middleware,
+    response::IntoResponse,
+    routing::{get, post},
+};
+use bytes::Bytes;
+use driftnet_node::{Radio, shore::Order};
+use tokio::{sync::watch, task};
+
+use self::{delivery::Delivery, guard::Token, metrics::Metrics, picture::Picture};
+use crate::{config::Config, control::Client, files};
+
+/// In the data folder: the dashboard's address, with the token of this start.
+pub const LINK_FILE: &str = "dashboard.url";
+
+const REFRESH: Duration = Duration::from_secs(1);
+const SCRIPT: &str = "text/javascript";
+const PAGE: [(&str, &str, &str); 11] = [
+    ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
+    ("/style.css", "text/css", include_str!("page/style.css")),
+    ("/main.js", SCRIPT, include_str!("page/main.js")),
+    ("/common.js", SCRIPT, include_str!("page/common.js")),
+    ("/rollout.js", SCRIPT, include_str!("page/rollout.js")),
+    ("/orders.js", SCRIPT, include_str!("page/orders.js")),
+    ("/map.js", SCRIPT, include_str!("page/map.js")),
+    ("/mesh.js", SCRIPT, include_str!("page/mesh.js")),
+    ("/layout.js", SCRIPT, include_str!("page/layout.js")),
+    ("/delivery.js", SCRIPT, include_str!("page/delivery.js")),
+    ("/boats.js", SCRIPT, include_str!("page/boats.js")),
+];
+
+struct Snapshot {
+    metrics: Bytes,
+    /// JSON. Empty on a boat.
+    picture: Bytes,
+}
+
+#[derive(Clone)]
+struct Site {
+    data: Arc<PathBuf>,
+    /// `None` while the station does not answer: old figures must not pass for new.
+    latest: watch::Receiver<Option<Snapshot>>,
+}
+
+/// Serves on a thread of its own, for as long as the process lives.
+pub fn start(config: &Config, address: SocketAddr, dashboard: bool) -> Result<()> {
+    // An earlier start's token is void, whether or not this one succeeds.
+    let _ = fs::remove_file(config.data.join(LINK_FILE));
+    let listener = TcpListener::bind(address)
+        .with_context(|| format!("cannot listen on {address}; change `listen` under [web]"))?;
+    listener.set_nonblocking(true)?;
+    let address = listener.local_addr()?;
+    let (snapshots, latest) = watch::channel(None);
+    let mut routes = Router::new().route("/metrics", get(serve_metrics));
+    if dashboard {
+        let token = Token::random();
+        let link = format!("http://{address}/#{token}\n");
+        files::replace_secret(&config.data.join(LINK_FILE), link.as_bytes())?;
+        routes = routes.merge(dashboard_routes(token));
+    }
+    let routes = routes.with_state(Site { data: Arc::new(config.data.clone()), latest });
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
+    let (data, radio) = (config.data.clone(), config.radio.nominal());
+    runtime.spawn_blocking(move || take_snapshots(&Client::at(&data), radio, &snapshots));
+    let serve = move || runtime.block_on(axum::serve(listener, routes).into_future());
+    thread::Builder::new().name("web".into()).spawn(serve)?;
+    tracing::info!(event = "serving", address = %address);
+    Ok(())
+}
+
+fn dashboard_routes(token: Token) -> Router<Site> {
+    let routes = Router::new().route("/fleet", get(serve_picture)).route("/order", post(obey));
+    let add = |routes: Router<Site>, (path, kind, text): (&str, &'static str, &'static str)| {
+        routes.route(path, get(([(CONTENT_TYPE, kind)], text)))
+    };
+    PAGE.into_iter().fold(routes, add).layer(middleware::from_fn_with_state(token, guard::guard))
+}
+
+fn take_snapshots(station: &Client, radio: Radio, snapshots: &watch::Sender<Option<Snapshot>>) {
+    let (start, mut delivery) = (Instant::now(), None);
+    loop {
+        snapshots.send_replace(station.status().ok().map(|report| {
+            let picture = report.fleet.as_ref().map(|fleet| {
+                Delivery::follow(&mut delivery, start.elapsed().as_secs(), &report.status, fleet, radio);
+                let picture = Picture::new(&report.status, fleet, delivery.as_ref());
+                serde_json::to_vec(&picture).expect("a picture is plain data")
+            });
+            Snapshot {
+                metrics: Metrics(&report).to_string().into(),
+                picture: picture.unwrap_or_default().into(),
+            }
+        }));
+        thread::sleep(REFRESH);
+    }
+}
+
+impl Site {
+    fn serve(&self, kind: &'static str, part: fn(&Snapshot) -> &Bytes) -> impl IntoResponse + use<> {
+        let body = self.latest.borrow().as_ref().map(part).cloned();
+        let body = body.ok_or((StatusCode::SERVICE_UNAVAILABLE, "the station does not answer; see its log"));
+        body.map(|body| ([(CONTENT_TYPE, kind)], body))
+    }
+}
+
+async fn serve_metrics(State(site): State<Site>) -> impl IntoResponse {
+    site.serve(metrics::CONTENT_TYPE, |snapshot| &snapshot.metrics)
+}
+
+async fn serve_picture(State(site): State<Site>) -> impl IntoResponse {
+    site.serve("application/json", |snapshot| &snapshot.picture)
+}
+
+/// Succeeds only once the order is synced.
+async fn obey(State(site): State<Site>, Json(order): Json<Order>) -> impl IntoResponse {
+    let obeyed = task::spawn_blocking(move || Client::at(&site.data).order(order)).await;
+    let obeyed = obeyed.expect("a panic ends the daemon");
+    obeyed.map(|_| StatusCode::NO_CONTENT).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
+}

@@ -1,0 +1,76 @@
+// The table of boats. Only the rows in view exist, so a thousand cost no more than twenty.
+
+import { $, bar, count, dot, el, fill, held, score, sentence, span, tone } from "./common.js";
+
+/** As in style.css. */
+const ROW_PX = 28;
+const SPARE_ROWS = 10;
+const WORRY = ["trouble", "silent", "older", "fetching", "holding", "newest", "unheard"];
+
+const COLUMNS = [
+  { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(tone(boat, fleet)), boat.name] },
+  { name: "State", key: (boat) => WORRY.indexOf(tone(boat, fleet)), cell: state },
+  { name: "Holds", key: (boat) => held(boat, fleet), cell: (boat) => bar(held(boat, fleet), "holding") },
+  { name: "Staged", key: (boat) => !boat.staged, cell: (boat) => (boat.staged ? "Yes" : "–") },
+  { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },
+  { name: "Hops", key: (boat) => boat.hops ?? Infinity, cell: (boat) => boat.hops ?? "–" },
+  { name: "Heard", key: (boat) => -(boat.heard_s_ago ?? Infinity), cell: heard },
+];
+
+const [search, scroller] = [$("#boats input"), $("#boats .scroll")];
+let fleet = { boats: [] };
+let order = { column: COLUMNS[1], direction: 1 };
+let rows = [];
+
+function state(boat) {
+  return sentence(boat.silent ? `out of contact; last said: ${boat.state}` : boat.state);
+}
+
+export function heard(boat) {
+  return boat.heard_s_ago == null ? "Never" : `${span(boat.heard_s_ago)} ago`;
+}
+
+/** Whether the search finds this boat. */
+export function matches(boat) {
+  const text = `${boat.name} ${state(boat)}`.toLowerCase();
+  return search.value.toLowerCase().split(",").some((phrase) => text.includes(phrase.trim()));
+}
+
+export function searchFor(text) {
+  search.value = text;
+  search.dispatchEvent(new Event("input"));
+}
+
+function arrange() {
+  const { column: { key }, direction } = order;
+  rows = fleet.boats.filter(matches).sort((a, b) => direction * ((key(a) > key(b)) - (key(a) < key(b))));
+  const arrow = (column) => column === order.column && (direction > 0 ? " ↓" : " ↑");
+  fill($("thead"), el("tr", COLUMNS.map((column) => el("th", el("button", column.name, arrow(column))))));
+  fill($("#matches"), search.value && `${count(rows.length)} of ${count(fleet.boats.length)}`);
+  showRows();
+}
+
+function showRows() {
+  const first = Math.max(0, Math.min(Math.floor(scroller.scrollTop / ROW_PX), rows.length) - SPARE_ROWS);
+  const shown = rows.slice(first, first + Math.ceil(innerHeight / ROW_PX) + 2 * SPARE_ROWS);
+  const gap = (length) => {
+    const row = el("tr");
+    row.style.height = `${length * ROW_PX}px`;
+    return row;
+  };
+  const row = (boat) => el("tr", COLUMNS.map(({ cell }) => el("td", cell(boat))));
+  fill($("tbody"), gap(first), shown.map(row), gap(rows.length - first - shown.length));
+}
+
+export function showBoats(latest) {
+  fleet = latest;
+  arrange();
+}
+
+search.addEventListener("input", arrange);
+scroller.onscroll = showRows;
+$("thead").onclick = ({ target }) => {
+  const column = COLUMNS[target.closest("th").cellIndex];
+  order = { column, direction: column === order.column ? -order.direction : 1 };
+  arrange();
+};

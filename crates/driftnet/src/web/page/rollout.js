@@ -1,0 +1,85 @@
+// The stage, the verdict, and the health that it rests on.
+
+import { $, bar, boatCount, count, el, fill, score, sentence, span, title } from "./common.js";
+
+const NAMES_SHOWN = 4;
+
+/** The release that the operator's mind is on: the one in a rollout, or else the newest. */
+export function subject(fleet) {
+  const release = fleet.releases.find(({ version }) => version === fleet.rollout?.version) ?? fleet.releases[0];
+  const finding = fleet.trial?.version === release.version ? fleet.trial.finding : null;
+  return { release, finding };
+}
+
+function standing({ rollout, verdict }, { release, finding }) {
+  const doubt = finding?.verdict.not_enough_evidence;
+  if (release.rolled_back) return ["trouble", "Rolled back", "No boat that has heard of it will run it again."];
+  if (release.version === 1) return ["newest", "Factory model", "Nothing is published yet. See `driftnet publish`."];
+  if (finding?.verdict === "sick" || doubt === "confirming") return ["trouble", "Sick", `${sentence(verdict)}.`];
+  if (doubt === "fleet_wide_drop") return ["trouble", "Needs you", `${verdict}.`];
+  if (rollout?.paused) return ["warning", "Paused", "No stage is signed, but a sick version is still rolled back."];
+  if (doubt) return doubt === "soaking" ? ["holding", "Soaking", `${sentence(verdict)}.`] : ["warning", "In doubt", `${sentence(verdict)}.`];
+  if (!finding && !rollout) return ["holding", "Published", `Begin with \`driftnet rollout ${release.version}\`.`];
+  if (!finding) return ["holding", "Starting", "Shore is about to weigh the first reports."];
+  const waits = release.staged_percent < 100 && (!rollout || rollout.plan.gate);
+  return ["newest", "Healthy", waits ? "The next stage waits for you." : "Shore keeps watching it."];
+}
+
+function stage(percent, fleet, { release, finding }) {
+  const item = (share, tone, text) => {
+    const boats = boatCount(Math.ceil((fleet.boats.length * percent) / 100));
+    return el("li", el("span", el("b", `${percent}% `), el("span.faint", boats)), bar(share, tone), el("span.faint", text));
+  };
+  if (percent > release.staged_percent) return item(0, "older", "Not signed");
+  if (percent < release.staged_percent) return item(1, "newest", "Done");
+  if (release.rolled_back) return item(1, "trouble", "Stopped here");
+  if (finding?.verdict === "healthy") return item(1, "newest", "Healthy");
+  const { soaked = 0, newcomers = 0 } = finding?.evidence ?? {};
+  const soak = fleet.trial ? ` for ${span(fleet.trial.watch.soak_s)}` : "";
+  return item(soaked / (newcomers || 1), "holding", `${count(soaked)} of ${count(newcomers)} soaked${soak}`);
+}
+
+export function showRollout(fleet) {
+  const shown = subject(fleet);
+  const { version, staged_percent } = shown.release;
+  const [tone, word, detail] = standing(fleet, shown);
+  const caveat = "Shore has met no boat since it started, and until then signs only rollbacks.";
+  fill(
+    $("#headline"),
+    el("h2", `Version ${version}`, el(`span.pill.${tone}`, word)),
+    el("p.faint", fleet.recovered ? detail : caveat),
+  );
+  const percents = new Set([...(fleet.rollout?.plan.stages ?? []), staged_percent]);
+  const stages = [...percents].filter((percent) => percent > 0 && version > 1).sort((a, b) => a - b);
+  fill($("#stages"), stages.map((percent) => stage(percent, fleet, shown)));
+}
+
+function group(name, { boats, down, score: now, baseline }, tone) {
+  const change = (now - baseline) / 10000;
+  const against = now != null && baseline != null && `${change < 0 ? "−" : "+"}${Math.abs(change).toFixed(3)} on ${score(baseline)}`;
+  return el(
+    "div",
+    el("p.faint", name),
+    el("p", el("b.figure", score(now)), " ", el("span.faint", against)),
+    bar((now ?? 0) / 10000, tone),
+    el("p.faint", `${count(down)} of ${boatCount(boats)} down`),
+  );
+}
+
+function names(label, ids, fleet) {
+  const all = fleet.boats.filter((boat) => ids.includes(boat.id)).map((boat) => boat.name);
+  const more = all.length > NAMES_SHOWN ? " and others" : "";
+  return all.length > 0 && el("p.faint", `${label} ${all.slice(0, NAMES_SHOWN).join(", ")}${more}`);
+}
+
+export function showHealth(fleet) {
+  if (!fleet.trial?.finding) return fill($("#health"), title("Health"), el("p.faint", "No version is on trial."));
+  const { version, finding: { evidence, p_value } } = fleet.trial;
+  const staged = group(`Staged for version ${version}`, evidence.staged, evidence.staged.down ? "warning" : "newest");
+  fill(
+    $("#health"),
+    title("Health against baseline", el("span.faint", `p = ${p_value.toPrecision(2)}`)),
+    el("div.groups", staged, group("On older versions", evidence.others, "older")),
+    names("Down:", evidence.down, fleet) || names("Waiting for", evidence.awaited, fleet),
+  );
+}

@@ -1,0 +1,96 @@
+//! What the page is sent. Every sentence in it is the one that `driftnet status` prints.
+
+use driftnet_node::{
+    ReleaseStatus, Status,
+    shore::{BoatView, FleetView, Rollout, TrialView},
+};
+use driftnet_release::{BoatId, Score, Version};
+use serde::Serialize;
+
+use super::delivery::Delivery;
+use crate::report::words;
+
+#[derive(Serialize)]
+pub struct Picture<'a> {
+    recovered: bool,
+    releases: &'a [ReleaseStatus],
+    rollout: &'a Option<Rollout>,
+    trial: &'a Option<TrialView>,
+    verdict: Option<String>,
+    delivery: Option<&'a Delivery>,
+    boats: Vec<Boat<'a>>,
+    /// Newest first.
+    audit: Vec<Entry>,
+}
+
+#[derive(Serialize)]
+struct Boat<'a> {
+    id: BoatId,
+    name: &'a str,
+    staged: bool,
+    state: String,
+    heard_s_ago: Option<u64>,
+    silent: bool,
+    #[serde(flatten)]
+    said: Option<Said<'a>>,
+}
+
+#[derive(Serialize)]
+struct Said<'a> {
+    running: Option<Version>,
+    newest: Version,
+    held_percent: u8,
+    score: Option<Score>,
+    down: bool,
+    hops: u8,
+    neighbours: &'a [BoatId],
+}
+
+#[derive(Serialize)]
+struct Entry {
+    unix_s: u64,
+    version: Version,
+    text: String,
+}
+
+impl<'a> Picture<'a> {
+    pub fn new(status: &'a Status, fleet: &'a FleetView, delivery: Option<&'a Delivery>) -> Self {
+        let audit = fleet.audit.iter().rev().map(|entry| Entry {
+            unix_s: entry.unix_s,
+            version: entry.version,
+            text: words::deed(&entry.deed),
+        });
+        Self {
+            recovered: fleet.recovered,
+            releases: &status.releases,
+            rollout: &fleet.rollout,
+            trial: &fleet.trial,
+            verdict: fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(words::verdict),
+            delivery,
+            boats: fleet.boats.iter().map(Boat::new).collect(),
+            audit: audit.collect(),
+        }
+    }
+}
+
+impl<'a> Boat<'a> {
+    fn new(boat: &'a BoatView) -> Self {
+        Self {
+            id: boat.id,
+            name: &boat.name,
+            staged: boat.staged,
+            state: words::state(boat),
+            heard_s_ago: boat.heard_s_ago,
+            silent: boat.is_silent(),
+            said: boat.report.as_ref().map(|report| Said {
+                running: report.state.running,
+                newest: report.state.newest,
+                held_percent: report.state.held_percent,
+                score: report.health.score,
+                down: report.health.fell_at_s.is_some() || report.state.refused.is_some(),
+                hops: report.hops,
+                neighbours: &report.neighbours,
+            }),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The doctor runs at shore, behind a relay that plays the radio. Its frames take tens of milliseconds, so that
+//! a busy machine makes no difference.
+
+use std::{
+    fs::{self, Permissions},
+    net::{SocketAddr, UdpSocket},
+    os::unix::fs::PermissionsExt,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde_json::Value;
+
+use crate::harbour::Harbour;
+
+const BITS_PER_SECOND: u64 = 300_000;
+
+/// A transmitter. It sends what it is given, one frame at a time, to the stations and radios in its range.
+fn radio(socket: &UdpSocket, stations: Vec<SocketAddr>, next: Option<Radio>) -> Radio {
+    let (socket, (queue, frames)) = (socket.try_clone().unwrap(), mpsc::channel::<(Instant, Vec<u8>)>());
+    thread::spawn(move || {
+        let mut free_at = Instant::now();
+        for (queued_at, frame) in frames {
+            let airtime = Duration::from_micros((frame.len() as u64 + 28) * 8_000_000 / BITS_PER_SECOND);
+            free_at = free_at.max(queued_at) + airtime;
+            thread::sleep(free_at - Instant::now());
+            stations.iter().for_each(|station| _ = socket.send_to(&frame, station));
+            next.iter().for_each(|next| _ = next.send((free_at, frame.clone())));
+        }
+    });
+    queue
+}
+
+type Radio = mpsc::Sender<(Instant, Vec<u8>)>;
+
+/// Shore's radio reaches `direct`, and another radio repeats each frame to `repeated`. Returns the findings.
+fn examine(rate: &str, direct: &[&str], repeated: &[&str]) -> Value {
+    let mut harbour = Harbour::new(&["near", "far"]);
+    let relay = UdpSocket::bind((*harbour.address("shore").ip(), 0)).unwrap();
+    let addresses =
+        |boats: &[&str]| boats.iter().map(|boat| harbour.address(boat).into()).collect::<Vec<_>>();
+    let boats: Vec<SocketAddr> = addresses(&["near", "far"]);
+    let first = radio(&relay, addresses(direct), Some(radio(&relay, addresses(repeated), None)));
+    let config =
+        format!("[radio]\nkind = 'channel'\nrate = '{rate}'\nbroadcast = '{}'", relay.local_addr().unwrap());
+    fs::write(harbour.path("shore/driftnet.toml"), config).unwrap();
+    ["near", "far"].iter().for_each(|boat| harbour.start(boat));
+    thread::spawn(move || {
+        let (mut buffer, mut doctor) = ([0; 1500], None);
+        while let Ok((len, from)) = relay.recv_from(&mut buffer) {
+            if boats.contains(&from) {
+                doctor.iter().for_each(|doctor| _ = relay.send_to(&buffer[..len], doctor));
+            } else {
+                doctor = Some(from);
+                first.send((Instant::now(), buffer[..len].to_vec())).unwrap();
+            }
+        }
+    });
+    doctor(&harbour, "--config shore/driftnet.toml")
+}
+
+/// Each check's grade and detail, by its name.
+fn doctor(harbour: &Harbour, options: &str) -> Value {
+    let output = harbour.run(&format!("doctor --json {options}"));
+    let findings: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let checks = findings["checks"].as_array().unwrap();
+    assert_eq!(output.status.success(), checks.iter().all(|check| check["grade"] != "problem"));
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    checks
+        .iter()
+        .map(|c| (text(&c["name"]), format!("{}: {}", text(&c["grade"]), text(&c["detail"]))))
+        .collect()
+}
+
+fn assert_says(findings: &Value, check: &str, words: &str) {
+    assert!(findings[check].as_str().is_some_and(|said| said.contains(words)), "{check}: {findings:#}");
+}
+
+#[test]
+fn a_sound_radio_passes() {
+    let findings = examine("300kbps", &["near", "far"], &[]);
+    assert_says(&findings, "radio", "answered: 2");
+    ["config", "keys", "disk", "rate", "flooding"]
+        .iter()
+        .for_each(|check| assert_says(&findings, check, "ok: "));
+}
+
+#[test]
+fn a_radio_that_is_slower_than_configured_is_noticed() {
+    assert_says(&examine("600kbps", &["near"], &[]), "rate", "problem: the radio is slower than configured");
+}
+
+#[test]
+fn flooding_is_noticed_when_frames_come_twice() {
+    assert_says(&examine("300kbps", &["near"], &["near"]), "flooding", "station 1 hears them twice");
+}
+
+#[test]
+fn flooding_is_noticed_when_the_mesh_hides_the_copies() {
+    assert_says(&examine("300kbps", &["near"], &["far"]), "flooding", "station 2 is reached through another");
+}
+
+#[test]
+fn links_are_timed_beside_a_running_daemon() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    assert_says(&doctor(&harbour, "--config auk/driftnet.toml"), "radio", "answered: 2");
+}
+
+#[test]
+fn faults_on_board_are_named() {
+    let harbour = Harbour::new(&["auk"]);
+    let examine = || doctor(&harbour, "--no-radio --config auk/driftnet.toml");
+    ["keys", "disk", "model"].iter().for_each(|check| assert_says(&examine(), check, "ok: "));
+
+    harbour.configure("auk", "[detector]\nactivate = ['./no-such-program']");
+    fs::set_permissions(harbour.path("auk/identity/boat.key"), Permissions::from_mode(0o644)).unwrap();
+    let name = harbour.path("auk/data/current/name");
+    fs::set_permissions(&name, Permissions::from_mode(0o644)).unwrap();
+    fs::write(name, "7").unwrap();
+    for (check, advice) in [("detector", "no-such-program"), ("keys", "chmod"), ("model", "driftnet recover")]
+    {
+        assert_says(&examine(), check, advice);
+    }
+    harbour.configure("auk", "colour = 'red'");
+    assert_says(&examine(), "config", "unknown field `colour`");
+}

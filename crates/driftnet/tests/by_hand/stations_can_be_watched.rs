@@ -1,0 +1,145 @@
+//! The dashboard, the metrics, and the command line's output for programs.
+
+use std::{
+    io::{self, BufRead, BufReader, Read, Write},
+    net::TcpStream,
+    process::{Command, Stdio},
+};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harbour::{DRIFTNET, Harbour};
+
+/// Returns the whole reply. `Host` is the address unless `headers` has one.
+fn http(harbour: &Harbour, station: &str, line: &str, headers: &str, body: &str) -> String {
+    let address = harbour.events(station, "serving")[0]["address"].as_str().unwrap().to_owned();
+    let host = if headers.contains("Host:") { String::new() } else { format!("Host: {address}\r\n") };
+    let (mut stream, mut reply) = (TcpStream::connect(&address).unwrap(), String::new());
+    let fixed =
+        format!("Content-Type: application/json\r\nContent-Length: {}\r\nConnection: close", body.len());
+    stream.write_all(format!("{line} HTTP/1.1\r\n{host}{headers}{fixed}\r\n\r\n{body}").as_bytes()).unwrap();
+    stream.read_to_string(&mut reply).unwrap();
+    reply
+}
+
+fn bearer(harbour: &Harbour) -> String {
+    format!("Authorization: Bearer {}\r\n", harbour.at_shore("dashboard").trim().split_once('#').unwrap().1)
+}
+
+#[test]
+fn only_the_token_from_the_dashboards_own_page_changes_anything() {
+    let mut harbour = Harbour::running(&["auk"]);
+    let old = bearer(&harbour);
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    let (token, abort) =
+        (bearer(&harbour), |headers: &str| http(&harbour, "shore", "POST /order", headers, r#"{"Abort":2}"#));
+    for (headers, status) in [
+        (String::new(), 401),
+        (old, 401),
+        (format!("{token}Origin: http://elsewhere.example\r\n"), 403),
+        (format!("{token}Origin: null\r\n"), 403),
+        (format!("{token}Host: rebound.example\r\nOrigin: http://rebound.example\r\n"), 403),
+    ] {
+        assert!(abort(&headers).starts_with(&format!("HTTP/1.1 {status}")), "{headers}");
+    }
+    assert!(
+        http(&harbour, "shore", "GET /fleet", "Host: rebound.example\r\n", "").starts_with("HTTP/1.1 403")
+    );
+    assert!(http(&harbour, "shore", "GET /", "", "").contains("frame-ancestors 'none'"));
+    assert_eq!(harbour.count("shore", "heard_rollback", 2), 0);
+
+    assert!(abort(&token).starts_with("HTTP/1.1 204"));
+    harbour.wait_running("auk", 1);
+    assert!(http(&harbour, "auk", "POST /order", &token, r#"{"Abort":2}"#).starts_with("HTTP/1.1 404"));
+}
+
+#[test]
+fn boats_and_shore_have_metrics() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    for (station, line) in [("auk", "running_version 2"), ("shore", r#"fleet_running{version="2"} 1"#)] {
+        let has_line =
+            || http(&harbour, station, "GET /metrics", "", "").contains(&format!("\ndriftnet_{line}\n"));
+        harbour.wait_until(line, has_line);
+    }
+}
+
+#[test]
+fn a_browser_shows_the_fleet() {
+    if Command::new("chromium").arg("--version").output().is_err() {
+        // Not `eprintln!`, which the test runner hides when a test passes.
+        return io::stderr().write_all(b"skipped: the dashboard's page needs chromium\n").unwrap();
+    }
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 50,100 --pin auk");
+    let reported = || http(&harbour, "shore", "GET /fleet", "", "").contains("waiting for a stage");
+    harbour.wait_until("both have reported", reported);
+    let mut browser = Command::new("chromium");
+    browser.args(["--headless", "--no-sandbox", "--virtual-time-budget=3000", "--dump-dom"]);
+    browser.arg(format!("--user-data-dir={}", harbour.path("browser").display()));
+    let page = browser.arg(harbour.at_shore("dashboard").trim()).output().unwrap().stdout;
+    let page = String::from_utf8(page).unwrap();
+    for text in
+        ["Promote to 100%", "Runs 1, waiting for a stage of 2", "Delivery of version 2", "Rollout begun"]
+    {
+        assert!(page.contains(text), "{text} is not in {page}");
+    }
+}
+
+#[test]
+fn every_command_can_answer_in_json() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.write_model(2);
+    let at_shore = [
+        "publish model2 --version 2 --key fleet/release.key",
+        "rollout 2",
+        "rollout 2 pause",
+        "stage 2 --percent 100",
+        "status --boats",
+        "status --audit",
+        "dashboard",
+        "rollback 2",
+        "export records",
+        "import records",
+    ];
+    let elsewhere = [
+        "hold 1m --config auk/driftnet.toml",
+        "new-fleet other --model model1",
+        "enrol --fleet other --out . tern",
+        "new-shore --fleet other --out other-shore",
+        "recover --config tern/driftnet.toml",
+        "rotate --fleet fleet --records records release rollout",
+        "revoke --fleet fleet shore",
+    ];
+    let at_shore = at_shore.map(|line| format!("{line} --config shore/driftnet.toml"));
+    for line in at_shore.iter().map(String::as_str).chain(elsewhere) {
+        let answer = harbour.ok(&format!("{line} --json"));
+        assert!(
+            serde_json::from_str::<Value>(&answer).is_ok_and(|json| json.is_object()),
+            "{line}: {answer}"
+        );
+    }
+    assert!(harbour.ok("completions bash").contains("--watch"));
+}
+
+#[test]
+fn a_watch_outlasts_a_restart() {
+    let mut harbour = Harbour::running(&["auk"]);
+    let mut watch = Command::new(DRIFTNET);
+    watch.args(["status", "--watch", "--json"]).current_dir(harbour.path("auk")).stdout(Stdio::piped());
+    let mut watch = harbour.group.spawn(&mut watch).unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    let mut wait_for = |text| assert!(lines.any(|line| line.unwrap().contains(text)));
+    wait_for(r#""name":"auk""#);
+    harbour.stop("auk", Signal::KILL);
+    wait_for("is not running");
+    harbour.start("auk");
+    wait_for(r#""name":"auk""#);
+    drop(lines);
+    assert!(watch.wait().unwrap().success());
+}
