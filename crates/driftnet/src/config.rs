@@ -3,12 +3,13 @@
 use std::{
     fs,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    num::NonZero,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::RadioKind;
+use driftnet_node::{RadioKind, Upkeep};
 use serde::Deserialize;
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
@@ -34,6 +35,8 @@ pub struct Config {
     pub radio: Radio,
     #[serde(default)]
     pub detector: Detector,
+    #[serde(default)]
+    pub disk: Disk,
     #[serde(default)]
     pub log: Log,
     #[serde(default)]
@@ -73,6 +76,10 @@ impl Config {
             "`neighbours` is only for kind = \"links\": on a channel one broadcast reaches them all"
         );
         ensure!(config.detector.health_every.as_secs() > 0, "`health_every` must be a second or more");
+        ensure!(
+            config.disk.versions.is_none_or(|versions| versions >= 2),
+            "`versions` must be 2 or more: the running one, and one to fall back to"
+        );
         Ok(config)
     }
 }
@@ -182,6 +189,26 @@ impl TryFrom<toml::Value> for CommandLine {
             "write a shell command as a string, or a program and its arguments as a list of strings",
         )?;
         Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
+    }
+}
+
+#[derive(Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Disk {
+    versions: Option<usize>,
+    deltas: Option<NonZero<usize>>,
+    scrub_mb_per_s: Option<NonZero<u32>>,
+}
+
+impl Disk {
+    /// A boat and shore have different `defaults`.
+    pub fn upkeep(&self, defaults: Upkeep) -> Upkeep {
+        let scrub = self.scrub_mb_per_s.and_then(|rate| NonZero::new(u64::from(rate.get()) * 1_000_000));
+        Upkeep {
+            versions: self.versions.unwrap_or(defaults.versions),
+            deltas: self.deltas.map_or(defaults.deltas, NonZero::get),
+            scrub_bytes_per_second: scrub.unwrap_or(defaults.scrub_bytes_per_second),
+        }
     }
 }
 

@@ -116,6 +116,11 @@ pub enum Happening {
         version: Version,
     },
 
+    /// Shore would not take the release that it was handed.
+    Refused {
+        version: Version,
+    },
+
     /// An entry of shore's audit log.
     Audit {
         version: Version,

@@ -17,6 +17,7 @@ pub mod scenario;
 pub mod seed;
 pub mod sickness;
 pub mod sim;
+pub mod swarm;
 pub mod units;
 pub mod verdicts;
 pub mod witness;

@@ -4,7 +4,7 @@ use clap::Parser;
 use driftnet_lab::{
     demo, rig,
     run::{self, RunArgs},
-    sim, verdicts,
+    sim, swarm, verdicts,
 };
 
 // Frames are made on one thread and freed on another, millions a second.
@@ -32,6 +32,8 @@ enum Command {
     },
     /// Watch a few dozen real processes take one release, and roll another back
     Demo(rig::Options),
+    /// Run random scenarios in virtual time, and print any that fails
+    Swarm(swarm::Options),
     /// Measure how often shore's verdict is right
     Verdicts {
         /// Of each kind
@@ -57,6 +59,7 @@ fn main() -> ExitCode {
             args.execute(|scenario| rig::run(scenario, &options, args.progress))
         }
         Command::Demo(options) => run::exit_code(demo::run(&options)),
+        Command::Swarm(options) => run::exit_code(swarm::run(&options)),
         Command::Verdicts { rollouts, seed } => {
             println!("{}", verdicts::table(rollouts, seed));
             ExitCode::SUCCESS

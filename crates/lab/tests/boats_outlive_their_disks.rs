@@ -83,3 +83,126 @@ fn rot_found_at_a_start_is_mended() {
         Run::passing(radio, &events, "running = 2\nsettled_within = '3m'");
     }
 }
+
+#[test]
+fn the_scrub_finds_a_rotten_model_and_the_boat_falls_back_mends_it_and_returns() {
+    for radio in RADIOS {
+        let rot = event("at = '3m'", "rot", "boats = 'boat12'\nwhat = 'running'");
+        let run =
+            Run::passing(radio, &[release("at = '0s'", 2, ""), rot], "running = 2\nsettled_within = '90s'");
+        let ran = |wanted| {
+            run.times(
+                Some("boat12"),
+                |event| matches!(*event, Happening::Running { version, .. } if version == wanted),
+            )
+        };
+        assert!(180.0 < ran(1)[1] && ran(1)[1] < ran(2)[1]);
+    }
+}
+
+#[test]
+fn a_rotten_factory_version_is_mended_with_no_neighbour() {
+    let events = [
+        event("at = '0s'", "cut", "boats = 'boat12'"),
+        event("at = '0s'", "rot", "boats = 'same'\nwhat = 'running'"),
+    ];
+    let run = Run::passing(RADIOS[0], &events, "settled_within = '90s'");
+    assert_eq!(run.times(Some("boat12"), |event| *event == Happening::Activated { version: 1 }).len(), 2);
+}
+
+#[test]
+fn rotten_chunks_are_fetched_again_and_no_others() {
+    for radio in RADIOS {
+        let events = [
+            release("at = '0s'", 2, ""),
+            event("at = '3m'", "rot", "boats = 'boat12'\nwhat = 'chunks'"),
+            event("at = '5m'", "heal", ""),
+        ];
+        let run = Run::passing(radio, &events, "running = 2");
+        let found = run.times(Some("boat12"), |event| *event == Happening::Damaged { version: 2 })[0];
+        let mended = run.times(Some("boat12"), |event| *event == Happening::Delivered { version: 2 })[1];
+        // The whole delta takes ten seconds of air.
+        assert!(mended - found < 8.0, "{radio}: {} s", mended - found);
+    }
+}
+
+#[test]
+fn records_that_rot_in_both_copies_are_mended_before_a_restart_can_forget_them() {
+    let events = [
+        release("at = '0s'", 2, ""),
+        event("at = '3m'", "cut", "boats = 'boat12'"),
+        event("at = '3m'", "rot", "boats = 'same'\nwhat = 'records'").repeat(20),
+        event("at = '5m'", "power-cut", "boats = 'same'"),
+        event("at = '5m'", "start", "boats = 'same'"),
+    ];
+    Run::passing(RADIOS[0], &events, "running = 2");
+}
+
+/// Small releases, of which stations keep two deltas. Those up to `staged` go to every boat.
+fn many_releases(last: u32, staged: u32) -> Vec<String> {
+    let publish =
+        |version| event("after = '15s'", "publish", &format!("version = {version}\ndelta = '20kB'"));
+    let stage = |version| event("after = '0s'", "stage", &format!("version = {version}\npercent = 100"));
+    let releases = (2..=last)
+        .map(|version| publish(version) + &if version <= staged { stage(version) } else { String::new() });
+    ["[fleet.keep]\ndeltas = 2\n".to_owned()].into_iter().chain(releases).collect()
+}
+
+#[test]
+fn a_wiped_boat_catches_up_though_old_deltas_are_gone() {
+    for radio in RADIOS {
+        let events =
+            [many_releases(30, 30), vec![event("after = '1m'", "wipe", "boats = ['boat12', 'shore']")]]
+                .concat();
+        let run = Run::passing(radio, &events, "running = 30\nsettled_within = '90s'");
+        assert_eq!(run.times(Some("boat12"), |event| *event == Happening::Delivered { version: 2 }).len(), 1);
+    }
+}
+
+#[test]
+fn a_canary_finds_its_way_after_many_releases_that_nobody_ran() {
+    for (radio, wiped) in RADIOS.into_iter().zip(["random:0", "canaries"]) {
+        let mut events = many_releases(9, 2);
+        events.push(event("after = '1m'", "stage", "version = 9\npercent = 25"));
+        events.push(event("after = '0s'", "wipe", &format!("boats = '{wiped}'")));
+        assert_eq!(Run::passing(radio, &events, "").report.running[&9], 3);
+    }
+}
+
+#[test]
+fn a_release_that_was_lost_does_not_keep_boats_from_the_one_before() {
+    let events = [
+        event("at = '0s'", "publish", "version = 2\ndelta = '100kB'"),
+        event("at = '1m'", "snapshot", "boats = 'shore'"),
+        release("at = '70s'", 3, ""),
+        event("after = '1s'", "stage", "version = 2\npercent = 100"),
+        event("after = '1s'", "restore", "boats = 'shore'"),
+    ];
+    Run::passing(RADIOS[0], &events, "running = 2");
+}
+
+#[test]
+fn relays_fetch_the_model_for_a_canary_when_its_delta_is_gone() {
+    let mut events = many_releases(1, 1);
+    events.extend([
+        event("at = '0s'", "cut", "boats = 'shore'"),
+        event("at = '0s'", "publish", "version = 2\ndelta = '20kB'"),
+        event("at = '5s'", "publish", "version = 3\ndelta = '20kB'\nbase = 1"),
+        event("at = '10s'", "publish", "version = 4\ndelta = '20kB'\nbase = 1"),
+        event("at = '20s'", "heal", ""),
+        event("at = '1m'", "stage", "version = 2\npercent = 25"),
+        event("at = '5m'", "heal", ""),
+    ]);
+    assert_eq!(Run::passing(RADIOS[1], &events, "").report.running[&2], 3);
+}
+
+#[test]
+fn a_base_that_is_rolled_back_while_a_release_is_handed_over_is_kept_for_it() {
+    let events = [
+        event("at = '0s'", "publish", "version = 2\ndelta = '100kB'"),
+        event("at = '1m'", "rollback", "version = 2\nvia = 'boat2'"),
+        event("at = '1m'", "publish", "version = 3\ndelta = '3MB'\nbase = 2"),
+        event("after = '0s'", "stage", "version = 3\npercent = 100"),
+    ];
+    Run::passing("kind = 'links'\nloss = 0\nlatency = '5ms'", &events, "running = 3");
+}

@@ -12,7 +12,10 @@ use std::{
 };
 
 use common::*;
-use driftnet_lab::sim::{disk::MemoryDisk, math::SharedMath};
+use driftnet_lab::{
+    rig::{Volume, isolate},
+    sim::{disk::MemoryDisk, math::SharedMath},
+};
 use driftnet_release::*;
 use driftnet_store::*;
 use faulty::Faulty;
@@ -120,7 +123,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents) -> bool {
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),
-        Job::Swap(_) | Job::Encode(..) | Job::Verify(_) => true,
+        Job::Swap(_) | Job::Encode(..) | Job::Verify(_) | Job::Scrub(_) => true,
     }
 }
 
@@ -146,6 +149,36 @@ fn power_cut() {
         crashes(&faulty.inner, step).for_each(|disk| check(disk, confirmed));
     });
     println!("{steps} steps");
+}
+
+/// Takes every fifth step, or with `EVERY_STEP` set, all of them.
+#[test]
+fn power_cut_on_real_ext4() {
+    if let Err(error) = isolate() {
+        return eprintln!("skipped, since it needs root: {error:#}");
+    }
+    let stride = if std::env::var_os("EVERY_STEP").is_some() { 1 } else { 5 };
+    let meets_fault = |step: &usize| {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = scratch.path().join("data");
+        let (volume, disk) = (Volume::new(&folder, 64 << 20).unwrap(), || RealDisk::new(&folder));
+        Store::provision(&disk(), &FLEET.trust, &FLEET.factory.model).unwrap();
+        let faulty = Faulty::over(disk(), *step..usize::MAX, ErrorKind::Other);
+        let confirmed = live(faulty.clone(), 1);
+        volume.cut_power().unwrap();
+
+        let current =
+            || Index::of(&ModelFiles::open(folder.join(CURRENT)).unwrap(), &Direct).unwrap().model();
+        assert!([&FLEET.factory, &SECOND, &THIRD].iter().any(|version| version.release.model == current()));
+        let (store, contents) = open(Arc::new(disk())).unwrap();
+        let begun = &LIFE[..LIFE.len().min(confirmed + 1)];
+        assert!(LIFE[..confirmed].iter().all(|job| is_kept(job, begun, &contents)), "step {step}");
+        let running = store.recover(&contents).unwrap();
+        assert!(running != THIRD.release || !contents.records.contains(&FLEET.rollback(&THIRD.release)));
+        assert_eq!(running.model, current());
+        faulty.has_failed()
+    };
+    println!("{} steps", (0..).step_by(stride).take_while(meets_fault).count());
 }
 
 #[test]

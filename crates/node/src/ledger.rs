@@ -138,15 +138,21 @@ impl Ledger {
         !self.is_rolled_back(release) && self.stages(release).iter().any(|stage| stage.includes(boat))
     }
 
-    /// The releases whose deltas should move, newest first: the live ones, and their ingredients.
-    pub fn in_demand(&self) -> Vec<&Release> {
-        let mut ingredients = BTreeSet::new();
-        let mut releases = self.releases();
-        releases.retain(|release| {
-            let needed = !self.is_rolled_back(release) || ingredients.contains(&release.id());
-            ingredients.extend(release.base().filter(|_| needed));
-            needed && release.delta.is_some()
-        });
-        releases
+    /// The releases whose deltas should move, newest first: the live ones and their ingredients, among the
+    /// `newest` releases of all. The newest live one is never left out.
+    pub fn in_demand(&self, newest: usize) -> Vec<&Release> {
+        let (mut ingredients, mut wanted) = (BTreeSet::new(), Vec::new());
+        for (place, release) in self.releases().into_iter().enumerate() {
+            if place >= newest && !wanted.is_empty() {
+                break;
+            }
+            if release.delta.is_some()
+                && (ingredients.contains(&release.id()) || !self.is_rolled_back(release))
+            {
+                ingredients.extend(release.base());
+                wanted.push(release);
+            }
+        }
+        wanted
     }
 }

@@ -5,6 +5,7 @@
 //! - `cargo`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `transfer`: who sends what when, for each kind of radio.
 //! - `rollout`: building, activating and reverting versions.
+//! - `scrubber`: the slow search for rot.
 //! - `health`, `homeward`: what a boat tells shore, and how it gets there.
 //! - [`shore`]: what may be signed, and the rollout that runs itself.
 
@@ -20,11 +21,13 @@ mod node;
 mod output;
 mod radio;
 mod rollout;
+mod scrubber;
 pub mod shore;
 mod submissions;
 mod time;
 mod transfer;
 mod trickle;
+mod upkeep;
 pub mod wire;
 
 pub use duty::Role;
@@ -35,4 +38,5 @@ pub use output::{DetectorCall, Event, Hook, Output};
 pub use radio::{Radio, RadioKind};
 pub use submissions::{Bundle, Ticket};
 pub use time::Time;
+pub use upkeep::Upkeep;
 pub use wire::{Frame, Keyring};

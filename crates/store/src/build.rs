@@ -28,7 +28,8 @@ impl Store {
             }
             // The delta is the cheaper thing to fetch again, so its gaps are reported first.
             Err(JobError::Lacks(lacks)) if base.is_some() => {
-                let gaps = self.drop_unusable_chunks(release);
+                let gaps =
+                    self.drop_unusable_chunks(release, &BitSet::full(release.layout(Part::Delta).chunks()));
                 Err(JobError::Lacks(if gaps.is_empty() { lacks } else { Lacks::Delta(gaps) }))
             }
             Err(error) => Err(error),
@@ -107,11 +108,11 @@ impl Store {
         Some((Patch::open(release, &base_index, fetch, &*self.math)?, self.files(base, &base_index)))
     }
 
-    /// The chunks of the delta that are missing or cannot be read back.
-    fn drop_unusable_chunks(&self, release: &Release) -> BitSet {
+    /// Those of these chunks of the delta that are missing or cannot be read back.
+    pub(crate) fn drop_unusable_chunks(&self, release: &Release, chunks: &BitSet) -> BitSet {
         let mut gaps = BitSet::default();
         for (number, hash) in (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)) {
-            if self.loose(release, Part::Delta, number, *hash).is_err() {
+            if chunks.contains(number) && self.loose(release, Part::Delta, number, *hash).is_err() {
                 or_later(self.disk.remove(&chunk_file(release, Part::Delta, number)));
                 gaps.insert(number);
             }
@@ -185,6 +186,7 @@ impl<'a> Sources<'a> {
             .numbered()
             .filter(|(number, hash)| self.store.check(self.folder.block(*number), *hash).is_err());
         let rotten = rotten.map(|(number, _)| number).collect();
-        self.restored = parity::restore(&*self.store.disk, &self.folder, &rotten).unwrap_or_default();
+        self.restored =
+            parity::restore(&*self.store.disk, &*self.store.math, &self.folder, &rotten).unwrap_or_default();
     }
 }

@@ -15,6 +15,8 @@ pub struct Contents {
     pub deltas: Vec<(Release, BitSet)>,
     /// The fully built versions. The factory version is always here, and always `Loaded`.
     pub built: Vec<Release>,
+    /// Versions that are not built, but have an index or loose blocks here.
+    pub unfinished: Vec<Release>,
     /// Oldest version first.
     pub marks: Vec<(Release, Mark)>,
     /// Every note that was saved, in no particular order.
@@ -27,4 +29,6 @@ pub enum Mark {
     Loaded,
     /// It failed `check` or `activate`. This mark outlives the version's folder.
     Failed,
+    /// It has been given to the detector in this many runs of the daemon, and none lived to hear the answer.
+    Tried(u8),
 }

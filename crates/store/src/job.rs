@@ -45,6 +45,18 @@ pub enum Job {
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
     RemoveDelta(Release),
+    Scrub(Scrub),
+}
+
+/// Something to look over for rot.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Scrub {
+    /// Chunks of a delta, of which the rotten are removed, or blocks of a built version.
+    Chunks(Release, Part, BitSet),
+    /// Both copies of the log and of the charter, which are mended from memory.
+    Records,
+    /// The factory version's parity, which is made again if need be.
+    Parity,
 }
 
 /// Jobs in one lane run in order. Lanes run side by side, so a rollback never waits behind a build.
@@ -63,12 +75,12 @@ impl Lane {
 impl Job {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::SaveRecords(_) | Self::SaveNote(_) => Lane::Records,
+            Self::SaveRecords(_) | Self::SaveNote(_) | Self::Scrub(Scrub::Records) => Lane::Records,
             Self::Verify(_) | Self::Swap(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Swaps,
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
-            Self::Build { .. } => Lane::Builds,
+            Self::Build { .. } | Self::Scrub(_) => Lane::Builds,
         }
     }
 }
@@ -87,6 +99,7 @@ pub enum Done {
     Mark(Release, Mark, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
+    Scrub(Scrub, Result<(), JobError>),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -15,12 +15,13 @@ mod parity;
 mod paths;
 mod provision;
 mod records;
+mod scrub;
 mod store;
 mod versions;
 
 pub use contents::{Contents, Mark};
 pub use disk::{Disk, Kind, RealDisk};
 pub use files::ModelFiles;
-pub use job::{ChunkRef, Done, Job, JobError, Lacks, Lane};
+pub use job::{ChunkRef, Done, Job, JobError, Lacks, Lane, Scrub};
 pub use paths::{CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, version_folder};
 pub use store::{Store, StoreError};

@@ -31,6 +31,8 @@ const RESERVE: u64 = 512 << 10;
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
     copies: [LogFile; 2],
+    /// A third copy, which can mend an entry that has rotted in both files.
+    entries: Vec<Bytes>,
 }
 
 struct LogFile {
@@ -50,18 +52,28 @@ impl Log {
         first.lacks = missing(&in_second, &in_first);
         second.lacks = missing(&in_first, &in_second);
         let entries = [in_first, first.lacks.clone()].concat();
-        let mut log = Self { disk, copies: [first, second] };
+        let mut log = Self { disk, copies: [first, second], entries: entries.clone() };
         or_later(log.append(&[]));
         Ok((log, entries))
     }
 
     /// `Ok` once both copies are synced. Each is tried even if the other fails.
     pub fn append(&mut self, entries: &[Bytes]) -> io::Result<()> {
+        self.entries.extend(missing(entries, &self.entries));
         let [first, second] = self.copies.each_mut().map(|copy| {
             copy.lacks.extend(missing(entries, &copy.lacks));
             copy.catch_up(&*self.disk)?;
             or_later(copy.reserve(&*self.disk));
             Ok(())
+        });
+        first.and(second)
+    }
+
+    /// Reads both copies back, and appends to each whatever it has lost.
+    pub fn scrub(&mut self) -> io::Result<()> {
+        let [first, second] = self.copies.each_mut().map(|copy| -> io::Result<()> {
+            copy.lacks = missing(&self.entries, &copy.read_back(&*self.disk)?);
+            if copy.lacks.is_empty() { Ok(()) } else { copy.catch_up(&*self.disk) }
         });
         first.and(second)
     }
@@ -75,6 +87,14 @@ impl LogFile {
         let unreadable = |_| (Vec::new(), size.next_multiple_of(SECTOR as u64));
         let (entries, end) = disk.read(path, 0..size).map_or_else(unreadable, |bytes| scan(&bytes));
         Ok((Self { path, len, end, lacks: Vec::new() }, entries))
+    }
+
+    /// The file may have been cut short or removed.
+    fn read_back(&mut self, disk: &dyn Disk) -> io::Result<Vec<Bytes>> {
+        self.len = self.len.and(file_len(disk, self.path)?);
+        self.end = self.end.min(self.len.unwrap_or(0).next_multiple_of(SECTOR as u64));
+        let Some(len) = self.len else { return Ok(Vec::new()) };
+        Ok(scan(&disk.read(self.path, 0..self.end.min(len))?).0)
     }
 
     /// Syncs even with nothing to write: a killed process may have left entries unsynced.

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, io, ops::Range, path::Path};
 
 use bytes::Bytes;
-use driftnet_release::{BLOCK_SIZE, BitSet, Hash, ModelSource, block_range};
+use driftnet_release::{BLOCK_SIZE, BitSet, Hash, Math, ModelSource, block_range};
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
 use crate::{Disk, paths::FACTORY_PARITY};
@@ -77,11 +77,12 @@ pub(crate) fn make(model: &dyn ModelSource) -> io::Result<Bytes> {
 /// The `rotten` blocks of `model`, from its other blocks. `None` if too little is left.
 pub(crate) fn restore(
     disk: &dyn Disk,
+    math: &dyn Math,
     model: &dyn ModelSource,
     rotten: &BitSet,
 ) -> Option<BTreeMap<u16, Bytes>> {
     let shape = Shape::of(model);
-    let sound = (0..shape.parity).filter_map(|number| Some((number, read(disk, &shape, number)?)));
+    let sound = (0..shape.parity).filter_map(|number| Some((number, read(disk, math, &shape, number)?)));
     let parity: Vec<_> = sound.take(rotten.len()).collect();
     if parity.len() < rotten.len() {
         return None;
@@ -108,8 +109,13 @@ pub(crate) fn restore(
     Some(unpadded.collect())
 }
 
-fn read(disk: &dyn Disk, shape: &Shape, number: usize) -> Option<Bytes> {
+pub(crate) fn is_sound(disk: &dyn Disk, math: &dyn Math, model: &dyn ModelSource) -> bool {
+    let shape = Shape::of(model);
+    (0..shape.parity).all(|number| read(disk, math, &shape, number).is_some())
+}
+
+fn read(disk: &dyn Disk, math: &dyn Math, shape: &Shape, number: usize) -> Option<Bytes> {
     let [start, end] = [number, number + 1].map(|number| (number * (HASH_SIZE + shape.width)) as u64);
     let mut block = disk.read(Path::new(FACTORY_PARITY), start..end).ok()?;
-    (block.split_to(HASH_SIZE)[..] == Hash::of(&block).0).then_some(block)
+    (block.split_to(HASH_SIZE)[..] == math.hash(&block).0).then_some(block)
 }

@@ -62,6 +62,10 @@ impl Records {
         self.append([Entry::Note(note)].into_iter())
     }
 
+    pub fn scrub(&mut self) -> io::Result<()> {
+        self.log.scrub()
+    }
+
     pub fn mark(&self, release: ReleaseId) -> Option<Mark> {
         self.marks.get(&release)?.1
     }

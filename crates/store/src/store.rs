@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
+use bytes::Bytes;
 use driftnet_release::{Content, Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
@@ -35,6 +36,7 @@ pub struct Store {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) math: Arc<dyn Math>,
     pub(crate) factory: Release,
+    pub(crate) charter: Bytes,
     pub(crate) drafts: Drafts,
     records: Mutex<Records>,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
@@ -45,7 +47,9 @@ impl Store {
     /// Clears up after any crash. Needs no new space, and works on a disk that cannot be written.
     pub fn open(disk: Arc<dyn Disk>, math: Arc<dyn Math>) -> Result<(Self, Contents), StoreError> {
         let drafts = Drafts::default();
-        let mut trust = open_charter(&*disk, &drafts)?;
+        let mut trust = open_charter(&*disk)?;
+        let charter = trust.bytes().clone();
+        or_later(mend_charter(&*disk, &drafts, &charter));
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
         let (mut log, records, notes) = Records::open(disk.clone(), &mut trust)?;
@@ -55,6 +59,7 @@ impl Store {
             trust,
             deltas: Vec::new(),
             built: vec![factory.clone()],
+            unfinished: Vec::new(),
             marks: vec![(factory.clone(), Mark::Loaded)],
             records,
             notes,
@@ -64,13 +69,19 @@ impl Store {
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
             if folders.contains(&paths::name(&release)) {
                 contents.built.push(release.clone());
-            } else if log.mark(release.id()) == Some(Mark::Loaded) {
-                or_later(log.set_mark(release.id(), None));
+            } else {
+                let begun = [Part::Index, Part::Model]
+                    .iter()
+                    .any(|part| !numbers(&chunks, &release, *part).is_empty());
+                contents.unfinished.extend(begun.then(|| release.clone()));
+                if log.mark(release.id()) == Some(Mark::Loaded) {
+                    or_later(log.set_mark(release.id(), None));
+                }
             }
             contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
         }
         let (records, built) = (Mutex::new(log), Mutex::new(contents.built.clone()));
-        Ok((Self { disk, math, factory, drafts, records, built }, contents))
+        Ok((Self { disk, math, factory, charter, drafts, records, built }, contents))
     }
 
     /// Blocks until the job has ended.
@@ -102,6 +113,7 @@ impl Store {
                 let result = self.remove_chunks(&release, &[Part::Delta]);
                 Done::RemoveDelta(release, result.map_err(Into::into))
             }
+            Job::Scrub(scrub) => Done::Scrub(scrub.clone(), self.scrub(&scrub)),
         }
     }
 
@@ -114,21 +126,25 @@ impl Store {
     }
 }
 
-/// The charter from either copy. The other is mended from it.
-fn open_charter(disk: &dyn Disk, drafts: &Drafts) -> Result<Trust, StoreError> {
-    let read = |path: &Path| match file_len(disk, path)? {
-        Some(len) => Trust::from_bytes(disk.read(path, 0..len)?).map_err(|_| StoreError::NotProvisioned),
-        None => Err(StoreError::NotProvisioned),
+/// The charter from either copy.
+fn open_charter(disk: &dyn Disk) -> Result<Trust, StoreError> {
+    let open = |path| {
+        let bytes = read_all(disk, path)?.ok_or(StoreError::NotProvisioned)?;
+        Trust::from_bytes(bytes).map_err(|_| StoreError::NotProvisioned)
     };
-    let paths = CHARTERS.map(Path::new);
-    let (trust, damaged) = match paths.map(read) {
-        [Ok(trust), Ok(_)] => return Ok(trust),
-        [Err(error), Err(_)] => return Err(error),
-        [Ok(trust), Err(_)] => (trust, paths[1]),
-        [Err(_), Ok(trust)] => (trust, paths[0]),
-    };
-    or_later(drafts.save(disk, damaged, trust.bytes()));
-    Ok(trust)
+    open(CHARTERS[0]).or_else(|error: StoreError| open(CHARTERS[1]).map_err(|_| error))
+}
+
+pub(crate) fn mend_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) -> io::Result<()> {
+    let is_sound = |path| read_all(disk, path).is_ok_and(|found| found.as_ref() == Some(charter));
+    CHARTERS
+        .into_iter()
+        .filter(|path| !is_sound(*path))
+        .try_for_each(|path| drafts.save(disk, Path::new(path), charter))
+}
+
+fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
+    file_len(disk, Path::new(path))?.map(|len| disk.read(Path::new(path), 0..len)).transpose()
 }
 
 /// Oldest first.

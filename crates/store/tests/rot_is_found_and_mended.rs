@@ -136,3 +136,16 @@ fn a_sound_version_is_served_though_its_index_has_rotted() {
         boat.run_all([Job::Encode(chunk(&SECOND, part, 0), Blend::NONE, 0..1)]);
     }
 }
+
+#[test]
+fn a_scrub_mends_the_records_the_charter_and_the_parity() {
+    let mut boat = Boat::new();
+    boat.run_all([Job::SaveRecords(SECOND.records.clone())]);
+    let sound = ["charter.a", "factory.parity"].map(|file| std::fs::read(boat.path(file)).unwrap());
+    ["records.a", "charter.a", "factory.parity"].iter().for_each(|file| boat.rot(file, 40));
+    std::fs::remove_file(boat.path("records.b")).unwrap();
+    boat.run_all([Scrub::Records, Scrub::Parity].map(Job::Scrub));
+    assert!(["charter.a", "factory.parity"].map(|file| std::fs::read(boat.path(file)).unwrap()) == sound);
+    std::fs::remove_file(boat.path("records.a")).unwrap();
+    assert_eq!(boat.restart().records, SECOND.records);
+}

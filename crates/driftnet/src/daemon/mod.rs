@@ -21,7 +21,7 @@ mod workers;
 use std::{mem, panic, process, thread, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use driftnet_node::{Node, Settings, shore::Shore};
+use driftnet_node::{Node, Settings, Upkeep, shore::Shore};
 use driftnet_release::{Trust, role};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
@@ -67,16 +67,24 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     let key = identity::read_station_key(&config.identity)?;
     let probes = Listener::new(ProbeKey::new(&frame_key), plate.number);
     let udp = Udp::open(&config.radio)?;
-    match (desk::open(&lock, &config.data, &post), role) {
+    match (desk::open(&lock, &config.data, &post), &role) {
         // On a full disk, a boat must still hear a rollback.
         (Err(error), Role::Boat) => tracing::warn!(%error, "running without a control socket"),
         (result, _) => result.context("cannot make the control socket in the data folder")?,
     }
     serve_web(config, role);
 
+    let upkeep = config.disk.upkeep(if matches!(role, Role::Shore) { Upkeep::SHORE } else { Upkeep::BOAT });
     let seed = getrandom::u64()?;
-    let settings =
-        Settings { id: plate.number, key, frame_key, radio: config.radio.nominal(), role: duty, seed };
+    let settings = Settings {
+        id: plate.number,
+        key,
+        frame_key,
+        radio: config.radio.nominal(),
+        role: duty,
+        upkeep,
+        seed,
+    };
     let clock = Clock::start();
     let mut node = Node::new(settings, contents, clock.now());
     node.hold(clock.now(), lease::remaining(&config.data))

@@ -22,6 +22,7 @@ pub(crate) struct Knowledge {
     pub rollout: Option<Version>,
     /// Whether shore has a version that looks sick, and is about to roll it back.
     pub confirming: bool,
+    kept_deltas: usize,
 }
 
 #[derive(Clone, Default)]
@@ -59,7 +60,7 @@ impl State {
 }
 
 impl Knowledge {
-    pub fn new(chart: &Chart) -> Self {
+    pub fn new(chart: &Chart, kept_deltas: usize) -> Self {
         let stations = vec![State::default(); chart.stations().len()];
         Self {
             stations,
@@ -67,6 +68,7 @@ impl Knowledge {
             rollbacks: BTreeMap::new(),
             rollout: None,
             confirming: false,
+            kept_deltas,
         }
     }
 
@@ -100,11 +102,12 @@ impl Knowledge {
             }
             _ if stale => {}
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),
-            Happening::HeardRollback { version } => _ = state.rollbacks.insert(version),
+            Happening::HeardRollback { version } => self.hear_rollback(station, version),
             Happening::Delivered { version } => _ = state.holds.insert(version),
             Happening::Running { version, .. } => {
                 (state.running, state.last_ran) = (Some(version), Some(version))
             }
+            Happening::Refused { version } => _ = state.holds.remove(&version),
             Happening::Snapshot => state.has_snapshot = true,
             Happening::Rot { what: Rot::Running, ref versions } => {
                 _ = state.running.take_if(|v| versions.contains(v))
@@ -112,9 +115,29 @@ impl Knowledge {
             Happening::Rot { ref versions, .. } => state.holds.retain(|held| !versions.contains(held)),
             _ => {}
         }
+        let state = &mut self.stations[station];
         if event.stops() || !state.life.is_up() {
             state.running = None;
         }
+    }
+
+    /// It clears away the deltas that no live release needs, so a later release that does cannot count on them.
+    fn hear_rollback(&mut self, station: Station, version: Version) {
+        self.stations[station].rollbacks.insert(version);
+        let live = self.releases.keys().filter(|version| !self.stations[station].rollbacks.contains(version));
+        let needed: BTreeSet<_> = live.flat_map(|&version| self.lineage(version)).collect();
+        self.stations[station].holds.retain(|held| needed.contains(held));
+    }
+
+    /// The version, its base, and so on, short of the factory version.
+    pub fn lineage(&self, version: Version) -> impl Iterator<Item = Version> {
+        let bases = std::iter::successors(Some(version), |version| Some(self.releases.get(version)?.base));
+        bases.take_while(|&version| version != FACTORY)
+    }
+
+    /// Whether so few releases have followed it that stations still keep its delta.
+    pub fn is_kept(&self, version: Version) -> bool {
+        self.releases.range(version + 1..).nth(self.kept_deltas - 1).is_none()
     }
 
     /// A station says again at every start all that it still knows and holds.

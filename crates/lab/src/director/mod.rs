@@ -123,7 +123,7 @@ impl<'a> Director<'a> {
             scenario,
             models: BTreeMap::from([(FACTORY, factory)]),
             history: Vec::new(),
-            knowledge: Knowledge::new(&scenario.chart),
+            knowledge: Knowledge::new(&scenario.chart, scenario.fleet.keep.deltas()),
             events: vec![Progress::default(); scenario.events.len()],
             refusals: Vec::new(),
             staging_since: None,

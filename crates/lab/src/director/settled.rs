@@ -2,7 +2,9 @@
 //! records say, and holds the newest live release if that can reach it.
 //!
 //! What can reach a boat is what its island has: the stations that it can exchange frames with, over any
-//! number of hops.
+//! number of hops. Of a release whose deltas are gone, it is only a model that a neighbour has built.
+
+use driftnet_node::Upkeep;
 
 use super::knowledge::{Knowledge, State};
 use crate::{
@@ -21,12 +23,20 @@ pub(super) struct Review {
 
 pub(super) fn review(knowledge: &Knowledge, medium: &Medium) -> Review {
     let mut review = Review { settled: true, delta_moving: false, stranded: Vec::new() };
-    for island in islands(knowledge, medium) {
+    let stations = knowledge.stations.iter().enumerate();
+    let talks: Vec<_> =
+        stations.map(|(at, state)| state.life == Life::Awake && !medium.is_deaf(at)).collect();
+    for island in islands(knowledge, medium, &talks) {
         let pooled = pool(knowledge, &island);
         for &boat in island.iter().filter(|&&station| station != SHORE) {
             let state = &knowledge.stations[boat];
-            review.settled = review.settled && is_settled(knowledge, &pooled, boat);
-            for version in knowledge.live().filter(|version| !state.holds.contains(version)) {
+            let near: Vec<_> =
+                medium.neighbours(boat).iter().copied().filter(|near| talks[boat] && talks[*near]).collect();
+            review.settled = review.settled && is_settled(knowledge, &pooled, boat, &near);
+            for version in knowledge
+                .live()
+                .filter(|version| knowledge.is_kept(*version) && !state.holds.contains(version))
+            {
                 if pooled.holds.contains(&version) {
                     review.delta_moving = true;
                 } else if island.len() > 1 {
@@ -39,10 +49,7 @@ pub(super) fn review(knowledge: &Knowledge, medium: &Medium) -> Review {
 }
 
 /// Every station that is up is on one island. One that is paused or deaf is alone on its own.
-fn islands(knowledge: &Knowledge, medium: &Medium) -> Vec<Vec<Station>> {
-    let stations = knowledge.stations.iter().enumerate();
-    let talks: Vec<_> =
-        stations.map(|(at, state)| state.life == Life::Awake && !medium.is_deaf(at)).collect();
+fn islands(knowledge: &Knowledge, medium: &Medium, talks: &[bool]) -> Vec<Vec<Station>> {
     let mut placed: Vec<_> = knowledge.stations.iter().map(|state| !state.life.is_up()).collect();
     let mut islands = Vec::new();
     for first in 0..placed.len() {
@@ -64,7 +71,7 @@ fn islands(knowledge: &Knowledge, medium: &Medium) -> Vec<Vec<Station>> {
 fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
     let mut pooled = State::default();
     for state in island.iter().map(|&station| &knowledge.stations[station]) {
-        pooled.holds.extend(&state.holds);
+        pooled.holds.extend(state.holds.iter().filter(|version| knowledge.is_kept(**version)));
         pooled.rollbacks.extend(&state.rollbacks);
         state.stages.iter().for_each(|(&version, &percent)| pooled.hear_stage(version, percent));
     }
@@ -73,12 +80,16 @@ fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
     pooled
 }
 
-fn is_settled(knowledge: &Knowledge, island: &State, boat: Station) -> bool {
+fn is_settled(knowledge: &Knowledge, island: &State, boat: Station, near: &[Station]) -> bool {
     let state = &knowledge.stations[boat];
     let is_live = |version: &Version| !island.rollbacks.contains(version);
     let mut live = knowledge.releases.keys().rev().copied().filter(is_live);
     let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
-    let due = live.find(|&version| may_run(knowledge, island, boat, version)).unwrap_or(FACTORY);
+    let by_deltas = |version| knowledge.lineage(version).all(|link| island.holds.contains(&link));
+    let by_blocks = |version| near.iter().any(|&near| has_built(knowledge, near, version));
+    let due = live
+        .find(|&v| may_run(knowledge, island, boat, v) && (by_deltas(v) || by_blocks(v)))
+        .unwrap_or(FACTORY);
 
     let mut stages = island.stages.iter().filter(|(version, _)| is_live(version));
     stages.all(|(version, widest)| state.stages.get(version) == Some(widest))
@@ -87,12 +98,19 @@ fn is_settled(knowledge: &Knowledge, island: &State, boat: Station) -> bool {
         && newest.is_none_or(|newest| state.holds.contains(&newest) || state.running == Some(newest))
 }
 
-/// Whether the island has a stage that includes the boat, and every delta needed for a model that loads.
+/// Whether the island has a stage that includes the boat, and the model loads.
 fn may_run(knowledge: &Knowledge, island: &State, boat: Station, version: Version) -> bool {
     let release = &knowledge.releases[&version];
     let known = |percent: &f64| island.stages.get(&version).is_some_and(|widest| percent <= widest);
-    let chain = std::iter::successors(Some(version), |version| Some(knowledge.releases.get(version)?.base));
-    release.starts
-        && release.stages.iter().any(|(percent, boats)| known(percent) && boats.contains(&boat))
-        && chain.take_while(|&version| version != FACTORY).all(|version| island.holds.contains(&version))
+    release.starts && release.stages.iter().any(|(percent, boats)| known(percent) && boats.contains(&boat))
+}
+
+/// A boat has what it runs. Shore builds the newest few of the releases that it has been able to.
+fn has_built(knowledge: &Knowledge, station: Station, version: Version) -> bool {
+    let state = &knowledge.stations[station];
+    let mut newest = knowledge.releases.keys().rev().take(Upkeep::SHORE.versions);
+    state.running == Some(version)
+        || station == SHORE
+            && newest.any(|&newest| newest == version)
+            && knowledge.lineage(version).all(|link| state.holds.contains(&link))
 }

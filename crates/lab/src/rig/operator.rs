@@ -100,6 +100,9 @@ impl<'a> Operator<'a> {
                 [log]
                 format = "json"
             };
+            if let Some(deltas) = scenario.fleet.keep.deltas.map(|deltas| deltas.get() as i64) {
+                config.insert("disk".into(), toml::toml! { deltas = deltas }.into());
+            }
             if station == SHORE {
                 // Any free port, so that rigs can run side by side.
                 config.insert("web".into(), toml::toml! { listen = "127.0.0.1:0" }.into());

@@ -5,8 +5,9 @@ mod event;
 mod file;
 mod selector;
 
-use std::path::PathBuf;
+use std::{num::NonZero, path::PathBuf};
 
+use driftnet_node::Upkeep;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
@@ -82,6 +83,21 @@ pub struct FleetSettings {
     /// How often each boat runs its `health` command.
     #[serde(default = "default_sample_every")]
     pub sample_every: Span,
+    #[serde(default)]
+    pub keep: Keep,
+}
+
+/// What each station keeps on its disk, where that is not the default.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Keep {
+    pub deltas: Option<NonZero<usize>>,
+}
+
+impl Keep {
+    pub fn deltas(self) -> usize {
+        self.deltas.map_or(Upkeep::BOAT.deltas, usize::from)
+    }
 }
 
 fn default_seed() -> u64 {

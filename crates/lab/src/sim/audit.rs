@@ -59,7 +59,11 @@ impl Audit {
         let needed: BTreeSet<_> = self.activated.iter().rev().take(2).chain([&Version::FACTORY]).collect();
         let (mut live, found) =
             (ledger.live().filter(|release| needed.contains(&release.version)), self.disk.fallbacks(now));
-        let kept = live.all(|release| found.contains(release) || self.disk.has_rotten_model(now, release));
+        let kept = live.all(|release| {
+            found.contains(release)
+                || self.disk.has_rotten_model(now, release)
+                || self.disk.is_orphan(release)
+        });
         (!kept).then_some(Happening::NoFallback)
     }
 }

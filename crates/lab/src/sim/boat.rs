@@ -2,15 +2,15 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    io,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
+    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
-use driftnet_node::{Bundle, Event, Frame, Ledger, Output, Role, Settings, Time, shore::Order};
+use driftnet_node::{Bundle, Event, Frame, Ledger, Output, Role, Settings, Time, Upkeep, shore::Order};
 use driftnet_release::{BoatId, Version};
 use driftnet_store::{Done, Store};
 use rand::RngExt;
@@ -29,7 +29,7 @@ use crate::{
     director::Tamper,
     history::{Happening, Life},
     hostile::{Attacker, Tactic},
-    scenario::{Rot, Scenario, Station},
+    scenario::{Rot, SHORE, Scenario, Station},
     seed::{Dice, dice},
     sickness,
     units::Micros,
@@ -44,6 +44,13 @@ pub(super) enum Errand {
     Order(Order),
 }
 
+impl Errand {
+    fn publishes(&self) -> Option<u32> {
+        let Self::Submit(bundle) = self else { return None };
+        Some(bundle.records.first().filter(|_| !bundle.chunks.is_empty())?.content.version()?.0)
+    }
+}
+
 pub(super) struct Boat {
     pub station: Station,
     /// What it sent, and its lines for the history, since they were last taken.
@@ -56,6 +63,7 @@ pub(super) struct Boat {
     clock: Clock,
     pub disk: Arc<MemoryDisk>,
     snapshot: Option<MemoryDisk>,
+    rot_due: Vec<(PathBuf, u64)>,
     audit: Audit,
     daemon: Option<Box<Daemon>>,
     attacker: Option<Box<Attacker>>,
@@ -87,6 +95,7 @@ impl Boat {
             audit: Audit::new(disk.clone()),
             disk,
             snapshot: None,
+            rot_due: Vec::new(),
             daemon: None,
             attacker: None,
             timer: None,
@@ -114,7 +123,7 @@ impl Boat {
         }
     }
 
-    pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) -> io::Result<()> {
+    pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) {
         let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
         if matches!(tamper, Tamper::Restore | Tamper::Wipe | Tamper::Rot(Rot::Records, _)) {
             self.audit.forget();
@@ -125,9 +134,21 @@ impl Boat {
             Tamper::Restore => self.disk.restore(self.snapshot.as_ref().expect("the director saw one taken")),
             Tamper::Wipe => self.disk.restore(provisioned),
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
-            Tamper::Rot(_, places) => places.iter().try_for_each(|(file, at)| self.disk.flip(file, *at))?,
+            Tamper::Rot(what, places) => {
+                self.rot_due.extend(places);
+                // No program can see rot that falls between its check and the detector's opening, so that waits.
+                if what != Rot::Running || !self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) {
+                    self.rot();
+                }
+            }
         }
-        Ok(())
+    }
+
+    fn rot(&mut self) {
+        for (file, offset) in self.rot_due.drain(..) {
+            // If it had to wait, the file may be gone.
+            let _ = self.disk.flip(&file, offset);
+        }
     }
 
     pub fn hand_over(&mut self, errand: Errand) {
@@ -188,12 +209,14 @@ impl Boat {
     }
 
     fn settings(&mut self, world: &World) -> Settings {
+        let upkeep = if self.station == SHORE { Upkeep::SHORE } else { Upkeep::BOAT };
         Settings {
             id: BoatId(self.station as u16),
             key: key(world.seed, self.station),
             frame_key: world.frame_key.clone(),
             radio: world.radio,
             role: self.role.clone(),
+            upkeep: Upkeep { deltas: world.kept_deltas, ..upkeep },
             seed: self.seeds.random(),
         }
     }
@@ -212,6 +235,7 @@ impl Boat {
 
     fn kill(&mut self) {
         self.disk.kill(self.disk_time());
+        self.rot();
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {
             self.note(self.audit.fallbacks(self.disk_time(), daemon.node.ledger()));
@@ -264,13 +288,19 @@ impl Boat {
                 }
                 Output::Submitted { ticket, result } => {
                     if daemon.errand.take_if(|errand| *errand == ticket).is_some() {
+                        let version = self.errands.pop_front().and_then(|errand| errand.publishes());
+                        self.note(
+                            version.filter(|_| result.is_err()).map(|version| Happening::Refused { version }),
+                        );
                         self.refusals.extend(result.err());
-                        self.errands.pop_front();
                         self.submit(daemon);
                     }
                 }
                 Output::Event(event) => self.witness(&event, daemon, world),
             }
+        }
+        if !self.rot_due.is_empty() && !daemon.is_about_to_load() {
+            self.rot();
         }
         let deadline = daemon.node.poll_timeout();
         if self.timer.is_none_or(|(set_for, _)| set_for != deadline) {

@@ -80,6 +80,14 @@ impl Daemon {
         self.under_way.push((awake + world.load_time, Work::Detector { hook, ok: line.is_some(), line }));
     }
 
+    /// Whether a model has been verified, or is being, and the detector has yet to open it.
+    pub fn is_about_to_load(&self) -> bool {
+        let busy = |work: &Work| {
+            matches!(work, Work::Job(Lane::Swaps, _) | Work::Detector { hook: Hook::Check, .. })
+        };
+        self.under_way.iter().any(|(_, work)| busy(work))
+    }
+
     pub fn abort_detector(&mut self) {
         self.under_way.retain(|(_, work)| matches!(work, Work::Job(..)));
     }

@@ -198,7 +198,8 @@ impl Fleet for SimFleet {
     }
 
     fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()> {
-        Ok(self.boats[station].tamper(self.now, tamper, &self.provisioned)?)
+        self.boats[station].tamper(self.now, tamper, &self.provisioned);
+        Ok(())
     }
 
     fn holds(&mut self, station: Station, version: u32) -> f64 {

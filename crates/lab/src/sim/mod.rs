@@ -48,7 +48,8 @@ pub fn run(scenario: &Scenario, options: Options) -> Result<Outcome> {
     pool.build()?.install(|| play(scenario, options.progress))
 }
 
-fn play(scenario: &Scenario, progress: bool) -> Result<Outcome> {
+/// On the caller's pool of threads.
+pub(crate) fn play(scenario: &Scenario, progress: bool) -> Result<Outcome> {
     let mut director = Director::new(scenario);
     let mut fleet = SimFleet::new(scenario, director.factory())?;
     let mut next_progress = 0;

@@ -25,6 +25,7 @@ pub(super) struct World {
     pub frame_key: FrameKey,
     /// What boats are told of their radio.
     pub radio: Radio,
+    pub kept_deltas: usize,
     /// Whether the radio ever flips bits.
     pub corrupts: bool,
     pub math: Arc<SharedMath>,
@@ -47,6 +48,7 @@ impl World {
             seed: scenario.seed,
             frame_key: FrameKey(dice(scenario.seed, "frame key", 0).random()),
             radio: scenario.radio.as_told(),
+            kept_deltas: scenario.fleet.keep.deltas(),
             corrupts: scenario.radio.corrupt.0 > 0.0,
             math: Arc::default(),
             load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,

@@ -14,8 +14,8 @@ use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
 use driftnet_store::{Disk, Kind};
 
-pub struct Faulty {
-    pub inner: Arc<MemoryDisk>,
+pub struct Faulty<D = MemoryDisk> {
+    pub inner: Arc<D>,
     /// Operations are numbered from zero, reads included.
     failing: Range<usize>,
     error: ErrorKind,
@@ -24,14 +24,20 @@ pub struct Faulty {
 
 impl Faulty {
     pub fn new(disk: &MemoryDisk, failing: Range<usize>, error: ErrorKind) -> Arc<Self> {
-        Arc::new(Self { inner: Arc::new(disk.fork()), failing, error, count: AtomicUsize::new(0) })
+        Self::over(disk.fork(), failing, error)
+    }
+}
+
+impl<D> Faulty<D> {
+    pub fn over(disk: D, failing: Range<usize>, error: ErrorKind) -> Arc<Self> {
+        Arc::new(Self { inner: Arc::new(disk), failing, error, count: AtomicUsize::new(0) })
     }
 
     pub fn has_failed(&self) -> bool {
         self.count.load(Ordering::Relaxed) > self.failing.start
     }
 
-    fn next(&self) -> io::Result<&MemoryDisk> {
+    fn next(&self) -> io::Result<&D> {
         let fails = self.failing.contains(&self.count.fetch_add(1, Ordering::Relaxed));
         if fails { Err(self.error.into()) } else { Ok(&self.inner) }
     }
@@ -45,7 +51,7 @@ macro_rules! forward {
     )*};
 }
 
-impl Disk for Faulty {
+impl<D: Disk> Disk for Faulty<D> {
     forward! {
         kind(path: &Path) -> Kind;
         list(folder: &Path) -> Vec<String>;

@@ -196,6 +196,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000 },
         role: Role::Shore { shore: SHORE.clone(), unix_s: 0 },
+        upkeep: driftnet_node::Upkeep::SHORE,
         seed: now.as_secs(),
     };
     (Node::new(settings, contents, Time(0) + now), store)

@@ -12,7 +12,7 @@ use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use self::{inbox::Inbox, supply::Supply};
 use crate::{
-    Event, Ledger, Time,
+    Event, Time,
     io::Io,
     time::seconds,
     wire::{ChunkId, StreamId},
@@ -108,6 +108,11 @@ impl Cargo {
         self.stream(StreamId::new(release.id(), part)).map(|stream| &stream.have)
     }
 
+    /// The releases whose deltas are kept.
+    pub fn deltas(&self) -> impl Iterator<Item = &Release> {
+        self.streams.values().filter(|stream| stream.part == Part::Delta).map(|stream| &stream.release)
+    }
+
     /// The chunks of the release's delta that are not here.
     pub fn lacking(&self, release: &Release) -> BitSet {
         let all = BitSet::full(release.layout(Part::Delta).chunks());
@@ -132,27 +137,21 @@ impl Cargo {
         }
     }
 
-    /// These chunks of the delta are no longer on disk.
-    pub fn lose(&mut self, release: &Release, chunks: impl IntoIterator<Item = u16>) {
+    /// These chunks of the delta have rotted.
+    pub fn lose(&mut self, io: &mut Io, release: &Release, chunks: impl IntoIterator<Item = u16>) {
         if let Some(stream) = self.streams.get_mut(&StreamId::new(release.id(), Part::Delta)) {
             chunks.into_iter().for_each(|number| stream.have.remove(number));
+            io.event(Event::Damaged { version: release.version });
         }
     }
 
-    /// Sets what to fetch, most urgent first, and what to offer: the deltas in demand, and these `models`.
-    /// Any other delta is rolled back, and is removed.
-    pub fn arrange(
-        &mut self,
-        io: &mut Io,
-        ledger: &Ledger,
-        wants: Vec<Want>,
-        models: &[&Release],
-        serving: bool,
-    ) {
-        let in_demand = ledger.in_demand();
+    /// Sets what to fetch, most urgent first, and what to offer: the deltas among `wants`, even if nothing
+    /// of them is lacking, and these `models`. Any other delta is removed.
+    pub fn arrange(&mut self, io: &mut Io, wants: Vec<Want>, models: &[&Release], serving: bool) {
         self.streams.retain(|_, stream| {
             stream.want = BitSet::default();
-            let keep = stream.part == Part::Delta && in_demand.contains(&&stream.release);
+            let keep = stream.part == Part::Delta
+                && wants.iter().any(|want| want.part == Part::Delta && want.release == stream.release);
             if !keep && stream.part == Part::Delta {
                 io.job(Job::RemoveDelta(stream.release.clone()));
             }
@@ -220,7 +219,7 @@ impl Cargo {
                 io.disk_error(error);
                 self.rest_until = io.now + DISK_REST;
             }
-            Err(JobError::Lacks(Lacks::Delta(blended))) => self.lose(&chunk.release, blended.iter()),
+            Err(JobError::Lacks(Lacks::Delta(blended))) => self.lose(io, &chunk.release, blended.iter()),
             Err(_) => io.event(Event::BadSymbols { version: chunk.release.version }),
         }
     }

@@ -1,23 +1,25 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
 mod records;
+mod rot;
 mod status;
 
 use std::time::Duration;
 
-use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
-use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Lacks, Mark};
+use driftnet_release::{BoatId, FrameKey, Record, Secret, Verified, Version, role};
+use driftnet_store::{Contents, Done, Job, Mark};
 
 pub use self::status::{ReleaseStatus, Status};
 use crate::{
-    Event, Frame, Hook, Keyring, Ledger, Output, Radio, Role, Ticket, Time,
+    Frame, Hook, Keyring, Ledger, Output, Radio, Role, Ticket, Time, Upkeep,
     cargo::Cargo,
     duty::Duty,
     gossip::Gossip,
     health,
     homeward::Courier,
     io::Io,
-    rollout::{Activator, Builder, Shelf},
+    rollout::{Activator, Builder, Goals, Shelf},
+    scrubber::Scrubber,
     shore::{FleetView, Helm, Order, Refusal},
     submissions::{self, Submissions},
     time::seconds,
@@ -35,6 +37,7 @@ pub struct Settings {
     pub frame_key: FrameKey,
     pub radio: Radio,
     pub role: Role,
+    pub upkeep: Upkeep,
     /// Must differ at every start.
     pub seed: u64,
 }
@@ -54,6 +57,8 @@ pub struct Node {
     shelf: Shelf,
     builder: Builder,
     activator: Activator,
+    scrubber: Scrubber,
+    upkeep: Upkeep,
     submissions: Submissions,
     courier: Courier,
     duty: Duty,
@@ -68,6 +73,7 @@ impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
         let mut io = Io::new(&settings, now);
         let duty = Duty::new(&mut io, &settings, &contents.notes);
+        let shelf = Shelf::new(&contents, settings.upkeep.versions);
         let mut ledger = Ledger::new(contents.trust);
         for record in contents.records {
             // A kill may have come between the save and the saying so.
@@ -81,9 +87,11 @@ impl Node {
         let mut node = Self {
             gossip: Gossip::new(&mut io, &ledger),
             transfer: transfer::for_radio(settings.radio.kind),
-            shelf: Shelf::new(contents.built, contents.marks),
+            shelf,
             builder: Builder::new(now),
-            activator: Activator::default(),
+            activator: Activator::new(now),
+            scrubber: Scrubber::new(now, settings.upkeep.scrub_bytes_per_second),
+            upkeep: settings.upkeep,
             submissions: Submissions::default(),
             courier: Courier::new(&mut io),
             duty,
@@ -188,7 +196,8 @@ impl Node {
                 shelf.handle_removed();
                 result.unwrap_or_else(|error| io.disk_error(&error));
             }
-            Done::Mark(_, Mark::Failed, result) | Done::RemoveDelta(_, result) => {
+            Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
+            Done::Mark(_, Mark::Failed | Mark::Tried(_), result) | Done::RemoveDelta(_, result) => {
                 result.unwrap_or_else(|error| io.disk_error(&error));
             }
         }
@@ -258,48 +267,47 @@ impl Node {
         Some(pilot.view(now, &self.ledger))
     }
 
-    fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
-        self.cargo.handle_encoded(Vec::new());
-        if let JobError::Disk(error) = error {
-            self.io.disk_error(error);
-        }
-        if chunk.part == Part::Delta {
-            match error {
-                JobError::Lacks(Lacks::Delta(blended)) => self.cargo.lose(&chunk.release, blended.iter()),
-                _ => self.cargo.lose(&chunk.release, [chunk.number]),
-            }
-            self.io.event(Event::Damaged { version: chunk.release.version });
-        } else {
-            self.shelf.found_damaged(&mut self.io, &chunk.release);
-        }
-    }
-
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
+        self.review_at = self.io.now + REVIEW;
         self.save_again();
-        let Self { io, ledger, gossip, cargo, shelf, builder, activator, .. } = self;
-        self.review_at = io.now + REVIEW;
-        gossip.try_to_wake(io);
-        activator.interrupt(io, ledger);
-        if self.unheard.is_empty() {
-            let mut goals = shelf.damaged(ledger);
-            if io.id == BoatId::SHORE {
-                // Any live release may be asked for as a base.
-                goals.extend(ledger.live().cloned());
-            } else {
-                activator.poll(io, ledger, shelf, gossip.awake(), gossip.in_doubt(io.now));
-                goals.extend(shelf.target(ledger, io.id).cloned());
-            }
-            let plan = builder.plan(io, ledger, shelf, cargo, &goals);
-            // In mid-change, `current` may point at a version that is about to go.
-            if !activator.is_changing() {
-                shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);
-            }
-            cargo.arrange(io, ledger, plan.wants, &shelf.servable(ledger), gossip.awake());
-            self.transfer.handle_change(io, cargo);
+        self.gossip.try_to_wake(&self.io);
+        self.activator.interrupt(&mut self.io, &self.ledger);
+        // A release on its way in may need as an ingredient what would now be cleared away.
+        let publishing = self.io.id == BoatId::SHORE && !self.submissions.is_idle();
+        if self.unheard.is_empty() && !publishing {
+            self.review_versions();
         }
-        self.transfer.poll(io, cargo);
+        self.transfer.poll(&mut self.io, &mut self.cargo);
         self.review_health();
+    }
+
+    fn review_versions(&mut self) {
+        let Self { io, ledger, gossip, cargo, shelf, builder, activator, upkeep, .. } = self;
+        let in_demand = ledger.in_demand(upkeep.deltas);
+        let goals = if io.id == BoatId::SHORE {
+            let newest = ledger.live().take(upkeep.versions).cloned();
+            shelf.damaged(ledger).into_iter().chain(newest).collect()
+        } else {
+            let Goals { next, to_build } =
+                Goals::of(io.id, ledger, shelf, cargo, &in_demand, builder.starvations());
+            activator.poll(
+                io,
+                ledger,
+                shelf,
+                next.as_ref().filter(|_| gossip.awake()),
+                gossip.in_doubt(io.now),
+            );
+            to_build
+        };
+        let plan = builder.plan(io, ledger, shelf, cargo, &goals, &in_demand);
+        // In mid-change, `current` may point at a version that is about to go.
+        if !activator.is_changing() {
+            shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);
+        }
+        cargo.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());
+        self.transfer.handle_change(io, cargo);
+        self.scrubber.poll(io, shelf, cargo, activator.running());
     }
 
     fn review_health(&mut self) {

@@ -2,6 +2,8 @@
 //!
 //! - It is only ever given a version that has just been verified and is not rolled back.
 //! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
+//! - Only in a revert does it fall past a version that no longer loads, since the detector may still have the
+//!   forbidden one. At any other time that would be an unsigned step back, so it keeps trying.
 //! - A hold stops it moving forward, and nothing else.
 //! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
 
@@ -20,21 +22,42 @@ const FRESH: Duration = seconds(30);
 /// Once the running version is rolled back, how long the loading of its successor may go on. It leaves
 /// two thirds of the promised 30 seconds for the revert.
 const GRACE: Duration = seconds(10);
-/// After the disk fails, or the detector does not take back a version that it once ran.
+/// After the disk fails, or the detector does not take back a version that it once ran. It doubles while that lasts.
 const RETRY: Duration = seconds(5);
+const LONGEST_RETRY: Duration = seconds(120);
+/// A version that was being loaded when this many runs of the daemon ended may be what ends them. Each start then
+/// puts it off for twice as long, up to a day. It is never given up: the cause may as well be a bad battery.
+const SUSPICIOUS_TRIES: u8 = 3;
+const PUT_OFF: Duration = seconds(30);
+const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
 
-#[derive(Default)]
 pub(crate) struct Activator {
     /// What the detector runs, or was last told to fall back to.
     running: Option<Release>,
-    /// Whether `current` and the detector are both known to be on `running`.
-    confirmed: bool,
+    standing: Standing,
+    /// Whether the detector refused the last version that it had loaded before. Its word then condemns nothing.
+    ailing: bool,
+    /// Tries that have failed in a row.
+    setbacks: u32,
+    started: Time,
     change: Option<Change>,
     ready_since: Option<Time>,
     /// Not before then: another try at falling back, and at moving forward.
     retry_at: Time,
     advance_at: Time,
     held_until: Time,
+}
+
+/// How far `running` has taken hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// The detector may have anything, or nothing.
+    Unloaded,
+    /// The detector has it, but the disk would not move `current`.
+    Unswapped,
+    /// It lacks only its mark.
+    Unmarked,
+    Confirmed,
 }
 
 struct Change {
@@ -57,6 +80,21 @@ enum Step {
 }
 
 impl Activator {
+    pub fn new(now: Time) -> Self {
+        Self {
+            running: None,
+            standing: Standing::Unloaded,
+            ailing: false,
+            setbacks: 0,
+            started: now,
+            change: None,
+            ready_since: None,
+            retry_at: now,
+            advance_at: now,
+            held_until: now,
+        }
+    }
+
     pub fn running(&self) -> Option<&Release> {
         self.running.as_ref()
     }
@@ -99,25 +137,50 @@ impl Activator {
         }
     }
 
-    /// Begins the next change, if one is due. `awake` and `in_doubt` are the gossip's.
-    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger, shelf: &Shelf, awake: bool, in_doubt: bool) {
+    /// Begins the next change, if one is due. `next` is built and allowed, and `in_doubt` is the gossip's.
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        shelf: &Shelf,
+        next: Option<&Release>,
+        in_doubt: bool,
+    ) {
         if self.change.is_some() {
             return;
         }
-        let (good, rested) = (shelf.last_known_good(ledger), io.now >= self.retry_at);
-        if let Some(good) =
-            good.filter(|&good| self.running.as_ref() != Some(good) || !self.confirmed && rested)
-        {
-            return self.begin(io, good, false, Step::Verify);
+        if self.running.as_ref().is_some_and(|running| shelf.is_damaged(running)) {
+            // If there is nothing to fall back to, the detector must at least load it again once it is mended.
+            self.standing = Standing::Unloaded;
         }
-        let free = awake && io.now >= self.held_until;
-        let Some(target) = shelf.target(ledger, io.id).filter(|target| shelf.has(target) && free) else {
+        match shelf.last_known_good(ledger) {
+            Some(good) if self.running.as_ref() != Some(good) => self.begin(io, good, false, Step::Verify),
+            Some(good) if self.standing != Standing::Confirmed && io.now >= self.retry_at => {
+                self.begin(
+                    io,
+                    good,
+                    false,
+                    if self.standing == Standing::Unmarked { Step::Mark } else { Step::Verify },
+                );
+            }
+            // While a fallback waits to be tried again, the detector may as well be offered the new version.
+            _ => self.advance(io, shelf, next, in_doubt),
+        }
+    }
+
+    fn advance(&mut self, io: &mut Io, shelf: &Shelf, target: Option<&Release>, in_doubt: bool) {
+        let Some(target) = target.filter(|_| io.now >= self.held_until) else {
             self.ready_since = None;
             return;
         };
-        let waited = io.now - *self.ready_since.get_or_insert(io.now);
-        // While a fallback waits to be tried again, the detector may as well be offered the new version.
-        if io.now >= self.advance_at && (!in_doubt || waited >= DOUBT_LIMIT) {
+        let (waited, tries) = (io.now - *self.ready_since.get_or_insert(io.now), shelf.times_tried(target));
+        let put_off =
+            tries.checked_sub(SUSPICIOUS_TRIES).map(|more| doubled(PUT_OFF, more.into(), LONGEST_PUT_OFF));
+        let due = self.advance_at.max(self.started + put_off.unwrap_or_default());
+        if io.now >= due && (!in_doubt || waited >= DOUBT_LIMIT) {
+            if !shelf.has_loaded(target) {
+                io.job(Job::Mark(target.clone(), Mark::Tried(tries.saturating_add(1))));
+            }
             let fresh = shelf.made_at(target).is_some_and(|at| io.now - at < FRESH);
             self.begin(io, target, true, if fresh { Step::Check } else { Step::Verify });
         }
@@ -136,29 +199,35 @@ impl Activator {
     pub fn handle_swapped(&mut self, io: &mut Io, ledger: &Ledger, result: Result<(), JobError>) {
         let mut change = self.change.take().expect("a swap is never abandoned");
         change.swapped = result.inspect_err(|error| io.disk_error(error)).is_ok();
-        if change.swapped || !change.forward {
-            self.go_on(io, ledger, change, Step::Activate);
+        if !change.swapped && change.forward {
+            self.advance_at = self.rest(io);
+        } else if !change.swapped && self.standing == Standing::Unswapped {
+            self.retry_at = self.rest(io);
         } else {
-            self.undo(io, ledger);
+            self.standing = Standing::Unloaded;
+            self.go_on(io, ledger, change, Step::Activate);
         }
     }
 
+    /// After a failure, the next [`poll`](Self::poll) goes back to the last-known-good.
     pub fn handle_detector(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, hook: Hook, ok: bool) {
         let step = if hook == Hook::Check { Step::Check } else { Step::Activate };
         let Some(change) = self.change.take_if(|change| change.step == step) else { return };
-        if !ok {
-            io.event(Event::LoadFailed { version: change.release.version, hook });
-        }
         if ok {
-            self.go_on(io, ledger, change, if hook == Hook::Check { Step::Swap } else { Step::Mark });
-        } else if !change.forward {
-            self.finish(io, change.release, false);
-        } else {
+            self.ailing &= hook == Hook::Check;
+            return self.go_on(io, ledger, change, if hook == Hook::Check { Step::Swap } else { Step::Mark });
+        }
+        io.event(Event::LoadFailed { version: change.release.version, hook });
+        self.ailing |= !change.forward;
+        if change.forward && self.ailing {
+            self.advance_at = self.rest(io);
+        } else if change.forward {
             shelf.mark(&change.release, Mark::Failed);
             io.job(Job::Mark(change.release, Mark::Failed));
-            if change.swapped {
-                self.undo(io, ledger);
-            }
+        } else if shelf.is_reverting(ledger) && change.release.version != Version::FACTORY {
+            shelf.pass_over(&change.release);
+        } else {
+            self.finish(io, change.release, Standing::Unloaded);
         }
     }
 
@@ -166,33 +235,33 @@ impl Activator {
         let change = self.change.take().expect("a mark is never abandoned");
         // Stepping back because the disk failed would break promise 4, so the detector keeps what it loaded.
         shelf.mark(&change.release, Mark::Loaded);
-        let marked = result.inspect_err(|error| io.disk_error(error)).is_ok();
-        self.finish(io, change.release, marked && change.swapped);
+        let standing = match result.inspect_err(|error| io.disk_error(error)) {
+            _ if !change.swapped => Standing::Unswapped,
+            Err(_) => Standing::Unmarked,
+            Ok(()) => Standing::Confirmed,
+        };
+        self.finish(io, change.release, standing);
     }
 
-    fn finish(&mut self, io: &mut Io, release: Release, confirmed: bool) {
-        if confirmed {
+    fn finish(&mut self, io: &mut Io, release: Release, standing: Standing) {
+        if standing == Standing::Confirmed {
             io.event(Event::Activated { version: release.version });
+            self.setbacks = 0;
         } else {
-            self.retry_at = io.now + RETRY;
+            self.retry_at = self.rest(io);
         }
-        (self.running, self.confirmed, self.ready_since) = (Some(release), confirmed, None);
+        (self.running, self.standing, self.ready_since) = (Some(release), standing, None);
     }
 
-    /// `current` may point at a version that did not load. The one before was running a moment ago, so it
-    /// goes back without being read again.
-    fn undo(&mut self, io: &mut Io, ledger: &Ledger) {
-        self.advance_at = io.now + RETRY;
-        if let Some(running) = self.running.clone().filter(|running| !ledger.is_rolled_back(running)) {
-            self.begin(io, &running, false, Step::Swap);
-        }
+    /// When to try again.
+    fn rest(&mut self, io: &Io) -> Time {
+        self.setbacks += 1;
+        io.now + doubled(RETRY, self.setbacks - 1, LONGEST_RETRY)
     }
 
     fn begin(&mut self, io: &mut Io, release: &Release, forward: bool, step: Step) {
-        self.start(
-            io,
-            Change { release: release.clone(), forward, step, abort_at: Time::NEVER, swapped: false },
-        );
+        let swapped = step == Step::Mark;
+        self.start(io, Change { release: release.clone(), forward, step, abort_at: Time::NEVER, swapped });
     }
 
     fn go_on(&mut self, io: &mut Io, ledger: &Ledger, change: Change, step: Step) {
@@ -211,10 +280,14 @@ impl Activator {
             Step::Activate => Output::Detector(call(Hook::Activate)),
             Step::Mark => Output::Job(Job::Mark(release, Mark::Loaded)),
         });
-        if change.step == Step::Swap {
+        if change.step == Step::Swap && self.running.as_ref() != Some(&change.release) {
             // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
-            (self.confirmed, self.retry_at) = (false, io.now);
+            (self.standing, self.retry_at) = (Standing::Unloaded, io.now);
         }
         self.change = Some(change);
     }
+}
+
+fn doubled(span: Duration, times: u32, most: Duration) -> Duration {
+    span.saturating_mul(2u32.saturating_pow(times)).min(most)
 }

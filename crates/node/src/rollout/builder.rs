@@ -1,14 +1,11 @@
-//! Finds the cheapest route to each version that should be on the shelf, and builds along it.
-//!
-//! The usual route is a chain of deltas from a version that is already built. The other is the model's own
-//! blocks, from a neighbour that has built it: for when the chain is longer than the model, or broken.
+//! Builds each version that should be on the shelf, along its route, and says which chunks that needs.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BitSet, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::Shelf;
+use super::{Shelf, route::Route};
 use crate::{
     Event, Ledger, Time,
     cargo::{Cargo, Want},
@@ -16,7 +13,7 @@ use crate::{
     time::seconds,
 };
 
-/// With no delta arriving for this long, perhaps no neighbour has it: ask for the model's blocks as well.
+/// With nothing arriving for this long, perhaps no neighbour has it: ask for the blocks of a model, or of another.
 const STARVED_AFTER: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
 const LOOK_AGAIN: Duration = seconds(180);
@@ -29,6 +26,8 @@ pub(crate) struct Builder {
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
     fed_at: Time,
+    /// How often it has starved since a chunk of a delta last arrived.
+    starvations: usize,
     retry_at: Time,
 }
 
@@ -50,7 +49,11 @@ pub(crate) struct Plan {
 
 impl Builder {
     pub fn new(now: Time) -> Self {
-        Self { building: None, lacks: BTreeMap::new(), fed_at: now, retry_at: now }
+        Self { building: None, lacks: BTreeMap::new(), fed_at: now, starvations: 0, retry_at: now }
+    }
+
+    pub fn starvations(&self) -> usize {
+        self.starvations
     }
 
     /// Starts the next build towards `goals` if it can, and says what they need.
@@ -58,50 +61,59 @@ impl Builder {
         &mut self,
         io: &mut Io,
         ledger: &Ledger,
-        shelf: &Shelf,
+        shelf: &mut Shelf,
         cargo: &Cargo,
         goals: &[Release],
+        in_demand: &[&Release],
     ) -> Plan {
         if goals.iter().all(|goal| shelf.has(goal)) {
-            self.fed_at = io.now;
+            (self.fed_at, self.starvations) = (io.now, 0);
             self.lacks.clear();
+        } else if io.now - self.fed_at >= STARVED_AFTER {
+            (self.fed_at, self.starvations) = (io.now, self.starvations + 1);
         }
-        let (mut plan, mut last_resort) = (Plan::default(), Vec::new());
+        let (mut plan, mut last_resort) =
+            (Plan { wants: Vec::new(), ingredients: goals.to_vec() }, Vec::new());
         for goal in goals {
-            plan.ingredients.push(goal.clone());
             if shelf.has(goal) {
                 continue;
             }
-            let chain = chain(ledger, shelf, goal);
-            let cost: u64 = chain.iter().flatten().map(|(release, _)| cargo.bytes_lacking(release)).sum();
-            let chain = chain.unwrap_or_default();
-            if let Some(&(first, base)) = chain.first() {
-                plan.ingredients.push(base.clone());
+            let route = Route::to(goal, ledger, shelf, cargo, in_demand);
+            plan.ingredients.extend(route.shortcuts.iter().copied().cloned());
+            if let Some(&(first, base)) = route.chain.first().filter(|_| !route.broken) {
+                plan.ingredients.extend([first.clone(), base.clone()]);
                 if cargo.lacking(first).is_empty() {
                     self.build(io, shelf, first, Some(base));
                     plan.wants.extend(self.want(first));
                 }
             }
-            if chain.is_empty() || cost > goal.model.len || shelf.is_damaged(goal) && cost > 0 {
-                self.build(io, shelf, goal, None);
-                plan.wants.extend(self.want(goal));
-            } else if cost > 0 && io.now - self.fed_at >= STARVED_AFTER {
-                self.build(io, shelf, goal, None);
-                last_resort.extend(self.want(goal));
+            if let Some(model) = self.shortcut(&route) {
+                self.build(io, shelf, model, None);
+                if route.by_blocks { &mut plan.wants } else { &mut last_resort }.extend(self.want(model));
             }
-            plan.wants.extend(chain.iter().map(|(release, _)| delta(cargo, release)));
+            plan.wants.extend(
+                route.chain.iter().filter(|_| !route.broken).map(|(release, _)| delta(cargo, release)),
+            );
         }
         // Bytes go to every boat, since the boats that are to run them need relays.
-        plan.wants.extend(ledger.in_demand().into_iter().map(|release| delta(cargo, release)));
+        plan.wants.extend(in_demand.iter().map(|release| delta(cargo, release)));
         plan.wants.extend(last_resort);
         plan.ingredients
             .extend(self.building.iter().flat_map(|(release, base)| base.iter().chain([release])).cloned());
         plan
     }
 
+    /// The model whose blocks to ask for, if any. The likeliest has every other turn.
+    fn shortcut<'a>(&self, route: &Route<'a>) -> Option<&'a Release> {
+        let turn = self.starvations.checked_sub(usize::from(!route.by_blocks))?;
+        let place = if turn.is_multiple_of(2) { 0 } else { turn.div_ceil(2) };
+        Some(route.shortcuts[place.checked_rem(route.shortcuts.len())?])
+    }
+
     pub fn handle_fetched(&mut self, now: Time, chunk: &ChunkRef) {
+        self.fed_at = now;
         if chunk.part == Part::Delta {
-            self.fed_at = now;
+            self.starvations = 0;
         } else if let Some(lacks) = self.lacks.get_mut(&chunk.release.id()).filter(|l| l.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
             lacks.stale_at = now + LOOK_AGAIN;
@@ -123,8 +135,7 @@ impl Builder {
                 return io.event(Event::Built { version: release.version });
             }
             Err(JobError::Lacks(Lacks::Delta(chunks))) => {
-                cargo.lose(&release, chunks.iter());
-                return io.event(Event::Damaged { version: release.version });
+                return cargo.lose(io, &release, chunks.iter());
             }
             Err(JobError::Lacks(Lacks::Index)) => (Part::Index, BitSet::full(1)),
             Err(JobError::Lacks(Lacks::Blocks(blocks))) => (Part::Model, blocks),
@@ -141,12 +152,13 @@ impl Builder {
         }
     }
 
-    fn build(&mut self, io: &mut Io, shelf: &Shelf, release: &Release, base: Option<&Release>) {
+    fn build(&mut self, io: &mut Io, shelf: &mut Shelf, release: &Release, base: Option<&Release>) {
         let lacks = self.lacks.get(&release.id()).filter(|lacks| io.now < lacks.stale_at);
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
         if self.building.is_none() && io.now >= self.retry_at && !futile && !shelf.is_clearing() {
             self.building = Some((release.clone(), base.cloned()));
+            shelf.begin(release);
             io.job(Job::Build { release: release.clone(), base: base.cloned() });
         }
     }
@@ -155,21 +167,6 @@ impl Builder {
         let Shortfall { part, chunks, .. } = self.lacks.get(&release.id())?;
         Some(Want { release: release.clone(), part: *part, chunks: chunks.clone() })
     }
-}
-
-/// Each release to build on the way to `goal`, with its base, oldest first. `None` if it leads nowhere.
-fn chain<'a>(
-    ledger: &'a Ledger,
-    shelf: &Shelf,
-    goal: &'a Release,
-) -> Option<Vec<(&'a Release, &'a Release)>> {
-    let (mut chain, mut release) = (Vec::new(), goal);
-    while !shelf.has(release) {
-        let base = ledger.base_of(release)?;
-        chain.insert(0, (release, base));
-        release = base;
-    }
-    Some(chain)
 }
 
 fn delta(cargo: &Cargo, release: &Release) -> Want {

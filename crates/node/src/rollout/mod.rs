@@ -2,6 +2,8 @@
 
 mod activator;
 mod builder;
+mod goals;
+mod route;
 mod shelf;
 
-pub(crate) use self::{activator::Activator, builder::Builder, shelf::Shelf};
+pub(crate) use self::{activator::Activator, builder::Builder, goals::Goals, shelf::Shelf};

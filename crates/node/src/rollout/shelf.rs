@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
-use driftnet_store::{Job, Mark};
+use driftnet_store::{Contents, Job, Mark};
 
 use crate::{Event, Ledger, Time, io::Io};
 
-/// Besides the factory version: the running one, and two to fall back to.
-const KEPT: usize = 3;
-
 pub(crate) struct Shelf {
     built: BTreeMap<(Version, ReleaseId), Built>,
+    /// Builds that were begun, and may have left an index or loose blocks.
+    unfinished: Vec<Release>,
     failed: BTreeSet<ReleaseId>,
+    /// How many earlier runs of the daemon ended while the detector had this version.
+    tried: BTreeMap<ReleaseId, u8>,
+    /// How many fallbacks to keep, the running one among them, besides the factory version.
+    kept: usize,
     /// Removals that have not ended.
     removing: usize,
 }
@@ -21,18 +24,27 @@ struct Built {
     release: Release,
     loaded: bool,
     damaged: bool,
+    /// It would not load again in a revert. It stays a fallback, but the boat does not wait for it.
+    passed_over: bool,
     /// When a build last read or wrote all of it.
     made_at: Option<Time>,
 }
 
 impl Shelf {
-    pub fn new(built: Vec<Release>, marks: Vec<(Release, Mark)>) -> Self {
-        let entry = |release: Release| {
-            (key(&release), Built { release, loaded: false, damaged: false, made_at: None })
+    pub fn new(contents: &Contents, kept: usize) -> Self {
+        let entry = |release: &Release| {
+            let (release, made_at) = (release.clone(), None);
+            (key(&release), Built { release, loaded: false, damaged: false, passed_over: false, made_at })
         };
-        let mut shelf =
-            Self { built: built.into_iter().map(entry).collect(), failed: BTreeSet::new(), removing: 0 };
-        marks.iter().for_each(|(release, mark)| shelf.mark(release, *mark));
+        let mut shelf = Self {
+            built: contents.built.iter().map(entry).collect(),
+            unfinished: contents.unfinished.clone(),
+            failed: BTreeSet::new(),
+            tried: BTreeMap::new(),
+            kept,
+            removing: 0,
+        };
+        contents.marks.iter().for_each(|(release, mark)| shelf.mark(release, *mark));
         shelf
     }
 
@@ -49,20 +61,33 @@ impl Shelf {
         self.failed.contains(&release.id())
     }
 
+    pub fn has_loaded(&self, release: &Release) -> bool {
+        self.built.get(&key(release)).is_some_and(|built| built.loaded)
+    }
+
+    pub fn times_tried(&self, release: &Release) -> u8 {
+        self.tried.get(&release.id()).copied().unwrap_or(0)
+    }
+
+    /// Whether the detector may still have a version that is rolled back. That is cleared out once it has not.
+    pub fn is_reverting(&self, ledger: &Ledger) -> bool {
+        self.built.values().any(|built| built.loaded && ledger.is_rolled_back(&built.release))
+    }
+
     pub fn made_at(&self, release: &Release) -> Option<Time> {
         self.built.get(&key(release))?.made_at
     }
 
     /// The newest version that loaded on this boat, is not rolled back, and is not known to be damaged.
     pub fn last_known_good(&self, ledger: &Ledger) -> Option<&Release> {
-        self.fallbacks(ledger).find(|built| !built.damaged).map(|built| &built.release)
+        self.fallbacks(ledger).find(|built| !built.damaged && !built.passed_over).map(|built| &built.release)
     }
 
-    /// The version that the boat should move forward to.
-    pub fn target<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> Option<&'a Release> {
+    /// The versions that the boat may move forward to, newest first.
+    pub fn targets<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
         let floor = self.last_known_good(ledger).map(|release| release.version);
-        let newer = ledger.live().take_while(|release| Some(release.version) > floor);
-        newer.into_iter().find(|release| ledger.allows(release, boat) && !self.has_failed(release))
+        let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
+        newer.filter(move |release| ledger.allows(release, boat) && !self.has_failed(release))
     }
 
     /// Fallbacks that need mending, oldest first, since the older may be an ingredient of the newer.
@@ -74,27 +99,53 @@ impl Shelf {
             .collect()
     }
 
+    /// Every version that is not known to be damaged.
+    pub fn sound(&self) -> impl Iterator<Item = &Release> {
+        self.built.values().filter(|built| !built.damaged).map(|built| &built.release)
+    }
+
     /// The models that neighbours may fetch blocks of.
     pub fn servable(&self, ledger: &Ledger) -> Vec<&Release> {
-        let releases = self.built.values().filter(|built| !built.damaged).map(|built| &built.release);
-        releases.filter(|release| !ledger.is_rolled_back(release)).collect()
+        self.sound().filter(|release| !ledger.is_rolled_back(release)).collect()
+    }
+
+    pub fn begin(&mut self, release: &Release) {
+        if !self.built.contains_key(&key(release)) && !self.unfinished.contains(release) {
+            self.unfinished.push(release.clone());
+        }
     }
 
     pub fn add(&mut self, release: &Release, now: Time) {
-        let loaded = self.built.get(&key(release)).is_some_and(|built| built.loaded);
+        self.unfinished.retain(|other| other != release);
+        let loaded = self.has_loaded(release);
         self.built.insert(
             key(release),
-            Built { release: release.clone(), loaded, damaged: false, made_at: Some(now) },
+            Built {
+                release: release.clone(),
+                loaded,
+                damaged: false,
+                passed_over: false,
+                made_at: Some(now),
+            },
         );
     }
 
     pub fn mark(&mut self, release: &Release, mark: Mark) {
-        if mark == Mark::Failed {
-            self.failed.insert(release.id());
+        match mark {
+            Mark::Failed => _ = self.failed.insert(release.id()),
+            Mark::Tried(times) => _ = self.tried.insert(release.id(), times),
+            // The detector works, so this version and those before it are worth falling back to again.
+            Mark::Loaded => {
+                self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = false)
+            }
         }
         if let Some(built) = self.built.get_mut(&key(release)) {
             built.loaded = mark == Mark::Loaded;
         }
+    }
+
+    pub fn pass_over(&mut self, release: &Release) {
+        self.built.entry(key(release)).and_modify(|built| built.passed_over = true);
     }
 
     pub fn found_damaged(&mut self, io: &mut Io, release: &Release) {
@@ -113,9 +164,10 @@ impl Shelf {
         running: Option<&Release>,
         ingredients: &[Release],
     ) {
-        let fallbacks: Vec<_> = self.fallbacks(ledger).take(KEPT).map(|built| built.release.id()).collect();
-        self.built.retain(|_, Built { release, loaded, .. }| {
-            let forbidden = *loaded && ledger.is_rolled_back(release);
+        let fallbacks: Vec<_> =
+            self.fallbacks(ledger).take(self.kept).map(|built| built.release.id()).collect();
+        let mut keep = |release: &Release, loaded: bool| {
+            let forbidden = loaded && ledger.is_rolled_back(release);
             let keep = release.version == Version::FACTORY
                 || fallbacks.contains(&release.id())
                 || running == Some(release)
@@ -125,7 +177,9 @@ impl Shelf {
                 self.removing += 1;
             }
             keep
-        });
+        };
+        self.built.retain(|_, built| keep(&built.release, built.loaded));
+        self.unfinished.retain(|release| keep(release, false));
     }
 
     pub fn handle_removed(&mut self) {

@@ -75,6 +75,7 @@ impl Bench {
                 frame_key: FrameKey([0; 32]),
                 radio,
                 role: driftnet_node::Role::Boat { sample_every: None },
+                upkeep: Upkeep::BOAT,
                 seed: 1,
             },
             contents,

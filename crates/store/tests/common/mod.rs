@@ -69,6 +69,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::Encode(_, result) => result.map(drop),
         Done::SaveNote(result)
         | Done::SaveRecords(_, result)
+        | Done::Scrub(_, result)
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,
         Done::SaveDelta(_, result) | Done::Build(_, result) | Done::Verify(_, result) => result,

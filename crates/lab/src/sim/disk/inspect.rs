@@ -3,7 +3,7 @@
 use std::{path::Path, sync::Arc, time::Duration};
 
 use driftnet_release::{Hash, Index, Math, Part, Release};
-use driftnet_store::{Disk, Mark, ModelFiles, Store, chunk_file, version_folder};
+use driftnet_store::{Disk, Mark, ModelFiles, RECORDS, Store, chunk_file, version_folder};
 
 use super::MemoryDisk;
 use crate::model::MODEL_FILE;
@@ -35,6 +35,12 @@ impl MemoryDisk {
     pub fn has_rotten_model(&self, now: Duration, release: &Release) -> bool {
         let file = version_folder(release).join(MODEL_FILE);
         self.is_rotten(&file) || self.synced(now).is_rotten(&file)
+    }
+
+    /// Whether the model is whole, though the lab has rotted the records that would say so.
+    pub fn is_orphan(self: &Arc<Self>, release: &Release) -> bool {
+        self.is_rotten(Path::new(RECORDS[1]))
+            && self.model_hash(&version_folder(release)) == Some(release.model.index)
     }
 
     fn is_rotten(&self, file: &Path) -> bool {

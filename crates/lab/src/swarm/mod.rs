@@ -1,0 +1,109 @@
+//! Searches for what nobody thought of. Each seed draws a fleet, a radio, releases and faults, heals
+//! everything, and demands that no promise was broken and that the fleet settles.
+//!
+//! A draw is an ordinary scenario, so a failure replays with `sim`.
+
+mod fleet;
+mod story;
+
+use std::{
+    fmt, fs,
+    num::NonZero,
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use rayon::prelude::*;
+
+use crate::{
+    report::Report,
+    scenario::{Chart, Scenario},
+    seed::dice,
+    sim,
+};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// How many seeds to run
+    #[arg(long, default_value_t = 10_000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// How many to run at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Also write each failure's scenario and positions into this folder
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+/// Returns whether every seed passed.
+pub fn run(options: &Options) -> Result<bool> {
+    let threads = options.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    let failures = search(options.from..options.from + options.seeds, threads)?;
+    for failure in &failures {
+        println!("{failure}");
+        options.out.iter().try_for_each(|folder| failure.draw.save(folder))?;
+    }
+    println!("{} passed, {} failed", options.seeds - failures.len() as u64, failures.len());
+    Ok(failures.is_empty())
+}
+
+/// The failures among these seeds, in order.
+pub fn search(seeds: Range<u64>, threads: NonZero<usize>) -> Result<Vec<Failure>> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.get()).build()?;
+    let trials = || seeds.par_bridge().filter_map(|seed| Draw::new(seed).try_out().transpose()).collect();
+    let mut failures: Vec<Failure> = pool.install::<_, Result<_>>(trials)?;
+    failures.sort_by_key(|failure| failure.draw.seed);
+    Ok(failures)
+}
+
+struct Draw {
+    seed: u64,
+    scenario: String,
+    positions: String,
+}
+
+impl Draw {
+    fn new(seed: u64) -> Self {
+        let fleet = fleet::Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
+        let story = story::tell(&fleet, dice(seed, "swarm's story", 0));
+        let scenario =
+            format!("seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\n{}", fleet.settings);
+        Self { seed, scenario, positions: fleet.positions }
+    }
+
+    fn try_out(self) -> Result<Option<Failure>> {
+        let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
+        let scenario = scenario.with_context(|| format!("seed {} is no scenario", self.seed))?;
+        let complaints = complaints(&sim::play(&scenario, false)?.report);
+        Ok((!complaints.is_empty()).then_some(Failure { draw: self, complaints }))
+    }
+
+    fn save(&self, folder: &Path) -> Result<()> {
+        fs::create_dir_all(folder)?;
+        fs::write(folder.join(format!("{}.toml", self.seed)), &self.scenario)?;
+        Ok(fs::write(folder.join(format!("{}.csv", self.seed)), &self.positions)?)
+    }
+}
+
+/// A random operator asks for much that shore rightly refuses, so that is no failure.
+fn complaints(report: &Report) -> Vec<String> {
+    let unmet = report.unmet.iter().filter(|unmet| !unmet.contains("was refused")).cloned();
+    report.violations.iter().map(ToString::to_string).chain(unmet).collect()
+}
+
+pub struct Failure {
+    draw: Draw,
+    complaints: Vec<String>,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Draw { seed, scenario, positions } = &self.draw;
+        self.complaints.iter().try_for_each(|complaint| writeln!(f, "# seed {seed}: {complaint}"))?;
+        write!(f, "# {seed}.toml\n{scenario}\n# {seed}.csv\n{positions}")
+    }
+}

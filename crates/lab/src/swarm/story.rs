@@ -1,0 +1,156 @@
+//! Random releases and faults, and then an end to all of them.
+
+use rand::RngExt;
+
+use super::fleet::{Fleet, pick};
+use crate::{hostile::Tactic, scenario::Version, seed::Dice};
+
+/// From the end of the faults. It leaves room for a few rounds of the scrub, and of every retry.
+const SETTLE_MINUTES: u64 = 30;
+
+/// Each with the event that ends it. A story has a few of these kinds, and often: mixing all of them every
+/// time would hide the bugs that need one thing to happen many times.
+const FAULTS: [(&str, Option<&str>); 13] = [
+    ("'kill'", Some("'start'")),
+    ("'power-cut'", Some("'start'")),
+    ("'pause'", Some("'resume'")),
+    ("'cut'", Some("'heal'")),
+    ("'fill-disk'", Some("'free-disk'")),
+    ("'snapshot'", Some("'restore'")),
+    ("'move', by = [3, 0], over = '5s'", Some("'move', by = [-3, 0], over = '5s'")),
+    ("'radio', loss = 0.85", None),
+    ("'wipe'", None),
+    ("'rot', what = 'chunks'", None),
+    ("'rot', what = 'running'", None),
+    ("'rot', what = 'records'", None),
+    ("'skew', by = '-3h'", None),
+];
+
+struct Story<'a> {
+    fleet: &'a Fleet,
+    dice: Dice,
+    events: String,
+    /// Milliseconds, up to the last event.
+    clock: u64,
+    /// The widest stage of each release so far, from version 2.
+    staged: Vec<u8>,
+    /// The ends of the faults that are under way.
+    endings: Vec<String>,
+}
+
+/// A scenario's top-level keys, events and expectations.
+pub fn tell(fleet: &Fleet, dice: Dice) -> String {
+    let mut story =
+        Story { fleet, dice, events: String::new(), clock: 0, staged: Vec::new(), endings: Vec::new() };
+    let faults: Vec<_> = FAULTS.into_iter().filter(|_| story.dice.random_ratio(2, 5)).collect();
+    (1..=fleet.pirates).for_each(|pirate| story.capture(pirate));
+    story.publish();
+    for _ in 0..story.dice.random_range(5..60) {
+        match story.dice.random_range(0..20) {
+            0..3 => story.publish(),
+            3..5 => story.stage(),
+            5 => story.roll_back(),
+            6..14 if !faults.is_empty() => story.fault(&faults),
+            _ => story.end_a_fault(),
+        }
+    }
+    story.heal();
+    let running =
+        if story.dice.random() { format!("running = {}, ", story.last_word()) } else { String::new() };
+    format!(
+        "warm_up = '10s'\nlimit = '{}m'\nsettled_for = '150s'\nevent = [\n{}]\n\
+         expect = {{ {running}settled_within = '{SETTLE_MINUTES}m' }}",
+        story.clock.div_ceil(60_000) + SETTLE_MINUTES,
+        story.events,
+    )
+}
+
+impl Story<'_> {
+    fn after(&mut self, millis: u64, action: &str) {
+        self.clock += millis;
+        self.events += &format!("    {{ after = '{millis}ms', do = {action} }},\n");
+    }
+
+    /// Within a swap, within a download, or when all is quiet again.
+    fn then(&mut self, action: &str) {
+        let longest = pick(&mut self.dice, &[200, 3_000, 3_000, 20_000, 60_000]);
+        let millis = self.dice.random_range(0..longest);
+        self.after(millis, action);
+    }
+
+    fn newest(&self) -> Version {
+        self.staged.len() as Version + 1
+    }
+
+    fn recent(&mut self) -> Version {
+        self.newest().saturating_sub(pick(&mut self.dice, &[0, 0, 0, 1, 2])).max(2)
+    }
+
+    fn boats(&mut self) -> String {
+        let boat = format!("boat{}", self.dice.random_range(1..=self.fleet.boats));
+        pick(&mut self.dice, &[&*boat, &boat, &boat, "group:near", "group:far", "all", "shore"]).to_owned()
+    }
+
+    fn publish(&mut self) {
+        let (delta, base) =
+            (self.dice.random_range(self.fleet.deltas.clone()), self.dice.random_range(1..=self.newest()));
+        let base = format!(", base = {base}");
+        let quirk = pick(&mut self.dice, &["", "", "", "", "", ", starts = false", ", health = 0.5", &base]);
+        self.staged.push(0);
+        self.then(&format!("'publish', version = {}, delta = '{delta}kB'{quirk}", self.newest()));
+        if self.dice.random_ratio(2, 3) {
+            self.stage();
+        }
+    }
+
+    fn stage(&mut self) {
+        let version = self.recent();
+        let widest = &mut self.staged[version as usize - 2];
+        *widest = pick(&mut self.dice, &[20, 50, 100, 100]).max(*widest);
+        let stage = format!("'stage', version = {version}, percent = {widest}");
+        let rollout = format!("'rollout', version = {version}, stages = [50, 100], soak = '30s'");
+        let order = pick(&mut self.dice, &[&stage, &stage, &stage, &stage, &rollout]);
+        self.then(order);
+    }
+
+    fn roll_back(&mut self) {
+        let (version, via) = (self.recent(), pick(&mut self.dice, &["shore", "shore", "boat1", "boat2"]));
+        self.then(&format!("'rollback', version = {version}, via = '{via}'"));
+    }
+
+    fn fault(&mut self, faults: &[(&str, Option<&str>)]) {
+        let ((fault, ending), boats) = (pick(&mut self.dice, faults), self.boats());
+        self.then(&format!("{fault}, boats = '{boats}'"));
+        self.endings.extend(ending.map(|ending| format!("{ending}, boats = '{boats}'")));
+    }
+
+    fn capture(&mut self, pirate: usize) {
+        let tactic = toml::Value::try_from(pick(&mut self.dice, &Tactic::ALL)).expect("a tactic is a word");
+        self.then(&format!("'hostile', tactic = {tactic}, boats = 'pirate{pirate}'"));
+    }
+
+    fn end_a_fault(&mut self) {
+        if !self.endings.is_empty() {
+            let ending = self.endings.swap_remove(self.dice.random_range(0..self.endings.len()));
+            self.then(&ending);
+        }
+    }
+
+    fn heal(&mut self) {
+        while !self.endings.is_empty() {
+            self.end_a_fault();
+        }
+        if self.fleet.pirates > 0 {
+            self.then("'kill', boats = 'group:pirates'");
+        }
+        self.then(&format!("'radio', loss = {}, boats = ['all', 'shore']", self.fleet.loss));
+    }
+
+    /// One more release, which every boat must come to run whatever the lab makes of the others.
+    fn last_word(&mut self) -> Version {
+        let version = self.newest() + 1;
+        self.after(120_000, &format!("'publish', version = {version}, delta = '20kB', base = 1"));
+        self.after(0, &format!("'stage', version = {version}, percent = 100"));
+        version
+    }
+}

@@ -1,0 +1,70 @@
+//! The ways from what is on the shelf to a version that should be.
+//!
+//! The usual route is a chain of deltas from a version that is already built. The other is the blocks of a
+//! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
+//! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
+
+use driftnet_release::Release;
+
+use super::Shelf;
+use crate::{Ledger, cargo::Cargo};
+
+pub(super) struct Route<'a> {
+    /// Each release to build on the way, with its base, oldest first. Empty if it leads nowhere.
+    pub chain: Vec<(&'a Release, &'a Release)>,
+    /// Whether the chain lacks a delta that the fleet no longer keeps.
+    pub broken: bool,
+    /// Whether to ask for blocks from the start, and not only when no delta comes.
+    pub by_blocks: bool,
+    /// The models whose blocks would help, the one that neighbours most likely have first.
+    pub shortcuts: Vec<&'a Release>,
+}
+
+impl<'a> Route<'a> {
+    pub fn to(
+        goal: &'a Release,
+        ledger: &'a Ledger,
+        shelf: &Shelf,
+        cargo: &Cargo,
+        in_demand: &[&Release],
+    ) -> Self {
+        let chain = chain(ledger, shelf, goal).unwrap_or_default();
+        let lacks = |&(release, _): &(&Release, &Release)| !cargo.lacking(release).is_empty();
+        let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
+        let gap = gone.or_else(|| chain.iter().position(lacks));
+        if chain.is_empty() || shelf.is_damaged(goal) && gap.is_some() {
+            return Self { chain: Vec::new(), broken: true, by_blocks: true, shortcuts: vec![goal] };
+        }
+        let beyond = chain[gap.unwrap_or(chain.len())..].iter().map(|&(release, _)| release);
+        let live = beyond.filter(|release| !ledger.is_rolled_back(release));
+        // Neighbours run the newest version that is staged for all, or else they keep their anchor.
+        let (mut shortcuts, others): (Vec<_>, Vec<_>) =
+            live.partition(|release| ledger.staged_percent(release) == 100.0);
+        shortcuts.reverse();
+        shortcuts.extend(others);
+        let cost = || chain.iter().map(|(release, _)| cargo.bytes_lacking(release)).sum::<u64>();
+        let by_blocks = gone.is_some() || cost() > goal.model.len;
+        Self { chain, broken: gone.is_some(), by_blocks, shortcuts }
+    }
+}
+
+/// Whether it is built, or can be with nothing more from the air.
+pub(super) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo) -> bool {
+    chain(ledger, shelf, release)
+        .is_some_and(|chain| chain.iter().all(|(link, _)| cargo.lacking(link).is_empty()))
+}
+
+fn chain<'a>(
+    ledger: &'a Ledger,
+    shelf: &Shelf,
+    goal: &'a Release,
+) -> Option<Vec<(&'a Release, &'a Release)>> {
+    let (mut chain, mut release) = (Vec::new(), goal);
+    while !shelf.has(release) {
+        let base = ledger.base_of(release)?;
+        chain.push((release, base));
+        release = base;
+    }
+    chain.reverse();
+    Some(chain)
+}

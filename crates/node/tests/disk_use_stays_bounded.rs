@@ -1,0 +1,66 @@
+//! Three hundred releases: some staged, some rolled back, some that nobody runs, and some never delivered.
+
+mod bench;
+
+use std::{fs, path::Path};
+
+use bench::{
+    Bench, FLEET,
+    fleet::{noise, one_file},
+};
+use driftnet_node::{
+    Frame, Upkeep,
+    wire::{Body, Message},
+};
+use driftnet_release::Part;
+use driftnet_store::{CHUNKS, Lane, VERSIONS, version_folder};
+
+fn names(folder: &Path, ending: &str) -> usize {
+    fs::read_dir(folder)
+        .unwrap()
+        .flatten()
+        .filter(|entry| entry.path().to_string_lossy().ends_with(ending))
+        .count()
+}
+
+#[test]
+fn over_hundreds_of_releases_and_no_fallback_is_cleared_away() {
+    let (mut bench, mut base, mut good) = (Bench::new(), FLEET.factory.clone(), vec![FLEET.factory.clone()]);
+    bench.pass(20);
+    for number in 2..=301 {
+        let version = FLEET.publish(&base, one_file(&noise(number, 2000)));
+        bench.hear(&version.records[0]);
+        bench.work(&Lane::ALL);
+        // A run of twelve is staged for nobody, which is longer than deltas are kept.
+        if number % 50 < 38 {
+            bench.hear(&FLEET.stage(&version.release, 100.0));
+            good.push(version.clone());
+        }
+        for part in [Part::Delta, Part::Index, Part::Model] {
+            bench.pass(1);
+            bench.hear_part(&version, part);
+        }
+        bench.pass(1);
+        assert!(bench.runs(good.last().unwrap()), "release {number}");
+        if number % 7 == 0 && number % 50 < 38 {
+            bench.hear(&FLEET.rollback(&version.release));
+            bench.pass(1);
+            good.pop();
+        }
+        base = version;
+        assert!(good.iter().rev().take(2).all(|kept| bench.holds(version_folder(&kept.release), kept)));
+        assert!(names(&bench.path(VERSIONS), ".link") <= Upkeep::BOAT.versions + 2, "release {number}");
+        assert!(names(&bench.path(CHUNKS), ".delta.0") <= Upkeep::BOAT.deltas, "release {number}");
+        assert!(names(&bench.path(CHUNKS), ".index.0") <= Upkeep::BOAT.versions + 2, "release {number}");
+    }
+
+    let listed =
+        bench.sent.iter().filter_map(|sent| match Frame::open(bench.node.keyring(), sent).unwrap().body {
+            Body::Messages(messages) => messages.into_iter().find_map(|message| match message {
+                Message::Inventory(tags) => Some(tags.len()),
+                _ => None,
+            }),
+            Body::Symbol(..) => None,
+        });
+    assert_eq!(listed.max(), Some(60), "comparing {} records takes one frame", bench.node.status().records);
+}
