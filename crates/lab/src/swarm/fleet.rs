@@ -46,7 +46,14 @@ impl Fleet {
             format!("corrupt = {}", pick(dice, &[0.0, 0.0, 0.02])),
             format!("sense = {}", pick(dice, &[1.0, 1.0, 1.5, 2.0])),
         ];
-        Self { boats, pirates, deltas, loss, settings: settings.join("\n") + "\n", positions: positions(boats, pirates, dice) }
+        Self {
+            boats,
+            pirates,
+            deltas,
+            loss,
+            settings: settings.join("\n") + "\n",
+            positions: positions(boats, pirates, dice),
+        }
     }
 }
 
