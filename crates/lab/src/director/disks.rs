@@ -13,7 +13,7 @@ use super::{Director, Fleet};
 use crate::{
     history::{Happening, Life},
     model::MODEL_FILE,
-    scenario::{Rot, Station, Version},
+    scenario::{Rot, SHORE, Station, Version},
     seed::{Dice, dice},
     units::Micros,
 };
@@ -83,24 +83,46 @@ impl Director<'_> {
         })
     }
 
+    /// The share of a delta's chunks that are on at least one of these disks, for the event at `index`.
+    pub(super) fn pooled_share(
+        &mut self,
+        index: usize,
+        version: Version,
+        stations: &[Station],
+        fleet: &mut impl Fleet,
+    ) -> f64 {
+        let (unseen, all) = &mut self.events[index].unseen;
+        if *all == 0 {
+            let is_chunk = |file: &PathBuf| is_delta(file) && version_of(file) == Some(version);
+            // No boat has a chunk before shore has them all.
+            let begun = stations.iter().any(|&station| fleet.holds(station, version) > 0.0);
+            *unseen = in_folder(&*fleet.disk(SHORE), CHUNKS)
+                .into_iter()
+                .filter(|file| begun && is_chunk(file))
+                .collect();
+            *all = unseen.len();
+        }
+        for disk in stations.iter().map(|&station| fleet.disk(station)) {
+            unseen.retain(|file| disk.kind(file).is_err());
+        }
+        (*all - unseen.len()) as f64 / (*all).max(1) as f64
+    }
+
     /// Chooses the bytes that rot.
     fn aim(&mut self, station: Station, what: Rot, fleet: &impl Fleet) -> (Tamper, Happening) {
         let (disk, dice) = (fleet.disk(station), &mut dice(self.dice.random(), "rot", 0));
-        let in_folder = |folder: &str| {
-            let names = disk.list(Path::new(folder)).unwrap_or_default().into_iter();
-            let names = names.filter(|name| !name.ends_with(".draft"));
-            names.map(|name| Path::new(folder).join(name)).collect::<Vec<_>>()
-        };
         let places = match what {
             Rot::Records => in_records(&*disk, dice),
             Rot::Chunks => {
-                let (deltas, others): (Vec<_>, Vec<_>) = in_folder(CHUNKS).into_iter().partition(is_delta);
+                let (deltas, others): (Vec<_>, Vec<_>) =
+                    in_folder(&*disk, CHUNKS).into_iter().partition(is_delta);
                 let files: Vec<_> = deltas.sample(dice, FLIPS).chain(others.choose(dice)).collect();
                 files.into_iter().filter_map(|file| anywhere(&*disk, file, dice)).collect()
             }
             Rot::Running => {
                 let running = Some(self.knowledge.stations[station].last_ran());
-                let folders = in_folder(VERSIONS).into_iter().filter(|path| path.extension().is_none());
+                let folders =
+                    in_folder(&*disk, VERSIONS).into_iter().filter(|path| path.extension().is_none());
                 let models =
                     folders.filter(|path| version_of(path) == running).map(|path| path.join(MODEL_FILE));
                 let models = models.flat_map(|model| vec![model; FLIPS]);
@@ -111,6 +133,11 @@ impl Director<'_> {
         let versions = hit.filter_map(|file| version_of(file)).collect::<BTreeSet<_>>().into_iter().collect();
         (Tamper::Rot(what, places), Happening::Rot { what, versions })
     }
+}
+
+fn in_folder(disk: &dyn Disk, folder: &str) -> Vec<PathBuf> {
+    let names = disk.list(Path::new(folder)).unwrap_or_default().into_iter();
+    names.filter(|name| !name.ends_with(".draft")).map(|name| Path::new(folder).join(name)).collect()
 }
 
 fn is_delta(file: &impl AsRef<Path>) -> bool {

@@ -1,5 +1,7 @@
 //! When the scenario's events are due, and what each does.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result, ensure};
 use driftnet_node::shore::Plan;
 
@@ -25,6 +27,8 @@ pub(super) struct Progress {
     pub chosen: Vec<Station>,
     /// What the `random` selectors of its `when` chose. They are drawn once.
     pub watched: Option<Vec<Station>>,
+    /// The chunks that the boats of a `when` with `together` have not yet been seen to hold, and how many there are.
+    pub unseen: (Vec<PathBuf>, usize),
 }
 
 impl Director<'_> {
@@ -89,6 +93,10 @@ impl Director<'_> {
     }
 
     fn is_met(&mut self, index: usize, when: &When, fleet: &mut impl Fleet) -> bool {
+        if when.together {
+            let stations = self.watched(index, &when.boats, fleet);
+            return self.pooled_share(index, when.version, &stations, fleet) >= when.hold.0;
+        }
         self.knowledge.releases.contains_key(&when.version)
             && self.watched(index, &when.boats, fleet).into_iter().any(|station| {
                 let state = &self.knowledge.stations[station];

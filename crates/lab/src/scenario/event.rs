@@ -31,6 +31,9 @@ pub struct When {
     pub version: Version,
     pub boats: Boats,
     pub hold: Share,
+    /// Instead, as soon as they hold that share of the chunks between them.
+    #[serde(default)]
+    pub together: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

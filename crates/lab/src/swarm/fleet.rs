@@ -28,7 +28,8 @@ impl Fleet {
         } else {
             (dice.random_range(2..10), 1..200, pick(dice, &[200, 600, 2500]))
         };
-        let pirates = pick(dice, &[0, 0, 0, 1, 1, 2]);
+        let kind = pick(dice, &["channel", "links"]);
+        let pirates = if kind == "links" { pick(dice, &[0, 0, 0, 1, 1, 2]) } else { 0 };
         let loss = pick(dice, &[0.0, 0.1, 0.2, 0.2, 0.3, 0.4]);
         let settings = [
             format!("model = '{model}kB'"),
@@ -36,7 +37,7 @@ impl Fleet {
             format!("disk = '{}MB/s'", pick(dice, &[1, 10, 100])),
             format!("keep.deltas = {}", pick(dice, &[1, 2, 12, 12])),
             "[radio]".into(),
-            format!("kind = '{}'", pick(dice, &["channel", "links"])),
+            format!("kind = '{kind}'"),
             format!("rate = '{}Mbps'", pick(dice, &[1, 2, 2, 5])),
             format!("loss = {loss}"),
             format!("loss_spread = {}", pick(dice, &[0.0, loss / 2.0])),

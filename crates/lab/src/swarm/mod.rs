@@ -79,6 +79,7 @@ impl Draw {
         let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
         let scenario = scenario.with_context(|| format!("seed {} is no scenario", self.seed))?;
         let complaints = complaints(&sim::play(&scenario, false)?.report);
+        complaints.iter().take(1).for_each(|complaint| eprintln!("seed {}: {complaint}", self.seed));
         Ok((!complaints.is_empty()).then_some(Failure { draw: self, complaints }))
     }
 
