@@ -3,7 +3,7 @@
 mod common;
 mod simulated;
 
-use driftnet_lab::history::Happening;
+use driftnet_lab::{history::Happening, scenario::Scenario, sim};
 use simulated::{RADIOS, Run, event, release};
 
 fn on_east(trigger: &str, action: &str) -> String {
@@ -205,4 +205,23 @@ fn a_base_that_is_rolled_back_while_a_release_is_handed_over_is_kept_for_it() {
         event("after = '0s'", "stage", "version = 3\npercent = 100"),
     ];
     Run::passing("kind = 'links'\nloss = 0\nlatency = '5ms'", &events, "running = 3");
+}
+
+#[test]
+fn a_whole_model_crosses_several_hops_at_once() {
+    let text = "
+        limit = '30m'
+        fleet = { positions = '', model = '20MB', keep.deltas = 1 }
+        radio.kind = 'links'
+        event = [
+            { at = '0s', do = 'cut', boats = 'shore' },
+            { at = '0s', do = 'publish', version = 2, delta = '20MB' },
+            { at = '5s', do = 'publish', version = 3, delta = '1kB' },
+            { at = '10s', do = 'heal' },
+            { at = '10s', do = 'stage', version = 3, percent = 100 },
+        ]";
+    let line = common::chart(&[0.9, 1.8, 2.7, 3.6, 4.5].map(|x| [x, 0.0]));
+    let report = sim::run(&Scenario::parse(text, line).unwrap(), Default::default()).unwrap().report;
+    // The model takes 105 s of air, so five hops one after another would take 525.
+    assert!(report.release(3).unwrap().last_running_s.unwrap() < 350.0, "{report:#?}");
 }

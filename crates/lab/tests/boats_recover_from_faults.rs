@@ -3,7 +3,7 @@
 mod common;
 mod simulated;
 
-use driftnet_lab::history::Happening;
+use driftnet_lab::{director::Outcome, history::Happening, scenario::Scenario, sim};
 use simulated::{RADIOS, Run, event, release};
 
 #[test]
@@ -101,5 +101,48 @@ fn a_kill_at_any_moment_of_a_swap_or_a_revert_breaks_nothing() {
         events.extend(kills_after(event("after = '1m'", "rollback", "version = 2"), offset_ms));
         let run = Run::passing(RADIOS[0], &events, "running = 1");
         assert_eq!(run.report.releases[0].ever_ran, 12, "offset {offset_ms} ms");
+    }
+}
+
+/// Plays one of the repository's own scenarios of a hundred boats, on each radio.
+fn at_the_bay(name: &str) -> [Outcome; 2] {
+    ["channel", "links"].map(|radio| {
+        let path = format!("{}/../../scenarios/faults/{name}-bay-{radio}.toml", env!("CARGO_MANIFEST_DIR"));
+        let outcome = sim::run(&Scenario::load(path.as_ref(), &[]).unwrap(), Default::default()).unwrap();
+        assert!(outcome.report.passed(), "{path}: {:#?}", outcome.report);
+        outcome
+    })
+}
+
+/// Seconds from the first such line to each later `delivered`.
+fn deliveries_after(outcome: &Outcome, matches: impl Fn(&Happening) -> bool) -> Vec<f64> {
+    let start = outcome.history.iter().find(|line| matches(&line.event)).unwrap().t;
+    let delivered = outcome.history.iter().filter(|line| matches!(line.event, Happening::Delivered { .. }));
+    delivered.map(|line| line.t - start).filter(|&after| after > 0.0).collect()
+}
+
+#[test]
+fn one_copy_among_the_boats_is_enough() {
+    for outcome in at_the_bay("shore-vanishes") {
+        assert!(deliveries_after(&outcome, |event| *event == Happening::Kill).len() > 90);
+    }
+}
+
+#[test]
+fn a_passing_boat_is_noticed_within_seconds() {
+    for outcome in at_the_bay("passing-boat") {
+        let delivered = deliveries_after(&outcome, |event| matches!(event, Happening::Move { .. }));
+        assert!(delivered.len() == 10 && delivered[0] < 15.0, "{delivered:?}");
+    }
+}
+
+#[test]
+fn a_stale_island_spreads_nothing_when_it_rejoins() {
+    for Outcome { history, .. } in at_the_bay("stale-island") {
+        let island: Vec<_> =
+            history.iter().filter(|line| line.event == Happening::Cut).map(|line| &line.boat).collect();
+        let since = history.iter().skip_while(|line| line.event != Happening::Wipe);
+        let mut delivered = since.filter(|line| line.event == Happening::Delivered { version: 2 });
+        assert!(delivered.all(|line| island.contains(&&line.boat)));
     }
 }

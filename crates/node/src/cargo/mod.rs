@@ -35,6 +35,9 @@ pub(crate) struct Want {
     pub release: Release,
     pub part: Part,
     pub chunks: BitSet,
+    /// Of a model: the blocks that have come so far. They are passed on at once, or each hop would have to
+    /// wait for the whole model.
+    pub fetched: BitSet,
 }
 
 #[derive(Default)]
@@ -161,9 +164,14 @@ impl Cargo {
             self.open(release, part).have = BitSet::full(release.layout(part).chunks());
         }
         self.wanted.clear();
-        for Want { release, part, chunks } in wants {
+        for Want { release, part, chunks, fetched } in wants {
             let id = StreamId::new(release.id(), part);
-            self.open(&release, part).want = chunks;
+            if part == Part::Model {
+                self.open(&release, Part::Index).have = BitSet::full(1);
+            }
+            let stream = self.open(&release, part);
+            stream.want = chunks;
+            stream.have.add(&fetched);
             if !self.wanted.contains(&id) {
                 self.wanted.push(id);
             }

@@ -12,7 +12,7 @@ impl Node {
         ChunkRef { release, part, number }: &ChunkRef,
         error: &JobError,
     ) {
-        let Self { io, cargo, shelf, .. } = self;
+        let Self { io, cargo, shelf, builder, .. } = self;
         cargo.handle_encoded(Vec::new());
         if let JobError::Disk(error) = error {
             io.disk_error(error);
@@ -20,7 +20,8 @@ impl Node {
         match (part, error) {
             (Part::Delta, JobError::Lacks(Lacks::Delta(blended))) => cargo.lose(io, release, blended.iter()),
             (Part::Delta, _) => cargo.lose(io, release, [*number]),
-            _ => shelf.found_damaged(io, release),
+            _ if shelf.has(release) => shelf.found_damaged(io, release),
+            _ => builder.handle_lost(release),
         }
     }
 

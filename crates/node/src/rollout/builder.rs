@@ -34,6 +34,8 @@ pub(crate) struct Builder {
 struct Shortfall {
     part: Part,
     chunks: BitSet,
+    /// The blocks that have arrived, and lie loose on the disk.
+    fetched: BitSet,
     /// Whether that build had the delta and its base. If not, one that has them may do better.
     had_base: bool,
     stale_at: Time,
@@ -100,6 +102,8 @@ impl Builder {
         plan.wants.extend(last_resort);
         plan.ingredients
             .extend(self.building.iter().flat_map(|(release, base)| base.iter().chain([release])).cloned());
+        // The shelf clears away the loose blocks of any other.
+        self.lacks.retain(|id, _| plan.ingredients.iter().any(|release| release.id() == *id));
         plan
     }
 
@@ -116,8 +120,16 @@ impl Builder {
             self.starvations = 0;
         } else if let Some(lacks) = self.lacks.get_mut(&chunk.release.id()).filter(|l| l.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
+            if chunk.part == Part::Model {
+                lacks.fetched.insert(chunk.number);
+            }
             lacks.stale_at = now + LOOK_AGAIN;
         }
+    }
+
+    /// Something that was fetched for the release is no longer on the disk, so the next build looks again.
+    pub fn handle_lost(&mut self, release: &Release) {
+        self.lacks.remove(&release.id());
     }
 
     pub fn handle_built(
@@ -145,7 +157,9 @@ impl Builder {
             }
         };
         let (had_base, stale_at) = (base.is_some(), io.now + LOOK_AGAIN);
-        self.lacks.insert(release.id(), Shortfall { part, chunks, had_base, stale_at });
+        let earlier = self.lacks.get(&release.id()).filter(|earlier| earlier.part == part);
+        let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
+        self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, had_base, stale_at });
         // A whole delta on a sound base lacks nothing, so the base has probably rotted.
         if let Some(base) = base {
             io.job(Job::Verify(base));
@@ -164,11 +178,16 @@ impl Builder {
     }
 
     fn want(&self, release: &Release) -> Option<Want> {
-        let Shortfall { part, chunks, .. } = self.lacks.get(&release.id())?;
-        Some(Want { release: release.clone(), part: *part, chunks: chunks.clone() })
+        let Shortfall { part, chunks, fetched, .. } = self.lacks.get(&release.id())?;
+        Some(Want { release: release.clone(), part: *part, chunks: chunks.clone(), fetched: fetched.clone() })
     }
 }
 
 fn delta(cargo: &Cargo, release: &Release) -> Want {
-    Want { release: release.clone(), part: Part::Delta, chunks: cargo.lacking(release) }
+    Want {
+        release: release.clone(),
+        part: Part::Delta,
+        chunks: cargo.lacking(release),
+        fetched: BitSet::default(),
+    }
 }
