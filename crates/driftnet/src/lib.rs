@@ -20,5 +20,7 @@ mod report;
 mod web;
 
 pub use commands::Cli;
+pub use config::Config;
+pub use control::Request;
 pub use group::Group;
 pub use parcel::{ParcelReader, ParcelWriter};

@@ -1,0 +1,92 @@
+//! Frames, and all that a station does on hearing them. The first byte chooses the station and its radio. Each
+//! part after it is `sender ‖ pause ‖ body`, as a captured boat could seal it.
+
+use std::time::Duration;
+
+use driftnet_node::{RadioKind, wire::*};
+use driftnet_release::{BitSet, Blend, BoatId, Part, SYMBOL_SIZE};
+
+use crate::{
+    FLEET, joined, parts,
+    station::{MOVING, Station},
+};
+
+pub fn run(input: &[u8]) {
+    let [setting, frames @ ..] = input else { return };
+    let kind = if setting & 2 == 0 { RadioKind::Channel } else { RadioKind::Links };
+    let mut station = Station::new(BoatId((setting & 1).into()), kind);
+    assert!(Frame::open(station.node.keyring(), frames).is_err());
+    for part in parts(frames) {
+        let [sender, pause, body @ ..] = part else { continue };
+        let sender = BoatId((*sender).into());
+        match Body::parse(body.to_vec().into()) {
+            Some(body) => station.hear(sender, body),
+            None => burst(&mut station, sender, body),
+        }
+        station.wait(Duration::from_micros(u64::from(*pause).pow(3)));
+    }
+}
+
+/// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
+fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
+    let [head @ .., fill, count] = part else { return };
+    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().into()) else {
+        return;
+    };
+    for _ in 0..count % 80 {
+        station.hear(sender, Body::Symbol(chunk, symbol.clone()));
+        symbol.number = symbol.number.wrapping_add(1);
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (stream, us) = (StreamId::new(MOVING.0.id(), Part::Delta), BoatId(1));
+    let (held, all) = (ChunkId { stream, number: 0 }, BitSet::full(6));
+    let receipt = Receipt { chunk: held, next: 0, missing: 64 };
+    let rollback = FLEET.rollback(&MOVING.0);
+    let letter = Letter { haste: Haste::Urgent, report: vec![17; 80].into() };
+    let talk = [
+        Message::Hello(Digest(1)),
+        Message::Bearing(Bearing { hops: 1, shore_boot: 1 }),
+        Message::Inventory(vec![rollback.id.into()]),
+        Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
+        Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),
+        Message::Neighbours(vec![1, 2]),
+        Message::Advert(Advert { stream, have: all.clone(), wants: false }),
+        Message::Ask { from: us, chunk: held, missing: 64, more: 6 },
+        Message::Pong { to: us, sent: 1, heard: 20_000 },
+        Message::Timing { to: us, frame_time: 6000, delivery: 200 },
+        ballot(stream, 0),
+        ballot(stream, 30),
+        ballot(stream, 60),
+        Message::Needs { stream, chunks: all },
+        Message::Answer { offer: 0, receipt: Some(receipt) },
+        Message::Receipt(receipt),
+        Message::Offer(Offer { serial: 0, stream, chunks: vec![4, 5] }),
+        Message::Piece(Piece { record: rollback.id.into(), number: 0, count: 1, bytes: rollback.bytes.clone() }),
+    ];
+    let frame = |message: &Message| {
+        postcard::to_extend(&postcard::to_stdvec(message).unwrap()[..], vec![2, 30, 1]).unwrap()
+    };
+    let burst = |fill| [&[2, 30, 0][..], &stream.0.to_le_bytes(), &[4, 0, 0, 0, fill, 64]].concat();
+    let script = |from: usize| joined(talk[from..].iter().take(5).map(frame).chain([burst(1), burst(0)]));
+    (0..4).flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat())).collect()
+}
+
+fn ballot(stream: StreamId, milliseconds: u64) -> Message {
+    let tempo = Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: 200, frames: 100 };
+    let beat = Beat { stream, conductor: BoatId(2), latency: 20_000, tempo, next: None };
+    let own = Claim { score: 9, chunk: 4, blend: Blend::NONE, revision: 1 };
+    Message::Ballot(Box::new(Ballot {
+        tag: beat.tag(),
+        clock: milliseconds * 1000 / Ballot::TICK,
+        warmth: 2,
+        delivery: 200,
+        needs: Needs { chunks: BitSet::full(4), partial: vec![(1, 9)] },
+        own,
+        echoes: vec![(BoatId(3), own)],
+        rumours: Vec::new(),
+        lesson: None,
+        beat: Some(beat),
+    }))
+}

@@ -1,0 +1,41 @@
+//! Requests on the control socket, and what shore does with them. Each part is one request.
+
+use std::time::Duration;
+
+use driftnet::Request;
+use driftnet_node::{
+    RadioKind,
+    shore::{Order, Picks, Plan, Staging},
+    wire::{Body, Message},
+};
+use driftnet_release::{BoatId, Version, Watch};
+
+use crate::{joined, parts, station::Station};
+
+pub fn run(input: &[u8]) {
+    let mut shore = Station::new(BoatId::SHORE, RadioKind::Links);
+    for request in parts(input).filter_map(|part| postcard::from_bytes(part).ok()) {
+        // Shore signs nothing until it has met a boat.
+        shore.hear(BoatId(1), Body::Messages(vec![Message::Hello(shore.node.ledger().digest())]));
+        match request {
+            Request::Order(order) => _ = shore.node.order(shore.now, order),
+            Request::Hold(lease) => _ = shore.node.hold(shore.now, lease),
+            _ => _ = (shore.node.status(), shore.node.fleet(shore.now)),
+        }
+        shore.wait(Duration::from_secs(5));
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (version, picks) = (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()] });
+    let orders = [
+        Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks }),
+        Order::Begin(version, Plan::default()),
+        Order::Pause(version),
+        Order::Promote(version),
+        Order::Abort(version),
+    ];
+    let requests = orders.into_iter().map(Request::Order).chain([Request::Status, Request::Hold(Duration::MAX)]);
+    let requests: Vec<_> = requests.map(|request| postcard::to_stdvec(&request).unwrap()).collect();
+    (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
+}

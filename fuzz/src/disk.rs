@@ -1,0 +1,45 @@
+//! A data folder. Each part after the first byte is an entry of the log, with a sound checksum. The first byte
+//! chooses the station, and the files that hold the input as it is.
+
+use std::{fs, sync::Arc};
+
+use driftnet_node::RadioKind;
+use driftnet_release::{BoatId, Direct, Hash};
+use driftnet_store::{Job, RECORDS, RealDisk, Store};
+
+use crate::{FLEET, SECOND, joined, parts, station::Station};
+
+const FILES: [&str; 5] = ["records.b", "charter.a", "factory.index", "factory.parity", "current/model.bin"];
+
+pub fn run(input: &[u8]) {
+    let [file, rest @ ..] = input else { return };
+    let folder = tempfile::tempdir().unwrap();
+    let disk = Arc::new(RealDisk::new(folder.path()));
+    Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
+    fs::write(folder.path().join(RECORDS[0]), parts(rest).flat_map(entry).collect::<Vec<_>>()).unwrap();
+    for (_, name) in (0..).zip(FILES).filter(|(bit, _)| file >> bit & 1 == 1) {
+        fs::remove_file(folder.path().join(name)).unwrap();
+        fs::write(folder.path().join(name), rest).unwrap();
+    }
+    let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
+    let _ = store.recover(&contents);
+    store.run(Job::Build { release: FLEET.factory.release.clone(), base: None });
+    let station = Station::start(BoatId((file >> 7).into()), RadioKind::Links, contents);
+    station.node.fleet(station.now);
+}
+
+/// As docs/disk.md says.
+fn entry(bytes: &[u8]) -> Vec<u8> {
+    let head = [&b"DNL1"[..], &(bytes.len() as u32).to_le_bytes(), &Hash::of(bytes).short().to_be_bytes()];
+    let mut entry = [&head.concat(), bytes].concat();
+    entry.resize(512, 0);
+    entry
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let record = postcard::to_stdvec(&(0u8, &SECOND.records[0].bytes[..])).unwrap();
+    let mark = postcard::to_stdvec(&(1u8, 0u8, SECOND.release.id(), Some(0u8))).unwrap();
+    let note = postcard::to_stdvec(&(2u8, &[2u8, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0][..])).unwrap();
+    let log = joined([record.clone(), mark, note]);
+    vec![[&[0], &log[..]].concat(), [vec![1], entry(&record)].concat(), [&[2], &FLEET.trust.bytes()[..]].concat()]
+}

@@ -1,0 +1,54 @@
+//! One module for each target. Its `run` must not panic on any input, and its `seeds` are sound inputs to start from.
+//!
+//! No fuzzer can find a signature or a checksum, so the targets add them: they stand for a thief who has the key.
+
+pub mod air;
+pub mod control;
+pub mod delta;
+pub mod disk;
+#[path = "../../crates/release/tests/common/mod.rs"]
+mod fleet;
+pub mod parcel;
+pub mod statements;
+mod station;
+pub mod text;
+
+use std::{fs, path::Path, sync::LazyLock};
+
+use driftnet_release::{BoatId, Member, Roster, Secret, role};
+
+use self::fleet::{Fleet, Published, noise, one_file, overwritten};
+
+static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 3000))));
+static SECOND: LazyLock<Published> =
+    LazyLock::new(|| FLEET.publish(&FLEET.factory, one_file(&overwritten(&noise(0, 3000), 1000, 100))));
+
+/// Writes the seeds into the target's corpus.
+pub fn sow(target: &str, seeds: Vec<Vec<u8>>) {
+    let corpus = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
+    fs::create_dir_all(&corpus).unwrap();
+    for (number, seed) in seeds.iter().enumerate() {
+        fs::write(corpus.join(format!("seed-{number}")), seed).unwrap();
+    }
+}
+
+fn boat_key(id: BoatId) -> Secret<role::Boat> {
+    Secret::from_seed([100 + id.0 as u8; 32])
+}
+
+fn roster() -> Roster {
+    let member = |id: BoatId| Member { id, name: id.to_string(), key: boat_key(id).public() };
+    Roster { boats: (1..4).map(BoatId).map(member).collect() }
+}
+
+/// Cuts an input into parts, each after its length in one byte.
+fn parts(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = *input.split_off_first()?;
+        input.split_off(..input.len().min(length.into()))
+    })
+}
+
+fn joined(parts: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
+    parts.into_iter().flat_map(|part| [vec![u8::try_from(part.len()).unwrap()], part].concat()).collect()
+}

@@ -1,0 +1,61 @@
+//! Charters, rosters, records and reports. The input is one statement, and is tried bare and then signed.
+
+use bytes::Bytes;
+use driftnet_node::{Ledger, RadioKind};
+use driftnet_release::*;
+use ed25519_dalek::{Signer, SigningKey};
+
+use crate::{FLEET, SECOND, boat_key, roster, station::Station};
+
+const SIGNATURE: usize = 64;
+
+pub fn run(input: &[u8]) {
+    let mut ledger = Ledger::with_records(FLEET.trust.clone(), SECOND.records.clone());
+    let (statement, id) = (signed(input), BoatId(1));
+    let _ = ledger.trust().verify(Bytes::copy_from_slice(input));
+    let _ = Trust::from_bytes(statement.clone());
+    let _ = Roster::verify(&statement, ledger.trust());
+    let _ = Report::verify(&statement, &roster(), ledger.trust());
+    let Ok(record) = ledger.trust().verify(statement) else { return };
+    if let Content::Release(release) = &record.content {
+        for layout in [Part::Delta, Part::Index, Part::Model].map(|part| release.layout(part)) {
+            [0, layout.chunks() - 1].into_iter().for_each(|number| _ = layout.code(number).length());
+        }
+    }
+    ledger.insert(record.clone());
+    ledger.trust().frame_key(id, &boat_key(id));
+    for id in [BoatId::SHORE, id] {
+        let mut station = Station::new(id, RadioKind::Channel);
+        station.node.submit(station.now, driftnet_node::Bundle { records: vec![record.clone()], chunks: vec![] });
+        station.wait(std::time::Duration::from_secs(1));
+        (station.node.status(), station.node.fleet(station.now));
+    }
+}
+
+/// As docs/wire.md says, with the key that the first byte calls for.
+fn signed(statement: &[u8]) -> Bytes {
+    let seed = match statement.first() {
+        Some(3) => 2,
+        Some(4 | 5) => 3,
+        Some(17) => 101,
+        _ => 1,
+    };
+    let name = blake3::hash(&[b"driftnet statement 1", &FLEET.trust.fleet().0.0[..], statement].concat());
+    [statement, &SigningKey::from_bytes(&[seed; 32]).sign(name.as_bytes()).to_bytes()].concat().into()
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (trust, id) = (&FLEET.trust, BoatId(1));
+    let state = State { running: None, newest: Version(2), held_percent: 0, waiting: None, refused: None };
+    let report = Report { boat: id, boot: 1, serial: 1, state, health: Health::default(), hops: 1, neighbours: vec![] };
+    let changes = [
+        Change::Enrol { boats: roster().boats, frame_key: None },
+        Change::revoke([BoatId(2)].into(), &roster(), boat_key(BoatId::SHORE).public(), [[7; 32], [8; 32]]),
+        Change::Rotate(Rotation { keys: trust.keys(), releases: [].into(), stages: [].into() }),
+    ];
+    let records = [SECOND.records[0].clone(), FLEET.stage(&SECOND.release, 50.0), FLEET.rollback(&SECOND.release)];
+    let records = records.into_iter().chain(changes.map(|change| change.sign(&FLEET.root, trust).unwrap()));
+    let others = [trust.bytes().clone(), roster().sign(&FLEET.root, trust), report.sign(&boat_key(id), trust)];
+    let all = records.map(|record| record.bytes.clone()).chain(others);
+    all.map(|bytes| bytes[..bytes.len() - SIGNATURE].to_vec()).collect()
+}

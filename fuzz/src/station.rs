@@ -1,0 +1,121 @@
+//! A node with no disk: its jobs end at once.
+
+use std::{sync::LazyLock, time::Duration};
+
+use bytes::Bytes;
+use driftnet_node::{shore::Shore, wire::*, *};
+use driftnet_release::*;
+use driftnet_store::*;
+
+use crate::{FLEET, SECOND, boat_key, roster};
+
+/// Enough chunks and symbols for a beat. The bytes are all zero, and so are the symbols.
+const CHUNK_SIZE: usize = 64 * SYMBOL_SIZE;
+const CHUNKS: u16 = 6;
+
+static CHUNK: LazyLock<Verified<Chunk>> = LazyLock::new(|| {
+    let bytes = Bytes::from(vec![0; CHUNK_SIZE]);
+    Chunk::verify(bytes.clone(), Hash::of(&bytes), &Direct).unwrap()
+});
+
+/// The station holds two thirds of it.
+pub static MOVING: LazyLock<(Release, Verified<Record>)> = LazyLock::new(|| {
+    let delta = Delta {
+        base: FLEET.factory.release.id(),
+        len: CHUNK_SIZE as u64 * u64::from(CHUNKS),
+        cut: Cut { chunk_size: CHUNK_SIZE as u32, expansion: 4 },
+        chunks: vec![CHUNK.hash; CHUNKS.into()],
+    };
+    FLEET.sign(&Manifest { delta: Some(delta), ..(*SECOND.release).clone() })
+});
+
+static SHORE: LazyLock<Shore> = LazyLock::new(|| {
+    let roster = Roster::verify(&roster().sign(&FLEET.root, &FLEET.trust), &FLEET.trust).unwrap();
+    Shore::new(vec![FLEET.rollout_key.clone()], roster)
+});
+static KEYS: LazyLock<[Secret<role::Boat>; 2]> = LazyLock::new(|| [0, 1].map(BoatId).map(boat_key));
+
+pub struct Station {
+    pub node: Node,
+    pub now: Time,
+}
+
+impl Station {
+    /// Awake, and in the middle of a download.
+    pub fn new(id: BoatId, kind: RadioKind) -> Self {
+        let (release, record) = MOVING.clone();
+        let contents = Contents {
+            trust: FLEET.trust.clone(),
+            records: vec![record],
+            deltas: vec![(release, BitSet::full(4))],
+            built: vec![FLEET.factory.release.clone()],
+            marks: vec![(FLEET.factory.release.clone(), Mark::Loaded)],
+            notes: Vec::new(),
+        };
+        Self::start(id, kind, contents)
+    }
+
+    pub fn start(id: BoatId, kind: RadioKind, contents: Contents) -> Self {
+        let settings = Settings {
+            id,
+            key: KEYS[usize::from(id.0)].clone(),
+            frame_key: FrameKey([0; 32]),
+            radio: Radio { kind, bits_per_second: 2_000_000 },
+            role: match id {
+                BoatId::SHORE => driftnet_node::Role::Shore { shore: SHORE.clone(), unix_s: 0 },
+                _ => driftnet_node::Role::Boat { sample_every: None },
+            },
+            seed: 1,
+        };
+        let mut station = Self { node: Node::new(settings, contents, Time(0)), now: Time(0) };
+        station.wait(Duration::from_secs(21));
+        station
+    }
+
+    pub fn hear(&mut self, sender: BoatId, body: Body) {
+        self.node.handle_frame(self.now, &Frame { sender, generation: Generation::FOUNDING, body });
+        self.carry_out();
+    }
+
+    /// Its timers fire late, as after a stall, and then on time for a while.
+    pub fn wait(&mut self, span: Duration) {
+        self.now += span;
+        for _ in 0..4 {
+            self.node.handle_timeout(self.now);
+            self.carry_out();
+            self.now = self.node.poll_timeout().min(self.now + span);
+        }
+    }
+
+    fn carry_out(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            let done = match output {
+                Output::Job(Job::SaveRecords(records)) => Done::SaveRecords(records, Ok(())),
+                Output::Job(Job::SaveNote(_)) => Done::SaveNote(Ok(())),
+                Output::Job(Job::Assemble(chunk, symbols)) => {
+                    let sound = symbols.iter().all(|symbol| symbol.bytes[0] == 0);
+                    Done::Assemble(chunk, sound.then_some(()).ok_or(JobError::Damaged))
+                }
+                Output::Job(Job::Encode(chunk, blend, numbers)) => {
+                    let others = vec![CHUNK.clone(); blend.chunks().len()];
+                    let code = chunk.release.layout(chunk.part).code(chunk.number);
+                    Done::Encode(chunk, Ok(CHUNK.encode(code, numbers, blend, &others, &Zeros)))
+                }
+                _ => continue,
+            };
+            self.node.handle_done(self.now, done);
+        }
+    }
+}
+
+struct Zeros;
+
+impl Math for Zeros {
+    fn encode(&self, _: Code, _: &Bytes, wanted: std::ops::Range<u16>) -> Vec<Symbol> {
+        wanted.map(|number| Symbol { number, blend: Blend::NONE, bytes: CHUNK.bytes.slice(..SYMBOL_SIZE) }).collect()
+    }
+
+    fn encode_sum(&self, _: Code, _: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {
+        vec![CHUNK.bytes.slice(..SYMBOL_SIZE); numbers.len()]
+    }
+}
