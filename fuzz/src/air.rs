@@ -4,11 +4,11 @@
 use std::time::Duration;
 
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{BitSet, Blend, BoatId, Part, SYMBOL_SIZE};
+use driftnet_release::{BitSet, Blend, BoatId, Fingerprint, Part, SYMBOL_SIZE, Symbol, Voucher};
 
 use crate::{
-    FLEET, joined, parts,
-    station::{MOVING, Station},
+    FLEET, boat_key, joined, parts,
+    station::{LICENCE, MOVING, Station},
 };
 
 pub fn run(input: &[u8]) {
@@ -30,7 +30,8 @@ pub fn run(input: &[u8]) {
 /// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
 fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
     let [head @ .., fill, count] = part else { return };
-    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().into()) else {
+    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().into())
+    else {
         return;
     };
     for _ in 0..count % 80 {
@@ -51,6 +52,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Inventory(vec![rollback.id.into()]),
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),
+        Message::Wary,
+        voucher(stream),
         Message::Neighbours(vec![1, 2]),
         Message::Advert(Advert { stream, have: all.clone(), wants: false }),
         Message::Ask { from: us, chunk: held, missing: 64, more: 6 },
@@ -63,14 +66,29 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Answer { offer: 0, receipt: Some(receipt) },
         Message::Receipt(receipt),
         Message::Offer(Offer { serial: 0, stream, chunks: vec![4, 5] }),
-        Message::Piece(Piece { record: rollback.id.into(), number: 0, count: 1, bytes: rollback.bytes.clone() }),
+        Message::Piece(Piece {
+            record: rollback.id.into(),
+            number: 0,
+            count: 1,
+            bytes: rollback.bytes.clone(),
+        }),
     ];
     let frame = |message: &Message| {
         postcard::to_extend(&postcard::to_stdvec(message).unwrap()[..], vec![2, 30, 1]).unwrap()
     };
     let burst = |fill| [&[2, 30, 0][..], &stream.0.to_le_bytes(), &[4, 0, 0, 0, fill, 64]].concat();
     let script = |from: usize| joined(talk[from..].iter().take(5).map(frame).chain([burst(1), burst(0)]));
-    (0..4).flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat())).collect()
+    (0..4)
+        .flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat()))
+        .collect()
+}
+
+fn voucher(stream: StreamId) -> Message {
+    let symbol = |number| Symbol { number, blend: Blend::NONE, bytes: vec![1; SYMBOL_SIZE].into() };
+    let symbols = (0..8).map(|number| Fingerprint::of(stream.0, 4, &symbol(number))).collect();
+    Message::Voucher(
+        Voucher { licence: LICENCE.clone(), symbols }.sign(&boat_key(BoatId(1)), FLEET.trust.fleet()),
+    )
 }
 
 fn ballot(stream: StreamId, milliseconds: u64) -> Message {

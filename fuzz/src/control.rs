@@ -35,7 +35,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Order::Promote(version),
         Order::Abort(version),
     ];
-    let requests = orders.into_iter().map(Request::Order).chain([Request::Status, Request::Hold(Duration::MAX)]);
+    let requests =
+        orders.into_iter().map(Request::Order).chain([Request::Status, Request::Hold(Duration::MAX)]);
     let requests: Vec<_> = requests.map(|request| postcard::to_stdvec(&request).unwrap()).collect();
     (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
 }

@@ -5,11 +5,11 @@ use std::{fs, sync::Arc};
 
 use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Direct, Hash};
-use driftnet_store::{Job, RECORDS, RealDisk, Store};
+use driftnet_store::{Job, RECORDS, RealDisk, Store, version_folder};
 
 use crate::{FLEET, SECOND, joined, parts, station::Station};
 
-const FILES: [&str; 5] = ["records.b", "charter.a", "factory.index", "factory.parity", "current/model.bin"];
+const FILES: [&str; 4] = ["records.b", "charter.a", "factory.index", "factory.parity"];
 
 pub fn run(input: &[u8]) {
     let [file, rest @ ..] = input else { return };
@@ -17,8 +17,11 @@ pub fn run(input: &[u8]) {
     let disk = Arc::new(RealDisk::new(folder.path()));
     Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
     fs::write(folder.path().join(RECORDS[0]), parts(rest).flat_map(entry).collect::<Vec<_>>()).unwrap();
-    for (_, name) in (0..).zip(FILES).filter(|(bit, _)| file >> bit & 1 == 1) {
-        fs::remove_file(folder.path().join(name)).unwrap();
+    let files =
+        FILES.map(Into::into).into_iter().chain([version_folder(&FLEET.factory.release).join("model.bin")]);
+    for (_, name) in (0..).zip(files).filter(|(bit, _)| file >> bit & 1 == 1) {
+        // They are read-only.
+        let _ = fs::remove_file(folder.path().join(&name));
         fs::write(folder.path().join(name), rest).unwrap();
     }
     let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
@@ -41,5 +44,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mark = postcard::to_stdvec(&(1u8, 0u8, SECOND.release.id(), Some(0u8))).unwrap();
     let note = postcard::to_stdvec(&(2u8, &[2u8, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0][..])).unwrap();
     let log = joined([record.clone(), mark, note]);
-    vec![[&[0], &log[..]].concat(), [vec![1], entry(&record)].concat(), [&[2], &FLEET.trust.bytes()[..]].concat()]
+    vec![
+        [&[0], &log[..]].concat(),
+        [vec![1], entry(&record)].concat(),
+        [&[2], &FLEET.trust.bytes()[..]].concat(),
+    ]
 }

@@ -1,11 +1,14 @@
-//! Charters, rosters, records and reports. The input is one statement, and is tried bare and then signed.
+//! Charters, rosters, records, reports and vouchers. The input is one statement, and is tried bare and then signed.
 
 use bytes::Bytes;
 use driftnet_node::{Ledger, RadioKind};
 use driftnet_release::*;
 use ed25519_dalek::{Signer, SigningKey};
 
-use crate::{FLEET, SECOND, boat_key, roster, station::Station};
+use crate::{
+    FLEET, SECOND, boat_key, roster,
+    station::{LICENCE, Station},
+};
 
 const SIGNATURE: usize = 64;
 
@@ -16,6 +19,7 @@ pub fn run(input: &[u8]) {
     let _ = Trust::from_bytes(statement.clone());
     let _ = Roster::verify(&statement, ledger.trust());
     let _ = Report::verify(&statement, &roster(), ledger.trust());
+    let _ = Voucher::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
         for layout in [Part::Delta, Part::Index, Part::Model].map(|part| release.layout(part)) {
@@ -26,7 +30,9 @@ pub fn run(input: &[u8]) {
     ledger.trust().frame_key(id, &boat_key(id));
     for id in [BoatId::SHORE, id] {
         let mut station = Station::new(id, RadioKind::Channel);
-        station.node.submit(station.now, driftnet_node::Bundle { records: vec![record.clone()], chunks: vec![] });
+        station
+            .node
+            .submit(station.now, driftnet_node::Bundle { records: vec![record.clone()], chunks: vec![] });
         station.wait(std::time::Duration::from_secs(1));
         (station.node.status(), station.node.fleet(station.now));
     }
@@ -37,7 +43,7 @@ fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3) => 2,
         Some(4 | 5) => 3,
-        Some(17) => 101,
+        Some(17 | 19) => 101,
         _ => 1,
     };
     let name = blake3::hash(&[b"driftnet statement 1", &FLEET.trust.fleet().0.0[..], statement].concat());
@@ -47,15 +53,31 @@ fn signed(statement: &[u8]) -> Bytes {
 pub fn seeds() -> Vec<Vec<u8>> {
     let (trust, id) = (&FLEET.trust, BoatId(1));
     let state = State { running: None, newest: Version(2), held_percent: 0, waiting: None, refused: None };
-    let report = Report { boat: id, boot: 1, serial: 1, state, health: Health::default(), hops: 1, neighbours: vec![] };
+    let report = Report {
+        boat: id,
+        boot: 1,
+        serial: 1,
+        state,
+        health: Health::default(),
+        hops: 1,
+        neighbours: vec![],
+    };
     let changes = [
         Change::Enrol { boats: roster().boats, frame_key: None },
         Change::revoke([BoatId(2)].into(), &roster(), boat_key(BoatId::SHORE).public(), [[7; 32], [8; 32]]),
         Change::Rotate(Rotation { keys: trust.keys(), releases: [].into(), stages: [].into() }),
     ];
-    let records = [SECOND.records[0].clone(), FLEET.stage(&SECOND.release, 50.0), FLEET.rollback(&SECOND.release)];
+    let records =
+        [SECOND.records[0].clone(), FLEET.stage(&SECOND.release, 50.0), FLEET.rollback(&SECOND.release)];
     let records = records.into_iter().chain(changes.map(|change| change.sign(&FLEET.root, trust).unwrap()));
-    let others = [trust.bytes().clone(), roster().sign(&FLEET.root, trust), report.sign(&boat_key(id), trust)];
+    let voucher =
+        Voucher { licence: LICENCE.clone(), symbols: Vec::new() }.sign(&boat_key(id), trust.fleet());
+    let others = [
+        voucher,
+        trust.bytes().clone(),
+        roster().sign(&FLEET.root, trust),
+        report.sign(&boat_key(id), trust),
+    ];
     let all = records.map(|record| record.bytes.clone()).chain(others);
     all.map(|bytes| bytes[..bytes.len() - SIGNATURE].to_vec()).collect()
 }

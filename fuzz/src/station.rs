@@ -33,6 +33,8 @@ static SHORE: LazyLock<Shore> = LazyLock::new(|| {
     let roster = Roster::verify(&roster().sign(&FLEET.root, &FLEET.trust), &FLEET.trust).unwrap();
     Shore::new(vec![FLEET.rollout_key.clone()], roster)
 });
+pub static LICENCE: LazyLock<Bytes> =
+    LazyLock::new(|| Licence { station: BoatId(1), key: KEYS[1].public() }.sign(&FLEET.root, &FLEET.trust));
 static KEYS: LazyLock<[Secret<role::Boat>; 2]> = LazyLock::new(|| [0, 1].map(BoatId).map(boat_key));
 
 pub struct Station {
@@ -50,6 +52,7 @@ impl Station {
             deltas: vec![(release, BitSet::full(4))],
             built: vec![FLEET.factory.release.clone()],
             marks: vec![(FLEET.factory.release.clone(), Mark::Loaded)],
+            unfinished: Vec::new(),
             notes: Vec::new(),
         };
         Self::start(id, kind, contents)
@@ -59,12 +62,14 @@ impl Station {
         let settings = Settings {
             id,
             key: KEYS[usize::from(id.0)].clone(),
+            licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
             radio: Radio { kind, bits_per_second: 2_000_000 },
             role: match id {
                 BoatId::SHORE => driftnet_node::Role::Shore { shore: SHORE.clone(), unix_s: 0 },
                 _ => driftnet_node::Role::Boat { sample_every: None },
             },
+            upkeep: Upkeep::default(),
             seed: 1,
         };
         let mut station = Self { node: Node::new(settings, contents, Time(0)), now: Time(0) };
@@ -112,7 +117,9 @@ struct Zeros;
 
 impl Math for Zeros {
     fn encode(&self, _: Code, _: &Bytes, wanted: std::ops::Range<u16>) -> Vec<Symbol> {
-        wanted.map(|number| Symbol { number, blend: Blend::NONE, bytes: CHUNK.bytes.slice(..SYMBOL_SIZE) }).collect()
+        wanted
+            .map(|number| Symbol { number, blend: Blend::NONE, bytes: CHUNK.bytes.slice(..SYMBOL_SIZE) })
+            .collect()
     }
 
     fn encode_sum(&self, _: Code, _: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {

@@ -6,12 +6,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_release::{BoatId, FrameKey, KeyError, Public, Role, Roster, Secret, Trust, Verified, role};
+use bytes::Bytes;
+use driftnet_release::{
+    BoatId, FrameKey, KeyError, Licence, Public, Role, Roster, Secret, Trust, Verified, role,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::files;
 
 const FRAME_KEY: &str = "frame.key";
+const LICENCE: &str = "licence";
 const PLATE: &str = "boat.toml";
 const ROSTER: &str = "roster";
 
@@ -94,6 +98,28 @@ pub fn new_key<R: Role>(folder: &Path) -> Result<(Secret<R>, PathBuf)> {
 
 pub fn write_key<R: Role>(folder: &Path, key: &Secret<R>) -> Result<()> {
     files::create(&key_path::<R>(folder), key.to_text().as_bytes(), files::SECRET)
+}
+
+pub fn read_licence(folder: &Path) -> Result<Bytes> {
+    let path = folder.join(LICENCE);
+    let advice = || format!("cannot read {}; `driftnet enrol` or `new-shore` writes it", path.display());
+    Ok(fs::read(&path).with_context(advice)?.into())
+}
+
+/// A station's own key, with the root's word for it.
+pub fn write_station_key(
+    folder: &Path,
+    station: BoatId,
+    key: &Secret<role::Boat>,
+    root: &Secret<role::Root>,
+    trust: &Trust,
+) -> Result<()> {
+    write_key(folder, key)?;
+    files::create(
+        &folder.join(LICENCE),
+        &Licence { station, key: key.public() }.sign(root, trust),
+        files::PUBLIC,
+    )
 }
 
 pub fn read_frame_key(folder: &Path) -> Result<FrameKey> {

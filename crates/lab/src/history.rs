@@ -108,6 +108,11 @@ pub enum Happening {
     Activated {
         version: Version,
     },
+    /// It takes no symbols from that station for a while.
+    Banned {
+        whom: String,
+        seconds: u64,
+    },
     LoadFailed {
         version: Version,
     },

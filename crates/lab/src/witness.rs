@@ -22,6 +22,9 @@ pub fn happening(event: &Event, chart: &Chart) -> Option<Happening> {
         Event::HeardAmendment { number } => Happening::HeardAmendment { number },
         Event::Delivered { version } => Happening::Delivered { version: version.0 },
         Event::Activated { version } => Happening::Activated { version: version.0 },
+        Event::Banned { boat, seconds } => {
+            Happening::Banned { whom: chart.name(boat.0.into()).to_owned(), seconds }
+        }
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
         Event::Damaged { version } => Happening::Damaged { version: version.0 },
         Event::Cohort { version, percent, ref boats } => {

@@ -9,6 +9,7 @@
 //! - `health`, `homeward`: what a boat tells shore, and how it gets there.
 //! - [`shore`]: what may be signed, and the rollout that runs itself.
 
+mod allowance;
 mod cargo;
 mod closing;
 mod duty;

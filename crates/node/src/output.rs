@@ -105,6 +105,11 @@ pub enum Event {
     BadSymbols {
         version: Version,
     },
+    /// This boat vouched for symbols that seem to be wrong. A long ban means that it has been captured.
+    Banned {
+        boat: BoatId,
+        seconds: u64,
+    },
     /// At shore, with each `HeardStage`: the boats that the stage includes.
     Cohort {
         version: Version,

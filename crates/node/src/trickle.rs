@@ -26,8 +26,12 @@ impl Trickle {
         self.agreed = self.agreed.saturating_add(1);
     }
 
+    pub fn has_slowed(&self) -> bool {
+        self.interval > self.shortest
+    }
+
     pub fn disagree(&mut self, io: &mut Io) {
-        if self.interval > self.shortest {
+        if self.has_slowed() {
             self.begin(io, self.shortest);
         }
     }

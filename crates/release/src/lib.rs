@@ -23,6 +23,7 @@ mod signed;
 mod source;
 mod trust;
 mod verify;
+mod voucher;
 
 pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use bitset::BitSet;
@@ -43,3 +44,4 @@ pub use roster::{BoatId, Member, Roster};
 pub use signed::{Verified, VerifyError};
 pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range};
 pub use trust::{Charter, Epoch, FleetId, Trust};
+pub use voucher::{Fingerprint, Licence, Voucher};

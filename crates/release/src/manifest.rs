@@ -142,9 +142,11 @@ impl Manifest {
 
 impl Model {
     pub(crate) fn validate(&self) -> Result<(), VerifyError> {
-        let sound =
-            self.len <= MAX_CHUNKS * BLOCK_SIZE as u64 && (1..=MAX_CHUNK_SIZE).contains(&self.index_len);
-        sound.then_some(()).ok_or(VerifyError::Invalid("its model is over 8 GiB, or has too many files"))
+        let sound = (1..=MAX_CHUNKS * BLOCK_SIZE as u64).contains(&self.len)
+            && (1..=MAX_CHUNK_SIZE).contains(&self.index_len);
+        sound
+            .then_some(())
+            .ok_or(VerifyError::Invalid("its model is empty, is over 8 GiB, or has too many files"))
     }
 }
 

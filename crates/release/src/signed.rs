@@ -50,6 +50,8 @@ pub(crate) mod kind {
     pub const ROLLBACK: u8 = 5;
     pub const AMENDMENT: u8 = 16;
     pub const REPORT: u8 = 17;
+    pub const LICENCE: u8 = 18;
+    pub const VOUCHER: u8 = 19;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -83,6 +83,9 @@ impl ModelSource for MemoryModel {
     }
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        if range.end > self.size() {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
         let pieces = split(range, BLOCK_SIZE as u64).map(|(number, part)| self.blocks[number].slice(part));
         Ok(Direct.join(&pieces.collect::<Vec<_>>()))
     }

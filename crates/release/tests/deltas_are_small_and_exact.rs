@@ -187,3 +187,8 @@ proptest! {
         prop_assert_eq!(Index::parse(&Chunk::verify(bytes, model.index, &Direct).unwrap(), &model), None);
     }
 }
+
+#[test]
+fn a_recipe_that_copies_from_beyond_a_base_in_memory_gets_an_error() {
+    assert!(one_file(b"short").read(2..7000).is_err());
+}

@@ -77,6 +77,28 @@ fn nobody_can_roll_back_or_replace_the_factory_version() {
 }
 
 #[test]
+fn a_manifest_cannot_name_an_empty_model() {
+    let (fleet, second) = fleet();
+    let empty = Manifest { model: Model { len: 0, ..second.release.model }, ..(*second.release).clone() };
+    assert!(matches!(empty.sign(&fleet.release_key, &fleet.trust), Err(VerifyError::Invalid(_))));
+}
+
+#[test]
+fn a_voucher_needs_a_key_that_the_root_has_licensed() {
+    let (fleet, _) = fleet();
+    let [key, other] = [7, 8].map(|seed| Secret::from_seed([seed; 32]));
+    let signer = |key, root| {
+        let licence =
+            Licence { station: BoatId(1), key: Secret::from_seed([7; 32]).public() }.sign(root, &fleet.trust);
+        let voucher = Voucher { licence, symbols: Vec::new() }.sign(key, fleet.trust.fleet());
+        Voucher::verify(&voucher, &fleet.trust).ok().map(|(signer, _)| signer)
+    };
+    assert_eq!(signer(&key, &fleet.root), Some(BoatId(1)));
+    assert_eq!(signer(&other, &fleet.root), None);
+    assert_eq!(signer(&key, &Secret::from_seed([9; 32])), None);
+}
+
+#[test]
 fn only_the_root_key_enrols_boats() {
     let (fleet, _) = fleet();
     let member = Member { id: BoatId(1), name: "tern".into(), key: Secret::from_seed([7; 32]).public() };

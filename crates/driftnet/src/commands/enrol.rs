@@ -64,7 +64,7 @@ impl Enrol {
         let mut fleet = Fleet::open(&self.fleet.fleet)?;
         let (root, roster) = (fleet.root_key()?, fleet.roster()?);
         let recruits = self.recruits(&roster.ever_enrolled(fleet.trust()).collect::<Vec<_>>())?;
-        let folders = self.draft_folders(&fleet, &recruits)?;
+        let folders = self.draft_folders(&fleet, &root, &recruits)?;
 
         let boats = recruits.iter().map(Recruit::member).collect();
         let next_step = if self.announce || fleet.trust().changes().next().is_some() {
@@ -114,11 +114,16 @@ impl Enrol {
         (0..self.count.map_or(self.names.len(), usize::from)).map(recruit).collect()
     }
 
-    fn draft_folders(&self, fleet: &Fleet, recruits: &[Recruit]) -> Result<Vec<DraftFolder>> {
+    fn draft_folders(
+        &self,
+        fleet: &Fleet,
+        root: &Secret<role::Root>,
+        recruits: &[Recruit],
+    ) -> Result<Vec<DraftFolder>> {
         let progress = bar("Enrolling", recruits.len() as u64);
         let draft = |Recruit { plate, key }: &Recruit| {
             fleet.draft_station(&self.out.join(&plate.name), self.fleet.link, |folder| {
-                identity::write_key(folder, key)?;
+                identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
                 progress.inc(1);
                 plate.write(folder)
             })

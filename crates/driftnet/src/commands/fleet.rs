@@ -10,7 +10,9 @@ use std::{
 use anyhow::{Context, Result};
 use clap::Args;
 use driftnet_node::Ledger;
-use driftnet_release::{Change, Charter, Direct, FrameKey, Index, Roster, Secret, Trust, Verified, role};
+use driftnet_release::{
+    BoatId, Change, Charter, Direct, FrameKey, Index, Roster, Secret, Trust, Verified, role,
+};
 use driftnet_store::{RealDisk, Store};
 use serde_json::json;
 
@@ -84,7 +86,13 @@ impl NewShore {
 
         let station = fleet.draft_station(&self.out, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
-            identity::write_key(folder, &fleet.shore_key()?)?;
+            identity::write_station_key(
+                folder,
+                BoatId::SHORE,
+                &fleet.shore_key()?,
+                &fleet.root_key()?,
+                fleet.trust(),
+            )?;
             files::replace(&identity::roster_path(folder), &roster)
         })?;
         station.finish()?;

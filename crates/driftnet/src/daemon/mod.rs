@@ -66,6 +66,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     let frame_key = identity::read_frame_key(&config.identity)?;
     let key = identity::read_station_key(&config.identity)?;
     let probes = Listener::new(ProbeKey::new(&frame_key), plate.number);
+    let licence = identity::read_licence(&config.identity)?;
     let udp = Udp::open(&config.radio)?;
     match (desk::open(&lock, &config.data, &post), &role) {
         // On a full disk, a boat must still hear a rollback.
@@ -79,6 +80,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     let settings = Settings {
         id: plate.number,
         key,
+        licence,
         frame_key,
         radio: config.radio.nominal(),
         role: duty,

@@ -20,6 +20,8 @@ use crate::{config, control::Traffic};
 const RECEIVE_BUFFER: usize = 1 << 20;
 /// Far more than any boat has in range. A captured boat can send under every name, so there must be a bound.
 const MAX_ADDRESSES: usize = 1024;
+/// Two hellos.
+const MOVES_AFTER: Duration = Duration::from_secs(10);
 /// Soon enough for a rollback, and seldom enough for the log.
 const RECOVER_EVERY: Duration = Duration::from_secs(5);
 
@@ -64,8 +66,14 @@ impl Udp {
         None
     }
 
-    /// Call this only for a frame that passed its MAC.
+    /// Call this only for a frame that passed its MAC. Even that may be a replay, so a boat's address does not
+    /// move while it is still heard from, unless other names come from there too.
     pub fn learn(&mut self, sender: BoatId, from: SocketAddr) {
+        let is_sole = |at| self.addresses.values().filter(|heard| heard.from == at).count() == 1;
+        let stays = |old: &Heard| old.from != from && old.at.elapsed() < MOVES_AFTER && is_sole(old.from);
+        if self.addresses.get(&sender).is_some_and(stays) {
+            return;
+        }
         self.addresses.insert(sender, Heard { from, at: Instant::now() });
         if self.addresses.len() > MAX_ADDRESSES {
             let stalest = self.addresses.iter().min_by_key(|(_, heard)| heard.at).map(|(&boat, _)| boat);

@@ -61,6 +61,7 @@ impl Tactic {
             Message::Piece(_) | Message::Reports(_) => false,
             Message::Hello(_) | Message::Inventory(_) | Message::Chain { .. } => true,
             Message::WantRecord { .. } | Message::Bearing(_) | Message::Taken { .. } => true,
+            Message::Voucher(_) => self == Self::Pollute,
             _ => self.claims_everything() || self == Self::Greedy,
         }
     }

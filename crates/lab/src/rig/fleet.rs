@@ -141,10 +141,11 @@ impl<'a> Processes<'a> {
 
     /// Hands the station's keys, disk and address to an attacker.
     fn capture(&mut self, station: Station, tactic: Tactic) -> Result<()> {
-        let (key, contents) = self.operator.loot(station)?;
+        let (key, licence, contents) = self.operator.loot(station)?;
         let settings = Settings {
             id: BoatId(station.try_into()?),
             key,
+            licence,
             frame_key: self.operator.frame_key()?,
             radio: self.scenario.radio.as_told(),
             role: Role::Boat { sample_every: None },

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use driftnet::{Group, ParcelReader};
 use driftnet_node::{Bundle, shore::Plan};
 use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
@@ -60,9 +61,11 @@ impl<'a> Operator<'a> {
     }
 
     /// What a thief finds on a stopped station.
-    pub fn loot(&self, station: Station) -> Result<(Secret<role::Boat>, Contents)> {
-        let key = Secret::from_text(&fs::read_to_string(self.folder(station).join("identity/boat.key"))?)?;
-        Ok((key, Store::open(Arc::new(RealDisk::new(self.data(station))), Arc::new(Direct))?.1))
+    pub fn loot(&self, station: Station) -> Result<(Secret<role::Boat>, Bytes, Contents)> {
+        let identity = self.folder(station).join("identity");
+        let key = Secret::from_text(&fs::read_to_string(identity.join("boat.key"))?)?;
+        let licence = fs::read(identity.join("licence"))?.into();
+        Ok((key, licence, Store::open(Arc::new(RealDisk::new(self.data(station))), Arc::new(Direct))?.1))
     }
 
     pub fn folder(&self, station: Station) -> PathBuf {

@@ -213,6 +213,7 @@ impl Boat {
         Settings {
             id: BoatId(self.station as u16),
             key: key(world.seed, self.station),
+            licence: world.licences[self.station].clone(),
             frame_key: world.frame_key.clone(),
             radio: world.radio,
             role: self.role.clone(),

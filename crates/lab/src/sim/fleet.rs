@@ -49,6 +49,7 @@ impl SimFleet {
     pub fn new(scenario: &Scenario, factory: &Model) -> Result<Self> {
         let mut world = World::new(scenario);
         let operator = Operator::new(scenario, factory, &*world.math)?;
+        world.licences = scenario.chart.stations().map(|station| operator.licence(station)).collect();
         let files = operator.model(Version::FACTORY);
         world.add_model(operator.trust().factory(), files, factory.hash())?;
         let disk = Arc::new(MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0));

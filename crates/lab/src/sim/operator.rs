@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
+use bytes::Bytes;
 use driftnet_node::{
     self as node, Bundle, Ledger, Radio,
     shore::{self, Shore},
 };
 use driftnet_release::{
-    BoatId, Change, Charter, Content, Epoch, Index, Keys, Manifest, Math, Member, MemoryModel, Packed,
-    Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack, role,
+    BoatId, Change, Charter, Content, Epoch, Index, Keys, Licence, Manifest, Math, Member, MemoryModel,
+    Packed, Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack, role,
 };
 use rand::RngExt;
 
@@ -65,6 +66,11 @@ impl Operator {
         }
         let sample_every = Some(Duration::from_micros(scenario.fleet.sample_every.0));
         node::Role::Boat { sample_every }
+    }
+
+    pub fn licence(&self, station: Station) -> Bytes {
+        Licence { station: BoatId(station as u16), key: key(self.seed, station).public() }
+            .sign(&self.key(), self.trust())
     }
 
     pub fn trust(&self) -> &Trust {

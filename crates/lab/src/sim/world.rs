@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
+use bytes::Bytes;
 use driftnet_node::Radio;
 use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, Version};
 use rand::RngExt;
@@ -23,6 +24,8 @@ pub(super) struct World {
     /// The scenario's, from which each station's key is made.
     pub seed: u64,
     pub frame_key: FrameKey,
+    /// By station.
+    pub licences: Vec<Bytes>,
     /// What boats are told of their radio.
     pub radio: Radio,
     pub kept_deltas: usize,
@@ -47,6 +50,7 @@ impl World {
         Self {
             seed: scenario.seed,
             frame_key: FrameKey(dice(scenario.seed, "frame key", 0).random()),
+            licences: Vec::new(),
             radio: scenario.radio.as_told(),
             kept_deltas: scenario.fleet.keep.deltas(),
             corrupts: scenario.radio.corrupt.0 > 0.0,

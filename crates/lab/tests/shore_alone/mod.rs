@@ -193,6 +193,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
     let settings = Settings {
         id: BoatId::SHORE,
         key: key(0),
+        licence: Default::default(),
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000 },
         role: Role::Shore { shore: SHORE.clone(), unix_s: 0 },

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{BitSet, Blend, Code, SYMBOL_SIZE, Symbol};
+use driftnet_release::{BitSet, Blend, BoatId, Code, SYMBOL_SIZE, Symbol};
 
 use crate::wire::ChunkId;
 
@@ -23,15 +23,15 @@ pub(super) struct Inbox {
 struct Partial {
     needed: u16,
     length: u16,
-    count: u16,
     seen: BitSet,
     blends: Vec<Blend>,
-    symbols: Vec<Symbol>,
+    /// Each with whoever vouched for it.
+    symbols: Vec<(Option<BoatId>, Symbol)>,
 }
 
 impl Inbox {
     pub fn count(&self, chunk: ChunkId) -> u16 {
-        self.partials.get(&chunk).map_or(0, |partial| partial.count)
+        self.partials.get(&chunk).map_or(0, |partial| partial.symbols.len() as u16)
     }
 
     pub fn is_full(&self, chunk: ChunkId) -> bool {
@@ -39,12 +39,13 @@ impl Inbox {
     }
 
     /// `blend` is what the symbol holds besides this chunk.
-    /// Returns the chunk's symbols once there are enough. It then takes no more until it is removed.
+    /// Returns the chunk's symbols once there are enough. It then takes no more until some are removed.
     pub fn add(
         &mut self,
         chunk: ChunkId,
         symbol: &Symbol,
         blend: Blend,
+        signer: Option<BoatId>,
         code: impl Fn() -> Code,
     ) -> Option<Vec<Symbol>> {
         if self.total >= MAX_SYMBOLS {
@@ -58,24 +59,42 @@ impl Inbox {
         {
             return None;
         }
-        partial.symbols.push(Symbol { blend, ..symbol.clone() });
-        partial.count += 1;
+        partial.symbols.push((signer, Symbol { blend, ..symbol.clone() }));
         self.total += 1;
-        partial.is_full().then(|| std::mem::take(&mut partial.symbols))
+        partial.is_full().then(|| partial.symbols.iter().map(|(_, symbol)| symbol.clone()).collect())
+    }
+
+    /// How many of the chunk's symbols each signer vouched for.
+    pub fn shares(&self, chunk: ChunkId) -> BTreeMap<Option<BoatId>, usize> {
+        let mut shares = BTreeMap::new();
+        for (signer, _) in self.partials.get(&chunk).iter().flat_map(|partial| &partial.symbols) {
+            *shares.entry(*signer).or_default() += 1;
+        }
+        shares
+    }
+
+    /// Drops one signer's symbols of the chunk, and keeps the rest.
+    pub fn remove_share(&mut self, chunk: ChunkId, signer: Option<BoatId>) {
+        let Some(partial) = self.partials.get_mut(&chunk) else { return };
+        for (_, symbol) in partial.symbols.extract_if(.., |(other, _)| *other == signer) {
+            partial.seen.remove(symbol.number);
+            self.total -= 1;
+        }
+        partial.blends.retain(|&blend| partial.symbols.iter().any(|(_, symbol)| symbol.blend == blend));
     }
 
     pub fn remove(&mut self, chunk: ChunkId) {
-        self.total -= self.partials.remove(&chunk).map_or(0, |partial| partial.count.into());
+        self.total -= self.partials.remove(&chunk).map_or(0, |partial| partial.symbols.len());
     }
 
     pub fn retain(&mut self, wanted: impl Fn(ChunkId) -> bool) {
         self.partials.retain(|&chunk, _| wanted(chunk));
-        self.total = self.partials.values().map(|partial| usize::from(partial.count)).sum();
+        self.total = self.partials.values().map(|partial| partial.symbols.len()).sum();
     }
 
     fn least_useful(&self, except: ChunkId) -> Option<ChunkId> {
         let others = self.partials.iter().filter(|&(&chunk, partial)| chunk != except && !partial.is_full());
-        others.min_by_key(|(_, partial)| partial.count).map(|(&chunk, _)| chunk)
+        others.min_by_key(|(_, partial)| partial.symbols.len()).map(|(&chunk, _)| chunk)
     }
 }
 
@@ -84,7 +103,6 @@ impl Partial {
         Self {
             needed: code.needed(),
             length: code.length(),
-            count: 0,
             seen: BitSet::default(),
             blends: Vec::new(),
             symbols: Vec::new(),
@@ -99,6 +117,6 @@ impl Partial {
     }
 
     fn is_full(&self) -> bool {
-        self.count == self.needed
+        self.symbols.len() == usize::from(self.needed)
     }
 }

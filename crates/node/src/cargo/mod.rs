@@ -3,23 +3,22 @@
 //! A chunk counts as held only once it is verified and synced, and only held chunks are offered or sent.
 
 mod inbox;
+mod intake;
 mod supply;
+mod vouching;
+mod wariness;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use driftnet_release::{BitSet, Blend, Code, Layout, Part, Release, Symbol, Verified};
-use driftnet_store::{ChunkRef, Job, JobError, Lacks};
+use driftnet_release::{BitSet, Blend, BoatId, Code, Layout, Part, Release, Symbol, Trust, Verified};
+use driftnet_store::{ChunkRef, Job};
 
-use self::{inbox::Inbox, supply::Supply};
+use self::{inbox::Inbox, supply::Supply, vouching::Vouching, wariness::Wariness};
 use crate::{
-    Event, Time,
+    Event, Settings, Time,
     io::Io,
-    time::seconds,
     wire::{ChunkId, StreamId},
 };
-
-/// After the disk refuses a chunk, asking for more at once would only waste air.
-const DISK_REST: Duration = seconds(10);
 
 /// One part of one release.
 pub(crate) struct Stream {
@@ -40,7 +39,6 @@ pub(crate) struct Want {
     pub fetched: BitSet,
 }
 
-#[derive(Default)]
 pub(crate) struct Cargo {
     streams: BTreeMap<StreamId, Stream>,
     /// The streams with chunks to fetch, most urgent first.
@@ -49,6 +47,8 @@ pub(crate) struct Cargo {
     rest_until: Time,
     inbox: Inbox,
     supply: Supply,
+    wariness: Wariness,
+    vouching: Vouching,
 }
 
 /// What the transfer sees.
@@ -103,10 +103,41 @@ impl Cargo {
         let stream = self.streams.get(&chunk.stream).filter(|_| offered)?;
         self.supply.get(io, stream, chunk, blend, number)
     }
+
+    /// Returns how many frames it took: two, if a voucher went first.
+    pub fn send(
+        &mut self,
+        io: &mut Io,
+        to: Option<BoatId>,
+        chunk: ChunkId,
+        symbol: &Verified<Symbol>,
+    ) -> u32 {
+        let vouched = self.vouching.precede(io, &self.supply, to, chunk, symbol);
+        io.send_symbol(to, chunk, symbol);
+        1 + u32::from(vouched)
+    }
+
+    /// Whether this boat's symbols are being refused.
+    pub fn bans(&self, now: Time, boat: BoatId) -> bool {
+        self.wariness.bans(now, boat)
+    }
 }
 
 /// What the rest of the node sees.
 impl Cargo {
+    pub fn new(settings: &Settings, trust: &Trust) -> Self {
+        Self {
+            streams: BTreeMap::new(),
+            wanted: Vec::new(),
+            serving: false,
+            rest_until: Time::default(),
+            inbox: Inbox::default(),
+            supply: Supply::default(),
+            wariness: Wariness::default(),
+            vouching: Vouching::new(settings, trust.fleet()),
+        }
+    }
+
     pub fn held(&self, release: &Release, part: Part) -> Option<&BitSet> {
         self.stream(StreamId::new(release.id(), part)).map(|stream| &stream.have)
     }
@@ -181,55 +212,10 @@ impl Cargo {
         if io.now < self.rest_until {
             self.wanted.clear();
         }
+        if self.wanted().next().is_some() {
+            self.wariness.remind(io);
+        }
         self.serving = serving;
-    }
-
-    /// Returns the chunk that the symbol is of, to this boat: none if it blends two that are lacking.
-    pub fn handle_symbol(&mut self, io: &mut Io, chunk: ChunkId, symbol: &Symbol) -> Option<ChunkId> {
-        let stream = self.streams.get(&chunk.stream)?;
-        let (number, blend) = if symbol.blend.is_empty() {
-            (chunk.number, Blend::NONE)
-        } else {
-            self.sort_out(stream, chunk, symbol.blend)?
-        };
-        let chunk = ChunkId { number, ..chunk };
-        if stream.want.contains(number)
-            && let Some(symbols) = self.inbox.add(chunk, symbol, blend, || stream.layout.code(number))
-        {
-            io.job(Job::Assemble(stream.chunk(number), symbols));
-        }
-        Some(chunk)
-    }
-
-    /// Splits a blend into the one chunk that is lacking, if any is, and the rest. A chunk that is being decoded
-    /// counts as held, since its job is ahead in the lane.
-    fn sort_out(&self, stream: &Stream, chunk: ChunkId, blend: Blend) -> Option<(u16, Blend)> {
-        let all = || blend.chunks().iter().copied().chain([chunk.number]);
-        let sound =
-            stream.part == Part::Delta && all().all(|other| stream.layout.can_blend(chunk.number, other));
-        let mut lacking = all().filter(|&number| {
-            !stream.have.contains(number) && !self.inbox.is_full(ChunkId { number, ..chunk })
-        });
-        let number = lacking.next().unwrap_or(chunk.number);
-        (sound && lacking.next().is_none())
-            .then(|| (number, all().filter(|&other| other != number).collect()))
-    }
-
-    pub fn handle_assembled(&mut self, io: &mut Io, chunk: &ChunkRef, result: &Result<(), JobError>) {
-        let id = id_of(chunk);
-        self.inbox.remove(id);
-        match result {
-            Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
-                self.hold(io, &chunk.release, [chunk.number]);
-            }
-            Ok(()) => {}
-            Err(JobError::Disk(error)) => {
-                io.disk_error(error);
-                self.rest_until = io.now + DISK_REST;
-            }
-            Err(JobError::Lacks(Lacks::Delta(blended))) => self.lose(io, &chunk.release, blended.iter()),
-            Err(_) => io.event(Event::BadSymbols { version: chunk.release.version }),
-        }
     }
 
     pub fn handle_encoded(&mut self, symbols: Vec<Verified<Symbol>>) {
@@ -251,8 +237,4 @@ impl Stream {
     fn chunk(&self, number: u16) -> ChunkRef {
         ChunkRef { release: self.release.clone(), part: self.part, number }
     }
-}
-
-fn id_of(chunk: &ChunkRef) -> ChunkId {
-    ChunkId { stream: StreamId::new(chunk.release.id(), chunk.part), number: chunk.number }
 }

@@ -55,6 +55,12 @@ impl Supply {
         None
     }
 
+    /// A symbol, if it happens to be ready.
+    pub fn ready(&self, chunk: ChunkId, blend: Blend, number: u16) -> Option<&Verified<Symbol>> {
+        let mut batches = self.0.iter().filter(|batch| (batch.chunk, batch.blend) == (chunk, blend));
+        batches.find_map(|batch| batch.symbols.get(usize::from(number.checked_sub(batch.numbers.start)?)))
+    }
+
     /// The answer to the oldest job. Empty if it failed.
     pub fn fill(&mut self, symbols: Vec<Verified<Symbol>>) {
         let at = self.0.iter().position(|batch| batch.symbols.is_empty());

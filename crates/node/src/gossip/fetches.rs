@@ -1,4 +1,7 @@
 //! Records that a neighbour says it has and we lack: asking for them, and joining their pieces.
+//!
+//! A liar can offer any number that do not exist. So asking in vain is rationed, and both the ration and the
+//! places go to the neighbours that have the fewest places.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -6,7 +9,8 @@ use bytes::Bytes;
 use driftnet_release::{BoatId, MAX_RECORD_SIZE};
 
 use crate::{
-    Time,
+    RadioKind, Time,
+    allowance::Allowance,
     io::Io,
     time::millis,
     wire::{Message, PIECE_SIZE, Piece, RecordTag},
@@ -21,9 +25,15 @@ const SPREAD: Duration = millis(100);
 const PATIENCE: Duration = millis(250);
 /// Unanswered wants before giving up, until the record is offered again.
 const TRIES: u8 = 8;
+/// Wants before they are rationed, until a record comes. The largest takes about a dozen.
+const FREE_WANTS: u32 = 32;
 
 #[derive(Default)]
-pub(super) struct Fetches(BTreeMap<RecordTag, Fetch>);
+pub(super) struct Fetches {
+    open: BTreeMap<RecordTag, Fetch>,
+    asked: u32,
+    wants: Allowance,
+}
 
 struct Fetch {
     provider: BoatId,
@@ -34,11 +44,12 @@ struct Fetch {
 
 impl Fetches {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.open.is_empty()
     }
 
-    pub fn cancel(&mut self, record: RecordTag) {
-        self.0.remove(&record);
+    pub fn learnt(&mut self, record: RecordTag) {
+        self.asked = 0;
+        self.open.remove(&record);
     }
 
     pub fn offered(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) {
@@ -49,7 +60,7 @@ impl Fetches {
 
     /// Someone else asked, and the answer may reach us too.
     pub fn overheard_want(&mut self, io: &mut Io, record: RecordTag) {
-        if let Some(fetch) = self.0.get_mut(&record) {
+        if let Some(fetch) = self.open.get_mut(&record) {
             fetch.ask_at = io.between(SPREAD, PATIENCE);
         }
     }
@@ -69,30 +80,50 @@ impl Fetches {
         if fetch.pieces.len() < piece.count.into() {
             return None;
         }
-        Some(self.0.remove(&piece.record)?.pieces.into_values().flatten().collect())
+        Some(self.open.remove(&piece.record)?.pieces.into_values().flatten().collect())
     }
 
     pub fn deadline(&self) -> Time {
-        self.0.values().map(|fetch| fetch.ask_at).min().unwrap_or(Time::NEVER)
+        self.open.values().map(|fetch| fetch.ask_at).min().unwrap_or(Time::NEVER)
     }
 
     pub fn poll(&mut self, io: &mut Io) {
-        self.0.retain(|&record, fetch| {
-            if io.now >= fetch.ask_at {
+        if io.now < self.deadline() {
+            return;
+        }
+        let due = self.open.iter().filter(|(_, fetch)| io.now >= fetch.ask_at);
+        let due: Vec<_> = due.map(|(&record, fetch)| (record, self.places_of(fetch.provider))).collect();
+        let fewest = self.open.values().map(|fetch| self.places_of(fetch.provider)).min();
+        // On a channel, every neighbour of a liar is asking too.
+        let cost = PATIENCE * if io.radio.kind == RadioKind::Channel { io.degree.max(1) } else { 1 };
+        for (record, places) in due {
+            let fetch = self.open.get_mut(&record).expect("it is due");
+            if self.asked < FREE_WANTS || Some(places) == fewest && self.wants.take(io.now, cost) {
+                self.asked = self.asked.saturating_add(1);
                 let have = fetch.pieces.keys().map(|&number| number.into()).collect();
                 io.send(Some(fetch.provider), &[Message::WantRecord { from: fetch.provider, record, have }]);
-                fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD);
-                fetch.tries += 1;
             }
-            fetch.tries <= TRIES
-        });
+            fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD);
+            fetch.tries += 1;
+        }
+        self.open.retain(|_, fetch| fetch.tries <= TRIES);
+    }
+
+    fn places_of(&self, provider: BoatId) -> usize {
+        self.open.values().filter(|fetch| fetch.provider == provider).count()
     }
 
     fn entry(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) -> Option<&mut Fetch> {
-        if self.0.len() >= MAX_FETCHES && !self.0.contains_key(&record) {
-            return None;
+        if self.open.len() >= MAX_FETCHES && !self.open.contains_key(&record) {
+            let crowding =
+                |(&tag, fetch): (&RecordTag, &Fetch)| (self.places_of(fetch.provider), fetch.tries, tag);
+            let (places, _, tag) = self.open.iter().map(crowding).max()?;
+            if places <= self.places_of(provider) {
+                return None;
+            }
+            self.open.remove(&tag);
         }
-        Some(self.0.entry(record).or_insert_with(|| Fetch {
+        Some(self.open.entry(record).or_insert_with(|| Fetch {
             provider,
             pieces: BTreeMap::new(),
             ask_at: io.between(Duration::ZERO, SPREAD),

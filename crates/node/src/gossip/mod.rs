@@ -17,6 +17,7 @@ use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, replies::Replies};
 use crate::{
     Ledger, RadioKind, Time,
+    allowance::Allowance,
     io::Io,
     time::{millis, seconds},
     trickle::Trickle,
@@ -33,6 +34,10 @@ const HELLO_SIZE: usize = 39;
 const SHORTEST: Duration = millis(200);
 const LONGEST: Duration = seconds(120);
 const ENOUGH: u32 = 2;
+/// A strange digest sets Trickle off again, but a liar has one always. With no new record, it does so this many
+/// times, and then this often.
+const STIRS: u32 = 32;
+const STIR_EVERY: Duration = seconds(8);
 
 /// How long a record is pushed unasked, and how many are at once.
 const NEWS_FOR: Duration = seconds(3);
@@ -51,6 +56,7 @@ pub(crate) struct Gossip {
     fetches: Fetches,
     replies: Replies,
     trickle: Trickle,
+    stirs: Allowance,
     news: VecDeque<(RecordTag, Time)>,
     alarm: Option<Alarm>,
     next_listed: usize,
@@ -68,6 +74,7 @@ impl Gossip {
             fetches: Fetches::default(),
             replies: Replies::default(),
             trickle,
+            stirs: Allowance::new(STIR_EVERY * STIRS),
             news: VecDeque::new(),
             alarm: None,
             next_listed: 0,
@@ -89,7 +96,8 @@ impl Gossip {
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, io: &mut Io, ledger: &Ledger, record: &Verified<Record>) {
         self.neighbours.outgrow(ledger.digest());
-        self.fetches.cancel(record.id.into());
+        self.fetches.learnt(record.id.into());
+        self.stirs.refill();
         if record.bytes.len() <= PIECE_SIZE {
             self.news.push_front((record.id.into(), io.now + NEWS_FOR));
             self.news.truncate(MAX_NEWS);
@@ -111,7 +119,10 @@ impl Gossip {
         match message {
             Message::Hello(digest) => {
                 self.neighbours.heard(io, sender, *digest);
-                if *digest != ledger.digest() {
+                if *digest != ledger.digest()
+                    && self.trickle.has_slowed()
+                    && self.stirs.take(io.now, STIR_EVERY)
+                {
                     self.trickle.disagree(io);
                 }
             }

@@ -6,6 +6,7 @@ mod status;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftnet_release::{BoatId, FrameKey, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Job, Mark};
 
@@ -33,6 +34,8 @@ const REVIEW: Duration = seconds(1);
 pub struct Settings {
     pub id: BoatId,
     pub key: Secret<role::Boat>,
+    /// The root's signed [`Licence`](driftnet_release::Licence) for `key`.
+    pub licence: Bytes,
     /// The founding one. Its replacements come in amendments.
     pub frame_key: FrameKey,
     pub radio: Radio,
@@ -80,7 +83,7 @@ impl Node {
             duty.announce(&mut io, &ledger, &record);
             ledger.insert(record);
         }
-        let mut cargo = Cargo::default();
+        let mut cargo = Cargo::new(&settings, ledger.trust());
         for (release, chunks) in &contents.deltas {
             cargo.hold(&mut io, release, chunks.iter());
         }
@@ -115,7 +118,7 @@ impl Node {
             Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
             Body::Symbol(chunk, symbol) => {
                 self.io.symbol_at = Some(now);
-                if let Some(chunk) = self.cargo.handle_symbol(&mut self.io, *chunk, symbol) {
+                if let Some(chunk) = self.cargo.handle_symbol(&mut self.io, frame.sender, *chunk, symbol) {
                     self.transfer.handle_symbol(
                         &mut self.io,
                         &self.cargo,
@@ -138,6 +141,7 @@ impl Node {
                             pilot.handle_report(now, &self.ledger, &letter.report);
                         }
                     }
+                    self.cargo.handle_message(&mut self.io, self.ledger.trust(), message);
                     self.transfer.handle_message(&mut self.io, &self.cargo, frame.sender, message);
                 }
             }

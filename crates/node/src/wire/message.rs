@@ -118,6 +118,10 @@ pub enum Message {
         first: u32,
         tags: Vec<RecordTag>,
     },
+    /// I have been sent wrong symbols, so vouch for yours.
+    Wary,
+    /// A signed [`Voucher`](driftnet_release::Voucher) for the symbols around this frame.
+    Voucher(Bytes),
 }
 
 /// On links: I have time to send you one of these, and would rather it were the first.

@@ -72,6 +72,7 @@ impl Bench {
             Settings {
                 id: BoatId(1),
                 key: Secret::from_seed([4; 32]),
+                licence: bytes::Bytes::new(),
                 frame_key: FrameKey([0; 32]),
                 radio,
                 role: driftnet_node::Role::Boat { sample_every: None },

@@ -4,12 +4,13 @@
 //! when much is to be moved, boats keep a [`beat`], and rest from pulling for as long as it feeds them.
 
 mod adverts;
+mod askers;
 mod beat;
 mod pull;
 
 use driftnet_release::BoatId;
 
-use self::{beat::Keeper, pull::Pull};
+use self::{askers::Askers, beat::Keeper, pull::Pull};
 use super::Transfer;
 use crate::{
     Time,
@@ -20,12 +21,19 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct Channel {
+    askers: Askers,
     beat: Keeper,
     pull: Pull,
 }
 
 impl Transfer for Channel {
     fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) {
+        if let Message::Ask { chunk, missing, more, .. } = *message
+            && !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing))
+                && self.beat.has_room_for(io, cargo, chunk, missing))
+        {
+            return;
+        }
         if self.beat.handle_message(io, cargo, sender, message) {
             self.pull.stop();
         }

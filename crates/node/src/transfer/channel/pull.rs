@@ -25,6 +25,8 @@ const BACKOFF: Duration = millis(200);
 const SILENCE: Duration = millis(200);
 /// After traffic for an earlier chunk, how long not to start asking.
 const DEFER: Duration = millis(120);
+/// A boat that has gained nothing for this long stops giving way, or a liar could keep it waiting for ever.
+const PATIENCE: Duration = seconds(30);
 const TRIES: u8 = 2;
 /// Symbols sent for each one that is missing.
 const MARGIN: f64 = 1.3;
@@ -36,6 +38,7 @@ pub(super) struct Pull {
     demand: Demand,
     /// How much was held and wanted when the cargo last changed.
     summary: (usize, usize),
+    changed_at: Time,
     asking: Option<Asking>,
     burst: Option<Burst>,
     /// The last traffic for our next chunk or an earlier one, and for an earlier one.
@@ -63,6 +66,7 @@ impl Default for Pull {
             trickle: Trickle::new(SHORTEST_ADVERT, LONGEST_ADVERT, 1),
             demand: Demand::default(),
             summary: (0, 0),
+            changed_at: Time::default(),
             asking: None,
             burst: None,
             busy_at: Time::default(),
@@ -107,6 +111,7 @@ impl Pull {
     pub fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
         let summary = cargo.wanted().fold((0, 0), |sum, (_, s)| (sum.0 + s.have.len(), sum.1 + s.want.len()));
         if std::mem::replace(&mut self.summary, summary) != summary {
+            self.changed_at = io.now;
             self.stir(io);
         }
         self.asking.take_if(|asking| cargo.missing(asking.chunk) == 0);
@@ -163,7 +168,7 @@ impl Pull {
             self.trickle.agree();
         }
         let free = self.asking.is_none() && self.burst.is_none() && io.now - self.earlier_at > DEFER;
-        if let Some(chunk) = next.filter(|_| free) {
+        if let Some(chunk) = next.filter(|_| free && !cargo.bans(io.now, sender)) {
             self.ask_for(io, sender, chunk);
         }
     }
@@ -171,6 +176,9 @@ impl Pull {
     fn heard_traffic(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId) {
         let Some(stream) = cargo.stream(chunk.stream) else { return };
         let next = stream.want.iter().next().unwrap_or(u16::MAX);
+        if chunk.number < next && io.now - self.changed_at > PATIENCE {
+            return;
+        }
         if chunk.number <= next {
             self.busy_at = io.now;
         }
@@ -221,7 +229,7 @@ impl Pull {
             }
             burst.at = Time::NEVER;
             let Some(symbol) = cargo.symbol(io, burst.chunk, burst.next) else { return };
-            io.send_symbol(None, burst.chunk, &symbol);
+            cargo.send(io, None, burst.chunk, &symbol);
             burst.next = (burst.next + 1) % code.length();
             burst.left -= 1;
         }

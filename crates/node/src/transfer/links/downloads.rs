@@ -1,7 +1,7 @@
 //! The receiving end of a link: which offers to take, and the receipts that keep their symbols coming.
 //!
-//! Invariant: a chunk has one provider at a time, so a chunk that fails has someone to blame. Anyone in the
-//! fleet can send under any name, so blame never lasts long.
+//! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
+//! never shunned for long. Wrong symbols are the cargo's affair.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -28,9 +28,9 @@ const REPEAT: Duration = millis(220);
 
 /// A download ends unfinished after this much silence.
 const SILENCE: Duration = millis(1500);
-/// How long to refuse a provider that sent little or nothing, and one whose chunk failed its hash.
-const SHUN_SLOW: Duration = millis(1500);
-const SHUN_WRONG: Duration = seconds(20);
+/// How long to refuse a provider that sent nothing, and one that dripped its symbols.
+const SHUN_SILENT: Duration = millis(1500);
+const SHUN_SLOW: Duration = seconds(20);
 const MAX_SHUNNED: usize = 32;
 /// Offers taken from one provider that have yet to bring a symbol.
 const ON_TRUST: usize = 3;
@@ -39,7 +39,7 @@ const ON_TRUST: usize = 3;
 pub(super) struct Downloads {
     active: Vec<Download>,
     /// Complete, but not yet verified.
-    decoding: Vec<(BoatId, ChunkId)>,
+    decoding: Vec<ChunkId>,
     shunned: VecDeque<(BoatId, Time)>,
     /// A download has failed, and the neighbours still believe that its chunk is on the way.
     let_down: bool,
@@ -62,7 +62,7 @@ impl Downloads {
     pub fn needs(&self, cargo: &Cargo, stream: StreamId) -> Message {
         let wanted = cargo.wanted().find(|&(id, _)| id == stream);
         let mut chunks = wanted.map(|(_, stream)| stream.want.clone()).unwrap_or_default();
-        let coming = self.active.iter().map(|d| d.chunk).chain(self.decoding.iter().map(|&(_, chunk)| chunk));
+        let coming = self.active.iter().map(|d| d.chunk).chain(self.decoding.iter().copied());
         coming.filter(|chunk| chunk.stream == stream).for_each(|chunk| chunks.remove(chunk.number));
         Message::Needs { stream, chunks }
     }
@@ -79,7 +79,8 @@ impl Downloads {
         let stream = offer.stream;
         if !(cargo.wanted().any(|(id, _)| id == stream)
             && self.has_room(cargo)
-            && self.trusts(io.now, provider))
+            && self.trusts(io.now, provider)
+            && !cargo.bans(io.now, provider))
         {
             return None;
         }
@@ -129,13 +130,12 @@ impl Downloads {
         download.receipt_at = if due { io.now } else { io.now + PAUSE };
     }
 
-    pub fn handle_change(&mut self, now: Time, cargo: &Cargo) {
-        for (provider, chunk) in std::mem::take(&mut self.decoding) {
+    pub fn handle_change(&mut self, cargo: &Cargo) {
+        for chunk in std::mem::take(&mut self.decoding) {
             if cargo.missing(chunk) > 0 {
                 self.let_down = true;
-                self.shun(provider, now + SHUN_WRONG);
             } else if cargo.stream(chunk.stream).is_some_and(|stream| stream.want.contains(chunk.number)) {
-                self.decoding.push((provider, chunk));
+                self.decoding.push(chunk);
             }
         }
     }
@@ -161,18 +161,19 @@ impl Downloads {
             (download.untold, download.receipt_at) = (0, io.now + REPEAT);
             if missing == 0 {
                 self.active.remove(at);
-                self.end(io.now, cargo, provider, chunk, slow || offer.is_some());
+                let shun = if slow { Some(SHUN_SLOW) } else { offer.map(|_| SHUN_SILENT) };
+                self.end(io.now, cargo, provider, chunk, shun);
             }
         }
     }
 
-    fn end(&mut self, now: Time, cargo: &Cargo, provider: BoatId, chunk: ChunkId, to_blame: bool) {
+    fn end(&mut self, now: Time, cargo: &Cargo, provider: BoatId, chunk: ChunkId, shun: Option<Duration>) {
         if cargo.missing(chunk) == 0 {
-            return self.decoding.push((provider, chunk));
+            return self.decoding.push(chunk);
         }
         self.let_down = true;
-        if to_blame {
-            self.shun(provider, now + SHUN_SLOW);
+        if let Some(span) = shun {
+            self.shun(provider, now + span);
         }
     }
 

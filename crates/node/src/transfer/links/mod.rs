@@ -80,7 +80,7 @@ impl Transfer for Links {
 
     fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
         self.needs.tidy(io.now, cargo);
-        self.downloads.handle_change(io.now, cargo);
+        self.downloads.handle_change(cargo);
         self.offers.wake(io.now);
         if self.call_at == Time::NEVER && cargo.wanted().next().is_some() {
             self.call_at = io.now;

@@ -156,7 +156,7 @@ impl Upload {
 
     fn send(&mut self, io: &mut Io, cargo: &mut Cargo) -> bool {
         let Some(symbol) = cargo.symbol(io, self.chunk, self.next) else { return false };
-        io.send_symbol(Some(self.to), self.chunk, &symbol);
+        cargo.send(io, Some(self.to), self.chunk, &symbol);
         self.next = (self.next + 1) % self.code.length();
         (self.in_flight, self.active_at) = (self.in_flight + 1, io.now);
         true

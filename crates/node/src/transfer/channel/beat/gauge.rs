@@ -4,13 +4,22 @@ use std::{collections::VecDeque, time::Duration};
 
 use driftnet_release::BoatId;
 
-use crate::{Time, time::seconds, wire::ChunkId};
+use crate::{
+    Time,
+    time::{millis, seconds},
+    wire::ChunkId,
+};
 
 /// More senders than this at once, and none of them is being heard well.
 const MAX_BURSTS: usize = 4;
 /// A symbol this far from the last one belongs to another burst.
 const MAX_LEAP: i32 = 600;
 const OVER_AFTER: Duration = seconds(4);
+/// A burst is steady once this much of it is heard: more than a boat with a tenth of the air can send.
+const STEADY: u32 = 4;
+const STEADY_DELIVERY: f64 = 0.15;
+/// While a steady burst is heard this often, a stray symbol in its sender's name does not end it.
+const LIVE: Duration = millis(100);
 /// Enough to time a batch.
 const ARRIVALS_KEPT: usize = 64;
 
@@ -28,7 +37,15 @@ pub(super) struct Burst {
 }
 
 impl Gauge {
-    pub fn heard(&mut self, now: Time, sender: BoatId, chunk: ChunkId, number: u16, code_length: u16) {
+    /// Returns whether the symbol leads a burst that has been going steadily, as no replayed one does.
+    pub fn heard(
+        &mut self,
+        now: Time,
+        sender: BoatId,
+        chunk: ChunkId,
+        number: u16,
+        code_length: u16,
+    ) -> bool {
         let length = i32::from(code_length);
         let leap = |burst: &Burst| {
             (i32::from(number) - i32::from(burst.furthest.0) + length / 2).rem_euclid(length) - length / 2
@@ -36,6 +53,9 @@ impl Gauge {
         let goes_on = |b: &Burst| {
             b.sender == sender && now - b.heard_at < OVER_AFTER && (-64..MAX_LEAP).contains(&leap(b))
         };
+        if self.of(sender).is_some_and(|b| b.is_steady() && now - b.heard_at < LIVE && !goes_on(b)) {
+            return false;
+        }
         let at = self.0.iter().position(goes_on).unwrap_or_else(|| {
             self.0.retain(|burst| burst.sender != sender);
             self.0.sort_by_key(|burst| std::cmp::Reverse(burst.heard_at));
@@ -52,6 +72,11 @@ impl Gauge {
         (burst.heard, burst.heard_at) = (burst.heard + 1, now);
         burst.arrivals.truncate(ARRIVALS_KEPT - 1);
         burst.arrivals.push_front((place, now));
+        place == burst.furthest.1 && burst.is_steady()
+    }
+
+    pub fn of(&self, sender: BoatId) -> Option<&Burst> {
+        self.0.iter().find(|burst| burst.sender == sender)
     }
 
     pub fn bursts(&self) -> &[Burst] {
@@ -64,6 +89,10 @@ impl Gauge {
 }
 
 impl Burst {
+    pub fn is_steady(&self) -> bool {
+        self.heard >= STEADY && self.delivery() > STEADY_DELIVERY
+    }
+
     /// How many symbols were sent while we listened.
     pub fn span(&self) -> u32 {
         self.furthest.1 as u32 + 1

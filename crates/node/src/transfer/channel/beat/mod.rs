@@ -9,6 +9,7 @@ mod blending;
 mod conductor;
 mod election;
 mod gauge;
+mod hearsay;
 mod neighbour;
 mod neighbourhood;
 mod outlook;
@@ -17,6 +18,7 @@ mod pulse;
 mod reserve;
 mod rounds;
 mod schedule;
+mod slew;
 mod sounding;
 mod turn;
 mod voice;
@@ -25,26 +27,51 @@ use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use self::{gauge::Gauge, neighbourhood::Neighbourhood, pulse::Pulse, rounds::Rounds, sounding::Sounding};
+use self::{
+    gauge::Gauge, hearsay::Hearsay, neighbourhood::Neighbourhood, pulse::Pulse, rounds::Rounds,
+    sounding::Sounding,
+};
 use crate::{
     Time,
+    allowance::Allowance,
     cargo::Cargo,
     io::Io,
-    time::millis,
-    wire::{Ballot, ChunkId, Message, StreamId},
+    time::{millis, seconds},
+    wire::{Ballot, ChunkId, MAX_DATAGRAM, Message, StreamId},
 };
 
 /// How long to leave the air to a neighbour's sounding after each sign of it: two of its batches.
 const SOUNDING_LASTS: Duration = millis(600);
+/// Soundings get at most half of the time, after a few in a row. During a beat, pulls get at most this share.
+const SOUNDINGS: Duration = seconds(60);
+const PULL_SHARE: f64 = 0.2;
+const PULLS: Duration = seconds(30);
 
 /// Starts, joins and leaves beats. A boat keeps one at a time.
-#[derive(Default)]
 pub(super) struct Keeper {
     around: Neighbourhood,
     gauge: Gauge,
     sounding: Option<Sounding>,
     rounds: Option<Rounds>,
     quiet_until: Time,
+    hearsay: Hearsay,
+    soundings: Allowance,
+    pulls: Allowance,
+}
+
+impl Default for Keeper {
+    fn default() -> Self {
+        Self {
+            around: Neighbourhood::default(),
+            gauge: Gauge::default(),
+            sounding: None,
+            rounds: None,
+            quiet_until: Time::default(),
+            hearsay: Hearsay::default(),
+            soundings: Allowance::new(SOUNDINGS),
+            pulls: Allowance::new(PULLS),
+        }
+    }
 }
 
 impl Keeper {
@@ -58,6 +85,13 @@ impl Keeper {
         self.is_sounding(now) || self.is_taken(stream)
     }
 
+    /// Whether the neighbourhood can spare the air for this ask, whoever is to answer it.
+    pub fn has_room_for(&mut self, io: &Io, cargo: &Cargo, chunk: ChunkId, missing: u16) -> bool {
+        let symbols = cargo.code(chunk).map_or(0, |code| missing.min(code.needed()));
+        let cost = (io.radio.airtime(MAX_DATAGRAM) * symbols.into()).div_f64(PULL_SHARE);
+        !self.rounds.as_ref().is_some_and(Rounds::is_engaged) || self.pulls.take(io.now, cost)
+    }
+
     /// Answers an ask by starting a beat, if that is worth it. The asker lacks `more` chunks.
     pub fn try_to_start(&mut self, io: &Io, cargo: &Cargo, asker: BoatId, chunk: ChunkId, more: u16) -> bool {
         if !self.is_taken(chunk.stream) && sounding::is_worth_a_beat(cargo, chunk, more) {
@@ -68,6 +102,14 @@ impl Keeper {
 
     /// Returns whether the message made this boat join a beat.
     pub fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) -> bool {
+        if let Message::Ballot(ballot) = message
+            && let Some(beat) = ballot.beat
+            && self.rounds.as_ref().is_none_or(|rounds| rounds.pulse().beat != beat)
+            && !self.hearsay.confirms(io.now, beat, ballot)
+        {
+            let rest = Message::Ballot(Box::new(Ballot { beat: None, ..(**ballot).clone() }));
+            return self.handle_message(io, cargo, sender, &rest);
+        }
         self.around.heard(io, sender, message);
         sounding::assist(io, &self.gauge, sender, message);
         if let Some(sounding) = &mut self.sounding {
@@ -77,7 +119,11 @@ impl Keeper {
         match message {
             Message::Ballot(ballot) => joined = self.consider_joining(io, cargo, ballot),
             Message::Ping { .. } | Message::TimeBatch { .. } if self.rounds.is_none() => {
-                self.quiet_until = io.now + SOUNDING_LASTS;
+                let until = io.now + SOUNDING_LASTS;
+                if !self.soundings.take(io.now, (until - self.quiet_until.max(io.now)) * 2) {
+                    return false;
+                }
+                self.quiet_until = until;
                 // Two soundings would measure each other.
                 self.sounding.take_if(|_| sender < io.id);
             }
@@ -91,9 +137,12 @@ impl Keeper {
 
     pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16) {
         let Some(code) = cargo.code(chunk) else { return };
-        self.gauge.heard(io.now, sender, chunk, number, code.length());
+        let steady = self.gauge.heard(io.now, sender, chunk, number, code.length());
         if let Some(rounds) = self.rounds.as_mut().filter(|rounds| rounds.stream() == chunk.stream) {
-            rounds.handle_symbol(io, sender, chunk.number, number, code.length());
+            rounds.handle_symbol(chunk.number);
+            if steady && self.around.has_a_say(sender) {
+                rounds.watch(io, sender, number, code.length());
+            }
         }
     }
 

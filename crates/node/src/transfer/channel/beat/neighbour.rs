@@ -20,8 +20,15 @@ const DEAF_WEIGHT: f64 = 0.3;
 /// How much of a boat's record is left after each chunk that it is sent, and its credit to begin with.
 const MEMORY: f64 = 0.85;
 const CREDIT: f64 = 1.5;
+/// A boat that is sent this many chunks for each that it gains is greedy. It gets only this much more in each round.
+const WASTE_LIMIT: f64 = 8.0;
+const WASTE_A_ROUND: f64 = 0.05;
 /// After this many rounds without a ballot, a boat is taken to need nothing.
 pub(super) const GONE_AFTER: u8 = 6;
+/// A winner may have withdrawn unheard, or been jammed. After that, each round that it wastes costs it its say for
+/// this many rounds more.
+const EXCUSED: u8 = 1;
+const MUTED_FOR: u8 = 12;
 
 /// What needs are measured against in this round.
 pub(super) struct Scale {
@@ -65,11 +72,16 @@ pub(super) struct Neighbour {
     pub bid: u16,
     /// Rounds since its last ballot.
     pub silent: u8,
+    /// Rounds in a row that it won and was not heard to use, and rounds until it is believed again.
+    no_shows: u8,
+    muted: u8,
     hears_little: bool,
-    /// In chunks: what it last said it lacks, and lately what it was sent and what it gained.
+    /// In chunks: the least that it has said it lacks, lately what it was sent and what it gained, and what it
+    /// was sent in vain.
     lacked: f64,
     sent: f64,
     gained: f64,
+    wasted: f64,
 }
 
 impl Neighbour {
@@ -83,10 +95,13 @@ impl Neighbour {
             weight: 0.0,
             bid: 0,
             silent: 0,
+            no_shows: 0,
+            muted: 0,
             hears_little: false,
             lacked: 0.0,
             sent: 0.0,
             gained: 0.0,
+            wasted: 0.0,
         }
     }
 
@@ -129,10 +144,14 @@ impl Neighbour {
             self.needs.partial = ballot.needs.partial.iter().take(MAX_PARTIAL).copied().collect();
         }
         let lacks = self.lacks(scale);
-        if self.lacked > 0.0 {
-            self.gained = (self.gained + self.lacked - lacks).clamp(0.0, self.sent + CREDIT);
+        if lacks < self.lacked {
+            self.gained = (self.gained + self.lacked - lacks).min(self.sent + CREDIT);
+            self.wasted = (self.wasted - (self.lacked - lacks) * WASTE_LIMIT).max(0.0);
         }
-        (self.lacked, self.silent) = (lacks, 0);
+        if lacks < self.lacked || self.lacked == 0.0 {
+            self.lacked = lacks;
+        }
+        self.silent = 0;
         self.weigh(scale);
     }
 
@@ -141,11 +160,24 @@ impl Neighbour {
         let share = f64::from(self.missing(chunk, scale)) / f64::from(scale.symbols);
         let kept = MEMORY.powf(share);
         (self.sent, self.gained) = (self.sent * kept + share, self.gained * kept);
+        self.wasted += share;
         self.needs.chunks.remove(chunk);
         self.weigh(scale);
     }
 
+    /// Whether its bids and claims count.
+    pub fn has_a_say(&self) -> bool {
+        self.muted == 0
+    }
+
+    /// It was the only sender in our range for a round.
+    pub fn judge(&mut self, showed: bool) {
+        self.no_shows = if showed { 0 } else { self.no_shows.saturating_add(1) };
+        self.muted = self.no_shows.saturating_sub(EXCUSED).saturating_mul(MUTED_FOR);
+    }
+
     pub fn end_round(&mut self) {
+        (self.muted, self.wasted) = (self.muted.saturating_sub(1), (self.wasted - WASTE_A_ROUND).max(0.0));
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         if self.silent > GONE_AFTER {
             (self.needs, self.weight) = (Needs::default(), 0.0);
@@ -161,6 +193,7 @@ impl Neighbour {
     fn weigh(&mut self, scale: &Scale) {
         let lacks = self.lacks(scale);
         self.weight = match self.is_deaf() {
+            _ if self.wasted > WASTE_LIMIT => 0.0,
             true => DEAF_WEIGHT * scale.weight(lacks.min(scale.own_lack + 1.0)),
             false => scale.weight(lacks),
         };

@@ -41,6 +41,8 @@ const LIST_THRIFT: u32 = 5;
 pub(super) struct Neighbourhood {
     /// By rising number.
     boats: Vec<Neighbour>,
+    /// Names heard just once, and when the last was. Altered frames bear names that never come again.
+    strangers: (BitSet, Time),
     changes: usize,
     /// Periods since the list last changed.
     age: u8,
@@ -66,6 +68,10 @@ impl Neighbourhood {
         count(0) * FEW_HEARD >= count(GONE_AFTER).min(CROWD)
     }
 
+    pub fn has_a_say(&self, boat: BoatId) -> bool {
+        self.get(boat).is_none_or(Neighbour::has_a_say)
+    }
+
     /// Whether two boats are known to hear each other.
     pub fn adjacent(&self, a: BoatId, b: BoatId) -> bool {
         let hears = |one, other| self.get(one).is_some_and(|one| one.hears(other));
@@ -81,6 +87,9 @@ impl Neighbourhood {
         let at = match self.find(sender) {
             Ok(at) => at,
             Err(_) if self.boats.len() >= MAX_NEIGHBOURS => return,
+            Err(_) if self.strangers.0.insert(sender.0) || self.strangers.1 == io.now => {
+                return self.strangers.1 = io.now;
+            }
             Err(at) => {
                 self.boats.insert(at, Neighbour::new(sender, BitSet::default(), io.now));
                 self.changes += 1;
@@ -131,6 +140,9 @@ impl Neighbourhood {
             return;
         }
         self.changes += self.boats.extract_if(.., |boat| io.now - boat.heard_at >= FORGET_AFTER).count();
+        if self.strangers.0.len() > MAX_NEIGHBOURS {
+            self.strangers.0 = BitSet::default();
+        }
         if self.changes * CHANGE > self.boats.len() {
             (self.changes, self.age) = (0, 0);
         }

@@ -5,7 +5,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use super::{conductor::Conductor, schedule::Schedule};
+use super::{conductor::Conductor, schedule::Schedule, slew::Slew};
 use crate::{
     Time,
     io::Io,
@@ -17,6 +17,8 @@ const NEWS_FOR: u8 = 4;
 /// A change of tempo is announced one round ahead, and up to this many once the beat has had time to spread.
 const LONGEST_NOTICE: u64 = 4;
 const ROUNDS_FOR_MORE_NOTICE: u64 = 6;
+/// A ballot this much later than usual, in microseconds, is taken for a replay.
+const STALE: u64 = 100_000;
 
 pub(super) struct Pulse {
     pub beat: Beat,
@@ -26,13 +28,14 @@ pub(super) struct Pulse {
     pub conductor: Option<Conductor>,
     /// The beat's clock, less ours.
     offset: u64,
+    slew: Slew,
     news: u8,
 }
 
 /// What a ballot says about the beat.
 #[derive(PartialEq, Eq)]
 pub(super) enum Hearing {
-    /// It is from another beat, or from long ago.
+    /// It is from another beat, or from another time.
     Strange,
     InStep,
     /// We had missed a change of tempo, and are now in a different round.
@@ -52,7 +55,8 @@ impl Pulse {
 
     fn new(io: &Io, beat: Beat, now: u64, conductor: Option<Conductor>) -> Option<Self> {
         let schedule = Schedule::at(&beat, now)?;
-        Some(Self { beat, schedule, conductor, offset: now.wrapping_sub(io.now.0), news: NEWS_FOR })
+        let (offset, slew) = (now.wrapping_sub(io.now.0), Slew::new(beat.tempo.delay.into()));
+        Some(Self { beat, schedule, conductor, offset, slew, news: NEWS_FOR })
     }
 
     pub fn now(&self, io: &Io) -> u64 {
@@ -72,15 +76,16 @@ impl Pulse {
     pub fn hear(&mut self, io: &Io, ballot: &Ballot) -> Hearing {
         let name = |beat: &Beat| (beat.stream, beat.conductor);
         let arrival = earliest_arrival(ballot, &self.beat);
-        let round = self.schedule.span.end - self.schedule.span.start;
+        let lead = arrival.saturating_sub(self.now(io));
         if ballot.tag != self.beat.tag()
             || ballot.beat.is_some_and(|beat| name(&beat) != name(&self.beat))
-            || arrival + round < self.now(io)
+            || arrival + STALE + u64::from(self.beat.tempo.delay) < self.now(io)
+            || !self.slew.allows(lead)
         {
             self.news = self.news.max(1);
             return Hearing::Strange;
         }
-        self.offset = self.offset.wrapping_add(arrival.saturating_sub(self.now(io)));
+        self.offset = self.offset.wrapping_add(lead);
         let newest = |beat: &Beat| beat.next.unwrap_or(beat.tempo).from;
         let Some(beat) = ballot.beat.filter(|beat| newest(beat) != newest(&self.beat)) else {
             return Hearing::InStep;
@@ -99,6 +104,7 @@ impl Pulse {
 
     /// Moves on to the round that the clock is now in.
     pub fn advance(&mut self, io: &Io) -> Option<()> {
+        self.offset = self.offset.wrapping_add(self.slew.end_round(self.beat.tempo.delay.into()));
         let now = self.now(io);
         if let Some(next) = self.beat.next.take_if(|next| now >= next.from) {
             self.beat.tempo = next;

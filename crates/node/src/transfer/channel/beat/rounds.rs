@@ -4,7 +4,7 @@ use driftnet_release::{BitSet, BoatId, Part};
 
 use super::{
     election::{Election, Rival},
-    gauge::Gauge,
+    gauge::{Burst, Gauge},
     neighbour::Scale,
     neighbourhood::Neighbourhood,
     outlook::Outlook,
@@ -19,7 +19,7 @@ use crate::{
     Time,
     cargo::Cargo,
     io::Io,
-    wire::{Ballot, ChunkId, Message, StreamId},
+    wire::{Ballot, ChunkId, Claim, Message, StreamId},
 };
 
 /// About this many ballots in a roll call describe the beat, for newcomers.
@@ -49,6 +49,8 @@ pub(super) struct Rounds {
     turn: Option<Turn>,
     /// The sender that this round's turn might be slowed by, until it is.
     rival: Option<Rival>,
+    /// The one neighbour that is to send in this round, if we are to listen.
+    promised: Option<BoatId>,
     since: Since,
     deadline: Time,
 }
@@ -84,6 +86,7 @@ impl Rounds {
             reserve: Reserve::default(),
             turn: None,
             rival: None,
+            promised: None,
             since: Since {
                 giving: [if conducting { 0 } else { u8::MAX }, u8::MAX, 0],
                 serving: 0,
@@ -143,11 +146,15 @@ impl Rounds {
         }
     }
 
-    pub fn handle_symbol(&mut self, io: &mut Io, sender: BoatId, chunk: u16, number: u16, code_length: u16) {
+    pub fn handle_symbol(&mut self, chunk: u16) {
         self.since.heard = 0;
         if self.outlook.needs.chunks.contains(chunk) {
             self.since.fed = 0;
         }
+    }
+
+    /// For the newest symbol of a steady burst.
+    pub fn watch(&mut self, io: &mut Io, sender: BoatId, number: u16, code_length: u16) {
         if turn::watch(io, &self.pulse, sender, number, code_length) {
             // Two neighbours both won. Any rule will do that they agree on, and that varies.
             let lot = |boat: BoatId| boat.0 ^ self.pulse.schedule.span.start as u16;
@@ -199,6 +206,7 @@ impl Rounds {
         let awake = self.pulse.now(io) < self.pulse.schedule.span.end + OVERSLEPT;
         let wins = self.election.own.is_made() && awake && may_send;
         let winners: Vec<_> = self.election.winners().collect();
+        self.hold_to_promise(around, gauge, if wins { &[] } else { &winners });
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
         self.reserve.end_round(self.rival.is_some());
         self.rival = self.election.nearest_rival(around).filter(|_| wins);
@@ -212,6 +220,15 @@ impl Rounds {
         self.scale = Scale::new(stream.layout, self.pulse.schedule.tempo, stream.want.len());
         self.open_election(io);
         self.since.giving.iter().any(|&rounds| rounds <= COLD_AFTER)
+    }
+
+    /// Judges the round that is ending, and notes whom to expect of the next one's `winners`.
+    fn hold_to_promise(&mut self, around: &mut Neighbourhood, gauge: &Gauge, winners: &[(BoatId, Claim)]) {
+        if let Some(boat) = self.promised.and_then(|boat| around.get_mut(boat)) {
+            boat.judge(gauge.of(boat.id).is_some_and(Burst::is_steady));
+        }
+        let mut near = winners.iter().map(|&(boat, _)| boat).filter(|&boat| around.get(boat).is_some());
+        self.promised = near.next().filter(|_| near.next().is_none());
     }
 
     fn open_election(&mut self, io: &mut Io) {
@@ -302,10 +319,12 @@ impl Rounds {
         ballot.lesson.into_iter().for_each(|lesson| self.reserve.hear(lesson));
         let Some(boat) = around.get_mut(sender) else { return };
         boat.told(ballot, &self.scale);
-        if self.pulse.schedule.span.contains(&ballot.sent_at()) {
+        if boat.has_a_say() && self.pulse.schedule.span.contains(&ballot.sent_at()) {
             boat.bid = ballot.own.score;
             for &(boat, claim) in [(sender, ballot.own)].iter().chain(&ballot.echoes).chain(&ballot.rumours) {
-                self.election.learn(around, boat, claim);
+                if around.has_a_say(boat) {
+                    self.election.learn(around, boat, claim);
+                }
             }
         }
     }

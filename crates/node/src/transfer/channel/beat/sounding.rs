@@ -45,7 +45,7 @@ pub(super) fn assist(io: &mut Io, gauge: &Gauge, sender: BoatId, message: &Messa
             io.send(None, &[Message::Pong { to: sender, sent, heard: io.now.0 as u32 }]);
         }
         Message::TimeBatch { last, one_in } if io.rng.u16(..one_in.max(1)) == 0 => {
-            let Some(burst) = gauge.bursts().iter().find(|burst| burst.sender == sender) else { return };
+            let Some(burst) = gauge.of(sender) else { return };
             let Some(spacing) = burst.spacing(last, BATCH) else { return };
             let delivery = (burst.delivery() * 255.0) as u8;
             io.piggyback(&[Message::Timing { to: sender, frame_time: spacing as u32, delivery }]);
@@ -153,7 +153,7 @@ impl Sounding {
         let batch = self.sent..whole.min(self.sent + u16::from(BATCH));
         for number in batch.clone() {
             if let Some(symbol) = cargo.symbol(io, self.chunk, number) {
-                io.send_symbol(None, self.chunk, &symbol);
+                cargo.send(io, None, self.chunk, &symbol);
             }
         }
         ask_for_timing(io, batch.end - 1);

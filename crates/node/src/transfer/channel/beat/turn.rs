@@ -61,6 +61,10 @@ impl Turn {
     /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
     pub fn back_off(&mut self, slot: u32, late: u32) -> bool {
         let Some(since) = slot.checked_sub(self.resumed) else { return false };
+        // Anything else is a replay or a lie: we have sent at most a batch since.
+        if late > MAX_BACKLOG || self.slot.abs_diff(slot + late) > 2 * u32::from(sounding::BATCH) {
+            return false;
+        }
         self.slot += late;
         self.resumed = self.slot;
         let sharing = f64::from(late) > SHARING * f64::from(since);
@@ -122,8 +126,7 @@ impl Turn {
             {
                 self.batch_end = batch_end;
             }
-            io.send_symbol(None, chunk, &symbol);
-            self.slot += 1;
+            self.slot += cargo.send(io, None, chunk, &symbol);
             if self.slot == self.batch_end {
                 sounding::ask_for_timing(io, symbol.number);
             }

@@ -1,0 +1,64 @@
+mod common;
+mod simulated;
+
+use driftnet_lab::{history::Happening, hostile::Tactic};
+use simulated::{RADIOS, Run, event, release};
+
+/// The middle of the second column, in range of eight honest boats.
+const CAPTURED: &str = "boat0005";
+
+fn capture(tactic: Tactic) -> String {
+    event("at = '0s'", "hostile", &format!("boats = '{CAPTURED}'\ntactic = {}", serde_json::json!(tactic)))
+}
+
+fn delivery(run: &Run) -> f64 {
+    run.report.releases[0].last_s.unwrap()
+}
+
+#[test]
+fn no_tactic_doubles_the_time_or_recalls_a_good_release() {
+    for radio in RADIOS {
+        let expect = "running = 2\nrolled_back = []";
+        let peace = delivery(&Run::passing(radio, &[release("at = '0s'", 2, "")], expect));
+        for tactic in Tactic::ALL {
+            let run = Run::passing(radio, &[capture(tactic), release("at = '0s'", 2, "")], expect);
+            assert!(delivery(&run) <= 2.0 * peace, "{radio}, {tactic:?}: {} s, not {peace}", delivery(&run));
+            assert_eq!(run.report.releases[0].delivered, 11);
+        }
+    }
+}
+
+#[test]
+fn a_rollback_gets_past_every_tactic() {
+    let rollback = event("at = '20s'", "rollback", "version = 2");
+    for (radio, tactic) in RADIOS.into_iter().flat_map(|radio| Tactic::ALL.map(|tactic| (radio, tactic))) {
+        let events = [capture(tactic), release("at = '0s'", 2, ""), rollback.clone()];
+        Run::passing(radio, &events, "running = 1\nrolled_back = [2]\nrollback_heard_within = '10s'");
+    }
+}
+
+#[test]
+fn a_polluter_is_banned_and_the_boats_whose_names_it_uses_are_not_for_long() {
+    let run =
+        Run::passing(RADIOS[1], &[capture(Tactic::Pollute), release("at = '0s'", 2, "")], "running = 2");
+    let longest = |of_polluter| {
+        let bans = run.history.iter().filter_map(|line| match &line.event {
+            Happening::Banned { whom, seconds } if (whom == CAPTURED) == of_polluter => Some(*seconds),
+            _ => None,
+        });
+        bans.max().unwrap_or(0)
+    };
+    assert!(longest(true) > 0 && longest(false) <= 3, "{} s and {} s", longest(true), longest(false));
+}
+
+#[test]
+fn a_captured_boat_that_is_killed_stays_out_of_the_counts() {
+    let events = [
+        capture(Tactic::Garbage),
+        event("at = '1s'", "kill", "boats = 'same'"),
+        event("at = '2s'", "start", "boats = 'all'"),
+        event("at = '3s'", "wipe", &format!("boats = '{CAPTURED}'")),
+        release("at = '4s'", 2, ""),
+    ];
+    assert_eq!(Run::passing(RADIOS[0], &events, "running = 2").report.running[&2], 11);
+}

@@ -1,0 +1,78 @@
+//! The sender's side of the defence against wrong symbols: while a neighbour is [wary](super::wariness), a signed
+//! voucher goes out among every few symbols. That takes 3% of the air, and nothing in peace.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use driftnet_release::{Blend, BoatId, Fingerprint, FleetId, Secret, Symbol, Voucher, role};
+
+use super::supply::Supply;
+use crate::{
+    Settings, Time,
+    io::Io,
+    time::seconds,
+    wire::{ChunkId, Message},
+};
+
+/// Many times the gap between a wary boat's reminders, which in a beat is a round.
+const LASTS: Duration = seconds(60);
+/// A frame holds the fingerprints of this many symbols on each side of the one being sent. So each symbol is in
+/// four vouchers, and at 20% loss one in 600 is in none that arrives.
+const REACH: u16 = 72;
+const EVERY: u16 = REACH / 2;
+/// More than any transfer has going at once.
+const MAX_RUNS: usize = 16;
+
+pub(super) struct Vouching {
+    key: Secret<role::Boat>,
+    licence: Bytes,
+    fleet: FleetId,
+    until: Time,
+    /// Newest first, each with the symbol at which it was last vouched for.
+    runs: VecDeque<(Run, u16)>,
+}
+
+type Run = (Option<BoatId>, ChunkId, Blend);
+
+impl Vouching {
+    pub fn new(settings: &Settings, fleet: FleetId) -> Self {
+        let (key, licence) = (settings.key.clone(), settings.licence.clone());
+        Self { key, licence, fleet, until: Time::default(), runs: VecDeque::new() }
+    }
+
+    pub fn asked(&mut self, now: Time) {
+        self.until = now + LASTS;
+    }
+
+    /// Call just before sending the symbol. Returns whether a voucher went.
+    pub fn precede(
+        &mut self,
+        io: &mut Io,
+        supply: &Supply,
+        to: Option<BoatId>,
+        chunk: ChunkId,
+        symbol: &Symbol,
+    ) -> bool {
+        let (run, number) = ((to, chunk, symbol.blend), symbol.number);
+        if io.now >= self.until
+            || self.runs.iter().any(|&(r, at)| r == run && number.wrapping_sub(at) < EVERY)
+        {
+            return false;
+        }
+        self.runs.retain(|&(other, _)| other != run);
+        self.runs.truncate(MAX_RUNS - 1);
+        self.runs.push_front((run, number));
+        let near = (number.saturating_sub(REACH)..number + REACH)
+            .filter_map(|n| supply.ready(chunk, symbol.blend, n));
+        let symbols = near.map(|symbol| Fingerprint::of(chunk.stream.0, chunk.number, symbol)).collect();
+        let voucher = [Message::Voucher(
+            Voucher { licence: self.licence.clone(), symbols }.sign(&self.key, self.fleet),
+        )];
+        // A licence that has been damaged could be any length.
+        let fits = crate::wire::fits(&voucher);
+        if fits {
+            io.send(to, &voucher);
+        }
+        fits
+    }
+}

@@ -1,0 +1,52 @@
+//! Which asks to heed. One small frame draws a whole chunk, which keeps the neighbourhood waiting. So a boat that
+//! goes on asking and gets no further is heeded ever more rarely, by everyone who hears it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_release::BoatId;
+
+use crate::{
+    Time,
+    time::{millis, seconds},
+    wire::StreamId,
+};
+
+/// Asks that are heeded without any progress: more than loss or a busy provider usually explains.
+const FREE: u32 = 12;
+/// After those, the wait from one to the next doubles. The longest is many times the longest burst.
+const FIRST_WAIT: Duration = millis(500);
+const LONGEST_WAIT: Duration = seconds(90);
+/// Rot or a lost disk can set an honest boat back, so its best is forgotten after this much silence.
+const FORGET_AFTER: Duration = seconds(30);
+const MAX_ASKERS: usize = 64;
+
+/// Most lately heard first.
+#[derive(Default)]
+pub(super) struct Askers(VecDeque<Asker>);
+
+struct Asker {
+    of: (BoatId, StreamId),
+    /// The least that it has said it lacks: chunks, and symbols of the one in hand.
+    least: (u16, u16),
+    /// Asks heeded since then.
+    heeded: u32,
+    next_at: Time,
+    heard_at: Time,
+}
+
+impl Askers {
+    pub fn heeds(&mut self, now: Time, boat: BoatId, stream: StreamId, lacks: (u16, u16)) -> bool {
+        let of = (boat, stream);
+        let known = self.0.iter().position(|asker| asker.of == of).and_then(|at| self.0.remove(at));
+        let stuck = known.filter(|asker| lacks >= asker.least && now - asker.heard_at < FORGET_AFTER);
+        let mut asker = stuck.unwrap_or(Asker { of, least: lacks, heeded: 0, next_at: now, heard_at: now });
+        let heeds = now >= asker.next_at;
+        if heeds && let Some(excess) = asker.heeded.checked_sub(FREE) {
+            asker.next_at = now + FIRST_WAIT.saturating_mul(2u32.saturating_pow(excess)).min(LONGEST_WAIT);
+        }
+        (asker.heeded, asker.heard_at) = (asker.heeded + u32::from(heeds), now);
+        self.0.truncate(MAX_ASKERS - 1);
+        self.0.push_front(asker);
+        heeds
+    }
+}
