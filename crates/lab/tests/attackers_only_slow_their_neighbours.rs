@@ -5,7 +5,7 @@ use driftnet_lab::{history::Happening, hostile::Tactic};
 use simulated::{RADIOS, Run, event, release};
 
 /// The middle of the second column, in range of eight honest boats.
-const CAPTURED: &str = "boat0005";
+const CAPTURED: &str = "boat5";
 
 fn capture(tactic: Tactic) -> String {
     event("at = '0s'", "hostile", &format!("boats = '{CAPTURED}'\ntactic = {}", serde_json::json!(tactic)))
