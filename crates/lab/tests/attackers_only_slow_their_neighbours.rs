@@ -1,4 +1,5 @@
 mod common;
+#[allow(dead_code, reason = "each test file uses its own share")]
 mod simulated;
 
 use driftnet_lab::{history::Happening, hostile::Tactic};

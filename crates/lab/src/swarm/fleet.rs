@@ -29,7 +29,7 @@ impl Fleet {
             (dice.random_range(2..10), 1..200, pick(dice, &[200, 600, 2500]))
         };
         let kind = pick(dice, &["channel", "links"]);
-        let pirates = if kind == "links" { pick(dice, &[0, 0, 0, 1, 1, 2]) } else { 0 };
+        let pirates = pick(dice, &[0, 0, 0, 1, 1, 2]);
         let loss = pick(dice, &[0.0, 0.1, 0.2, 0.2, 0.3, 0.4]);
         let settings = [
             format!("model = '{model}kB'"),

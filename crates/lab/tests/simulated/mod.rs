@@ -1,7 +1,5 @@
 //! A dozen simulated boats in four columns of three, each column one hop further from shore.
 
-#![allow(dead_code, reason = "each test file uses its own share")]
-
 use driftnet_lab::{
     director::Outcome,
     history::{Happening, Line},

@@ -44,8 +44,7 @@ use crate::{
 const SOUNDING_LASTS: Duration = millis(600);
 /// Soundings get at most half of the time, after a few in a row. During a beat, pulls get at most this share.
 const SOUNDINGS: Duration = seconds(60);
-const PULL_SHARE: f64 = 0.2;
-const PULLS: Duration = seconds(30);
+const PULL_SHARE: f64 = 0.1;
 
 /// Starts, joins and leaves beats. A boat keeps one at a time.
 pub(super) struct Keeper {
@@ -69,7 +68,7 @@ impl Default for Keeper {
             quiet_until: Time::default(),
             hearsay: Hearsay::default(),
             soundings: Allowance::new(SOUNDINGS),
-            pulls: Allowance::new(PULLS),
+            pulls: Allowance::default(),
         }
     }
 }

@@ -158,7 +158,9 @@ impl Rounds {
         if turn::watch(io, &self.pulse, sender, number, code_length) {
             // Two neighbours both won. Any rule will do that they agree on, and that varies.
             let lot = |boat: BoatId| boat.0 ^ self.pulse.schedule.span.start as u16;
-            self.turn.take_if(|_| lot(sender) > lot(io.id));
+            if self.turn.take_if(|_| lot(sender) > lot(io.id)).is_some() {
+                self.promised = Some(sender);
+            }
         }
     }
 
@@ -225,7 +227,16 @@ impl Rounds {
     /// Judges the round that is ending, and notes whom to expect of the next one's `winners`.
     fn hold_to_promise(&mut self, around: &mut Neighbourhood, gauge: &Gauge, winners: &[(BoatId, Claim)]) {
         if let Some(boat) = self.promised.and_then(|boat| around.get_mut(boat)) {
-            boat.judge(gauge.of(boat.id).is_some_and(Burst::is_steady));
+            let showed = gauge.of(boat.id).is_some_and(Burst::is_steady);
+            // If another boat filled the round, this one may have given way to it.
+            if showed
+                || !gauge
+                    .bursts()
+                    .iter()
+                    .any(|burst| burst.is_steady() && burst.span() > self.pulse.schedule.slots / 2)
+            {
+                boat.judge(showed);
+            }
         }
         let mut near = winners.iter().map(|&(boat, _)| boat).filter(|&boat| around.get(boat).is_some());
         self.promised = near.next().filter(|_| near.next().is_none());
@@ -250,8 +261,9 @@ impl Rounds {
         let may_claim = step > 0
             && (around.was_heard() || io.rng.usize(..around.boats().len().max(1) * STEPS) < BLIND_CLAIMS);
         self.deliberate(io, cargo, around, gauge, may_claim);
+        let proclaims = self.pulse.conductor.is_some() && self.pulse.is_news();
         let reasons = Reasons {
-            election: self.election.urge(around, &self.outlook.needs.chunks),
+            election: self.election.urge(around, &self.outlook.needs.chunks).max(f64::from(proclaims)),
             needs_changed: self.needs_changed,
             beat_is_news: self.pulse.is_news(),
         };
