@@ -7,6 +7,7 @@ mod bad_input_loses_nothing;
 mod detector_takes_part;
 mod doctor_finds_what_is_wrong;
 mod keys_change_at_sea;
+mod later_formats_are_ignored;
 mod publishing_tells_the_cost_first;
 mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;

@@ -1,0 +1,46 @@
+use std::{fs, path::Path, sync::Arc};
+
+use driftnet_release::*;
+use driftnet_store::*;
+
+use crate::{delta, expect_vectors};
+
+/// Each file under `folder` by sectors, less the zeros that end a sector, and each link's target.
+fn list(root: &Path, folder: &Path, found: &mut Vec<(String, Vec<u8>)>) {
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        let name = path.strip_prefix(root).unwrap().display();
+        if let Ok(target) = path.read_link() {
+            found.push((format!("{name} -> {}", target.display()), Vec::new()));
+        } else if path.is_dir() {
+            list(root, &path, found);
+        } else {
+            for (number, sector) in fs::read(&path).unwrap().chunks(512).enumerate() {
+                let last = sector.iter().rposition(|byte| *byte != 0);
+                found.extend(last.map(|last| (format!("{name} sector {number}"), sector[..=last].to_vec())));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_data_folder_after_one_release() {
+    let (fleet, folder) = (delta::fleet(), tempfile::tempdir().unwrap());
+    let (second, disk) = (delta::second(&fleet), Arc::new(RealDisk::new(folder.path())));
+    let release = || second.release.clone();
+    Store::provision(&*disk, &fleet.trust, &fleet.factory.model).unwrap();
+    let (store, _) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
+    store.run(Job::SaveRecords(second.records.clone()));
+    store.run(Job::SaveDelta(release(), second.chunks.clone()));
+    store.run(Job::Build { release: release(), base: Some(fleet.factory.release.clone()) });
+    store.run(Job::Swap(release()));
+    store.run(Job::Mark(release(), Mark::Loaded));
+    assert_eq!(fs::read(folder.path().join("current/m")).unwrap(), second.model.blocks[0]);
+
+    let mut found = Vec::new();
+    list(folder.path(), folder.path(), &mut found);
+    found.sort();
+    expect_vectors("disk.txt", found);
+
+    let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
+    assert_eq!(store.recover(&contents).unwrap(), release());
+}

@@ -1,0 +1,89 @@
+//! The root, release and rollout keys have seeds of all 1s, 2s and 3s. Signing a record also reads it back.
+
+use driftnet_release::*;
+
+use crate::{delta, expect_vectors};
+
+fn member(number: u8, name: &str) -> Member {
+    Member {
+        id: BoatId(number.into()),
+        name: name.into(),
+        key: Secret::from_seed([10 + number; 32]).public(),
+    }
+}
+
+fn roster() -> Roster {
+    Roster { boats: vec![member(1, "auk"), member(2, "brant")] }
+}
+
+fn report() -> Report {
+    let (score, baseline) = (Some(Score::new(0.5)), Some(Score::new(0.9)));
+    Report {
+        boat: BoatId(1),
+        boot: 300,
+        serial: 7,
+        state: State {
+            running: Some(Version(2)),
+            newest: Version(4),
+            held_percent: 40,
+            waiting: Some(Waiting::Downloading),
+            refused: Some(Version(3)),
+        },
+        health: Health { score, trial: Some(Version(2)), baseline, watched_s: 200, fell_at_s: Some(20) },
+        hops: 5,
+        neighbours: vec![BoatId(2), BoatId(900)],
+    }
+}
+
+#[test]
+fn every_kind_of_signed_statement() {
+    let fleet = delta::fleet();
+    let second = delta::second(&fleet);
+    let stage = Stage {
+        release: second.release.id(),
+        version: Version(2),
+        epoch: Epoch::FIRST,
+        percent: 3.0,
+        boats: Some([1, 9].into_iter().collect()),
+        watch: Watch { soak_s: 300, drop: Score::new(0.03) },
+    };
+    let stage = stage.sign(&fleet.rollout_key, &fleet.trust).unwrap();
+    let auk = Secret::from_seed([11; 32]);
+    let licence = Licence { station: BoatId(1), key: auk.public() }.sign(&fleet.root, &fleet.trust);
+    let symbol = Symbol { number: 5, blend: Blend::NONE, bytes: "symbol".into() };
+    let voucher = Voucher { licence: licence.clone(), symbols: vec![Fingerprint::of(1, 2, &symbol)] };
+    let vectors = [
+        ("charter", fleet.trust.bytes().clone()),
+        ("roster", roster().sign(&fleet.root, &fleet.trust)),
+        ("manifest", second.records[0].bytes.clone()),
+        ("stage", stage.bytes.clone()),
+        ("rollback", fleet.rollback(&second.release).bytes.clone()),
+        ("report", report().sign(&auk, &fleet.trust)),
+        ("licence", licence),
+        ("voucher", voucher.sign(&auk, fleet.trust.fleet())),
+    ];
+
+    expect_vectors("statements.txt", vectors);
+}
+
+#[test]
+fn every_kind_of_amendment() {
+    let (mut fleet, mut vectors) = (delta::fleet(), Vec::new());
+    let release = delta::second(&fleet).release;
+    let rotation = Rotation {
+        keys: Keys { rollout: Secret::from_seed([4; 32]).public(), ..fleet.trust.keys() },
+        releases: [(Version(2), release.id())].into(),
+        stages: [fleet.stage(&release, 100.0).id].into(),
+    };
+    let shore = Secret::from_seed([10; 32]).public();
+    for (name, change) in [
+        ("enrol", Change::Enrol { boats: vec![member(3, "coot")], frame_key: None }),
+        ("revoke", Change::revoke([BoatId(2)].into(), &roster(), shore, [[5; 32], [6; 32]])),
+        ("rotate", Change::Rotate(rotation)),
+    ] {
+        let record = change.sign(&fleet.root, &fleet.trust).unwrap();
+        assert!(fleet.trust.amend(&record));
+        vectors.push((name, record.bytes.clone()));
+    }
+    expect_vectors("amendments.txt", vectors);
+}

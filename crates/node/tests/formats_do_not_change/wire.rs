@@ -1,0 +1,96 @@
+//! Frames are from boat 7, under a frame key of all 9s.
+
+use driftnet_node::wire::{Needs, *};
+use driftnet_release::*;
+
+use crate::{expect_vectors, fleet::noise};
+
+const TO: BoatId = BoatId(300);
+const TAG: RecordTag = RecordTag(0x0102_0304_0506_0708);
+const STREAM: StreamId = StreamId(0x0a0b_0c00);
+const CHUNK: ChunkId = ChunkId { stream: STREAM, number: 130 };
+
+fn set() -> BitSet {
+    [0, 3, 17].into_iter().collect()
+}
+
+fn ballot() -> Ballot {
+    let claim = Claim { score: 500, chunk: 6, blend: [5, 8].into_iter().collect(), revision: 1 };
+    let tempo = Tempo { from: 1_000_000, frame_time: 6000, delay: 40_000, delivery: 204, frames: 600 };
+    Ballot {
+        tag: 1,
+        clock: 70_000,
+        warmth: 2,
+        delivery: 200,
+        needs: Needs { chunks: set(), partial: vec![(3, 150)] },
+        own: claim,
+        echoes: vec![(TO, claim)],
+        rumours: vec![],
+        lesson: Some(Lesson { limit: 30, age: 4 }),
+        beat: Some(Beat { stream: STREAM, conductor: TO, latency: 20_000, tempo, next: None }),
+    }
+}
+
+fn messages() -> Vec<(&'static str, Message)> {
+    let receipt = Receipt { chunk: CHUNK, next: 20, missing: 5 };
+    let letters = vec![Letter { haste: Haste::Soon, report: "report".into() }];
+    vec![
+        ("hello", Message::Hello(Digest(TAG.0))),
+        ("inventory", Message::Inventory(vec![TAG, RecordTag(1)])),
+        ("want record", Message::WantRecord { from: TO, record: TAG, have: set() }),
+        ("piece", Message::Piece(Piece { record: TAG, number: 1, count: 2, bytes: "piece".into() })),
+        ("advert", Message::Advert(Advert { stream: STREAM, have: set(), wants: true })),
+        ("ask", Message::Ask { from: TO, chunk: CHUNK, missing: 40, more: 2 }),
+        ("needs", Message::Needs { stream: STREAM, chunks: set() }),
+        ("offer", Message::Offer(Offer { serial: 9, stream: STREAM, chunks: vec![130, 2] })),
+        ("answer", Message::Answer { offer: 9, receipt: Some(receipt) }),
+        ("receipt", Message::Receipt(receipt)),
+        ("neighbours", Message::Neighbours(vec![1, 200])),
+        ("ping", Message::Ping { to: TO, sent: 1000 }),
+        ("pong", Message::Pong { to: TO, sent: 1000, heard: 2000 }),
+        ("time batch", Message::TimeBatch { last: 30, one_in: 4 }),
+        ("timing", Message::Timing { to: TO, frame_time: 6000, delivery: 204 }),
+        ("ballot", Message::Ballot(Box::new(ballot()))),
+        ("backlog", Message::Backlog { sender: TO, slot: 400, slots: 3 }),
+        ("bearing", Message::Bearing(Bearing { hops: 4, shore_boot: 0x1234 })),
+        ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, letters })),
+        ("taken", Message::Taken { from: TO, number: 8, count: 1 }),
+        ("chain", Message::Chain { first: 2, tags: vec![TAG] }),
+        ("wary", Message::Wary),
+        ("voucher", Message::Voucher("voucher".into())),
+    ]
+}
+
+#[test]
+fn every_kind_of_message() {
+    let encode = |(name, message): (_, Message)| {
+        let bytes = postcard::to_stdvec(&message).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes), Ok(message));
+        (name, bytes)
+    };
+    expect_vectors("messages.txt", messages().into_iter().map(encode));
+}
+
+#[test]
+fn frames_of_messages_and_of_repair_symbols() {
+    let keyring = Keyring::new(&FrameKey([9; 32]));
+    let mut sealer = Sealer::new(keyring.clone(), BoatId(7), 1000);
+    let gossip: Vec<_> = messages().into_iter().take(2).map(|(_, message)| message).collect();
+    let chunks = [1, 2, 3].map(|seed| {
+        let bytes = noise(seed, 3000);
+        Chunk::verify(bytes.clone().into(), Hash::of(&bytes), &Direct).unwrap()
+    });
+    let encode = |blend, others| chunks[0].encode(Code::new(3000, 2), 5..6, blend, others, &Direct).remove(0);
+    let (plain, blended) = (encode(Blend::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
+    let body = |symbol: &Symbol| Body::Symbol(CHUNK, symbol.clone());
+    let frames = [
+        ("hello and inventory", sealer.seal_messages(&gossip), Body::Messages(gossip)),
+        ("symbol 5", sealer.seal_symbol(CHUNK, &plain), body(&plain)),
+        ("symbol 5 with two chunks blended in", sealer.seal_symbol(CHUNK, &blended), body(&blended)),
+    ];
+    let opened = frames.map(|(name, datagram, body)| {
+        assert_eq!(Frame::open(&keyring, &datagram).unwrap().body, body);
+        (name, datagram)
+    });
+    expect_vectors("frames.txt", opened);
+}
