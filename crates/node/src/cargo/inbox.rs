@@ -7,8 +7,8 @@ use driftnet_release::{BitSet, Blend, BoatId, Code, SYMBOL_SIZE, Symbol};
 
 use crate::wire::ChunkId;
 
-/// A third of the daemon's 32 MB.
-const MAX_SYMBOLS: usize = 10_000_000 / SYMBOL_SIZE;
+/// Six chunks of a 45 MB delta, which is as many as a ballot can list, and a quarter of the daemon's 32 MB.
+const MAX_SYMBOLS: usize = 7_000_000 / SYMBOL_SIZE;
 
 /// Taking each blend out of a chunk's symbols costs an encoding.
 const MAX_BLENDS: usize = 8;

@@ -8,8 +8,8 @@ use driftnet_store::Job;
 use super::Stream;
 use crate::{io::Io, wire::ChunkId};
 
-/// A few of the largest batches.
-const MAX_SYMBOLS: usize = 5_000_000 / SYMBOL_SIZE;
+/// Two batches of a 45 MB delta: the one being sent, and the next.
+const MAX_SYMBOLS: usize = 3_500_000 / SYMBOL_SIZE;
 const MAX_BATCHES: usize = 8;
 /// Keeps the disk's queue short whatever the neighbours ask.
 const MAX_PREPARING: usize = 4;
