@@ -27,6 +27,8 @@ const SILENCE: Duration = millis(200);
 const DEFER: Duration = millis(120);
 /// A boat that has gained nothing for this long stops giving way, or a liar could keep it waiting for ever.
 const PATIENCE: Duration = seconds(30);
+/// With no more neighbours than this, one that agrees with us cannot speak for us: it hears different boats.
+const FEW: u32 = 6;
 const TRIES: u8 = 2;
 /// Symbols sent for each one that is missing.
 const MARGIN: f64 = 1.3;
@@ -39,6 +41,8 @@ pub(super) struct Pull {
     /// How much was held and wanted when the cargo last changed.
     summary: (usize, usize),
     changed_at: Time,
+    /// A stream that went unadvertised while it rested. The wait between adverts has grown meanwhile.
+    withheld: Option<StreamId>,
     asking: Option<Asking>,
     burst: Option<Burst>,
     /// The last traffic for our next chunk or an earlier one, and for an earlier one.
@@ -67,6 +71,7 @@ impl Default for Pull {
             demand: Demand::default(),
             summary: (0, 0),
             changed_at: Time::default(),
+            withheld: None,
             asking: None,
             burst: None,
             busy_at: Time::default(),
@@ -143,11 +148,16 @@ impl Pull {
     }
 
     pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, resting: impl Fn(StreamId) -> bool) {
+        if self.withheld.take_if(|stream| !resting(*stream)).is_some() {
+            self.stir(io);
+        }
         if self.trickle.poll(io) && self.burst.is_none() {
-            for advert in
-                self.demand.adverts(io.now, cargo).into_iter().filter(|advert| !resting(advert.stream))
-            {
-                io.send(None, &[Message::Advert(advert)]);
+            for advert in self.demand.adverts(io.now, cargo) {
+                if resting(advert.stream) {
+                    self.withheld = Some(advert.stream);
+                } else {
+                    io.send(None, &[Message::Advert(advert)]);
+                }
             }
         }
         self.ask(io, cargo);
@@ -164,7 +174,7 @@ impl Pull {
         let next = on_offer.into_iter().find(|&chunk| cargo.missing(chunk) > 0);
         if next.is_some() || advert.wants && stream.have.without(&advert.have).next().is_some() {
             self.trickle.disagree(io);
-        } else if advert.have == stream.have && advert.wants != stream.want.is_empty() {
+        } else if advert.have == stream.have && advert.wants != stream.want.is_empty() && io.degree > FEW {
             self.trickle.agree();
         }
         let free = self.asking.is_none() && self.burst.is_none() && io.now - self.earlier_at > DEFER;
