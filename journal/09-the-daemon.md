@@ -44,3 +44,16 @@ relay on `links`, and 1.3% for a receiver on `channel`. A boat with many neighbo
 
 **What real processes found.** On `links`, a holder that first heard a neighbour's want before it had finished waking
 never advertised at all. Every test that published straight after starting shore hung on it.
+
+## Memory again, with the beat
+
+Blends and many partial chunks took a `channel` daemon over its budget: 34 MB for the median boat of `bay` and 38 for the
+worst, with a 45 MB delta. On `cove`, with the radio sped up and one run each:
+
+| | Median | Worst | CPU, worst |
+|---|---|---|---|
+| Smaller buffers for symbols (7 and 3.5 MB, from 10 and 5) | 33 MB | 35 MB | 7.8 s |
+| And the fixed `mmap` threshold | 26 MB | 32 MB | 10.0 s |
+| **And one arena** | **27 MB** | **30 MB** | 8.8 s |
+
+So we took the threshold after all, for the workspace's only `unsafe` block. The CPU is about 1% of a core over the main job.

@@ -72,6 +72,10 @@ less than a decode takes, and `straits` needed 243 to 268 s; a floor of a dozen 
   stays underneath" could only help.
 - **A deaf boat outweighed everyone**, since weight grows with lag: 80% loss on one boat slowed the rest by 11%. Its lag is
   now capped. Giving it no weight at all would stall a line behind a poor relay.
+- **A release that waited behind another's beat** stalled for up to 80 s on a line of three, in about one run of five. Its
+  adverts had been withheld while their interval grew to 8 s, and then the boat behind, which lacked the same, kept
+  suppressing them. Adverts now start afresh when a beat ends, and are not suppressed among few neighbours: 12 s at worst
+  on the same 60 seeds.
 - **Small deltas were left to pull**, as too short for a beat. They are not: 300 kB on `cove` took 15 to 20 s pulled and
   12 s in rounds.
 

@@ -12,6 +12,7 @@ mod desk;
 mod detector;
 mod inbox;
 mod log;
+mod memory;
 mod operator;
 mod station;
 mod udp;
@@ -53,6 +54,7 @@ pub enum Role {
 }
 
 pub fn run(config: &Config, role: Role) -> Result<()> {
+    memory::give_back_large_buffers();
     log::start(&config.log);
     die_with_any_thread();
     let (post, inbox) = inbox::open()?;

@@ -14,9 +14,10 @@ use crate::{
 
 /// For this many steps of the election, a change of tempo or a newcomer makes the beat worth describing.
 const NEWS_FOR: u8 = 4;
-/// A change of tempo is announced one round ahead, and up to this many once the beat has had time to spread.
-const LONGEST_NOTICE: u64 = 4;
-const ROUNDS_FOR_MORE_NOTICE: u64 = 6;
+/// A change of tempo is announced one round ahead, and more as the beat spreads: by a hop a round, while
+/// news goes some four.
+const LONGEST_NOTICE: u64 = 10;
+const ROUNDS_FOR_MORE_NOTICE: u64 = 4;
 /// A ballot this much later than usual, in microseconds, is taken for a replay.
 const STALE: u64 = 100_000;
 
