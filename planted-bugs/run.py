@@ -1,0 +1,73 @@
+#!/usr/bin/env python3
+"""Shows that the tests have teeth: plants one bug at a time in a copy of the source, and demands that its test fails.
+
+    planted-bugs/run.py [--swarm SEEDS] [NAME...]
+
+With --swarm it also says in how many of those seeds the swarm finds the bug, which it need not.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+
+
+def cargo(copy, *arguments):
+    environment = {**os.environ, "CARGO_TARGET_DIR": str(copy / "target"), "CARGO_PROFILE_DEV_DEBUG": "0"}
+    return subprocess.run(["cargo", *arguments], cwd=copy, env=environment, capture_output=True, text=True)
+
+
+def test_passes(copy, bug):
+    """A bug that does not compile, or a test that does not exist, is an error and never a catch."""
+    target, name = bug["test"].split("::")
+    run = cargo(copy, "test", "--workspace", "--test", target, "--", "--exact", name)
+    if not re.search(r"(1 passed; 0|0 passed; 1) failed", run.stdout):
+        sys.exit(f"{bug['test']} did not run:\n{run.stderr}")
+    return run.returncode == 0
+
+
+def swarm_failures(copy, seeds):
+    run = cargo(copy, "run", "--bin", "driftnet-lab", "swarm", "--seeds", str(seeds))
+    return re.search(r"\d+ passed, (\d+) failed", run.stdout)[1]
+
+
+def is_caught(copy, name, bug, seeds):
+    file = copy / "crates" / bug["file"]
+    sound = file.read_text()
+    if sound.count(bug["sound"]) != 1:
+        sys.exit(f"{name} no longer fits {bug['file']}; bring bugs.toml up to date")
+    file.write_text(sound.replace(bug["sound"], bug["planted"]))
+    caught = not test_passes(copy, bug)
+    swarm = f"; swarm: {swarm_failures(copy, seeds)} of {seeds} seeds" if seeds else ""
+    print(f"{name}: {'caught' if caught else 'MISSED'} by {bug['test']}{swarm}", flush=True)
+    file.write_text(sound)
+    return caught
+
+
+def main():
+    bugs = tomllib.loads((HERE / "bugs.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--swarm", type=int, default=0, metavar="SEEDS")
+    parser.add_argument("names", nargs="*", metavar="NAME")
+    options = parser.parse_args()
+    chosen = {name: bugs[name] for name in options.names or bugs}
+    with tempfile.TemporaryDirectory() as scratch:
+        copy = Path(scratch) / "driftnet"
+        shutil.copytree(HERE.parent, copy, ignore=shutil.ignore_patterns("target", ".git"))
+        for bug in chosen.values():
+            if not test_passes(copy, bug):
+                sys.exit(f"{bug['test']} fails with no bug planted")
+        caught = sum(is_caught(copy, name, bug, options.swarm) for name, bug in chosen.items())
+    print(f"{caught} passed, {len(chosen) - caught} failed")
+    return caught != len(chosen)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
