@@ -29,8 +29,8 @@ fn a_chunk_is_written_once_and_counts_only_after_its_second_sync() {
     run_all(&store, [1, 2].map(|number| receive(&SECOND, Part::Delta, number)));
     let (_, usage) = disk.timed(ms(1000), || store.run(receive(&SECOND, Part::Delta, 0)));
     assert_eq!(usage, Usage { took: ms(21), read: 0, written: 64_000, syncs: 2 });
-    assert!(!disk.holds_delta(ms(1020), &SECOND.release));
-    assert!(disk.holds_delta(ms(1021), &SECOND.release));
+    assert!(!disk.gaps(ms(1020), &SECOND.release).is_empty());
+    assert!(disk.gaps(ms(1021), &SECOND.release).is_empty());
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Holds what a simulated boat says against what is synced on its disk, and what it sends against the truth.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use driftnet_node::{Event, Frame, Ledger};
 use driftnet_release::Version;
@@ -11,12 +11,14 @@ use crate::{history::Happening, witness};
 pub(super) struct Audit {
     disk: Arc<MemoryDisk>,
     activated: BTreeSet<Version>,
+    /// The files that the lab has ever rotted.
+    pub rotted: BTreeSet<PathBuf>,
     sent_bad: bool,
 }
 
 impl Audit {
     pub fn new(disk: Arc<MemoryDisk>) -> Self {
-        Self { disk, activated: BTreeSet::new(), sent_bad: false }
+        Self { disk, activated: BTreeSet::new(), rotted: BTreeSet::new(), sent_bad: false }
     }
 
     /// A finding for its first wrong symbol only, since one fault can spoil millions.
@@ -33,12 +35,14 @@ impl Audit {
         world: &World,
     ) -> [Option<Happening>; 2] {
         let finding = match *event {
-            Event::Delivered { version } => match ledger.release(version) {
-                Some(release) if self.disk.holds_delta(now, release) => None,
-                // The boat cannot know yet. That is no lie, and no delivery either.
-                Some(release) if self.disk.has_rotten_delta(release) => return [None, None],
-                _ => Some(Happening::FalseDelivery { version: version.0 }),
-            },
+            Event::Delivered { version } => {
+                match ledger.release(version).map(|release| self.disk.gaps(now, release)) {
+                    Some(gaps) if gaps.is_empty() => None,
+                    // The boat does not know yet. That is no lie, and no delivery either.
+                    Some(gaps) if gaps.iter().all(|file| self.rotted.contains(file)) => return [None, None],
+                    _ => Some(Happening::FalseDelivery { version: version.0 }),
+                }
+            }
             Event::Activated { version } => {
                 self.activated.insert(version);
                 self.fallbacks(now, ledger)

@@ -148,6 +148,7 @@ impl Boat {
         for (file, offset) in self.rot_due.drain(..) {
             // If it had to wait, the file may be gone.
             let _ = self.disk.flip(&file, offset);
+            self.audit.rotted.insert(file);
         }
     }
 

@@ -1,6 +1,10 @@
 //! What the lab asks of a disk, without taking the boat's word for it. None of it changes the disk.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use driftnet_release::{Hash, Index, Math, Part, Release};
 use driftnet_store::{Disk, Mark, ModelFiles, RECORDS, Store, chunk_file, version_folder};
@@ -15,20 +19,15 @@ impl MemoryDisk {
         Some(Index::of(&files, &*self.math).ok()?.model().index)
     }
 
-    /// Whether every chunk of the delta is synced by `now`, with the right bytes.
-    pub fn holds_delta(&self, now: Duration, release: &Release) -> bool {
+    /// The files of the delta's chunks that are not synced by `now` with the right bytes.
+    pub fn gaps(&self, now: Duration, release: &Release) -> Vec<PathBuf> {
         let (synced, layout) = (self.synced(now), release.layout(Part::Delta));
-        (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)).all(|(number, hash)| {
-            let len = layout.code(number).chunk_len() as u64;
-            let bytes = synced.read(&chunk_file(release, Part::Delta, number), 0..len);
-            bytes.is_ok_and(|bytes| self.math.hash(&bytes) == *hash)
-        })
-    }
-
-    /// Whether the lab has rotted a chunk of the delta, and the boat has not yet replaced it.
-    pub fn has_rotten_delta(&self, release: &Release) -> bool {
-        let mut chunks = 0..release.layout(Part::Delta).chunks();
-        chunks.any(|number| self.is_rotten(&chunk_file(release, Part::Delta, number)))
+        let gap = |(number, hash): (u16, &Hash)| {
+            let file = chunk_file(release, Part::Delta, number);
+            let bytes = synced.read(&file, 0..layout.code(number).chunk_len() as u64);
+            (!bytes.is_ok_and(|bytes| self.math.hash(&bytes) == *hash)).then_some(file)
+        };
+        (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)).filter_map(gap).collect()
     }
 
     /// Whether a power cut at `now` would leave the model as the lab rotted it, or it is so at present.
