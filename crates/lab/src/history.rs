@@ -121,6 +121,8 @@ pub enum Happening {
         version: Version,
     },
 
+    /// It has made the factory version whole again.
+    FactoryMended,
     /// Shore would not take the release that it was handed.
     Refused {
         version: Version,

@@ -11,7 +11,7 @@ use driftnet_release::{Code, Math, Part, Release, Symbol, xor_into};
 
 use crate::{
     history::Happening,
-    scenario::{Chart, Version},
+    scenario::{Chart, FACTORY, Version},
 };
 
 /// The history's line for a node's event, if it has one.
@@ -26,6 +26,7 @@ pub fn happening(event: &Event, chart: &Chart) -> Option<Happening> {
             Happening::Banned { whom: chart.name(boat.0.into()).to_owned(), seconds }
         }
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
+        Event::Built { version } if version.0 == FACTORY => Happening::FactoryMended,
         Event::Damaged { version } => Happening::Damaged { version: version.0 },
         Event::Cohort { version, percent, ref boats } => {
             let includes = boats.iter().map(|boat| chart.name(boat.0.into()).to_owned()).collect();

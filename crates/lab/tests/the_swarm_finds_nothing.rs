@@ -13,7 +13,7 @@ fn in_its_first_seeds() {
 /// journal/bugs.md tells of each.
 #[test]
 fn in_the_later_seeds_that_once_failed() {
-    for seed in [941] {
+    for seed in [941, 1581, 1687, 1722, 1923, 2067] {
         swarm::search(seed..seed + 1, NonZero::<usize>::MIN)
             .unwrap()
             .iter()

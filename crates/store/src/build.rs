@@ -57,10 +57,10 @@ impl Store {
             (Err(_), None) => return Err(JobError::Lacks(Lacks::Index)),
         };
         let mut sources = Sources::new(self, release, &index, delta);
-        let mut lacking = sources.lacking();
+        let mut lacking = sources.lacking(&BitSet::full(release.layout(Part::Model).chunks()));
         if !lacking.is_empty() && *release == self.factory {
             sources.restore_from_parity();
-            lacking = sources.lacking();
+            lacking = sources.lacking(&lacking);
         }
         if !lacking.is_empty() {
             return Err(JobError::Lacks(Lacks::Blocks(lacking)));
@@ -130,6 +130,8 @@ struct Sources<'a> {
     delta: Option<(Patch<'a>, ModelFiles)>,
     /// Read only if some block is nowhere else.
     others: Option<Vec<(Index, ModelFiles)>>,
+    /// The blocks that have been looked for in the folder, and were not sound.
+    rotten: BitSet,
     restored: BTreeMap<u16, Bytes>,
 }
 
@@ -141,13 +143,22 @@ impl<'a> Sources<'a> {
         delta: Option<(Patch<'a>, ModelFiles)>,
     ) -> Self {
         let folder = store.files(release, index);
-        Self { store, release, index, folder, delta, others: None, restored: BTreeMap::new() }
+        Self {
+            store,
+            release,
+            index,
+            folder,
+            delta,
+            others: None,
+            rotten: BitSet::default(),
+            restored: BTreeMap::new(),
+        }
     }
 
-    fn lacking(&mut self) -> BitSet {
+    fn lacking(&mut self, among: &BitSet) -> BitSet {
         let blocks = self.index.numbered();
         blocks
-            .filter(|(number, hash)| self.block(*number, *hash).is_none())
+            .filter(|(number, hash)| among.contains(*number) && self.block(*number, *hash).is_none())
             .map(|(number, _)| number)
             .collect()
     }
@@ -156,6 +167,7 @@ impl<'a> Sources<'a> {
         let store = self.store;
         let found = (store.check(self.folder.block(number), hash).ok())
             .or_else(|| {
+                self.rotten.insert(number);
                 let (patch, base) = self.delta.as_mut()?;
                 patch.block(number, |range| base.read(range).ok())
             })
@@ -181,12 +193,7 @@ impl<'a> Sources<'a> {
     }
 
     fn restore_from_parity(&mut self) {
-        let rotten = self
-            .index
-            .numbered()
-            .filter(|(number, hash)| self.store.check(self.folder.block(*number), *hash).is_err());
-        let rotten = rotten.map(|(number, _)| number).collect();
-        self.restored =
-            parity::restore(&*self.store.disk, &*self.store.math, &self.folder, &rotten).unwrap_or_default();
+        self.restored = parity::restore(&*self.store.disk, &*self.store.math, &self.folder, &self.rotten)
+            .unwrap_or_default();
     }
 }

@@ -13,12 +13,14 @@ pub(super) struct Audit {
     activated: BTreeSet<Version>,
     /// The files that the lab has ever rotted.
     pub rotted: BTreeSet<PathBuf>,
+    /// Whether its records have rotted since it last started.
+    may_forget: bool,
     sent_bad: bool,
 }
 
 impl Audit {
     pub fn new(disk: Arc<MemoryDisk>) -> Self {
-        Self { disk, activated: BTreeSet::new(), rotted: BTreeSet::new(), sent_bad: false }
+        Self { disk, activated: BTreeSet::new(), rotted: BTreeSet::new(), may_forget: false, sent_bad: false }
     }
 
     /// A finding for its first wrong symbol only, since one fault can spoil millions.
@@ -55,6 +57,14 @@ impl Audit {
     /// The lab may have taken away the boat's note of what has loaded.
     pub fn forget(&mut self) {
         self.activated.clear();
+        self.may_forget = true;
+    }
+
+    /// A manifest that has rotted takes its version along at the next start, even if that has loaded since.
+    pub fn start(&mut self) {
+        if std::mem::take(&mut self.may_forget) {
+            self.activated.clear();
+        }
     }
 
     /// `no_fallback`, unless the two newest versions that it activated and the factory version are each

@@ -229,6 +229,7 @@ impl Boat {
     }
 
     fn start(&mut self, world: &World) {
+        self.audit.start();
         match Daemon::start(self.settings(world), &self.disk, self.time(), world) {
             Ok(daemon) => self.daemon = Some(Box::new(daemon)),
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),

@@ -17,8 +17,10 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 
 use crate::{
-    report::Report,
-    scenario::{Chart, Scenario},
+    checker::Violation,
+    director::Outcome,
+    history::{Happening, Line},
+    scenario::{Chart, FACTORY, Rot, Scenario},
     seed::dice,
     sim,
 };
@@ -78,7 +80,7 @@ impl Draw {
     fn try_out(self) -> Result<Option<Failure>> {
         let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
         let scenario = scenario.with_context(|| format!("seed {} is no scenario", self.seed))?;
-        let complaints = complaints(&sim::play(&scenario, false)?.report);
+        let complaints = complaints(&sim::play(&scenario, false)?);
         complaints.iter().take(1).for_each(|complaint| eprintln!("seed {}: {complaint}", self.seed));
         Ok((!complaints.is_empty()).then_some(Failure { draw: self, complaints }))
     }
@@ -91,9 +93,28 @@ impl Draw {
 }
 
 /// A random operator asks for much that shore rightly refuses, so that is no failure.
-fn complaints(report: &Report) -> Vec<String> {
+fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
+    let violations =
+        report.violations.iter().filter(|violation| !had_nothing_to_revert_to(violation, history));
     let unmet = report.unmet.iter().filter(|unmet| !unmet.contains("was refused")).cloned();
-    report.violations.iter().map(ToString::to_string).chain(unmet).collect()
+    violations.map(ToString::to_string).chain(unmet).collect()
+}
+
+/// A rotten model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
+/// but no boat can be quick if its last resort, the factory version, must be mended first.
+fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
+    let before = history.iter().filter(|line| line.boat == violation.boat && line.t <= violation.t);
+    let (mut rotten, mut in_snapshot) = (false, false);
+    for line in before {
+        match &line.event {
+            Happening::Rot { what: Rot::Running, versions } => rotten |= versions.contains(&FACTORY),
+            Happening::FactoryMended | Happening::Wipe => rotten = false,
+            Happening::Snapshot => in_snapshot = rotten,
+            Happening::Restore => rotten = in_snapshot,
+            _ => {}
+        }
+    }
+    rotten && violation.promise == 2 && violation.what.starts_with("stayed on")
 }
 
 pub struct Failure {

@@ -34,6 +34,10 @@ const BLIND_CLAIMS: usize = 2;
 /// second is long, since a beat that is busy with needier boats is doing right.
 const DESERTED_AFTER: u8 = 12;
 const HUNGRY_AFTER: u8 = 40;
+/// After this many turns in a row in which no symbol was ready, the disk is too slow for the beat. The boat then
+/// takes only one turn in so many, since a boat that has a turn answers no pull.
+const EMPTY_TURNS: u8 = 3;
+const TURNS_LET_PASS: u8 = 8;
 /// A round that we reach this late, in microseconds, was slept through.
 const OVERSLEPT: u64 = 200_000;
 
@@ -47,6 +51,7 @@ pub(super) struct Rounds {
     election: Election,
     reserve: Reserve,
     turn: Option<Turn>,
+    empty_turns: u8,
     /// The sender that this round's turn might be slowed by, until it is.
     rival: Option<Rival>,
     /// The one neighbour that is to send in this round, if we are to listen.
@@ -85,6 +90,7 @@ impl Rounds {
             election: Election::new(io.id),
             reserve: Reserve::default(),
             turn: None,
+            empty_turns: 0,
             rival: None,
             promised: None,
             since: Since {
@@ -176,7 +182,11 @@ impl Rounds {
         if self.voice.ballot_due(now) {
             self.send_ballot(io, around);
         }
+        let air_free_at = io.air_free_at();
         self.turn.take_if(|turn| !turn.poll(io, cargo, &self.pulse.schedule, now));
+        if io.air_free_at() != air_free_at || io.is_hushed() {
+            self.empty_turns = 0;
+        }
         self.set_deadline(io);
     }
 
@@ -206,7 +216,9 @@ impl Rounds {
     ) -> bool {
         self.deliberate(io, cargo, around, gauge, false);
         let awake = self.pulse.now(io) < self.pulse.schedule.span.end + OVERSLEPT;
-        let wins = self.election.own.is_made() && awake && may_send;
+        let able = self.empty_turns < EMPTY_TURNS || io.rng.u8(..TURNS_LET_PASS) == 0;
+        let wins = self.election.own.is_made() && awake && may_send && able;
+        self.empty_turns = self.empty_turns.saturating_add(wins.into());
         let winners: Vec<_> = self.election.winners().collect();
         self.hold_to_promise(around, gauge, if wins { &[] } else { &winners });
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
