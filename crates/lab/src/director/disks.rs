@@ -13,7 +13,7 @@ use super::{Director, Fleet};
 use crate::{
     history::{Happening, Life},
     model::MODEL_FILE,
-    scenario::{Rot, SHORE, Station, Version},
+    scenario::{Rot, SHORE, Station, Version, When},
     seed::{Dice, dice},
     units::Micros,
 };
@@ -83,14 +83,14 @@ impl Director<'_> {
         })
     }
 
-    /// The share of a delta's chunks that are on at least one of these disks, for the event at `index`.
-    pub(super) fn pooled_share(
+    /// Whether enough of the delta's chunks are each on one of these disks, for the event at `index`.
+    pub(super) fn hold_together(
         &mut self,
         index: usize,
-        version: Version,
+        &When { version, hold, .. }: &When,
         stations: &[Station],
         fleet: &mut impl Fleet,
-    ) -> f64 {
+    ) -> bool {
         let (unseen, all) = &mut self.events[index].unseen;
         if *all == 0 {
             let is_chunk = |file: &PathBuf| is_delta(file) && version_of(file) == Some(version);
@@ -102,10 +102,15 @@ impl Director<'_> {
                 .collect();
             *all = unseen.len();
         }
-        for disk in stations.iter().map(|&station| fleet.disk(station)) {
-            unseen.retain(|file| disk.kind(file).is_err());
-        }
-        (*all - unseen.len()) as f64 / (*all).max(1) as f64
+        // This runs many times a second, so it stops as soon as too many are known to be nowhere.
+        let (spared, mut nowhere) = ((*all as f64 * (1.0 - hold.0)) as usize, 0);
+        unseen.retain(|file| {
+            let seen =
+                nowhere <= spared && stations.iter().any(|&station| fleet.disk(station).kind(file).is_ok());
+            nowhere += usize::from(!seen);
+            !seen
+        });
+        *all > 0 && nowhere <= spared
     }
 
     /// Chooses the bytes that rot.

@@ -95,7 +95,7 @@ impl Director<'_> {
     fn is_met(&mut self, index: usize, when: &When, fleet: &mut impl Fleet) -> bool {
         if when.together {
             let stations = self.watched(index, &when.boats, fleet);
-            return self.pooled_share(index, when.version, &stations, fleet) >= when.hold.0;
+            return self.hold_together(index, when, &stations, fleet);
         }
         self.knowledge.releases.contains_key(&when.version)
             && self.watched(index, &when.boats, fleet).into_iter().any(|station| {

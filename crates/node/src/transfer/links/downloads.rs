@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use driftnet_release::BoatId;
 
-use super::{latest_end, needs::Needs};
+use super::{latest_end, needs::Needs, to_read};
 use crate::{
     Time,
     cargo::Cargo,
@@ -153,7 +153,8 @@ impl Downloads {
         while let Some(at) = self.active.iter().position(|download| io.now >= download.receipt_at) {
             let download = &mut self.active[at];
             let Download { provider, chunk, next, offer, heard_at, ends_at, .. } = *download;
-            let (silent, slow) = (io.now - heard_at >= SILENCE, io.now >= ends_at);
+            let patience = cargo.code(chunk).map_or(SILENCE, |code| to_read(SILENCE, code));
+            let (silent, slow) = (io.now - heard_at >= patience, io.now >= ends_at);
             let missing = if silent || slow { 0 } else { cargo.missing(chunk) };
             let receipt = Receipt { chunk, next, missing };
             let answer = |offer| Message::Answer { offer, receipt: Some(receipt) };

@@ -20,7 +20,7 @@ mod uploads;
 
 use std::time::Duration;
 
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Code};
 
 use self::{downloads::Downloads, needs::Needs, offers::Offers, uploads::Uploads};
 use super::Transfer;
@@ -43,6 +43,9 @@ const MAX_CALLED: usize = 4;
 /// a quarter of a radio at 80% loss. So a neighbour that drips symbols or receipts holds nothing for long.
 const GRACE: Duration = millis(1500);
 const SLOWEST: u32 = 25;
+
+/// More than any chunk of a 45 MB delta, and a quarter of a block.
+const BYTES_PER_PATIENCE: usize = 250_000;
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -130,4 +133,10 @@ impl Links {
 
 fn latest_end(io: &Io, missing: u16) -> Time {
     io.now + GRACE + io.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
+}
+
+/// A provider must read and encode a whole chunk before it can send any of it, so a large one, such as a block of a
+/// model, is given more `patience`. Asking again would only put another job in a slow disk's queue.
+fn to_read(patience: Duration, code: Code) -> Duration {
+    patience * (1 + code.chunk_len() / BYTES_PER_PATIENCE) as u32
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, Code};
 
-use super::latest_end;
+use super::{latest_end, to_read};
 use crate::{
     Time,
     cargo::Cargo,
@@ -145,7 +145,7 @@ impl Uploads {
 
 impl Upload {
     fn goes_on(&self, now: Time) -> bool {
-        self.missing > 0 && now < self.ends_at.min(self.heard_at + GIVE_UP)
+        self.missing > 0 && now < self.ends_at.min(self.heard_at + to_read(GIVE_UP, self.code))
     }
 
     /// What will still be missing if all in flight arrive. Allowing for losses would waste air, and the other
