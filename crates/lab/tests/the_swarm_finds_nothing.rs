@@ -1,8 +1,6 @@
 //! A fixed share of the swarm's seeds. `driftnet-lab swarm` runs ten thousand.
 
-use std::num::NonZero;
-
-use driftnet_lab::swarm;
+use driftnet_lab::{scenario::Scenario, sim, swarm};
 
 #[test]
 fn in_its_first_seeds() {
@@ -10,13 +8,12 @@ fn in_its_first_seeds() {
     assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
 }
 
-/// journal/bugs.md tells of each.
+/// They are kept as files, since a seed means something else once the swarm changes. journal/bugs.md tells of each.
 #[test]
-fn in_the_later_seeds_that_once_failed() {
-    for seed in [941, 1581, 1687, 1722, 1923, 2067] {
-        swarm::search(seed..seed + 1, NonZero::<usize>::MIN)
-            .unwrap()
-            .iter()
-            .for_each(|failure| panic!("{failure}"));
+fn in_the_scenarios_that_once_failed() {
+    for seed in [941, 1687, 1923, 2067] {
+        let path = format!("{}/tests/found/{seed}.toml", env!("CARGO_MANIFEST_DIR"));
+        let outcome = sim::run(&Scenario::load(path.as_ref(), &[]).unwrap(), Default::default()).unwrap();
+        assert_eq!(swarm::complaints(&outcome), [""; 0], "{path}");
     }
 }

@@ -93,7 +93,7 @@ impl Draw {
 }
 
 /// A random operator asks for much that shore rightly refuses, so that is no failure.
-fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
+pub fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
     let violations =
         report.violations.iter().filter(|violation| !had_nothing_to_revert_to(violation, history));
     let unmet = report.unmet.iter().filter(|unmet| !unmet.contains("was refused")).cloned();
