@@ -46,6 +46,10 @@ listener tell a sender that it is falling behind. A late sender skips slots; it 
 A fixed limit is as good here, but would bind on radios that do not need it. Shared neighbours are a poor ruler: the best
 of six ways to count them still misjudged 15% of pairs, so we took the simplest (18%).
 
+Two senders with no neighbour in common cannot know of each other at all, and that is what a `sense` near 2 brings. We had
+them toss a coin to stop, which too often stopped both: at `sense = 2`, `cove` took 264 to 281 s with the coin and 255 to 265
+sharing the round. A central scheduler with perfect knowledge takes 169, so the step from 198 s at 1.8 is ours, not the radio's.
+
 **The length of a round.** Our first guess was to cover the spread of deliveries, as one covers chance. With fades that
 made rounds far too long; with no allowance, thin straits waited a cycle at every other hop.
 

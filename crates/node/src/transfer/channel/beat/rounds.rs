@@ -146,7 +146,7 @@ impl Rounds {
                 self.pulse.conductor.iter_mut().for_each(|conductor| conductor.timed(frame_time));
             }
             Message::Backlog { sender, slot, slots } if sender == io.id => {
-                self.heard_backlog(io, slot.into(), slots.into());
+                self.heard_backlog(slot.into(), slots.into());
             }
             _ => {}
         }
@@ -354,14 +354,13 @@ impl Rounds {
     }
 
     /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole chunk is better than two halves, so the
-    /// weaker stops; if neither knows which that is, a coin decides.
-    fn heard_backlog(&mut self, io: &mut Io, slot: u32, late: u32) {
+    /// weaker stops; if neither knows which that is, they share the round.
+    fn heard_backlog(&mut self, slot: u32, late: u32) {
         if !self.turn.as_mut().is_some_and(|turn| turn.back_off(slot, late)) {
             return;
         }
         let rival = self.rival.take().inspect(|rival| self.reserve.slowed_by(rival.overlap));
-        self.turn
-            .take_if(|turn| rival.is_some_and(|rival| rival.is_stronger) || turn.is_stuck() && io.rng.bool());
+        self.turn.take_if(|_| rival.is_some_and(|rival| rival.is_stronger));
     }
 
     fn set_deadline(&mut self, io: &Io) {

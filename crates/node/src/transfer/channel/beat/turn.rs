@@ -18,7 +18,6 @@ const TIME_EVERY: u32 = 80;
 /// A backlog that grows by more than this for each slot means that the radio is sharing the air.
 const SHARING: f64 = 0.2;
 
-const STRIKES: u8 = 3;
 /// A sender is told when its symbols come this many slots later than any latency explains. A radio's queue
 /// cannot explain the second figure. About this many listeners tell it for each late symbol.
 const BACKLOG: u32 = 4;
@@ -35,7 +34,6 @@ pub(super) struct Turn {
     batch_end: u32,
     /// The slot since which the radio's queue should have been empty.
     resumed: u32,
-    strikes: u8,
     wake_at: u64,
 }
 
@@ -46,16 +44,7 @@ impl Turn {
             *end += frames;
             Some((chunk, *end, blend))
         });
-        Self {
-            stream,
-            shares: ends.collect(),
-            slot: 0,
-            timed,
-            batch_end: 0,
-            resumed: 0,
-            strikes: 0,
-            wake_at: 0,
-        }
+        Self { stream, shares: ends.collect(), slot: 0, timed, batch_end: 0, resumed: 0, wake_at: 0 }
     }
 
     /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
@@ -67,14 +56,7 @@ impl Turn {
         }
         self.slot += late;
         self.resumed = self.slot;
-        let sharing = f64::from(late) > SHARING * f64::from(since);
-        self.strikes = self.strikes.saturating_add(sharing.into());
-        sharing
-    }
-
-    /// Whether backing off has not helped.
-    pub fn is_stuck(&self) -> bool {
-        self.strikes >= STRIKES
+        f64::from(late) > SHARING * f64::from(since)
     }
 
     /// On the beat's clock.
