@@ -30,11 +30,41 @@ found no panic.
 
 ### Seen in the code, not tested and not fixed
 
-- On a disk that has gone read-only, the swap and the mark fail for ever. The boat verifies its model and calls
-  `activate` again every 5 s; after a rollback it does so with `current` still on the forbidden version.
-- A fallback that no longer loads is tried every 5 s for ever. The boat does not fall further.
-- A model that brings the computer down during `activate` leaves no mark, so it is tried again after every boot.
-- Every live release's delta is kept, and fetched by a new boat, for ever. Shore also keeps every live version built.
 - A captured boat can fill the 16 places for records being fetched with tags that do not exist. That slows any
   rollback that the boat did not catch in its first 3 s.
 - On `links`, a replayed frame moves its sender's address to whoever replayed it, until the next true frame.
+
+## Three loops, from the same reading
+
+The tests are in `a_failing_disk_or_detector_causes_no_loop`.
+
+| Bug | Decision |
+|---|---|
+| On a read-only disk the boat verified its model and called `activate` every 5 s, for ever | The detector is told once. The disk is tried again, up to two minutes apart. `current` cannot be moved, so a detector should load the folder that it is given. |
+| A fallback that no longer loads was tried every 5 s, for ever | In a revert the boat falls further, since the alternative is the forbidden version. At any other time that would break promise 4, so it keeps trying. A detector that refuses old versions condemns no new one. |
+| A model that brings the computer down in `activate` was tried after every boot | Each try is marked first. From the third, it is put off for twice as long each time: at most 10 crashes in the first hour. Giving up would let three power cuts cost a boat a good release. |
+| Going back from a model that did not load skipped the check of the old one, which may have rotted: promise 1 | It is verified. Found by reading, while writing `rot`. |
+
+## The swarm
+
+None of these lost data or ran a wrong model. Numbered tests are in `crates/lab/tests/found/`.
+
+| Bug | Fix | Test |
+|---|---|---|
+| If the newest version was lost with shore's disk, boats never took the one before | A starving boat takes the best that it can get | `a_release_that_was_lost_does_not_keep_boats_from_the_one_before` |
+| A canary behind relays never got a version whose delta was gone | Relays fetch the model | `relays_fetch_the_model_for_a_canary_when_its_delta_is_gone` |
+| A rollback of its base, while a release was being saved, had shore remove the base: nobody could ever build it | Shore clears nothing away meanwhile | `a_base_that_is_rolled_back_while_a_release_is_handed_over_is_kept_for_it` |
+| A model fetched whole crossed one hop at a time | Blocks are passed on as they come | `a_whole_model_crosses_several_hops_at_once` |
+| On `channel`, a sender with a slow disk won every round, had no symbol ready in any, and so answered no pull, for ever | After three empty turns it lets turns pass | 1687 |
+| On `links`, a download of a 1 MB block was given up before a slow disk had read it, and asking again made that worse | Patience grows with the chunk | 1923 |
+| Four streams that nobody had kept a boat from ever asking for a fifth | The rest take turns | 907 |
+
+Other failures were the lab's own. Each change below makes it demand less, so each is as narrow as it could be made.
+
+| The lab | Now |
+|---|---|
+| Said `no_fallback` of a whole model whose manifest it had itself rotted (2067) | It allows for that |
+| Said `false_delivery` when the only chunks missing were ones that it had rotted (941) | That is no lie, and no delivery |
+| Rotted a model between the daemon's check and the detector's opening (3041) | The rot waits until the model is open |
+| Waited for deltas that were rolled back or too old, and so rightly gone | It waits only if a neighbour has built the model |
+| Demanded a revert in 30 s of a boat whose factory version it had rotted (55 to 86 s) | The checker still reports it. The swarm lets it pass, as the stated exception for a rotten model |

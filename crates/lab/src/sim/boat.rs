@@ -134,18 +134,23 @@ impl Boat {
             Tamper::Restore => self.disk.restore(self.snapshot.as_ref().expect("the director saw one taken")),
             Tamper::Wipe => self.disk.restore(provisioned),
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
-            Tamper::Rot(what, places) => {
+            // No program can see rot that falls between its check and the detector's opening, so that waits.
+            Tamper::Rot(Rot::Running, places)
+                if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
+            {
                 self.rot_due.extend(places);
-                // No program can see rot that falls between its check and the detector's opening, so that waits.
-                if what != Rot::Running || !self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) {
-                    self.rot();
-                }
             }
+            Tamper::Rot(_, places) => self.rot(places),
         }
     }
 
-    fn rot(&mut self) {
-        for (file, offset) in self.rot_due.drain(..) {
+    fn rot_what_waited(&mut self) {
+        let places = std::mem::take(&mut self.rot_due);
+        self.rot(places);
+    }
+
+    fn rot(&mut self, places: Vec<(PathBuf, u64)>) {
+        for (file, offset) in places {
             // If it had to wait, the file may be gone.
             let _ = self.disk.flip(&file, offset);
             self.audit.rotted.insert(file);
@@ -238,7 +243,7 @@ impl Boat {
 
     fn kill(&mut self) {
         self.disk.kill(self.disk_time());
-        self.rot();
+        self.rot_what_waited();
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {
             self.note(self.audit.fallbacks(self.disk_time(), daemon.node.ledger()));
@@ -303,7 +308,7 @@ impl Boat {
             }
         }
         if !self.rot_due.is_empty() && !daemon.is_about_to_load() {
-            self.rot();
+            self.rot_what_waited();
         }
         let deadline = daemon.node.poll_timeout();
         if self.timer.is_none_or(|(set_for, _)| set_for != deadline) {

@@ -8,7 +8,7 @@ mod supply;
 mod vouching;
 mod wariness;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BitSet, Blend, BoatId, Code, Layout, Part, Release, Symbol, Trust, Verified};
 use driftnet_store::{ChunkRef, Job};
@@ -17,8 +17,14 @@ use self::{inbox::Inbox, supply::Supply, vouching::Vouching, wariness::Wariness}
 use crate::{
     Event, Settings, Time,
     io::Io,
+    time::seconds,
     wire::{ChunkId, StreamId},
 };
+
+/// A transfer asks for only four streams at a time, and the most urgent may be on offer nowhere. So behind these
+/// few, the others take turns. A turn outlasts the longest gap between two adverts.
+const ALWAYS_FIRST: usize = 3;
+const TURN: Duration = seconds(10);
 
 /// One part of one release.
 pub(crate) struct Stream {
@@ -203,9 +209,12 @@ impl Cargo {
             let stream = self.open(&release, part);
             stream.want = chunks;
             stream.have.add(&fetched);
-            if !self.wanted.contains(&id) {
+            if !self.streams[&id].want.is_empty() && !self.wanted.contains(&id) {
                 self.wanted.push(id);
             }
+        }
+        if let Some(others) = self.wanted.get_mut(ALWAYS_FIRST..).filter(|others| !others.is_empty()) {
+            others.rotate_left((io.now.0 / TURN.as_micros() as u64 % others.len() as u64) as usize);
         }
         let streams = &self.streams;
         self.inbox.retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.want.contains(chunk.number)));
