@@ -2,7 +2,7 @@
 
 `driftnet-lab swarm` draws an ordinary scenario from each seed, so a failure replays with `sim`. Most have 2 to 9 boats. One in twelve has
 10 to 29, and deltas of megabytes. Half have attackers. Each takes only some kinds of fault, so that those come
-often. A seed costs about 0.3 s of CPU without attackers, and more than twice that with them.
+often. A seed costs about 0.3 s of CPU without attackers, and about 1 s with them on both radios.
 
 After the faults are healed it demands that the fleet settles. That is the lab's own opinion, and could be wrong in the same way as the boats.
 So half the seeds then publish one more release, which every boat must run.
@@ -10,7 +10,7 @@ So half the seeds then publish one more release, which every boat must run.
 The best choice was a disk of 1 MB/s. I added it so that a small model would take as long to verify as a real one. It found two
 stalls in transfers that had passed every sweep. [bugs.md](bugs.md) has what was found.
 
-| Run, each after the fixes for the one before | Failed |
+| Run, in order | Failed |
 |---|---|
 | 300 seeds | 31 |
 | 400 | 1 |
@@ -18,6 +18,8 @@ stalls in transfers that had passed every sweep. [bugs.md](bugs.md) has what was
 | 500 | 0 |
 | About 1,600 more, stopped by the clock | 8 |
 | At least 900, with attackers on both radios, stopped by the clock | 1 |
+| At least 730 more, stopped by the clock | 3 |
+| 1,000 fresh ones, from 5000 | 0 |
 
 ## Does it have teeth?
 

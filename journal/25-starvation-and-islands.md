@@ -1,0 +1,19 @@
+# Rare chunks and stale islands
+
+Kestrel's failures at scale are in `scenarios/faults/`, on both radios, with 100 boats and 9 MB (`bay`) and with 1,000 and 45 MB (`kestrel`).
+None of them needed a change to the protocol. Each figure is one run in `sim`, in seconds.
+
+| | `bay`, channel | `bay`, links | `kestrel`, channel | `kestrel`, links |
+|---|---|---|---|---|
+| Shore dies when the boats hold one copy between them, at | 149 | 55 | 690 | 270 |
+| The last boat still has it, at | 206 | 88 | 837 | 349 |
+| A ferry reaches an outpost that lost its relay, and all ten boats are done after | 4.5 | 9.0 | 8.0 | 6.8 |
+| An island three hours stale has reverted, from contact | 0.8 | 1.6 | 13.8 | 12.5 |
+
+"One copy between them" could not be written with `when`, which waits for one boat to hold a share. So it gained `together`. My first version
+asked every disk about every chunk fifty times a second. It now stops at the first chunk that is nowhere.
+
+The relay dies at 99% only in `kestrel` on links. A delta has too few chunks for that elsewhere: it is 97% on a channel, and 90% in `bay`.
+
+I expected no boat at all to finish the bad delta after the island rejoined. One did, 78 ms after contact. The test now forbids it
+only of boats outside the island, which have heard the rollback or have nobody to get the bytes from.
