@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{RadioKind, Upkeep};
+use driftnet_node::{LEAST_SHARE, RadioKind, Upkeep};
 use serde::Deserialize;
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
@@ -75,6 +75,7 @@ impl Config {
             radio.kind == RadioKind::Links || radio.neighbours.is_empty(),
             "`neighbours` is only for kind = \"links\": on a channel one broadcast reaches them all"
         );
+        ensure!((LEAST_SHARE..=1.0).contains(&radio.share), "`share` must be from {LEAST_SHARE} to 1");
         ensure!(config.detector.health_every.as_secs() > 0, "`health_every` must be a second or more");
         ensure!(
             config.disk.versions.is_none_or(|versions| versions >= 2),
@@ -89,12 +90,18 @@ impl Config {
 pub struct Radio {
     pub kind: RadioKind,
     pub rate: Rate,
+    #[serde(default = "default_share")]
+    share: f64,
     pub interface: Option<String>,
     #[serde(default = "default_bind")]
     pub bind: SocketAddrV4,
     broadcast: Option<SocketAddrV4>,
     #[serde(default)]
     pub neighbours: Vec<SocketAddrV4>,
+}
+
+fn default_share() -> f64 {
+    1.0
 }
 
 fn default_bind() -> SocketAddrV4 {
@@ -115,7 +122,7 @@ impl Radio {
     }
 
     pub fn nominal(&self) -> driftnet_node::Radio {
-        driftnet_node::Radio { kind: self.kind, bits_per_second: self.rate.0 }
+        driftnet_node::Radio { kind: self.kind, bits_per_second: self.rate.0, share: self.share }
     }
 }
 

@@ -21,7 +21,9 @@ pub fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
         RadioKind::Channel => 840.0 / 180.0,
         RadioKind::Links => 340.0 / 180.0,
     };
-    Duration::from_secs_f64(multiple * 8.0 * delta_bytes as f64 / radio.bits_per_second as f64)
+    Duration::from_secs_f64(
+        multiple * radio.slowdown() * 8.0 * delta_bytes as f64 / radio.bits_per_second as f64,
+    )
 }
 
 #[derive(Serialize)]

@@ -9,6 +9,7 @@ pub mod director;
 pub mod history;
 pub mod hostile;
 pub mod model;
+pub mod plot;
 pub mod radio;
 pub mod report;
 pub mod rig;

@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use crate::{
     director::Outcome,
     history,
+    plot::Plot,
     scenario::{Override, Scenario},
 };
 
@@ -28,6 +29,9 @@ pub struct RunArgs {
     /// Write the history here, one JSON object a line
     #[arg(long, value_name = "OUT.jsonl")]
     history: Option<PathBuf>,
+    /// Draw the delivery curve and a map of arrival times here
+    #[arg(long, value_name = "OUT.svg")]
+    plot: Option<PathBuf>,
     /// Use this seed instead of the scenario's
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
@@ -55,6 +59,7 @@ impl RunArgs {
         // Before the run, so that a mistyped path does not cost it.
         let report_file = self.report.as_deref().map(create).transpose()?;
         let history_file = self.history.as_deref().map(create).transpose()?;
+        let plot_file = self.plot.as_deref().map(create).transpose()?;
         let Outcome { report, history } = run(scenario)?;
         if let Some(mut file) = report_file {
             let json = serde_json::to_string_pretty(&report)?;
@@ -62,6 +67,10 @@ impl RunArgs {
         }
         if let Some(file) = history_file {
             history::write(&history, BufWriter::new(file)).context("cannot write the history")?;
+        }
+        if let Some(mut file) = plot_file {
+            let plot = Plot { chart: &scenario.chart, history: &history }.to_string();
+            file.write_all(plot.as_bytes()).context("cannot write the plot")?;
         }
         report.violations.iter().take(SHOWN).for_each(|violation| eprintln!("{violation}"));
         report.unmet.iter().take(SHOWN).for_each(|unmet| eprintln!("unmet: {unmet}"));

@@ -121,6 +121,11 @@ impl Io {
         self.air_free_at
     }
 
+    /// Puts off the next symbol.
+    pub fn rest(&mut self, span: Duration) {
+        self.air_free_at += span;
+    }
+
     pub fn job(&mut self, job: Job) {
         self.outputs.push_back(Output::Job(job));
     }

@@ -36,7 +36,7 @@ pub use health::Gauge;
 pub use ledger::Ledger;
 pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{DetectorCall, Event, Hook, Output};
-pub use radio::{Radio, RadioKind};
+pub use radio::{LEAST_SHARE, Radio, RadioKind};
 pub use submissions::{Bundle, Ticket};
 pub use time::Time;
 pub use upkeep::Upkeep;

@@ -11,6 +11,13 @@ const DATAGRAM_OVERHEAD: u64 = 28;
 const FRAME_GAP: Duration = Duration::from_micros(100);
 const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
+/// With less, the protocol's timeouts would take a slow neighbour for a dead one.
+pub const LEAST_SHARE: f64 = 0.1;
+/// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel hidden senders whose
+/// frames do not quite coincide. journal/31 has the measurements.
+const LINKS_HEADROOM: f64 = 1.2;
+const CHANNEL_HEADROOM: f64 = 1.5;
+
 /// Symbols in a chunk, for each root of the symbols in the delta: 46 and 760 for 45 MB.
 const LINKS_CHUNK: f64 = 0.26;
 const CHANNEL_CHUNK: f64 = 4.3;
@@ -30,16 +37,37 @@ pub enum RadioKind {
     Channel,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Radio {
     pub kind: RadioKind,
     /// The nominal rate.
     pub bits_per_second: u64,
+    /// The most of any station's radio that the fleet may hold, from [`LEAST_SHARE`] to 1. Every station must
+    /// be told the same.
+    pub share: f64,
 }
 
 impl Radio {
-    /// How long a datagram should hold the air.
+    pub(crate) fn is_capped(&self) -> bool {
+        self.share < 1.0
+    }
+
+    /// A cap works by making the radio seem this many times slower, to all that paces itself by it.
+    pub fn slowdown(&self) -> f64 {
+        match self.kind {
+            _ if !self.is_capped() => 1.0,
+            RadioKind::Links => LINKS_HEADROOM / self.share,
+            RadioKind::Channel => CHANNEL_HEADROOM / self.share,
+        }
+    }
+
+    /// How long a datagram should hold the air, with the rest that a cap demands after it.
     pub fn airtime(&self, len: usize) -> Duration {
+        let bare = self.bare_airtime(len);
+        if self.is_capped() { bare.mul_f64(self.slowdown()) } else { bare }
+    }
+
+    pub fn bare_airtime(&self, len: usize) -> Duration {
         let bits = (len as u64 + DATAGRAM_OVERHEAD) * 8;
         let backoff = if self.kind == RadioKind::Channel { MEAN_BACKOFF } else { Duration::ZERO };
         Duration::from_micros(bits * 1_000_000 / self.bits_per_second) + FRAME_GAP + backoff

@@ -42,7 +42,7 @@ pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<
     let loss = 100.0 - 100.0 * heard / paths.len() as f64 / f64::from(TRAIN);
     findings.add("radio", Grade::Ok, format!("stations that answered: {answered}; frames lost: {loss:.0}%"));
     let radio = config.radio.nominal();
-    let airtime = radio.airtime(MAX_DATAGRAM).as_micros() as f64;
+    let airtime = radio.bare_airtime(MAX_DATAGRAM).as_micros() as f64;
     findings.check("rate", rate(&paths, airtime, radio.bits_per_second as f64));
     findings.check("flooding", flooding(&paths, airtime));
     Ok(())

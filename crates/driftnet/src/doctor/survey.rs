@@ -56,7 +56,7 @@ impl Survey {
 
     /// Returns how many stations answered, and the paths that were timed.
     pub fn run(&self, radio: &config::Radio) -> Result<(usize, Vec<Path>)> {
-        let (everyone, nominal) = (radio.everyone(), radio.nominal().airtime(MAX_DATAGRAM));
+        let (everyone, nominal) = (radio.everyone(), radio.nominal().bare_airtime(MAX_DATAGRAM));
         let roll = self.session(&everyone, &[Kind::Small; 4], ASK_EVERY, 0)?;
         if radio.kind == RadioKind::Channel && !roll.is_empty() {
             return Ok((roll.len(), self.time(&everyone, roll.len(), nominal)?));

@@ -17,6 +17,9 @@ pub struct AirUse {
     pub busiest_link: f64,
     pub copies_sent_per_boat: f64,
     pub control_share: f64,
+    /// The most of any station's radio that the fleet held, in any ten seconds. Only if `radio.share` is set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub busiest_share: Option<f64>,
 }
 
 pub(super) struct Meter {
@@ -65,6 +68,7 @@ impl Meter {
             busiest_link: copies(in_use.iter().copied().max().unwrap_or(0)),
             copies_sent_per_boat: copies(self.counted) / boats as f64,
             control_share: self.control as f64 / self.counted as f64,
+            busiest_share: None,
         }
     }
 }

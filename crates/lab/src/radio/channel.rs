@@ -10,7 +10,7 @@ use std::{
 
 use rand::RngExt;
 
-use super::{Arrival, Medium, QUEUE, Queued};
+use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side};
 use crate::{scenario::Station, units::Micros};
 
 /// One backoff slot, as in 802.11b.
@@ -119,7 +119,7 @@ impl<F> Channel<F> {
         }
     }
 
-    fn start(&mut self, medium: &Medium, from: Station) {
+    fn start(&mut self, medium: &mut Medium, from: Station) {
         let frame = self.queues[from].pop_front().expect("only a station with a frame contends");
         let (now, until) = (medium.now, medium.now + medium.airtime(frame.length));
         self.frames_sent += 1;
@@ -130,6 +130,10 @@ impl<F> Channel<F> {
         }
         for &station in &medium.sensers[from] {
             self.antennas[station].sense(now, until);
+        }
+        if let Some(occupancy) = &mut medium.occupancy {
+            let around = medium.hearers[from].iter().chain(&medium.sensers[from]).chain([&from]);
+            around.for_each(|&station| occupancy.note(station, Side::In, now, until));
         }
         self.on_air[from] = Some((self.frames_sent, frame));
         self.agenda.push(Reverse((until, Change::End, from)));

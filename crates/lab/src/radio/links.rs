@@ -11,7 +11,7 @@ use std::{
 
 use rand::seq::SliceRandom;
 
-use super::{Arrival, Medium, QUEUE, Queued};
+use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side};
 use crate::{scenario::Station, units::Micros};
 
 pub(super) struct Links<F> {
@@ -98,7 +98,7 @@ impl<F: Clone> Links<F> {
     }
 
     /// Starts the oldest frame that can go, given that none before `first` in the queue can.
-    fn try_start(&mut self, medium: &Medium, from: Station, first: usize) {
+    fn try_start(&mut self, medium: &mut Medium, from: Station, first: usize) {
         if self.ports[from].on_air.is_some() {
             return;
         }
@@ -121,7 +121,7 @@ impl<F: Clone> Links<F> {
         free || !medium.in_range(from, to)
     }
 
-    fn start(&mut self, medium: &Medium, from: Station, to: Station, place: usize) {
+    fn start(&mut self, medium: &mut Medium, from: Station, to: Station, place: usize) {
         let port = &mut self.ports[from];
         let frame = match &mut port.queue[place] {
             (Destination::Each(rest), frame) if rest.len() > 1 => {
@@ -133,7 +133,12 @@ impl<F: Clone> Links<F> {
         if medium.in_range(from, to) {
             self.receiving[to] = Some(from);
         }
-        self.agenda.push(Reverse((medium.now + medium.airtime(frame.length), from)));
+        let until = medium.now + medium.airtime(frame.length);
+        if let Some(occupancy) = &mut medium.occupancy {
+            occupancy.note(from, Side::Out, medium.now, until);
+            occupancy.note(to, Side::In, medium.now, until);
+        }
+        self.agenda.push(Reverse((until, from)));
         port.on_air = Some((to, frame));
     }
 }

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rand::RngExt;
 
-use super::{AirUse, Arrival, Flips, HEADERS, Queued, air::Meter, sea::Sea, weather::Fade};
+use super::{
+    AirUse, Arrival, Flips, HEADERS, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade,
+};
 use crate::{
     scenario::{Point, RadioKind, RadioSettings, SHORE, Scenario, Station},
     seed::{Dice, dice},
@@ -25,6 +27,8 @@ pub struct Medium {
     /// The mean loss of the frames that each station receives.
     loss: Vec<f64>,
     meter: Meter,
+    /// It slows a run, so it is kept only when there is a cap to hold to.
+    pub(super) occupancy: Option<Occupancy>,
     stale_at: Micros,
     pub(super) now: Micros,
     pub(super) dice: Dice,
@@ -53,6 +57,7 @@ impl Medium {
             parted: BTreeMap::new(),
             loss: vec![scenario.radio.loss.0; stations],
             meter: Meter::new(stations),
+            occupancy: scenario.radio.share.map(|_| Occupancy::new(stations)),
             stale_at: 0,
             now: 0,
             dice: dice(scenario.seed, "radio", 0),
@@ -134,7 +139,8 @@ impl Medium {
     /// What was counted, in copies of `copy` bytes.
     pub fn air_use(&self, copy: u64) -> AirUse {
         let links = self.links.iter().flatten().chain(self.parted.values());
-        self.meter.read(links.map(|link| link.bytes), copy)
+        let busiest_share = self.occupancy.as_ref().map(Occupancy::busiest_share);
+        AirUse { busiest_share, ..self.meter.read(links.map(|link| link.bytes), copy) }
     }
 
     pub(super) fn advance(&mut self, now: Micros) {

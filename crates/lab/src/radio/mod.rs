@@ -5,6 +5,7 @@ mod air;
 mod channel;
 mod links;
 mod medium;
+mod occupancy;
 mod sea;
 mod weather;
 

@@ -94,6 +94,11 @@ impl Report {
             rig: None,
         };
         report.unmet.extend(expect::unmet(&scenario.expect, &report, &up));
+        if let (Some(cap), Some(used)) = (scenario.radio.share, report.air.busiest_share)
+            && used > cap.0
+        {
+            report.unmet.push(format!("radio.share: {used:.3} of one station's air, over {}", cap.0));
+        }
         report
     }
 
@@ -191,9 +196,13 @@ impl fmt::Display for Report {
             let (heard, reverted) = (shown(*last_heard_s), shown(*slowest_revert_s));
             write!(f, "; rollback of {version} (last heard {heard}, slowest revert {reverted})")?;
         }
-        let AirUse { copies_per_link, busiest_link, copies_sent_per_boat, control_share } = self.air;
+        let AirUse { copies_per_link, busiest_link, copies_sent_per_boat, control_share, busiest_share } =
+            self.air;
         write!(f, "; copies {copies_per_link:.2} a link, {busiest_link:.2} busiest")?;
         write!(f, ", {copies_sent_per_boat:.2} a boat; control {:.1}%", control_share * 100.0)?;
+        if let Some(share) = busiest_share {
+            write!(f, "; at most {:.1}% of the air", share * 100.0)?;
+        }
         if let Some(rig) = &self.rig {
             write!(f, "; {rig}")?;
         }

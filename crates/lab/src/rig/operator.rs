@@ -92,12 +92,14 @@ impl<'a> Operator<'a> {
         };
         for station in self.chart.stations() {
             let (rate, activate) = (scenario.radio.nominal_rate().to_string(), activate.to_vec());
+            let share = scenario.radio.as_told().share;
             let bind = antennas.daemon_address(station).to_string();
             let broadcast = antennas.broadcast_address(station).to_string();
             let mut config = toml::toml! {
                 [radio]
                 kind = kind
                 rate = rate
+                share = share
                 bind = bind
                 broadcast = broadcast
                 [log]

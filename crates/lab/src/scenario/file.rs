@@ -3,6 +3,7 @@
 use std::{fs, path::Path, str::FromStr};
 
 use anyhow::{Context, Result, bail, ensure};
+use driftnet_node::LEAST_SHARE;
 use serde::Deserialize;
 use toml::{
     Spanned,
@@ -44,6 +45,7 @@ impl Scenario {
         {
             ensure!((0.0..1e6).contains(&value), "{key} must be at least zero and under a million");
         }
+        ensure!(radio.as_told().share >= LEAST_SHARE, "radio.share must be {LEAST_SHARE} or more");
         ensure!(fleet.sample_every.0 >= SECOND, "fleet.sample_every must be a second or more");
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event, &self.events[..index]).with_context(|| format!("event {}", index + 1))?;

@@ -137,6 +137,8 @@ pub struct RadioSettings {
     pub kind: RadioKind,
     pub rate: BitRate,
     pub nominal_rate: Option<BitRate>,
+    /// The cap that boats are told.
+    pub share: Option<Share>,
     pub loss: Share,
     pub loss_spread: Share,
     pub loss_burst: Span,
@@ -155,7 +157,8 @@ impl RadioSettings {
             RadioKind::Channel => driftnet_node::RadioKind::Channel,
             RadioKind::Links => driftnet_node::RadioKind::Links,
         };
-        driftnet_node::Radio { kind, bits_per_second: self.nominal_rate().0 }
+        let share = self.share.map_or(1.0, |share| share.0);
+        driftnet_node::Radio { kind, bits_per_second: self.nominal_rate().0, share }
     }
 
     /// The rate that boats are told, which need not be the true one.
@@ -170,6 +173,7 @@ impl Default for RadioSettings {
             kind: RadioKind::Channel,
             rate: BitRate(2_000_000),
             nominal_rate: None,
+            share: None,
             loss: Share(0.2),
             loss_spread: Share(0.0),
             loss_burst: Span(0),

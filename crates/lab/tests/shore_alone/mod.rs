@@ -195,7 +195,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
         key: key(0),
         licence: Default::default(),
         frame_key: FrameKey([0; 32]),
-        radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000 },
+        radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
         role: Role::Shore { shore: SHORE.clone(), unix_s: 0 },
         upkeep: driftnet_node::Upkeep::SHORE,
         seed: now.as_secs(),

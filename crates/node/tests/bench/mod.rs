@@ -67,7 +67,7 @@ impl Bench {
     fn start(folder: TempDir, kind: RadioKind, now: Time) -> Self {
         let (store, contents) =
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
-        let radio = Radio { kind, bits_per_second: 2_000_000 };
+        let radio = Radio { kind, bits_per_second: 2_000_000, share: 1.0 };
         let node = Node::new(
             Settings {
                 id: BoatId(1),

@@ -14,7 +14,7 @@ use crate::{
     io::Io,
     time::{millis, seconds},
     trickle::Trickle,
-    wire::{Advert, ChunkId, Message, StreamId},
+    wire::{Advert, ChunkId, MAX_DATAGRAM, Message, StreamId},
 };
 
 const SHORTEST_ADVERT: Duration = millis(300);
@@ -34,6 +34,8 @@ const TRIES: u8 = 2;
 const MARGIN: f64 = 1.3;
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
+/// Pulls keep no common time, so under a cap each leaves room for this many that it cannot hear.
+const HIDDEN_SENDERS: u32 = 2;
 
 pub(super) struct Pull {
     trickle: Trickle,
@@ -210,7 +212,7 @@ impl Pull {
     fn ask(&mut self, io: &mut Io, cargo: &Cargo) {
         let Some(asking) = self.asking.as_mut().filter(|asking| io.now >= asking.at) else { return };
         asking.at = io.between(SILENCE, SILENCE + BACKOFF);
-        if io.now - self.busy_at <= SILENCE || self.burst.is_some() {
+        if io.now - self.busy_at <= SILENCE.mul_f64(io.radio.slowdown()) || self.burst.is_some() {
             return;
         }
         let missing = cargo.missing(asking.chunk);
@@ -242,6 +244,9 @@ impl Pull {
             cargo.send(io, None, burst.chunk, &symbol);
             burst.next = (burst.next + 1) % code.length();
             burst.left -= 1;
+            if io.radio.is_capped() {
+                io.rest(io.radio.airtime(MAX_DATAGRAM) * HIDDEN_SENDERS);
+            }
         }
     }
 }

@@ -78,7 +78,7 @@ impl Downloads {
     ) -> Option<Receipt> {
         let stream = offer.stream;
         if !(cargo.wanted().any(|(id, _)| id == stream)
-            && self.has_room(cargo)
+            && self.has_room(io, cargo)
             && self.trusts(io.now, provider)
             && !cargo.bans(io.now, provider))
         {
@@ -178,9 +178,11 @@ impl Downloads {
         }
     }
 
-    fn has_room(&self, cargo: &Cargo) -> bool {
+    fn has_room(&self, io: &Io, cargo: &Cargo) -> bool {
         let load = self.active.iter().filter(|download| cargo.missing(download.chunk) > TAIL).count();
-        load < AT_ONCE && self.active.len() < MAX_DOWNLOADS
+        // Each provider keeps to the cap, so two at once would break it here.
+        let at_once = if io.radio.is_capped() { 1 } else { AT_ONCE };
+        load < at_once && self.active.len() < MAX_DOWNLOADS
     }
 
     fn trusts(&self, now: Time, provider: BoatId) -> bool {

@@ -127,6 +127,10 @@ impl Uploads {
         let unpaced = pipe + if cargo.wanted().next().is_some() { UNPACED } else { UNPACED_WHEN_DONE };
         let probe_at = |upload: &Upload| upload.active_at + round_trip + PROBE_AFTER;
         loop {
+            if io.radio.is_capped() && now < io.air_free_at() && !self.is_empty() {
+                self.send_at = io.air_free_at();
+                return;
+            }
             let in_flight: f64 = self.active.iter().map(|upload| f64::from(upload.in_flight)).sum();
             let early = (self.paced_until - now).saturating_sub(LEAD);
             if !early.is_zero() && in_flight > unpaced {

@@ -118,7 +118,7 @@ impl Keeper {
         match message {
             Message::Ballot(ballot) => joined = self.consider_joining(io, cargo, ballot),
             Message::Ping { .. } | Message::TimeBatch { .. } if self.rounds.is_none() => {
-                let until = io.now + SOUNDING_LASTS;
+                let until = io.now + SOUNDING_LASTS.mul_f64(io.radio.slowdown());
                 if !self.soundings.take(io.now, (until - self.quiet_until.max(io.now)) * 2) {
                     return false;
                 }

@@ -224,7 +224,9 @@ impl Rounds {
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
         self.reserve.end_round(self.rival.is_some());
         self.rival = self.election.nearest_rival(around).filter(|_| wins);
-        self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, self.pulse.conductor.is_some()));
+        // A cap holds because all senders use the same part of each slot, and a timed batch would not.
+        let timed = self.pulse.conductor.is_some() && !io.radio.is_capped();
+        self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, timed));
         gauge.clear();
         let Since { giving, serving, heard, fed } = &mut self.since;
         giving.iter_mut().chain([serving, heard, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));

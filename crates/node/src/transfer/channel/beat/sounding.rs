@@ -48,7 +48,11 @@ pub(super) fn assist(io: &mut Io, gauge: &Gauge, sender: BoatId, message: &Messa
             let Some(burst) = gauge.of(sender) else { return };
             let Some(spacing) = burst.spacing(last, BATCH) else { return };
             let delivery = (burst.delivery() * 255.0) as u8;
-            io.piggyback(&[Message::Timing { to: sender, frame_time: spacing as u32, delivery }]);
+            io.piggyback(&[Message::Timing {
+                to: sender,
+                frame_time: (spacing * io.radio.slowdown()) as u32,
+                delivery,
+            }]);
         }
         _ => {}
     }
