@@ -15,8 +15,8 @@ const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 pub const LEAST_SHARE: f64 = 0.1;
 /// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel hidden senders whose
 /// frames do not quite coincide. journal/31 has the measurements.
-const LINKS_HEADROOM: f64 = 1.2;
-const CHANNEL_HEADROOM: f64 = 1.5;
+const LINKS_HEADROOM: f64 = 1.3;
+const CHANNEL_HEADROOM: f64 = 1.8;
 
 /// Symbols in a chunk, for each root of the symbols in the delta: 46 and 760 for 45 MB.
 const LINKS_CHUNK: f64 = 0.26;

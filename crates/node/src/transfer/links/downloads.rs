@@ -179,10 +179,12 @@ impl Downloads {
     }
 
     fn has_room(&self, io: &Io, cargo: &Cargo) -> bool {
+        if io.radio.is_capped() {
+            // Each provider may use the whole cap, so two at once would break it here.
+            return self.active.is_empty();
+        }
         let load = self.active.iter().filter(|download| cargo.missing(download.chunk) > TAIL).count();
-        // Each provider keeps to the cap, so two at once would break it here.
-        let at_once = if io.radio.is_capped() { 1 } else { AT_ONCE };
-        load < at_once && self.active.len() < MAX_DOWNLOADS
+        load < AT_ONCE && self.active.len() < MAX_DOWNLOADS
     }
 
     fn trusts(&self, now: Time, provider: BoatId) -> bool {

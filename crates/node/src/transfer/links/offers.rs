@@ -28,6 +28,9 @@ const AGAIN: Duration = millis(100);
 const REST: Duration = millis(250);
 /// How long an offer can be taken up: several tries on a slow radio.
 const OPEN_FOR: Duration = seconds(1);
+/// Under a cap, offers take this much of it at a boat that all its neighbours are courting.
+const OFFER_SHARE: f64 = 0.15;
+const OFFER_SIZE: usize = 64;
 
 /// The neediest of this many neighbours, drawn at random. Were all compared, everyone would pick the same.
 const SAMPLE: usize = 4;
@@ -45,6 +48,7 @@ pub(super) struct Offers {
     round_trips: VecDeque<Duration>,
     round_trip: Duration,
     offer_at: Time,
+    rested_at: Time,
 }
 
 /// An offer that has not been taken up.
@@ -101,12 +105,16 @@ impl Offers {
         let patience = self.round_trip + SLACK;
         let awaited =
             self.open.iter().filter(|open| !open.declined && io.now - open.made_at < patience).count();
-        let has_time = uploads.load(io.now) as f64 + awaited as f64 * CHANCE < LOAD;
+        let has_time = match io.radio.is_capped() {
+            true => uploads.load(io.now) == 0 && io.now >= self.rested_at.max(io.air_free_at()),
+            false => uploads.load(io.now) as f64 + awaited as f64 * CHANCE < LOAD,
+        };
         let chosen = if has_time { self.choose(io, cargo, needs, uploads) } else { None };
-        let idle = chosen.is_none() && self.open.is_empty() && uploads.is_empty();
+        let idle = has_time && chosen.is_none() && self.open.is_empty() && uploads.is_empty();
         self.offer_at = if idle { Time::NEVER } else { io.now + OFFER_EVERY };
 
         let (to, stream, useful) = chosen?;
+        self.rested_at = io.now + (io.radio.airtime(OFFER_SIZE) * io.degree).div_f64(OFFER_SHARE);
         let serial = self.serial;
         self.serial = serial.wrapping_add(1);
         self.open.push(Open { to, serial, made_at: io.now, declined: false });
