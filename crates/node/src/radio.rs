@@ -11,8 +11,8 @@ const DATAGRAM_OVERHEAD: u64 = 28;
 const FRAME_GAP: Duration = Duration::from_micros(100);
 const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
-/// With less, the protocol's timeouts would take a slow neighbour for a dead one.
-pub const LEAST_SHARE: f64 = 0.1;
+/// A cap of 0.1 did not hold among 200 neighbours.
+pub const LEAST_SHARE: f64 = 0.2;
 /// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel hidden senders whose
 /// frames do not quite coincide. journal/31 has the measurements.
 const LINKS_HEADROOM: f64 = 1.3;

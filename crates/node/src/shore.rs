@@ -25,7 +25,7 @@ pub use self::{
     audit::{Author, Deed, Ending, Entry, Plan, Rollout},
     cohort::{Picks, cohort_size},
     evidence::{Evidence, Group, Place, Witness},
-    logbook::Heard,
+    logbook::{Heard, LATELY},
     orders::{Order, Staging},
     verdict::{Doubt, FEWEST_CANARIES, Finding, Judge, Verdict},
     view::{BoatView, FleetView, TrialView},

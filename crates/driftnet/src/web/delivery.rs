@@ -5,7 +5,7 @@
 
 use driftnet_node::{
     Radio, Status,
-    shore::{BoatView, FleetView},
+    shore::{BoatView, FleetView, LATELY},
 };
 use driftnet_release::{State, Version};
 use serde::Serialize;
@@ -16,6 +16,8 @@ use crate::forecast::delivery_time;
 const MAX_POINTS: usize = 512;
 /// A boat's pace is believed from its first quarter on: before that, it was mostly waiting for the hops.
 const TELLING_PERCENT: u8 = 25;
+/// After this long, boats report whether or not the air is free.
+const LONGEST_QUIET_S: u64 = 1800;
 
 #[derive(Serialize)]
 pub struct Delivery {
@@ -23,6 +25,9 @@ pub struct Delivery {
     #[serde(skip)]
     began_s: u64,
     elapsed_s: u64,
+    /// The longest that it has seemed to need.
+    #[serde(skip)]
+    moving_s: u64,
     /// Boats that have yet to say that they hold it, and are not out of contact.
     lacking: usize,
     /// `None` once the estimate has run out.
@@ -38,6 +43,17 @@ struct Point {
     running: usize,
 }
 
+/// Whether a boat that has reported is now out of contact. Heartbeats wait while a release moves, so that time
+/// does not count.
+pub fn is_silent(boat: &BoatView, delivery: Option<&Delivery>) -> bool {
+    boat.heard_s_ago.is_some_and(|ago_s| {
+        let excused_s = delivery.map_or(0, |&Delivery { elapsed_s, moving_s, .. }| {
+            moving_s.min(elapsed_s).saturating_sub(elapsed_s.saturating_sub(ago_s))
+        });
+        ago_s - excused_s >= LATELY.as_secs()
+    })
+}
+
 impl Delivery {
     pub fn follow(known: &mut Option<Self>, now_s: u64, status: &Status, fleet: &FleetView, radio: Radio) {
         let newest = status.releases.iter().find(|release| !release.rolled_back);
@@ -48,11 +64,20 @@ impl Delivery {
         delivery.count(fleet);
         let takes_s =
             delivery.slowest_s(fleet).unwrap_or(delivery_time(release.delta_bytes, radio).as_secs());
+        delivery.moving_s = delivery.moving_s.max(takes_s.min(LONGEST_QUIET_S));
         delivery.remaining_s = takes_s.checked_sub(delivery.elapsed_s);
     }
 
     fn new(version: Version, began_s: u64) -> Self {
-        Self { version, began_s, elapsed_s: 0, lacking: 0, remaining_s: None, points: Vec::new() }
+        Self {
+            version,
+            began_s,
+            elapsed_s: 0,
+            moving_s: 0,
+            lacking: 0,
+            remaining_s: None,
+            points: Vec::new(),
+        }
     }
 
     fn count(&mut self, fleet: &FleetView) {
@@ -61,7 +86,7 @@ impl Delivery {
             |boat: &BoatView| self.state(boat).is_some_and(|state| state.running == Some(self.version));
         let count = |test: &dyn Fn(&BoatView) -> bool| fleet.boats.iter().filter(|boat| test(boat)).count();
         let point = Point { at_s: self.elapsed_s, holding: count(&holds), running: count(&runs) };
-        self.lacking = count(&|boat| !boat.is_silent() && !holds(boat));
+        self.lacking = count(&|boat| !is_silent(boat, Some(self)) && !holds(boat));
         if self.points.last().is_none_or(|&last| point != Point { at_s: point.at_s, ..last }) {
             if self.points.len() == MAX_POINTS {
                 self.points = self.points.iter().copied().step_by(2).collect();
@@ -72,7 +97,7 @@ impl Delivery {
 
     /// When the slowest boat that has told its progress will be done, at its pace so far.
     fn slowest_s(&self, fleet: &FleetView) -> Option<u64> {
-        let ends = fleet.boats.iter().filter(|boat| !boat.is_silent()).filter_map(|boat| {
+        let ends = fleet.boats.iter().filter(|boat| !is_silent(boat, Some(self))).filter_map(|boat| {
             let held = self.state(boat)?.held_percent;
             let took_s = self.elapsed_s.checked_sub(boat.heard_s_ago?)?;
             (TELLING_PERCENT..100).contains(&held).then(|| took_s * 100 / u64::from(held))
@@ -82,5 +107,28 @@ impl Delivery {
 
     fn state(&self, boat: &BoatView) -> Option<State> {
         Some(boat.report.as_ref()?.state).filter(|state| state.newest == self.version)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_release::BoatId;
+
+    use super::*;
+
+    #[test]
+    fn silence_during_a_release_is_not_held_against_a_boat() {
+        let boat = |ago_s| BoatView {
+            id: BoatId(1),
+            name: "auk".into(),
+            staged: false,
+            report: None,
+            heard_s_ago: Some(ago_s),
+        };
+        let after = |elapsed_s| Delivery { elapsed_s, moving_s: 800, ..Delivery::new(Version(2), 0) };
+        assert!(is_silent(&boat(1000), None));
+        assert!(!is_silent(&boat(1000), Some(&after(500))));
+        assert!(is_silent(&boat(1500), Some(&after(500))), "it was silent before the release");
+        assert!(is_silent(&boat(1000), Some(&after(2000))), "it was last heard after the release");
     }
 }

@@ -7,15 +7,16 @@ use std::{
 
 use driftnet_node::{
     ReleaseStatus, Status,
-    shore::{Doubt, FleetView, Heard, TrialView, Verdict},
+    shore::{Doubt, FleetView, TrialView, Verdict},
 };
 use driftnet_release::Version;
 
+use super::delivery::{Delivery, is_silent};
 use crate::{control::Traffic, report::Report};
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
-pub struct Metrics<'a>(pub &'a Report);
+pub struct Metrics<'a>(pub &'a Report, pub Option<&'a Delivery>);
 
 impl Display for Metrics<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
@@ -24,7 +25,7 @@ impl Display for Metrics<'_> {
         station(out, status)?;
         releases(out, &status.releases)?;
         radio(out, traffic)?;
-        fleet.iter().try_for_each(|fleet| boats(out, fleet).and_then(|()| rollout(out, fleet)))
+        fleet.iter().try_for_each(|fleet| boats(out, fleet, self.1).and_then(|()| rollout(out, fleet)))
     }
 }
 
@@ -58,14 +59,14 @@ fn radio(out: &mut Out, traffic: &Traffic) -> fmt::Result {
     out.single("radio_errors_total", "Times that the radio's socket failed.", [errors])
 }
 
-fn boats(out: &mut Out, fleet: &FleetView) -> fmt::Result {
+fn boats(out: &mut Out, fleet: &FleetView, delivery: Option<&Delivery>) -> fmt::Result {
     let states = || fleet.boats.iter().filter_map(|boat| Some(boat.report.as_ref()?.state));
-    let silent = fleet.boats.iter().filter(|boat| boat.heard != Heard::Lately).count();
+    let silent = fleet.boats.iter().filter(|boat| boat.report.is_none() || is_silent(boat, delivery)).count();
     let running = tally(states().filter_map(|state| state.running));
     let reasons = states().filter_map(|state| serde_json::to_value(state.waiting?).ok());
     let waiting = tally(reasons.filter_map(|reason| reason.as_str().map(String::from)));
     out.single("fleet_boats", "Boats enrolled.", [fleet.boats.len()])?;
-    out.single("fleet_silent", "Boats that have missed a heartbeat, or were never heard.", [silent])?;
+    out.single("fleet_silent", "Boats that are out of contact, or were never heard.", [silent])?;
     out.labelled("fleet_running", "Boats, by the version that they last reported.", "version", running)?;
     out.labelled("fleet_waiting", "Boats, by why they do not run the newest.", "reason", waiting)
 }

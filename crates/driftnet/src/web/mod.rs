@@ -111,7 +111,7 @@ fn take_snapshots(station: &Client, radio: Radio, snapshots: &watch::Sender<Opti
                 serde_json::to_vec(&picture).expect("a picture is plain data")
             });
             Snapshot {
-                metrics: Metrics(&report).to_string().into(),
+                metrics: Metrics(&report, delivery.as_ref()).to_string().into(),
                 picture: picture.unwrap_or_default().into(),
             }
         }));

@@ -7,7 +7,7 @@ use driftnet_node::{
 use driftnet_release::{BoatId, Score, Version};
 use serde::Serialize;
 
-use super::delivery::Delivery;
+use super::delivery::{Delivery, is_silent};
 use crate::report::words;
 
 #[derive(Serialize)]
@@ -67,21 +67,21 @@ impl<'a> Picture<'a> {
             trial: &fleet.trial,
             verdict: fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(words::verdict),
             delivery,
-            boats: fleet.boats.iter().map(Boat::new).collect(),
+            boats: fleet.boats.iter().map(|boat| Boat::new(boat, delivery)).collect(),
             audit: audit.collect(),
         }
     }
 }
 
 impl<'a> Boat<'a> {
-    fn new(boat: &'a BoatView) -> Self {
+    fn new(boat: &'a BoatView, delivery: Option<&Delivery>) -> Self {
         Self {
             id: boat.id,
             name: &boat.name,
             staged: boat.staged,
             state: words::state(boat),
             heard_s_ago: boat.heard_s_ago,
-            silent: boat.is_silent(),
+            silent: is_silent(boat, delivery),
             said: boat.report.as_ref().map(|report| Said {
                 running: report.state.running,
                 newest: report.state.newest,

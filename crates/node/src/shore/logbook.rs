@@ -6,17 +6,17 @@ use std::{
 };
 
 use driftnet_release::{BoatId, Report, Verified};
-use serde::{Deserialize, Serialize};
 
 use crate::{Time, health::HEARTBEAT, time::seconds};
 
+/// A boat that is silent for longer has missed a heartbeat.
+pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
 /// Routine reports wait while a release moves, so a boat that is silent this long may still be well.
 const A_WHILE: Duration = seconds(3600);
 /// A report could be replayed once its boat has restarted this often since.
 const BOOTS_KEPT: usize = 16;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heard {
     /// It has not missed a heartbeat.
     Lately,
@@ -59,7 +59,7 @@ impl Logbook {
 
     pub fn heard(&self, boat: BoatId, now: Time) -> Heard {
         match self.silence(boat, now) {
-            Some(silence) if silence < HEARTBEAT * 3 / 2 => Heard::Lately,
+            Some(silence) if silence < LATELY => Heard::Lately,
             Some(silence) if silence < A_WHILE => Heard::AWhileAgo,
             _ => Heard::Never,
         }

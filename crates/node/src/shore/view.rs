@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Report, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Finding, Heard, Pilot, Rollout};
+use super::{Entry, Finding, Pilot, Rollout};
 use crate::{Ledger, Time};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,14 +37,6 @@ pub struct BoatView {
     /// Its latest report since shore started, and how long ago that arrived.
     pub report: Option<Report>,
     pub heard_s_ago: Option<u64>,
-    pub heard: Heard,
-}
-
-impl BoatView {
-    /// It has reported, and since then missed a heartbeat.
-    pub fn is_silent(&self) -> bool {
-        self.report.is_some() && self.heard != Heard::Lately
-    }
 }
 
 impl Pilot {
@@ -56,7 +48,6 @@ impl Pilot {
             staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, member.id)),
             report: self.logbook.report(member.id).cloned(),
             heard_s_ago: self.logbook.silence(member.id, now).map(|silence| silence.as_secs()),
-            heard: self.logbook.heard(member.id, now),
         });
         let trial = on_trial.map(|(_, stage)| TrialView {
             version: stage.version,

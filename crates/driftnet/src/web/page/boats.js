@@ -1,6 +1,6 @@
 // The table of boats. Only the rows in view exist, so a thousand cost no more than twenty.
 
-import { $, bar, count, dot, el, fill, held, score, sentence, span, tone } from "./common.js";
+import { $, bar, count, dot, el, fill, held, newestLive, score, sentence, span, tone } from "./common.js";
 
 /** As in style.css. */
 const ROW_PX = 28;
@@ -23,7 +23,8 @@ let order = { column: COLUMNS[1], direction: 1 };
 let rows = [];
 
 function state(boat) {
-  return sentence(boat.silent ? `out of contact; last said: ${boat.state}` : boat.state);
+  if (boat.silent) return `Out of contact; last said: ${boat.state}`;
+  return sentence(boat.newest < newestLive(fleet) ? `${boat.state}; no word of ${newestLive(fleet)} yet` : boat.state);
 }
 
 export function heard(boat) {

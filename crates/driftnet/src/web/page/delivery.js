@@ -1,6 +1,6 @@
 // The delivery curve: how many boats have said that they hold the newest release, and that they run it.
 
-import { $, count, dot, el, fill, span, title } from "./common.js";
+import { $, count, dot, el, fill, held, span, title } from "./common.js";
 
 const MARGIN = { left: 40, bottom: 18, top: 6 };
 const TICKS_S = [10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
@@ -48,7 +48,15 @@ const plot = shape("svg", { role: "img", "aria-label": "Boats that hold and run 
 const heading = el("div");
 $("#delivery").append(heading, plot);
 
-export function showDelivery({ delivery, boats }) {
+/** Few boats report while a release moves, so those that do are the only sign of how far it has come. */
+function underWay(fleet) {
+  const shares = fleet.boats.filter((boat) => !boat.silent).map((boat) => held(boat, fleet)).filter((share) => share > 0 && share < 1);
+  const mean = shares.reduce((total, share) => total + share, 0) / shares.length;
+  return shares.length > 0 && `${count(shares.length)} last said they were fetching, ${Math.round(100 * mean)}% done`;
+}
+
+export function showDelivery(fleet) {
+  const { delivery, boats } = fleet;
   if (!delivery || boats.length === 0) {
     fill(heading, title("Delivery"), el("p.faint", "No release is on its way."));
     return fill(plot);
@@ -58,7 +66,8 @@ export function showDelivery({ delivery, boats }) {
   fill(
     heading,
     title(`Delivery of version ${delivery.version}`, key("holding", holding, "hold it"), key("newest", running, "run it")),
-    el("p", el("b.figure", outlook(delivery, holding, boats.length)), " ", el("span.faint", "as reported")),
+    el("p", el("b.figure", outlook(delivery, holding, boats.length))),
+    el("p.faint", underWay(fleet) || "By the boats' reports, which wait while a release is moving"),
   );
   fill(plot, chart(delivery, boats.length, plot.getBoundingClientRect()));
 }

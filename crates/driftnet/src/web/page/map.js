@@ -139,9 +139,9 @@ function showLegend() {
   const version = newestLive(fleet);
   const meanings = {
     newest: `on version ${version}`,
-    holding: "with it on board",
+    holding: `holding version ${version}`,
     fetching: "fetching",
-    older: "on an older one",
+    older: "on an older version",
     trouble: "down or rolled back",
     silent: "out of contact",
     unheard: "not heard yet",

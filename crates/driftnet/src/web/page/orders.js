@@ -79,7 +79,7 @@ export function showOrders(fleet) {
   const recalls = [...new Set([onTrial ?? release, release])].map(rollBack);
   offered = [...(fleet.rollout ? [pause(fleet.rollout), promote(fleet, release)] : []), ...recalls].filter(Boolean);
   const buttons = offered.map(({ label, tone }) => el(tone ? `button.${tone}` : "button", label));
-  fill($("#orders"), token() ? buttons : el("span.faint", "View only. To act, open the address from `driftnet dashboard`."));
+  fill($("#orders"), token() ? buttons : el("span.faint", "View only. To act, open the address from: driftnet dashboard"));
 }
 
 $("#orders").onclick = ({ target }) => {

@@ -14,12 +14,13 @@ export function subject(fleet) {
 function standing({ rollout, verdict }, { release, finding }) {
   const doubt = finding?.verdict.not_enough_evidence;
   if (release.rolled_back) return ["trouble", "Rolled back", "No boat that has heard of it will run it again."];
-  if (release.version === 1) return ["newest", "Factory model", "Nothing is published yet. See `driftnet publish`."];
+  if (release.version === 1) return ["newest", "Factory model", "Nothing is published yet. The command is: driftnet publish"];
   if (finding?.verdict === "sick" || doubt === "confirming") return ["trouble", "Sick", `${sentence(verdict)}.`];
   if (doubt === "fleet_wide_drop") return ["trouble", "Needs you", `${verdict}.`];
   if (rollout?.paused) return ["warning", "Paused", "No stage is signed, but a sick version is still rolled back."];
-  if (doubt) return doubt === "soaking" ? ["holding", "Soaking", `${sentence(verdict)}.`] : ["warning", "In doubt", `${sentence(verdict)}.`];
-  if (!finding && !rollout) return ["holding", "Published", `Begin with \`driftnet rollout ${release.version}\`.`];
+  if (doubt === "soaking") return ["holding", "Soaking", "No verdict until this stage's boats have reported a whole soak."];
+  if (doubt) return ["warning", "In doubt", `${sentence(verdict)}.`];
+  if (!finding && !rollout) return ["holding", "Published", `No boat runs it until: driftnet rollout ${release.version}`];
   if (!finding) return ["holding", "Starting", "Shore is about to weigh the first reports."];
   const waits = release.staged_percent < 100 && (!rollout || rollout.plan.gate);
   return ["newest", "Healthy", waits ? "The next stage waits for you." : "Shore keeps watching it."];
