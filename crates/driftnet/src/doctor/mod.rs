@@ -80,6 +80,7 @@ fn records(config: &Config) -> Result<Ledger> {
 fn keys(config: &Config, plate: &Plate, ledger: &Ledger) -> Result<String> {
     let (folder, trust) = (&config.identity, ledger.trust());
     identity::read_frame_key(folder)?;
+    identity::read_licence(folder)?;
     let key = identity::read_station_key(folder)?;
     let held = trust.frame_key(plate.number, &key).map_or(Generation::FOUNDING, |(generation, _)| generation);
     ensure!(held == trust.generation(), "{} is revoked; enrol it again under a new name", plate.name);

@@ -119,7 +119,8 @@ impl Keeper {
             Message::Ballot(ballot) => joined = self.consider_joining(io, cargo, ballot),
             Message::Ping { .. } | Message::TimeBatch { .. } if self.rounds.is_none() => {
                 let until = io.now + SOUNDING_LASTS.mul_f64(io.radio.slowdown());
-                if !self.soundings.take(io.now, (until - self.quiet_until.max(io.now)) * 2) {
+                let cost = (until - self.quiet_until.max(io.now)).div_f64(io.radio.slowdown()) * 2;
+                if !self.soundings.take(io.now, cost) {
                     return false;
                 }
                 self.quiet_until = until;
