@@ -3,7 +3,7 @@
 mod radio;
 mod survey;
 
-use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path};
+use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::Ledger;
@@ -19,6 +19,8 @@ use crate::{
     report::Size,
 };
 
+/// A daemon that does not answer may be starting, and opening its data folder would lock it out.
+const STARTING: Duration = Duration::from_secs(1);
 /// A boat builds the next version while it keeps the one that it runs and the one before.
 const MODELS_OF_ROOM: u64 = 2;
 
@@ -71,7 +73,12 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
 }
 
 fn records(config: &Config) -> Result<Ledger> {
-    Client::new(config).ledger().or_else(|_| {
+    let station = Client::new(config);
+    let ask_again = |_| {
+        thread::sleep(STARTING);
+        station.ledger()
+    };
+    station.ledger().or_else(ask_again).or_else(|_| {
         let contents = Data::open(&config.data)?.contents;
         Ok(Ledger::with_records(contents.trust, contents.records))
     })

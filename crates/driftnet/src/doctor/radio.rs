@@ -66,7 +66,10 @@ fn rate(paths: &[Path], airtime: f64, nominal: f64) -> Result<String> {
         "the radio is slower than configured: {measured:.0} kbps, not {nominal:.0}. Raise its broadcast rate, or \
          lower `rate` on every station. If a release is moving, test again later"
     );
-    Ok(format!("{measured:.0} kbps measured, {nominal:.0} configured"))
+    Ok(match measured > nominal / SLOW {
+        true => format!("well over the {nominal:.0} kbps configured"),
+        false => format!("{measured:.0} kbps measured, {nominal:.0} configured"),
+    })
 }
 
 /// Flooding shows as frames that come twice, or else as stations that a frame takes several airtimes to reach.

@@ -81,9 +81,11 @@ impl Delivery {
     }
 
     fn count(&mut self, fleet: &FleetView) {
-        let holds = |boat: &BoatView| self.state(boat).is_some_and(|state| state.held_percent == 100);
-        let runs =
-            |boat: &BoatView| self.state(boat).is_some_and(|state| state.running == Some(self.version));
+        let runs = |boat: &BoatView| {
+            boat.report.as_ref().is_some_and(|report| report.state.running == Some(self.version))
+        };
+        let holds =
+            |boat: &BoatView| runs(boat) || self.state(boat).is_some_and(|state| state.held_percent == 100);
         let count = |test: &dyn Fn(&BoatView) -> bool| fleet.boats.iter().filter(|boat| test(boat)).count();
         let point = Point { at_s: self.elapsed_s, holding: count(&holds), running: count(&runs) };
         self.lacking = count(&|boat| !is_silent(boat, Some(self)) && !holds(boat));

@@ -43,7 +43,10 @@ export function span(seconds) {
 export const newestLive = (fleet) => fleet.releases.find((release) => !release.rolled_back).version;
 
 /** How much of the newest live release a boat has said it holds, from 0 to 1. */
-export const held = (boat, fleet) => (boat.newest === newestLive(fleet) ? boat.held_percent / 100 : 0);
+export function held(boat, fleet) {
+  if (boat.running === newestLive(fleet)) return 1;
+  return boat.newest === newestLive(fleet) ? boat.held_percent / 100 : 0;
+}
 
 /** A boat's colour. */
 export function tone(boat, fleet) {

@@ -1,5 +1,5 @@
 // Places stations so that the distance between any two is close to the number of hops between them (stress
-// majorisation, begun from pivot MDS). It runs as a worker, since a thousand boats take a good part of a second.
+// majorisation, begun from pivot MDS). It runs as a worker, since a thousand boats take a second or two.
 //
 // In: each station's list of neighbours, shore first. Out: `x` and `y` in hops, with shore to the left.
 

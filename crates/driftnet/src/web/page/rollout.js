@@ -56,7 +56,7 @@ export function showRollout(fleet) {
 }
 
 function group(name, { boats, down, score: now, baseline }, tone) {
-  const change = (now - baseline) / 10000;
+  const change = Math.round((now - baseline) / 10) / 1000;
   const against = now != null && baseline != null && `${change < 0 ? "−" : "+"}${Math.abs(change).toFixed(3)} on ${score(baseline)}`;
   return el(
     "div",
