@@ -13,10 +13,10 @@ const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
 /// A cap of 0.1 did not hold among 200 neighbours.
 pub const LEAST_SHARE: f64 = 0.2;
-/// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel hidden senders whose
-/// frames do not quite coincide. journal/31 has the measurements.
+/// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel a second, hidden sender
+/// whose frames miss the first one's. journal/31 has the measurements.
 const LINKS_HEADROOM: f64 = 1.3;
-const CHANNEL_HEADROOM: f64 = 1.8;
+const CHANNEL_HEADROOM: f64 = 2.4;
 
 /// Symbols in a chunk, for each root of the symbols in the delta: 46 and 760 for 45 MB.
 const LINKS_CHUNK: f64 = 0.26;
