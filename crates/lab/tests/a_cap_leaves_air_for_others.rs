@@ -3,15 +3,13 @@
 mod common;
 mod simulated;
 
+use driftnet_lab::history::Happening;
 use simulated::{RADIOS, Run, release};
 
 fn busiest_share(radio: &str, share: f64, delta: &str) -> f64 {
     let events = [release("at = '0s'", 2, "").replace("2MB", delta)];
     let run = Run::passing(&format!("{radio}\nshare = {share}"), &events, "running = 2");
-    assert_eq!(
-        run.times(None, |event| matches!(event, driftnet_lab::history::Happening::Delivered { .. })).len(),
-        12
-    );
+    assert_eq!(run.times(None, |event| matches!(event, Happening::Delivered { .. })).len(), 12);
     run.report.air.busiest_share.unwrap()
 }
 

@@ -110,7 +110,11 @@ impl Io {
         self.symbol_at = Some(self.now);
         let datagram = self.sealer.seal_symbol(chunk, symbol);
         self.transmit(to, datagram);
-        // A radio that is faster than it says would otherwise seem to fall behind without end.
+        self.bound_backlog();
+    }
+
+    /// A radio that is faster than it says would otherwise seem to fall behind without end.
+    fn bound_backlog(&mut self) {
         self.air_free_at =
             self.air_free_at.min(self.now + self.radio.airtime(wire::MAX_DATAGRAM) * LONGEST_QUEUE);
     }
@@ -123,7 +127,8 @@ impl Io {
 
     /// Puts off the next symbol.
     pub fn rest(&mut self, span: Duration) {
-        self.air_free_at += span;
+        self.air_free_at = self.air_free_at.max(self.now) + span;
+        self.bound_backlog();
     }
 
     pub fn job(&mut self, job: Job) {

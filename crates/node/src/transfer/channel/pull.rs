@@ -106,6 +106,10 @@ impl Pull {
     }
 
     pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId, resting: bool) {
+        if io.radio.is_capped() && self.is_sending() {
+            // Senders that hear each other share one allowance.
+            io.rest(io.radio.airtime(MAX_DATAGRAM) * (HIDDEN_SENDERS + 1));
+        }
         if !resting {
             self.stir(io);
         }
