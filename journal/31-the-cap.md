@@ -12,7 +12,7 @@ at the worst station. Overlapping frames count once. All figures are from the si
 | A duty cycle on a common clock | Would hold by construction and waste least. But pull has no common clock, and must work without one. |
 | **Tell the protocol that the radio is slower** | Chosen. All pacing already goes by `airtime`. In a beat, hidden senders then use nearly the same part of each slot, and overlap. |
 
-Only the first two steps held as written. The rest were each found by a run that broke the cap:
+That alone was not enough. Two gaps were foreseen, and each of the others was found by a run that broke the cap:
 
 | Radio | Broke it | Cause | Change |
 |---|---|---|---|
@@ -27,10 +27,12 @@ My wrong guess was that the beat's slots would line senders up well enough for a
 price: a cap of 0.5 on a channel is 4.7 times slower, and usually uses a quarter of the air.
 [docs/radio.md](../docs/radio.md#leaving-air-for-vessel-control) has the table.
 
-@FINAL@
+At the end, under a cap of 0.2 on `channel`: archipelago 15%, open-water 14%, anchorage 12%, isles 12%, sparse 15%, straits 11%,
+cove at 50% loss 14%, and bay, with two releases over 85 minutes, 20.0%, which leaves nothing to spare. On `links`: isles 14%,
+straits 15%, cove at 50% loss 15%, and the archipelago 22% for 0.3.
 
-**Where it does not hold.** With `sense = 2`, senders defer to each other and so never overlap: 26% for 0.2. Records do not
-wait for the cap, and on `links` with 200 neighbours one manifest took a radio to 25% for 0.2. A cap of 0.1 failed on
-both radios in that crowd, so the least is 0.2. The cap has not been measured in the rig.
+**Where it does not hold.** With `sense = 2`, senders defer to each other and so never overlap: 28% for 0.2. Records do not
+wait for the cap, and on `links` with 200 neighbours one manifest took a radio to 25% for 0.2. With earlier margins a cap of
+0.1 failed on both radios in that crowd, so the least is 0.2. The cap has not been measured in the rig.
 
 With no cap, the histories and reports of bay-links and bay-channel were byte for byte the same before and after.
