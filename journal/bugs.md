@@ -30,9 +30,6 @@ found no panic.
 
 ### Seen in the code, not tested and not fixed
 
-- A captured boat can fill the 16 places for records being fetched with tags that do not exist. That slows any
-  rollback that the boat did not catch in its first 3 s.
-- On `links`, a replayed frame moves its sender's address to whoever replayed it, until the next true frame.
 
 ## Three loops, from the same reading
 
@@ -68,3 +65,24 @@ Other failures were the lab's own. Each change below makes it demand less, so ea
 | Rotted a model between the daemon's check and the detector's opening (3041) | The rot waits until the model is open |
 | Waited for deltas that were rolled back or too old, and so rightly gone | It waits only if a neighbour has built the model |
 | Demanded a revert in 30 s of a boat whose factory version it had rotted (55 to 86 s) | The checker still reports it. The swarm lets it pass, as the stated exception for a rotten model |
+
+## Attackers
+
+The lab's eight tactics broke no promise, but on `channel` four of them stopped delivery altogether:
+[26](26-wrong-symbols.md) and [27](27-liars.md). Those entries also close two points that the first check had left open:
+made-up tags filling the places for records, and replayed frames moving an address.
+
+## Fuzzing
+
+[Eight targets](../fuzz), guided by coverage, for ten minutes each.
+
+| Target | `air` | `probe` | `statements` | `delta` | `disk` | `parcel` | `control` | `text` |
+|---|---|---|---|---|---|---|---|---|
+| Inputs, in millions | AIR | PROBE | 1.0 | 2.7 | 0.2 | 9.2 | 0.8 | 10.7 |
+
+| Finding | Harm | Fix | Test |
+|---|---|---|---|
+| A signed manifest could name a model of no bytes, which has no blocks to count on | It needs the release key, and no boat was seen to fail on it: the panic was in the target, which assumed one block | Refused, as `publish` already does | `a_manifest_cannot_name_an_empty_model` |
+| Reading past the end of a model in memory panicked | None at sea, where models are files and that is an error | It is an error | `a_recipe_that_copies_from_beyond_a_base_in_memory_gets_an_error` |
+
+Not fuzzed: the hold's note (plain `serde_json`), the daemon's replies as commands read them, and the dashboard's HTTP.

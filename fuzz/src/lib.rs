@@ -9,6 +9,7 @@ pub mod disk;
 #[path = "../../crates/release/tests/common/mod.rs"]
 mod fleet;
 pub mod parcel;
+pub mod probe;
 pub mod statements;
 mod station;
 pub mod text;

@@ -69,7 +69,7 @@ impl Station {
                 BoatId::SHORE => driftnet_node::Role::Shore { shore: SHORE.clone(), unix_s: 0 },
                 _ => driftnet_node::Role::Boat { sample_every: None },
             },
-            upkeep: Upkeep::default(),
+            upkeep: Upkeep::BOAT,
             seed: 1,
         };
         let mut station = Self { node: Node::new(settings, contents, Time(0)), now: Time(0) };

@@ -24,3 +24,4 @@ pub use config::Config;
 pub use control::Request;
 pub use group::Group;
 pub use parcel::{ParcelReader, ParcelWriter};
+pub use probe::{Listener, Probe, ProbeKey};

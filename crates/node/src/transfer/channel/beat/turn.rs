@@ -15,8 +15,9 @@ const PREPARE_AHEAD: u32 = 48;
 
 /// The conductor leaves this many slots between the batches that it has timed.
 const TIME_EVERY: u32 = 80;
-/// A backlog that grows by more than this for each slot means that the radio is sharing the air.
-const SHARING: f64 = 0.2;
+/// A backlog that grows by more than this for each slot means that the radio is sharing the air with another
+/// turn. A few captured boats, with a tenth each, stay under it.
+const SHARING: f64 = 0.4;
 
 /// A sender is told when its symbols come this many slots later than any latency explains. A radio's queue
 /// cannot explain the second figure. About this many listeners tell it for each late symbol.

@@ -1,0 +1,69 @@
+//! Alone in its file, so that the process's memory is this one boat's.
+
+mod bench;
+
+use bench::{Bench, FLEET, publish};
+use driftnet_node::{RadioKind, wire::*};
+use driftnet_release::{BitSet, Blend, BoatId, Part, SYMBOL_SIZE, Symbol};
+use driftnet_store::Lane;
+use fastrand::Rng;
+
+/// Half an hour of a 2 Mbps radio: 400 MB.
+const FRAMES: usize = 300_000;
+/// Half of what the daemon is allowed.
+const LIMIT_KB: u64 = 16_000;
+
+#[test]
+fn the_largest_of_everything_under_every_name_fills_no_memory() {
+    let before = peak_kb();
+    for kind in [RadioKind::Links, RadioKind::Channel] {
+        let (mut bench, mut dice) = (Bench::on(kind), Rng::with_seed(1));
+        let wanted = publish(2, &FLEET.factory);
+        bench.hear(&wanted.records[0]);
+        bench.pass(30);
+        for frame in 0..FRAMES {
+            let body = largest(&mut dice, StreamId::new(wanted.release.id(), Part::Delta));
+            bench.receive(BoatId(dice.u16(..)), body);
+            if frame % 100 == 0 {
+                bench.wait(0.6);
+                bench.work(&Lane::ALL);
+                (bench.sent, bench.events) = Default::default();
+            }
+        }
+    }
+    let grown = peak_kb() - before;
+    println!("{grown} kB");
+    assert!(grown < LIMIT_KB);
+}
+
+fn largest(dice: &mut Rng, stream: StreamId) -> Body {
+    let (chunk, bytes) = (ChunkId { stream, number: 0 }, vec![7; SYMBOL_SIZE].into());
+    let letter = || Letter { haste: Haste::Urgent, report: vec![7; 200].into() };
+    let message = match dice.u8(..10) {
+        0 => return Body::Symbol(chunk, Symbol { number: dice.u16(..32), blend: Blend::NONE, bytes }),
+        1 => Message::Hello(Digest(dice.u64(..))),
+        2 => Message::Inventory((0..170).map(|_| RecordTag(dice.u64(..))).collect()),
+        3 => Message::Piece(Piece {
+            record: RecordTag(dice.u64(..8)),
+            number: dice.u8(..214),
+            count: 215,
+            bytes,
+        }),
+        4 => Message::Needs { stream, chunks: BitSet::full(11_000) },
+        5 => Message::Neighbours(vec![u16::MAX]),
+        6 => Message::Ask { from: BoatId(1), chunk, missing: dice.u16(..), more: dice.u16(..) },
+        7 => Message::Offer(Offer { serial: dice.u8(..), stream, chunks: vec![0; 1400] }),
+        8 => Message::Voucher(bytes),
+        _ => {
+            let letters = std::iter::repeat_with(letter).take(7).collect();
+            Message::Reports(Batch { to: BoatId(1), number: dice.u16(..), hops: u8::MAX, letters })
+        }
+    };
+    Body::Messages(vec![message])
+}
+
+fn peak_kb() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
