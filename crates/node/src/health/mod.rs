@@ -23,6 +23,7 @@ use crate::{
 const SOONEST: Duration = seconds(5);
 const LATEST: Duration = seconds(20);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
+/// In a small stage they do not: shore needs nearly every boat, and a captured relay swallows its share of each.
 const FIRST_REPEAT: Duration = seconds(60);
 /// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
 pub(crate) const HEARTBEAT: Duration = seconds(600);
@@ -108,9 +109,10 @@ impl Reporter {
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
         let news = News::new(state, &health, stage, courier.roll_call());
         let alarming = news.down || state.refused.is_some();
-        let haste = match cohort {
+        let canary = cohort.is_some_and(|boats| boats.len() <= FEW);
+        let haste = match () {
             _ if alarming => Haste::Alarm,
-            Some(boats) if boats.len() <= FEW => Haste::Urgent,
+            _ if canary => Haste::Urgent,
             _ => Haste::Soon,
         };
         if self.news.replace(news) != Some(news) {
@@ -129,7 +131,7 @@ impl Reporter {
             courier.post(io, report.sign(&self.key, ledger.trust()), self.due.1);
             let haste = if self.repeat < HEARTBEAT { haste } else { Haste::Whenever };
             self.due = (io.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
-            self.repeat = HEARTBEAT.min(self.repeat * 2);
+            self.repeat = HEARTBEAT.min(self.repeat * if canary { 1 } else { 2 });
         }
     }
 }
