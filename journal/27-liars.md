@@ -37,9 +37,9 @@ Straits, 16 hops and one or two boats wide, went from 224 to 236. Switching the 
 
 | Fleet | Peace | Captured |
 |---|---|---|
-| isles, `links`, three seeds | ISLESP | ISLESL |
+| isles, `links`, three seeds | 95 | 96, 132, 110 |
 | isles, `channel`, three seeds | 219 | 445, 628, 517 |
-KESTREL
+
 No promise broke in any run, and no good release was recalled.
 
 **Isles on `channel` misses the aim of twice the peaceful time.** Its islands hang on straits of seven boats. Three or four

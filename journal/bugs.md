@@ -69,8 +69,8 @@ Other failures were the lab's own. Each change below makes it demand less, so ea
 ## Attackers
 
 The lab's eight tactics broke no promise, but on `channel` four of them stopped delivery altogether:
-[26](26-wrong-symbols.md) and [27](27-liars.md). Those entries also close two points that the first check had left open:
-made-up tags filling the places for records, and replayed frames moving an address.
+[26](26-wrong-symbols.md) and [27](27-liars.md). Two points that the first check had left open are
+now bounded: made-up tags filling the places for records, and replayed frames moving an address (which has no test of its own).
 
 ## Fuzzing
 
@@ -78,11 +78,14 @@ made-up tags filling the places for records, and replayed frames moving an addre
 
 | Target | `air` | `probe` | `statements` | `delta` | `disk` | `parcel` | `control` | `text` |
 |---|---|---|---|---|---|---|---|---|
-| Inputs, in millions | AIR | PROBE | 1.0 | 2.7 | 0.2 | 9.2 | 0.8 | 10.7 |
+| Inputs, in millions | 2.4 | 24.6 | 1.0 | 2.7 | 0.2 | 9.2 | 0.8 | 10.7 |
 
 | Finding | Harm | Fix | Test |
 |---|---|---|---|
+| False timings made a sounding run to the very end of the code, and ask for a batch of no symbols. That looked like a failed job, and was asked for again at once | A neighbour could keep a boat rereading a chunk in a tight loop | No job is made for a number past the code | `fuzz/findings/sounding-runs-off-the-code`, a seed of `air` |
 | A signed manifest could name a model of no bytes, which has no blocks to count on | It needs the release key, and no boat was seen to fail on it: the panic was in the target, which assumed one block | Refused, as `publish` already does | `a_manifest_cannot_name_an_empty_model` |
 | Reading past the end of a model in memory panicked | None at sea, where models are files and that is an error | It is an error | `a_recipe_that_copies_from_beyond_a_base_in_memory_gets_an_error` |
+
+`air`'s ten clean minutes came before the defences. With them it found the first bug above in six minutes, and ran five more after the fix.
 
 Not fuzzed: the hold's note (plain `serde_json`), the daemon's replies as commands read them, and the dashboard's HTTP.

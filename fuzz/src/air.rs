@@ -80,6 +80,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let script = |from: usize| joined(talk[from..].iter().take(5).map(frame).chain([burst(1), burst(0)]));
     (0..4)
         .flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat()))
+        .chain([include_bytes!("../findings/sounding-runs-off-the-code").to_vec()])
         .collect()
 }
 

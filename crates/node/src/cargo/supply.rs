@@ -44,9 +44,11 @@ impl Supply {
             self.0.push_back(batch);
             return Some(symbol);
         }
-        if self.0.iter().filter(|batch| batch.symbols.is_empty()).count() < MAX_PREPARING {
+        let code = stream.layout.code(chunk.number);
+        let preparing = self.0.iter().filter(|batch| batch.symbols.is_empty()).count();
+        // A job for no symbols would seem to have failed, and be asked for again at once.
+        if preparing < MAX_PREPARING && number < code.length() {
             // Enough for one listener at a third loss.
-            let code = stream.layout.code(chunk.number);
             let numbers = number..code.length().min(number + code.needed() * 3 / 2 + 16);
             io.job(Job::Encode(stream.chunk(chunk.number), blend, numbers.clone()));
             self.0.push_back(Batch { chunk, blend, numbers, symbols: Vec::new() });
