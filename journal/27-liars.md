@@ -39,6 +39,8 @@ Straits, 16 hops and one or two boats wide, went from 224 to 236. Switching the 
 |---|---|---|
 | isles, `links`, three seeds | 95 | 96, 132, 110 |
 | isles, `channel`, three seeds | 219 | 445, 628, 517 |
+| Kestrel, 1,000 boats and 45 MB, `links`, one seed | 337 to 344 | 354 |
+| Kestrel, `channel` | about 865 | not known: the run was stopped unfinished, after 45 minutes of CPU |
 
 No promise broke in any run, and no good release was recalled.
 

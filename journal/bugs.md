@@ -28,9 +28,6 @@ failed before its fix. Random faults found none of them: each needs two rare thi
 After the fixes, `any_order_keeps_the_promises` passed 500 seeds of each of its three kinds, and `no_frame_stops_a_boat`
 found no panic.
 
-### Seen in the code, not tested and not fixed
-
-
 ## Three loops, from the same reading
 
 The tests are in `a_failing_disk_or_detector_causes_no_loop`.

@@ -115,10 +115,11 @@ impl Fetches {
 
     fn entry(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) -> Option<&mut Fetch> {
         if self.open.len() >= MAX_FETCHES && !self.open.contains_key(&record) {
+            let own = Some(self.places_of(provider)).filter(|own| own * 2 < MAX_FETCHES)?;
             let crowding =
                 |(&tag, fetch): (&RecordTag, &Fetch)| (self.places_of(fetch.provider), fetch.tries, tag);
             let (places, _, tag) = self.open.iter().map(crowding).max()?;
-            if places <= self.places_of(provider) {
+            if places <= own {
                 return None;
             }
             self.open.remove(&tag);
