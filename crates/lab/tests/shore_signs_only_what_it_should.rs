@@ -3,7 +3,7 @@ mod shore_alone;
 use std::sync::Arc;
 
 use driftnet_node::{shore::*, wire::*};
-use driftnet_release::{BoatId, Report, Version, Watch};
+use driftnet_release::{BoatId, Report, Score, Version, Watch};
 use shore_alone::*;
 
 fn well(_: &mut Report) {}
@@ -99,6 +99,34 @@ fn two_liars_among_nine_neither_veto_a_release_nor_hide_one() {
         _ => None,
     });
     assert_eq!(evidence.unwrap().down.len(), 7);
+}
+
+#[test]
+fn two_liars_gain_nothing_by_silencing_the_other_canaries() {
+    let mut shore = rolling_out(Plan::default());
+    let canaries = canaries(&shore);
+    let (liars, silenced) = canaries.split_at(2);
+    // Shore forgets every report.
+    shore.restart();
+    shore.hear((1..=BOATS).filter(|boat| !silenced.contains(boat)), sick(|boat| liars.contains(&boat)));
+    shore.wait(60);
+    assert!(!shore.is_rolled_back() && shore.percent() == 4.5);
+}
+
+#[test]
+fn scores_with_nothing_to_compare_them_to_never_promote() {
+    let mut shore = rolling_out(Plan::default());
+    let canaries = canaries(&shore);
+    // A canary that restarts loses its baseline, and a shore that restarts the scores of the other boats.
+    let restarted = |report: &mut Report| {
+        (report.health.baseline, report.health.score) = (None, Some(Score::new(0.5)));
+    };
+    shore.restart();
+    shore.hear(canaries.clone(), restarted);
+    assert_eq!(shore.percent(), 4.5);
+    shore.hear((1..=BOATS).filter(|boat| !canaries.contains(boat)), well);
+    shore.wait(30);
+    assert!(shore.is_rolled_back());
 }
 
 #[test]

@@ -68,10 +68,13 @@ impl Evidence {
     pub fn gather(version: Version, watch: Watch, witnesses: &[Witness]) -> Self {
         let mut evidence = Self::default();
         let floor = floor(version, watch, witnesses);
+        // A score that cannot be found low says nothing. That matters while there are boats left to spare.
+        let needs_baseline =
+            floor.is_none() && witnesses.iter().any(|witness| witness.place == Place::Outside);
         let (mut staged, mut others) = (Vec::new(), Vec::new());
         for witness in witnesses {
             if witness.place == Place::Newcomer {
-                evidence.count_newcomer(version, watch, witness);
+                evidence.count_newcomer(version, watch, witness, needs_baseline);
             }
             let Some((state, health)) = witness.word.filter(|_| witness.heard != Heard::Never) else {
                 continue;
@@ -110,10 +113,11 @@ impl Evidence {
         }
     }
 
-    fn count_newcomer(&mut self, version: Version, watch: Watch, witness: &Witness) {
+    fn count_newcomer(&mut self, version: Version, watch: Watch, witness: &Witness, needs_baseline: bool) {
         self.newcomers += 1;
         let covers = |(state, health): (State, Health)| {
-            state.running == Some(version) && health.score.is_some() && health.watched_s >= watch.soak_s
+            let telling = health.score.is_some() && (health.baseline.is_some() || !needs_baseline);
+            state.running == Some(version) && telling && health.watched_s >= watch.soak_s
         };
         if witness.heard == Heard::Lately && witness.word.is_some_and(covers) {
             self.soaked += 1;

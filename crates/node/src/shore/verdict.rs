@@ -93,7 +93,11 @@ impl Judge {
 struct Tally(usize, usize);
 
 fn weigh(evidence: &Evidence) -> (Verdict, f64) {
-    let Evidence { staged, others, newcomers, soaked, .. } = *evidence;
+    let Evidence { mut staged, others, newcomers, soaked, .. } = *evidence;
+    // Liars can drop the reports of the other canaries, so silence must not take away the margin against them.
+    if newcomers >= FEWEST_CANARIES {
+        staged.boats = staged.boats.max(FEWEST_CANARIES);
+    }
     let excused = if newcomers >= FEWEST_CANARIES { LIARS.max(newcomers / SILENT) } else { 0 };
     let soak_over = soaked + excused >= newcomers;
     let level = if soak_over { AFTER_SOAK } else { DURING_SOAK };
