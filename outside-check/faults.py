@@ -13,6 +13,7 @@ AIMS = {
     "answered": ("swap", 0.08),
     "heard_rollback": ("revert", 0.03),
 }
+AUDIT_AIM = 0.2
 MEAN_GAP = 1.5
 
 
@@ -59,14 +60,18 @@ class Faults:
         station.kill(moment)
         if station.role == "boat":
             station.look()
-            if dice.random() < 0.3:
-                self.rot(station, dice)
-            if dice.random() < 0.5 and station.command("recover", ["recover"]):
-                station.look("recovered")
+            self.tamper(station, dice)
         time.sleep(dice.choice([0, 0, 1, 3, 20 if station.role == "boat" else 3]))
         station.start()
         # A start repeats old log lines, which are not worth aiming at.
         time.sleep(dice.choice([0.02, 1]))
+
+    def tamper(self, station, dice):
+        """What befalls a boat's disk while it is down."""
+        if dice.random() < 0.3:
+            self.rot(station, dice)
+        if dice.random() < 0.5 and station.command("recover", ["recover"]):
+            station.look("recovered")
 
     def pause(self, station, dice):
         station.pause(dice.uniform(0.5, 12))
@@ -96,3 +101,19 @@ class Faults:
         file.chmod(0o600)
         file.write_bytes(contents)
         file.chmod(mode)
+
+
+class RolloutFaults(Faults):
+    """The same, and also: shore is killed as it decides, and boats get old disks. A boat's first is a blank one."""
+
+    def aim(self, station, line):
+        super().aim(station, line)
+        if line["what"] == "audit" and self.aim_dice.random() < AUDIT_AIM:
+            self.inflict(self.crash, station, self.fork(self.aim_dice), "decision")
+
+    def tamper(self, station, dice):
+        if dice.random() < 0.3:
+            station.restore(dice.randrange(len(station.snapshots)))
+        super().tamper(station, dice)
+        if dice.random() < 0.5:
+            station.snapshot()

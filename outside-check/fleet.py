@@ -14,6 +14,8 @@ from record import digest
 
 ROWS = 3
 DETECTOR = Path(__file__).resolve().with_name("detector.py")
+# The score that the model was published with, give or take 0.02.
+HEALTH = """awk -v seed=$$ 'BEGIN { srand(seed) } { print $1 + (rand() - 0.5) / 25 }' "$DRIFTNET_MODEL/meta/score" """
 # Loopback has room for each run to take addresses of its own.
 SUBNET = f"127.{128 + os.getpid() // 256 % 100}.{os.getpid() % 256}"
 
@@ -50,9 +52,13 @@ class Station:
         self.process = self.reader = None
         # Held by whichever fault has this station.
         self.busy = threading.Lock()
+        # Held while the disk is looked at or exchanged.
+        self.disk, self.snapshots = threading.Lock(), []
         address = (f"{SUBNET}.{len(fleet.relay.places) + 1}", 17474)
         fleet.relay.join(name, address, place)
-        hook = lambda hook: json.dumps([sys.executable, "-BS", str(DETECTOR), hook, str(fleet.options.seed)])
+        seed, work = str(fleet.options.seed), fleet.options.work
+        hook = lambda hook: json.dumps([sys.executable, "-BS", str(DETECTOR), hook, seed, work])
+        health = f"health = {json.dumps(HEALTH)}" if work == "rollouts" else ""
         self.config.write_text(
             f"""
             [radio]
@@ -63,6 +69,8 @@ class Station:
             [detector]
             check = {hook("check")}
             activate = {hook("activate")}
+            {health}
+            health_every = "1s"
             check_limit = "8s"
             activate_limit = "8s"
             [log]
@@ -124,8 +132,21 @@ class Station:
 
     def look(self, what="current"):
         """Notes what `current/` holds, unless it moved while it was read."""
-        began, link = time.time(), self.data / "current"
-        before = os.path.realpath(link)
-        model = digest(before)
-        if os.path.realpath(link) == before:
-            self.note(what, t=began, model=model, folder=os.path.basename(before))
+        with self.disk:
+            began, link = time.time(), self.data / "current"
+            before = os.path.realpath(link)
+            model = digest(before)
+            if os.path.realpath(link) == before:
+                self.note(what, t=began, model=model, folder=os.path.basename(before))
+
+    def snapshot(self):
+        copy = self.data.with_name(f"snapshot-{len(self.snapshots)}")
+        subprocess.run(["cp", "-a", self.data, copy], check=True)
+        self.note("snapshot", number=len(self.snapshots))
+        self.snapshots.append(copy)
+
+    def restore(self, number):
+        with self.disk:
+            self.data.rename(self.data.with_name(f"discarded-{time.time()}"))
+            subprocess.run(["cp", "-a", self.snapshots[number], self.data], check=True)
+            self.note("restore", number=number)

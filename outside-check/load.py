@@ -15,7 +15,7 @@ class Models:
         self.folder, self.record, self.dice = folder / "models", record, random.Random(f"{seed} models")
         self.weights = {None: self.dice.randbytes(WEIGHTS_SIZE)}
 
-    def make(self, version, base=None, owner="shore"):
+    def make(self, version, base=None, owner="shore", sick=False):
         size = self.dice.choice([2_000, 60_000, 200_000, 500_000])
         at = self.dice.randrange(WEIGHTS_SIZE - size)
         weights = self.weights[base][:at] + self.dice.randbytes(size) + self.weights[base][at + size :]
@@ -24,7 +24,8 @@ class Models:
         (folder / "meta").mkdir(parents=True)
         (folder / "weights").write_bytes(weights)
         (folder / "meta" / f"labels-{version % 3}").write_text(f"{owner} {version}")
-        self.record.add(owner, "model", version=version, model=digest(folder))
+        (folder / "meta" / "score").write_text("0.8" if sick else "0.9")
+        self.record.add(owner, "model", version=version, model=digest(folder), sick=sick)
         return folder
 
 

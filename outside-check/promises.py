@@ -1,14 +1,17 @@
-"""One function for each promise. Each reads one station's lines in order, and yields (line, what is wrong).
+"""One function for each promise. Each reads the lines of one station's disk in order, and yields (line, what is wrong).
 
 `story` is what the operator did. A command that failed may still have taken effect, so what was only asked for is
 allowed, and what was confirmed is required.
 """
 
+import json
 import math
 
 REVERT_LIMIT = 30
 # "The newest three are kept built, and the factory version."
 KEPT = 3
+# "Deltas are kept and fetched for this many of the newest releases."
+DELTAS = 12
 PROMISES = []
 
 
@@ -24,9 +27,32 @@ class Story:
         self.versions = {model: version for version, model in self.models.items()}
         self.stations = sorted({line["station"] for line in only(self.lines, "start")})
         self.commands = list(only(self.lines, "ask", "answer"))
+        self.sick = {line["version"] for line in only(self.lines, "model") if line.get("sick")}
+        statuses = [line for line in only(self.of("shore"), "status") if line["ok"]]
+        self.audit = statuses[-1]["answer"]["fleet"]["audit"] if statuses else []
 
     def of(self, station):
         return [line for line in self.lines if line["station"] == station]
+
+    def disks(self, station):
+        """The lines of each disk that the station has had. One that is restored has its snapshot's past."""
+        lines, snapshots = [], {}
+        for line in self.of(station):
+            lines.append(line)
+            if line["what"] == "snapshot":
+                snapshots[line["number"]] = list(lines)
+            elif line["what"] == "restore":
+                yield lines
+                lines = list(snapshots[line["number"]])
+        yield lines
+
+    def deeds(self, version):
+        """Shore's audit log of a version, as (kind, details)."""
+        deeds = (entry["deed"] for entry in self.audit if entry["version"] == version)
+        return [(deed, None) if isinstance(deed, str) else next(iter(deed.items())) for deed in deeds]
+
+    def found_sick(self, version):
+        return any(kind == "judged" and it["finding"]["verdict"] == "sick" for kind, it in self.deeds(version))
 
     def asked(self, command, version, before):
         asks = only(self.commands, "ask")
@@ -69,8 +95,10 @@ def only_signed_bytes_reach_the_detector(story, lines):
 def nothing_forged_is_believed_or_relayed(story, lines):
     commands = {"heard_release": "publish", "heard_stage": "stage", "heard_rollback": "rollback"}
     for line in only(lines, *commands):
-        if not story.asked(commands[line["what"]], line["version"], line["t"]):
-            yield line, "the operator never signed this"
+        command, version = commands[line["what"]], line["version"]
+        by_shore = {"stage": story.asked("rollout", version, line["t"]), "rollback": story.found_sick(version)}
+        if not story.asked(command, version, line["t"]) and not by_shore.get(command):
+            yield line, "neither the operator nor shore's verdict called for this"
     for line in only(lines, "bad_symbols"):
         yield line, "only true symbols of this fleet's releases were sealed, so a neighbour relayed bad bytes"
 
@@ -205,6 +233,77 @@ def commands_answer_truly(story, lines):
 
 
 @promise
+def a_hold_keeps_a_boat_from_moving_forward(story, lines):
+    """That it delays no revert is checked with every other revert."""
+    asked_at, held_until, newest = 0, 0, 1
+    for line in lines:
+        if line["what"] == "ask" and line["command"] == "hold":
+            asked_at, held_until = line["t"], min(held_until, line["t"] + line["lease"])
+        elif line["what"] == "answer" and line["command"] == "hold" and line["ok"]:
+            held_until = asked_at + line["lease"]
+        elif is_hook(line, "called", "activate") and line["version"] > newest:
+            newest = line["version"]
+            if line["t"] < held_until:
+                yield line, "the boat is held"
+
+
+@promise
+def shore_recalls_the_sick_and_only_the_sick(story, lines):
+    refused = {line["version"] for line in only(story.lines, "load_failed")}
+    for line in only(lines, "model"):
+        if story.found_sick(line["version"]) and line["version"] not in story.sick | refused:
+            yield line, "it scored well and every boat loaded it, but shore found it sick"
+    for line in only(lines, "answer"):
+        if line["command"] == "rollout" and line["ok"]:
+            deeds, sick = story.deeds(line["version"]), line["version"] in story.sick
+            if ("ended", "rolled_back" if sick else "complete") not in deeds:
+                yield line, f"its rollout was not {'rolled back' if sick else 'completed'}"
+            if sick and any(kind == "staged" and it["percent"] == 100 for kind, it in deeds):
+                yield line, "it is sick, and got past the canaries"
+
+
+@promise
+def shore_never_contradicts_itself(story, lines):
+    cohorts = {}
+    for line in only(lines, "cohort"):
+        stages = cohorts.setdefault(line["version"], {})
+        boats = stages.setdefault(line["percent"], set(line["boats"]))
+        nested = all(them <= boats for percent, them in stages.items() if percent <= line["percent"])
+        exact = len(boats) == math.ceil(line["percent"] * (len(story.stations) - 1) / 100)
+        if not (nested and exact and boats == set(line["boats"])):
+            yield line, "this cohort has changed, is not its share, or leaves out boats of a smaller one"
+    for line in only(lines, "model"):
+        paused, recalled, healthy, percent = False, False, False, None
+        for kind, it in story.deeds(line["version"]):
+            if kind in ("began", "paused", "resumed"):
+                paused = kind == "paused"
+            elif kind == "rolled_back":
+                recalled = True
+            elif kind == "judged":
+                healthy = healthy or it["finding"]["verdict"] == "healthy"
+            elif kind == "staged" and it["by"] == "shore":
+                # A kill may come between the entry and its record, and then the stage is signed again.
+                widens, percent = percent not in (None, it["percent"]), it["percent"]
+                if paused or recalled or widens and not healthy:
+                    yield line, f"shore staged it to {percent}% while paused, recalled or not found healthy"
+
+
+@promise
+def shore_forgets_no_order_and_no_verdict(story, lines):
+    # `status` can change the last digit of a p-value as it passes it on.
+    rounded = lambda it: json.loads(json.dumps(it), parse_float=lambda text: round(float(text), 9))
+    for line in only(lines, "audit"):
+        if rounded(line["entry"]) not in map(rounded, story.audit):
+            yield line, "the audit log no longer has this"
+    for line in only(lines, "answer"):
+        deed = {"rollout": "began", "pause": "paused", "resume": "resumed"}.get(line["command"])
+        if deed and line["ok"]:
+            confirmed = sum(other["version"] == line["version"] for other in story.confirmed(line["command"]))
+            if confirmed > sum(kind == deed for kind, _ in story.deeds(line["version"])):
+                yield line, "the audit log lacks this order"
+
+
+@promise
 def nothing_crashes_or_lingers(story, lines):
     for line in only(lines, "unreadable", "outlived", "disk_error"):
         yield line, "a healthy program on a healthy disk does not do this"
@@ -216,6 +315,8 @@ def nothing_crashes_or_lingers(story, lines):
 @promise
 def the_fleet_catches_up_and_loses_nothing(story, lines):
     """After healing, by the last `status` of each station."""
+    if lines[-1]["what"] == "restore":
+        return
     last, shore = (list(only(them, "status"))[-1] for them in (lines, story.of("shore")))
     if not (last["ok"] and shore["ok"]):
         yield last, "no status"
@@ -235,8 +336,11 @@ def the_fleet_catches_up_and_loses_nothing(story, lines):
                 yield brief, f"it lacks the confirmed {command} of version {line['version']}"
     live = {version: release for version, release in releases.items() if not release["rolled_back"]}
     for version, release in live.items():
-        if release["held_bytes"] < release["delta_bytes"] or release["damaged"]:
+        in_use = version in sorted(releases)[-DELTAS:] or version == max(live)
+        if in_use and release["held_bytes"] < release["delta_bytes"] or release["damaged"]:
             yield brief, f"version {version} is not whole"
+        elif not in_use and release["held_bytes"]:
+            yield brief, f"the delta of version {version} is not cleaned up"
     if last["station"] != "shore":
         refused = {line["version"] for line in only(lines, "load_failed")}
         allowed = [version for version, release in live.items() if release["allowed"]]
@@ -249,5 +353,5 @@ def the_fleet_catches_up_and_loses_nothing(story, lines):
 def breaches(lines, promises=PROMISES):
     """For each promise, what broke it."""
     story = Story(lines)
-    stations = [story.of(station) for station in story.stations]
+    stations = [lines for station in story.stations for lines in story.disks(station)]
     return {check.__name__: [found for them in stations for found in check(story, them)] for check in promises}

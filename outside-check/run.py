@@ -12,16 +12,18 @@ import threading
 import time
 from pathlib import Path
 
-from faults import Faults
+from faults import Faults, RolloutFaults
 from fleet import Fleet
 from load import Models, Operator
 from promises import breaches, the_fleet_catches_up_and_loses_nothing as caught_up
 from record import Record
 from relay import Relay
+from rollouts import Rollouts
 
 # Time to move every delta of a run across the grid, several times over.
 CATCH_UP_LIMIT = 240
 SHOWN = 5
+WORK = {"by-hand": (Operator, Faults), "rollouts": (Rollouts, RolloutFaults)}
 
 
 def background(work, *arguments):
@@ -57,13 +59,16 @@ def play(options, folder):
     everyone = [*fleet.stations, fleet.stranger]
     # A thread that died would leave a gentler run, which might pass.
     threading.excepthook = lambda failure: (sys.excepthook(*failure[:3]), os.kill(os.getpid(), 2))
+    load, weather = WORK[options.work]
     try:
+        for boat in fleet.boats:
+            boat.snapshot()
         for station in everyone:
             station.start()
         time.sleep(2)
         until = time.time() + options.seconds
-        faults = background(Faults(fleet, options.seed).run, until)
-        Operator(fleet, models, options.seed).run(until)
+        faults = background(weather(fleet, options.seed).run, until)
+        load(fleet, models, options.seed).run(until)
         faults.join()
         lines = settle(fleet)
         print(f"The relay carried {relay.carried} datagrams and forged {relay.forged}.")
@@ -96,6 +101,7 @@ def main():
     parser.add_argument("binary", type=Path, help="the driftnet program, or a record.jsonl to judge again")
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("--radio", choices=["links", "channel"], help="default: links if the seed is odd")
+    parser.add_argument("--work", choices=WORK, default="by-hand", help="who stages and rolls back")
     parser.add_argument("--boats", type=int, default=30)
     parser.add_argument("--seconds", type=float, default=150, help="how long load and faults go on")
     parser.add_argument("--keep", action="store_true", help="keep the record and the disks of a run that passes")
@@ -104,7 +110,7 @@ def main():
         return judge([json.loads(text) for text in options.binary.read_text().splitlines()])
     options.radio = options.radio or ["channel", "links"][options.seed % 2]
     folder = Path(tempfile.mkdtemp(prefix="outside-check-"))
-    print(f"Seed {options.seed}, {options.boats} boats on {options.radio}, in {folder}", flush=True)
+    print(f"Seed {options.seed}, {options.work}, {options.boats} boats on {options.radio}, in {folder}", flush=True)
     passed = judge(play(options, folder))
     if passed and not options.keep:
         shutil.rmtree(folder, ignore_errors=True)
