@@ -11,6 +11,8 @@ ENDING_LIMIT = 240
 # Long enough to break the 30 s of a revert, if it could delay one.
 LEASE = 90
 SURVEY_LINE = 8
+# The stranger passes for shore and swallows the reports of half the grid, which may hold a rollout up for good.
+STRANGER_STAYS = 30
 
 
 class Rollouts:
@@ -21,6 +23,7 @@ class Rollouts:
 
     def run(self, until):
         self.deadline = until + ENDING_LIMIT
+        threading.Timer(STRANGER_STAYS, self.fleet.stranger.kill).start()
         version, base, sick = 1, 1, self.dice.random() < 0.5
         while time.time() < until:
             version += 1
