@@ -108,6 +108,8 @@ fn two_liars_gain_nothing_by_silencing_the_other_canaries() {
     let (liars, silenced) = canaries.split_at(2);
     // Shore forgets every report.
     shore.restart();
+    shore.hear(liars.to_vec(), sick(|_| true));
+    shore.wait(60);
     shore.hear((1..=BOATS).filter(|boat| !silenced.contains(boat)), sick(|boat| liars.contains(&boat)));
     shore.wait(60);
     assert!(!shore.is_rolled_back() && shore.percent() == 4.5);

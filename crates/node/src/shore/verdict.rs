@@ -79,7 +79,7 @@ pub struct Judge {
 
 impl Judge {
     pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence) -> Finding {
-        let (mut verdict, p_value) = weigh(&evidence);
+        let (mut verdict, p_value) = weigh(evidence.clone());
         self.sick_since = (verdict == Verdict::Sick).then(|| self.sick_since.unwrap_or(now));
         if self.sick_since.is_some_and(|since| now - since < CONFIRM.min(watch.soak() / 2)) {
             verdict = Verdict::NotEnoughEvidence(Doubt::Confirming);
@@ -92,12 +92,12 @@ impl Judge {
 #[derive(Clone, Copy)]
 struct Tally(usize, usize);
 
-fn weigh(evidence: &Evidence) -> (Verdict, f64) {
-    let Evidence { mut staged, others, newcomers, soaked, .. } = *evidence;
+fn weigh(mut evidence: Evidence) -> (Verdict, f64) {
     // Liars can drop the reports of the other canaries, so silence must not take away the margin against them.
-    if newcomers >= FEWEST_CANARIES {
-        staged.boats = staged.boats.max(FEWEST_CANARIES);
+    if evidence.newcomers >= FEWEST_CANARIES {
+        evidence.staged.boats = evidence.staged.boats.max(FEWEST_CANARIES);
     }
+    let Evidence { staged, others, newcomers, soaked, .. } = evidence;
     let excused = if newcomers >= FEWEST_CANARIES { LIARS.max(newcomers / SILENT) } else { 0 };
     let soak_over = soaked + excused >= newcomers;
     let level = if soak_over { AFTER_SOAK } else { DURING_SOAK };
@@ -110,7 +110,7 @@ fn weigh(evidence: &Evidence) -> (Verdict, f64) {
     let Tally(down, boats) = staged.believed();
     let island =
         soak_over && boats * LAST_WORD >= boats + others.1 && others.0 == 0 && down * ISLAND >= boats.max(1);
-    let sick = if alone { !soak_over && is_sick_in_last_soak(evidence, usual) } else { worse || island };
+    let sick = if alone { !soak_over && is_sick_in_last_soak(&evidence, usual) } else { worse || island };
     let suspect = down * others.1 > others.0 * boats;
     let verdict = match () {
         () if sick => Verdict::Sick,
