@@ -6,7 +6,7 @@ import time
 
 # Nine canaries of thirty boats: the fewest that the verdict makes its promises for.
 PLAN = ["--stages", "30,100", "--soak", "10s"]
-# How long the last rollout may take once the faults are over.
+# How long a rollout may take once the faults are over.
 ENDING_LIMIT = 240
 # Long enough to break the 30 s of a revert, if it could delay one.
 LEASE = 90
@@ -22,11 +22,12 @@ class Rollouts:
         self.sick, self.surveys = set(), {}
 
     def run(self, until):
-        self.deadline = until + ENDING_LIMIT
         threading.Timer(STRANGER_STAYS, self.fleet.stranger.kill).start()
         version, base, sick = 1, 1, self.dice.random() < 0.5
-        while time.time() < until:
+        # At least one of each kind, though the second may begin after the faults.
+        while time.time() < until or (base == 1 or not self.sick) and time.time() < until + ENDING_LIMIT:
             version += 1
+            self.deadline = max(time.time(), until) + ENDING_LIMIT
             model = self.models.make(version, base, sick=sick)
             arguments = ["publish", model, "--version", version, "--key", "fleet/release.key"]
             if not self.shore.command("publish", arguments, version=version):
