@@ -86,3 +86,37 @@ now bounded: made-up tags filling the places for records, and replayed frames mo
 `air`'s ten clean minutes came before the defences. With them it found the first bug above in six minutes, and ran five more after the fix.
 
 Not fuzzed: the hold's note (plain `serde_json`), the daemon's replies as commands read them, and the dashboard's HTTP.
+
+## The second independent check
+
+The outside check learnt rollouts, holds and restored disks. Two bugs showed in the evidence of its first two runs, though
+neither run ended wrongly because of them. Each test failed before its fix.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| The margin against two liars counted only the canaries that shore had heard | Two of nine down and seven silent was "sick". Liars who drop the others' reports could recall a good release | Nine canaries count as nine, heard or not. With few heard, a true recall now waits for more | `two_liars_gain_nothing_by_silencing_the_other_canaries` |
+| A canary that restarts has no baseline, and a shore that restarts has no other scores | Sick canaries counted as soaked and well, so a sick release could be widened | Such a score covers no soak while boats are left outside the stage | `scores_with_nothing_to_compare_them_to_never_promote` |
+
+Not fixed:
+
+- **One station that passes for shore swallows the reports of every boat that is nearer to it**: 15 of 30 here, for as long as it
+  stayed. Shore rightly waits, but it cannot recall what it cannot see. Our first guess, replayed hellos, was wrong.
+- The margin against liars still needs nine boats heard when a stage of nine or more has fewer than nine *new* boats.
+
+| Binary | Work, seeds | Result |
+|---|---|---|
+| Before the fixes | by hand, 1 and 2, the check unchanged | **Failed:** it wanted every live delta, and only the newest twelve releases' are now kept. It now demands those, and that older ones are gone. Judged again, both records pass. |
+| Before | rollouts, 1 and 2 | **Failed:** on `links` the false shore kept a good rollout from ending, as the documents allow, so it now leaves after 30 s. In both, a p-value's last digit differed between the log and `status`; nine places are now compared. |
+| With the first form of the fixes | rollouts, 1 and 2 | All kept. But three canaries down and one other boat heard was still "sick", by a second path, which the fix now covers. Seed 2 had time for only one rollout, so a run now goes on until it has had two. |
+
+### The lab's five allowances, and two tests, reviewed
+
+| | As strict as the promises? |
+|---|---|
+| A whole model whose manifest was rotted | Yes. It needs the lab's own rot in the records, and the model's hash. |
+| Rotted chunks are no false delivery | Nearly. A file that was once rotted stays excused after it is fetched again. It never counts as delivered. |
+| Rot waits until the model is open | No test could ask otherwise of the moment between the hash and the opening. But it also waits out the detector's `check`, of up to five minutes, and the daemon does not hash again after that: rot there would reach the detector. |
+| Waits only if a neighbour has built the model | **No.** With "any station that it can reach" in its place, 2 of the first 400 seeds (222 and 306, which keep only two deltas and one) never settle. A model whose deltas are gone does not always cross boats that have no use for it. That costs an update, never a wrong model. |
+| A slow revert with a rotten factory version | It was too wide: it also excused a boat that had a sound fallback. It no longer does. |
+| `a_stale_island_spreads_nothing_when_it_rejoins` | Partly. It sees a whole delta that reaches a boat outside, but not a few chunks. The scenario itself checks the 30 s and that nobody runs it. |
+| `a_whole_model_crosses_several_hops_at_once` | Yes. Its limit of 350 s is well under the 525 s of air that one hop at a time needs. |

@@ -114,7 +114,23 @@ fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
             _ => {}
         }
     }
-    rotten && violation.promise == 2 && violation.what.starts_with("stayed on")
+    let is_slow_revert = violation.promise == 2 && violation.what.starts_with("stayed on");
+    rotten && is_slow_revert && !went_to_a_sound_fallback(violation, history)
+}
+
+/// Whether what it ran next was on its disk and unharmed all along, so that the factory version was not needed.
+fn went_to_a_sound_fallback(violation: &Violation, history: &[Line]) -> bool {
+    let mut sound = Vec::new();
+    for line in history.iter().filter(|line| line.boat == violation.boat) {
+        match &line.event {
+            Happening::Running { version, .. } if line.t > violation.t => return sound.contains(version),
+            Happening::Running { version, .. } if *version != FACTORY => sound.push(*version),
+            Happening::Rot { what: Rot::Running, versions } => sound.retain(|ran| !versions.contains(ran)),
+            Happening::Rot { what: Rot::Records, .. } | Happening::Wipe | Happening::Restore => sound.clear(),
+            _ => {}
+        }
+    }
+    false
 }
 
 pub struct Failure {
