@@ -52,6 +52,7 @@ None of these lost data or ran a wrong model. Numbered tests are in `crates/lab/
 | On `channel`, a sender with a slow disk won every round, had no symbol ready in any, and so answered no pull, for ever | After three empty turns it lets turns pass | 1687 |
 | On `links`, a download of a 1 MB block was given up before a slow disk had read it, and asking again made that worse | Patience grows with the chunk | 1923 |
 | Four streams that nobody had kept a boat from ever asking for a fifth | The rest take turns | 907 |
+| Shore took a release whose base it had cleared away, model and delta both. Every boat fetched it, and nobody could ever build it | Shore refuses it, and says to choose a newer base | 101716, `shore_refuses_a_release_whose_base_it_has_cleared_away` |
 
 Other failures were the lab's own. Each change below makes it demand less, so each is as narrow as it could be made.
 

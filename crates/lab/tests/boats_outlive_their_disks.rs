@@ -208,6 +208,17 @@ fn a_base_that_is_rolled_back_while_a_release_is_handed_over_is_kept_for_it() {
 }
 
 #[test]
+fn shore_refuses_a_release_whose_base_it_has_cleared_away() {
+    // Shore keeps eight versions built: 5 to 12.
+    let on =
+        |base| [many_releases(12, 12), vec![release("after = '1m'", 13, &format!("base = {base}"))]].concat();
+    Run::passing(RADIOS[1], &on(5), "running = 13");
+    let report = sim::run(&simulated::scenario(RADIOS[1], &on(4), ""), Default::default()).unwrap().report;
+    assert!(report.unmet.iter().any(|unmet| unmet.contains("version 4 is so old")), "{report:#?}");
+    assert_eq!(report.running[&12], 12);
+}
+
+#[test]
 fn a_whole_model_crosses_several_hops_at_once() {
     let text = "
         limit = '30m'

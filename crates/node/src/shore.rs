@@ -41,6 +41,8 @@ pub enum Refusal {
     Unknown(Version),
     #[error("the release that this one is based on is not known here")]
     UnknownBase,
+    #[error("version {0} is so old that shore can no longer build on it; publish again from a newer base")]
+    BaseGone(Version),
     #[error("version {0} is rolled back, for good; publish a new version from another base")]
     RolledBack(Version),
     #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]
@@ -167,13 +169,18 @@ pub fn base_for(ledger: &Ledger, version: Version, base: Option<Version>) -> Res
 }
 
 /// Whether a signed release may still be published: the records may have moved on while it was packed.
-pub(crate) fn check_release(ledger: &Ledger, release: &Release) -> Result<(), Refusal> {
+pub(crate) fn check_release(
+    ledger: &Ledger,
+    release: &Release,
+    is_gone: impl Fn(&Release) -> bool,
+) -> Result<(), Refusal> {
     // It is published already, and only its delta is being handed over.
     if ledger.releases().contains(&release) {
         return live(ledger, release).map(drop);
     }
     let base = ledger.base_of(release).ok_or(Refusal::UnknownBase)?;
-    base_for(ledger, release.version, Some(base.version)).map(drop)
+    base_for(ledger, release.version, Some(base.version))?;
+    if is_gone(base) { Err(Refusal::BaseGone(base.version)) } else { Ok(()) }
 }
 
 fn check_percent(percent: f64) -> Result<(), Refusal> {

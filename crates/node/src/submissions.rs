@@ -41,19 +41,20 @@ struct Submission {
 }
 
 impl Submissions {
-    /// Records that are `saved` already are not written again.
+    /// Records that are `saved` already are not written again. A new release is refused if its base `is_gone`.
     pub fn submit(
         &mut self,
         io: &mut Io,
         ledger: &Ledger,
         Bundle { mut records, chunks }: Bundle,
         saved: impl Fn(&Verified<Record>) -> bool,
+        is_gone: impl Fn(&Release) -> bool,
     ) -> Ticket {
         let ticket = self.ticket();
         let delta = release_among(&records).filter(|_| !chunks.is_empty());
         records.retain(|record| !saved(record));
         let submission = Submission { ticket, records, delta: delta.clone() };
-        match delta.map(|release| self.check(ledger, &release).map(|()| release)) {
+        match delta.map(|release| self.check(ledger, &release, is_gone).map(|()| release)) {
             None => self.save_records(io, submission),
             Some(Ok(release)) => {
                 let numbers = chunks.iter().flat_map(|chunk| release.places_of(chunk.hash)).collect();
@@ -104,7 +105,12 @@ impl Submissions {
     }
 
     /// The delta of a release that the fleet knows is always welcome. A new release must follow the others.
-    fn check(&self, ledger: &Ledger, release: &Release) -> Result<(), String> {
+    fn check(
+        &self,
+        ledger: &Ledger,
+        release: &Release,
+        is_gone: impl Fn(&Release) -> bool,
+    ) -> Result<(), String> {
         if ledger.releases().contains(&release) {
             return Ok(());
         }
@@ -113,7 +119,7 @@ impl Submissions {
         if let Some(other) = others.find(|other| other.version >= release.version) {
             return Err(format!("version {} is being published right now", other.version));
         }
-        shore::check_release(ledger, release).map_err(|refusal| refusal.to_string())
+        shore::check_release(ledger, release, is_gone).map_err(|refusal| refusal.to_string())
     }
 
     fn save_records(&mut self, io: &mut Io, submission: Submission) {

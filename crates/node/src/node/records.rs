@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use driftnet_release::{Content, Part, Record, Verified};
+use driftnet_release::{BoatId, Content, Part, Record, Release, Verified, Version};
 use driftnet_store::{Job, JobError};
 
 use super::Node;
-use crate::{Bundle, Ticket, Time, submissions, time::seconds};
+use crate::{Bundle, Ticket, Time, rollout::is_at_hand, submissions, time::seconds};
 
 /// After the disk refuses a record.
 const SAVE_AGAIN: Duration = seconds(10);
@@ -19,7 +19,14 @@ impl Node {
             |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);
         let saved =
             |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
-        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved)
+        // If shore has cleared a base away, perhaps nobody has it, and a release on it could never be built.
+        let at_shore = self.io.id == BoatId::SHORE;
+        let is_kept = |base: &Release| {
+            base.version == Version::FACTORY
+                || self.ledger.live().take(self.upkeep.versions).any(|kept| kept == base)
+                || is_at_hand(base, &self.ledger, &self.shelf, &self.cargo)
+        };
+        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved, |base| at_shore && !is_kept(base))
     }
 
     /// A verified record counts, and spreads, at once. Returns whether it is new.

@@ -6,4 +6,6 @@ mod goals;
 mod route;
 mod shelf;
 
-pub(crate) use self::{activator::Activator, builder::Builder, goals::Goals, shelf::Shelf};
+pub(crate) use self::{
+    activator::Activator, builder::Builder, goals::Goals, route::is_at_hand, shelf::Shelf,
+};

@@ -49,7 +49,7 @@ impl<'a> Route<'a> {
 }
 
 /// Whether it is built, or can be with nothing more from the air.
-pub(super) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo) -> bool {
+pub(crate) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo) -> bool {
     chain(ledger, shelf, release)
         .is_some_and(|chain| chain.iter().all(|(link, _)| cargo.lacking(link).is_empty()))
 }
