@@ -121,3 +121,10 @@ Not fixed:
 | A slow revert with a rotten factory version | It was too wide: it also excused a boat that had a sound fallback. It no longer does. |
 | `a_stale_island_spreads_nothing_when_it_rejoins` | Partly. It sees a whole delta that reaches a boat outside, but not a few chunks. The scenario itself checks the 30 s and that nobody runs it. |
 | `a_whole_model_crosses_several_hops_at_once` | Yes. Its limit of 350 s is well under the 525 s of air that one hop at a time needs. |
+
+## A test that was wrong
+
+The rig's fault test staged a release that does not load, and then waited for the farthest boat to hold it. It was written before
+shore could recall such a release by itself, which in 40 of 100 simulated runs on `links` it now rightly did, so the test waited for
+ever or met a rollback that it did not expect. The release is now staged once every boat has it, and is rolled back either way. The
+faults, limits and assertions are the same, and the next release must now be built on a rolled-back one. 200 of 200 simulated runs pass.

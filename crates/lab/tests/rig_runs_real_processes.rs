@@ -22,6 +22,8 @@ use tempfile::{NamedTempFile, TempDir};
 /// Only so that a broken test ends.
 const PATIENCE: Duration = Duration::from_secs(600);
 
+/// Shore may recall version 3 by itself as soon as it fails to load. So it is staged only once every boat has it
+/// and version 4 is built on it, and is rolled back either way.
 const FAULTS: &str = r#"
     event = [
         { at = "0s", do = "publish", version = 2, delta = "300kB" },
@@ -31,13 +33,14 @@ const FAULTS: &str = r#"
         { after = "500ms", do = "start", boats = "near" },
         { when = { version = 2, boats = "middle", hold = 1.0 }, do = "resume", boats = "far" },
         { after = "0s", do = "publish", version = 3, delta = "50kB", starts = false },
-        { after = "0s", do = "stage", version = 3, percent = 100 },
         { when = { version = 3, boats = "far", hold = 1.0 }, do = "publish", version = 4, delta = "100kB" },
+        { when = { version = 4, boats = "far", hold = 1.0 }, do = "stage", version = 3, percent = 100 },
+        { after = "8s", do = "rollback", version = 3 },
         { after = "0s", do = "stage", version = 4, percent = 100 },
-        { when = { version = 4, boats = "far", hold = 1.0 }, do = "cut", boats = "shore" },
+        { after = "2s", do = "cut", boats = "shore" },
         { after = "1s", do = "rollback", version = 4, via = "far" },
     ]
-    expect = { running = 2, rolled_back = [4], ever_ran_at_most = { version = 3, boats = 0 } }
+    expect = { running = 2, rolled_back = [3, 4], ever_ran_at_most = { version = 3, boats = 0 } }
 "#;
 
 /// The real program, except that its boats throw their models away and claim to have the release.
