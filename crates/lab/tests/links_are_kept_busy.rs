@@ -75,3 +75,11 @@ fn a_rollback_does_not_wait_behind_data() {
         "[[event]]\nat = '20s'\ndo = 'rollback'\nversion = 2\n[expect]\nrollback_heard_within = '5s'";
     play(&line, "", &format!("{PUBLISH}{next}{rollback}"));
 }
+
+#[test]
+fn a_boat_that_was_paused_does_not_blame_its_provider() {
+    let pause = "[[event]]\nat = '5s'\ndo = 'pause'\nboats = 'boat1'\n";
+    let resume = "[[event]]\nafter = '30s'\ndo = 'resume'\nboats = 'boat1'\n";
+    let took = last(&play(&[[0.5, 0.0]], "", &format!("{PUBLISH}{pause}{resume}"))) - 30.0 / FLOOR_S;
+    assert!(took < 1.5, "{took}");
+}

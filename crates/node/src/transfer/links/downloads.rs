@@ -125,6 +125,10 @@ impl Downloads {
             download.next = (download.next + skipped + 1) % length;
             download.untold += skipped + 1;
         }
+        if io.now >= download.receipt_at + SILENCE {
+            // Our own timer is long overdue, so it is we who were held up.
+            download.ends_at = latest_end(io, cargo.missing(chunk));
+        }
         let due = download.untold >= RECEIPT_EVERY || cargo.missing(chunk) == 0;
         (download.offer, download.heard_at) = (None, io.now);
         download.receipt_at = if due { io.now } else { io.now + PAUSE };
@@ -162,7 +166,7 @@ impl Downloads {
             (download.untold, download.receipt_at) = (0, io.now + REPEAT);
             if missing == 0 {
                 self.active.remove(at);
-                let shun = if slow { Some(SHUN_SLOW) } else { offer.map(|_| SHUN_SILENT) };
+                let shun = if slow && !silent { Some(SHUN_SLOW) } else { offer.map(|_| SHUN_SILENT) };
                 self.end(io.now, cargo, provider, chunk, shun);
             }
         }
