@@ -22,8 +22,7 @@ use tempfile::{NamedTempFile, TempDir};
 /// Only so that a broken test ends.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// Shore may recall version 3 by itself as soon as it fails to load. So it is staged only once every boat has it
-/// and version 4 is built on it, and is rolled back either way.
+/// Opens a list of events, which one of the two endings below closes.
 const FAULTS: &str = r#"
     event = [
         { at = "0s", do = "publish", version = 2, delta = "300kB" },
@@ -32,6 +31,21 @@ const FAULTS: &str = r#"
         { after = "0s", do = "pause", boats = "far" },
         { after = "500ms", do = "start", boats = "near" },
         { when = { version = 2, boats = "middle", hold = 1.0 }, do = "resume", boats = "far" },
+"#;
+
+const ROLLBACK_WHILE_BUILDING: &str = r#"
+        { after = "0s", do = "publish", version = 3, delta = "100kB" },
+        { after = "0s", do = "stage", version = 3, percent = 100 },
+        { when = { version = 3, boats = "far", hold = 1.0 }, do = "rollback", version = 3, via = "far" },
+        { after = "0s", do = "publish", version = 4, delta = "50kB" },
+        { after = "0s", do = "stage", version = 4, percent = 100 },
+    ]
+    expect = { running = 4, rolled_back = [3] }
+"#;
+
+/// Shore may recall version 3 by itself as soon as it fails to load. So it is staged only once every boat has it
+/// and version 4 is built on it, and is rolled back either way.
+const ROLLBACK_WITHOUT_SHORE: &str = r#"
         { after = "0s", do = "publish", version = 3, delta = "50kB", starts = false },
         { when = { version = 3, boats = "far", hold = 1.0 }, do = "publish", version = 4, delta = "100kB" },
         { when = { version = 4, boats = "far", hold = 1.0 }, do = "stage", version = 3, percent = 100 },
@@ -145,15 +159,17 @@ fn only_lag(report: &Report) -> bool {
     report.unmet == Vec::from_iter(report.rig.as_ref().unwrap().lag.complaint())
 }
 
-fn rides_out_faults_and_a_rollback(kind: &str) {
-    let mut rig = Rig::start(kind, "2MB", FAULTS);
+/// Returns where in the history shore and each boat, going outwards, heard the rollback.
+fn ride_out_faults(kind: &str, ending: &str, kept: u32, rolled_back: u32) -> [Option<usize>; 4] {
+    let mut rig = Rig::start(kind, "2MB", &[FAULTS, ending].concat());
     let report = rig.report();
     let figures = report.rig.as_ref().unwrap();
     assert!(only_lag(&report), "{report:#?}");
     assert!(report.violations.is_empty() && report.settled_s.is_some(), "{report:#?}");
     assert_eq!(rig.child.wait().unwrap().success(), report.passed());
-    assert_eq!(report.release(3).unwrap().delivered, 3);
+    assert_eq!(report.release(kept).unwrap().delivered, 3);
     assert!(figures.daemons.values().all(|daemon| daemon.peak_rss_bytes > 0));
+    assert_eq!(fs::read_dir(rig.temporary()).unwrap().count(), 0);
 
     let history = history::read(&rig.read("history.jsonl")).unwrap();
     let when = |boat: &str, event: Happening| {
@@ -162,19 +178,25 @@ fn rides_out_faults_and_a_rollback(kind: &str) {
     assert!(
         when("far", Happening::Resume).unwrap() < when("far", Happening::Delivered { version: 2 }).unwrap()
     );
-    let heard = |boat| when(boat, Happening::HeardRollback { version: 4 }).is_some();
-    assert_eq!(["shore", "near", "middle", "far"].map(heard), [false, true, true, true]);
-    assert_eq!(fs::read_dir(rig.temporary()).unwrap().count(), 0);
+    ["shore", "near", "middle", "far"]
+        .map(|boat| when(boat, Happening::HeardRollback { version: rolled_back }))
 }
 
 #[test]
-fn a_fleet_on_links_rides_out_faults_and_a_rollback() {
-    rides_out_faults_and_a_rollback("links");
+fn a_fleet_rides_out_faults_and_a_rollback_that_travels_in_to_shore() {
+    for kind in ["links", "channel"] {
+        let [shore, _, middle, far] =
+            ride_out_faults(kind, ROLLBACK_WHILE_BUILDING, 4, 3).map(Option::unwrap);
+        assert!(far < middle && middle < shore, "{kind}");
+    }
 }
 
 #[test]
-fn a_fleet_on_a_channel_rides_out_faults_and_a_rollback() {
-    rides_out_faults_and_a_rollback("channel");
+fn a_fleet_rides_out_faults_and_a_rollback_with_shore_cut_off() {
+    for kind in ["links", "channel"] {
+        let heard = ride_out_faults(kind, ROLLBACK_WITHOUT_SHORE, 3, 4).map(|place| place.is_some());
+        assert_eq!(heard, [false, true, true, true], "{kind}");
+    }
 }
 
 #[test]

@@ -54,11 +54,17 @@ impl Harbour {
         harbour
     }
 
-    /// Only shore runs. It has met the boats, without which it would sign no stage, and they know nothing yet.
+    /// Only shore runs. It has met the boats, without which it would sign no stage, but their folders are as new.
     pub fn with_boats_away(boats: &[&str]) -> Self {
-        let mut harbour = Self::running(boats);
+        let mut harbour = Self::new(boats);
+        boats.iter().for_each(|boat| harbour.copy(boat, &format!("{boat}.new")));
+        harbour.start_all();
         harbour.wait_until("shore has met a boat", || harbour.status("shore")["fleet"]["recovered"] == true);
-        boats.iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
+        for boat in boats {
+            harbour.stop(boat, Signal::TERM);
+            fs::remove_dir_all(harbour.path(boat)).unwrap();
+            fs::rename(harbour.path(format!("{boat}.new")), harbour.path(boat)).unwrap();
+        }
         harbour
     }
 
