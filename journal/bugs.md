@@ -128,3 +128,7 @@ The rig's fault test staged a release that does not load, and then waited for th
 shore could recall such a release by itself, which in 40 of 100 simulated runs on `links` it now rightly did, so the test waited for
 ever or met a rollback that it did not expect. The release is now staged once every boat has it, and is rolled back either way. The
 faults, limits and assertions are the same, and the next release must now be built on a rolled-back one. 200 of 200 simulated runs pass.
+
+The race was real, but the 40 failures were not the test's fault. A boat that had been paused shunned its only provider for 20 s, which
+gave shore the time ([15](15-real-processes.md)). With that fixed the old scenario passes 200 of 200 too. The new one cannot see
+such a stall, so `a_boat_that_was_paused_does_not_blame_its_provider` does.
