@@ -53,6 +53,8 @@ None of these lost data or ran a wrong model. Numbered tests are in `crates/lab/
 | On `links`, a download of a 1 MB block was given up before a slow disk had read it, and asking again made that worse | Patience grows with the chunk | 1923 |
 | Four streams that nobody had kept a boat from ever asking for a fifth | The rest take turns | 907 |
 | Shore took a release whose base it had cleared away, model and delta both. Every boat fetched it, and nobody could ever build it | Shore refuses it, and says to choose a newer base | 101716, `shore_refuses_a_release_whose_base_it_has_cleared_away` |
+| A boat whose deltas were gone guessed which model a neighbour had, one guess in three minutes, and the right one was its sixteenth | A starving boat asks for the index of every model that would do, and fetches one that is answered | 103460 |
+| On `channel`, every pong of a sounding waited in a queue, so a latency of 20 ms was taken for some 900. Each ballot then seemed early, the beat's clock leapt past the turns, and the beat kept pulls off the air for half an hour | No beat starts on a latency above 200 ms. A smaller error is still believed | 103800, which is a weak guard: it takes rare timing, and other changes had already moved it. The cause was traced in the same story with seed 7 |
 
 Other failures were the lab's own. Each change below makes it demand less, so each is as narrow as it could be made.
 

@@ -74,8 +74,8 @@ impl Builder {
         } else if io.now - self.fed_at >= STARVED_AFTER {
             (self.fed_at, self.starvations) = (io.now, self.starvations + 1);
         }
-        let (mut plan, mut last_resort) =
-            (Plan { wants: Vec::new(), ingredients: goals.to_vec() }, Vec::new());
+        let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_vec() };
+        let (mut last_resort, mut enquiries) = (Vec::new(), Vec::new());
         for goal in goals {
             if shelf.has(goal) {
                 continue;
@@ -93,13 +93,16 @@ impl Builder {
                 self.build(io, shelf, model, None);
                 if route.by_blocks { &mut plan.wants } else { &mut last_resort }.extend(self.want(model));
             }
+            if self.starvations > 0 {
+                enquiries.extend(self.enquire(io, shelf, &route));
+            }
             plan.wants.extend(
                 route.chain.iter().filter(|_| !route.broken).map(|(release, _)| delta(cargo, release)),
             );
         }
         // Bytes go to every boat, since the boats that are to run them need relays.
         plan.wants.extend(in_demand.iter().map(|release| delta(cargo, release)));
-        plan.wants.extend(last_resort);
+        plan.wants.extend(last_resort.into_iter().chain(enquiries));
         plan.ingredients
             .extend(self.building.iter().flat_map(|(release, base)| base.iter().chain([release])).cloned());
         // The shelf clears away the loose blocks of any other.
@@ -107,11 +110,25 @@ impl Builder {
         plan
     }
 
-    /// The model whose blocks to ask for, if any. The likeliest has every other turn.
+    /// The model whose blocks to ask for, if any: one whose index has come, since a neighbour had that one. The
+    /// likeliest has every other turn.
     fn shortcut<'a>(&self, route: &Route<'a>) -> Option<&'a Release> {
         let turn = self.starvations.checked_sub(usize::from(!route.by_blocks))?;
         let place = if turn.is_multiple_of(2) { 0 } else { turn.div_ceil(2) };
-        Some(route.shortcuts[place.checked_rem(route.shortcuts.len())?])
+        let indexed: Vec<_> = route.shortcuts.iter().copied().filter(|model| self.has_index(model)).collect();
+        let models = if indexed.is_empty() { &route.shortcuts } else { &indexed };
+        Some(models[place.checked_rem(models.len())?])
+    }
+
+    /// Asks for the index of every model that would help. It is small, and shows which of them neighbours have.
+    fn enquire(&mut self, io: &mut Io, shelf: &mut Shelf, route: &Route) -> Vec<Want> {
+        let unknown: Vec<_> = route.shortcuts.iter().filter(|model| !self.has_index(model)).collect();
+        unknown.iter().for_each(|model| self.build(io, shelf, model, None));
+        unknown.iter().filter_map(|model| self.want(model)).collect()
+    }
+
+    fn has_index(&self, model: &Release) -> bool {
+        self.lacks.get(&model.id()).is_some_and(|lacks| lacks.part == Part::Model)
     }
 
     pub fn handle_fetched(&mut self, now: Time, chunk: &ChunkRef) {

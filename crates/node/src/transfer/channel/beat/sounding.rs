@@ -25,6 +25,9 @@ const PING_EVERY: Duration = millis(6);
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
 const PONGS: u32 = 30;
 const MAX_PINGS: u32 = 300;
+/// In microseconds: twice the slowest radio that was tried. More means that every trip waited in a queue. A beat on
+/// that figure would find every ballot early, and its clock would leap past the start of every turn.
+const LONGEST_LATENCY: u32 = 200_000;
 
 /// A straggler's last chunks are left to pull, and so is a delta too small to time the radio with.
 const FEWEST_CHUNKS: usize = 3;
@@ -141,10 +144,10 @@ impl Sounding {
         true
     }
 
-    /// The beat to start, if the neighbours answered.
+    /// The beat to start, if the neighbours answered, and promptly.
     pub fn finish(mut self, io: &Io) -> Option<Pulse> {
         self.conductor.begin();
-        let (latency, delay) = self.latency()?;
+        let (latency, delay) = self.latency().filter(|&(latency, _)| latency <= LONGEST_LATENCY)?;
         let tempo = self.conductor.tempo(0, delay)?;
         let beat = Beat { stream: self.chunk.stream, conductor: io.id, latency, tempo, next: None };
         Pulse::conduct(io, beat, self.conductor)
