@@ -93,7 +93,7 @@ fn voucher(stream: StreamId) -> Message {
 }
 
 fn ballot(stream: StreamId, milliseconds: u64) -> Message {
-    let tempo = Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: 200, frames: 100 };
+    let tempo = Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: 200, frames: 100, overhead: 0 };
     let beat = Beat { stream, conductor: BoatId(2), latency: 20_000, tempo, next: None };
     let own = Claim { score: 9, chunk: 4, blend: Blend::NONE, revision: 1 };
     Message::Ballot(Box::new(Ballot {

@@ -102,4 +102,6 @@ pub struct Tempo {
     pub delivery: u8,
     /// How many symbols bring a whole chunk to nearly every listener.
     pub frames: u16,
+    /// How much longer than expected any frame holds the air, however small it is.
+    pub overhead: u16,
 }

@@ -16,7 +16,8 @@ fn set() -> BitSet {
 
 fn ballot() -> Ballot {
     let claim = Claim { score: 500, chunk: 6, blend: [5, 8].into_iter().collect(), revision: 1 };
-    let tempo = Tempo { from: 1_000_000, frame_time: 6000, delay: 40_000, delivery: 204, frames: 600 };
+    let tempo =
+        Tempo { from: 1_000_000, frame_time: 6000, delay: 40_000, delivery: 204, frames: 600, overhead: 350 };
     Ballot {
         tag: 1,
         clock: 70_000,

@@ -20,6 +20,9 @@ const ASSUMED_DELIVERY: f64 = 0.8;
 const SLACK: f64 = 0.001;
 /// The error of one timing, with 10 ms of jitter.
 const TIMING_ERROR: f64 = 0.006;
+/// A frame time above the nominal by more than noise is put down to a longer preamble, as far as 802.11b's.
+const NOISE: Duration = Duration::from_micros(100);
+const MOST_OVERHEAD: Duration = Duration::from_micros(400);
 /// The share of ballots that should arrive before the election's next step.
 const IN_TIME: f64 = 0.85;
 
@@ -116,6 +119,8 @@ impl Conductor {
             delay,
             delivery: (self.delivery() * 255.0).round() as u8,
             frames: self.frames_for_a_chunk(),
+            overhead: (self.frame_time().saturating_sub(self.nominal + NOISE)).min(MOST_OVERHEAD).as_micros()
+                as u16,
         })
     }
 

@@ -18,6 +18,9 @@ pub(super) const STEPS: usize = 12;
 const ROLL_CALL: f64 = 6.8;
 const STEP: f64 = 1.5;
 const PAUSE: f64 = 0.8;
+/// Ballots in one frame time. Each pays a frame's overhead, so on such a radio silences must grow far more than
+/// symbols do.
+const BALLOTS: f64 = 9.0;
 /// At each end of a silence, for late timers and clocks that disagree.
 const GUARD: u64 = 1600;
 /// The longest that a rollback waits for a silence.
@@ -57,7 +60,7 @@ impl Schedule {
         let mut silent = 0;
         let silences = pauses.chain(steps).map(|(slots_before, frames)| {
             let begins = start + u64::from(slots_before) * frame + silent;
-            let length = (frames * frame as f64) as u64 + 2 * GUARD;
+            let length = (frames * (frame as f64 + BALLOTS * f64::from(tempo.overhead))) as u64 + 2 * GUARD;
             silent += length;
             Silence { span: begins..begins + length, slots_before }
         });
