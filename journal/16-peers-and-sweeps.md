@@ -4,18 +4,19 @@
 one that was 7% slower. One good number on one fleet therefore proves little. We wanted to know where ours breaks, and whether
 an existing tool would have done as well. [bench/](../bench) has the tools, and [bench/results](../bench/results) the files.
 
-Unless a line says otherwise: commit `c0f4a5a` against the baseline, 9 MB, 2 Mbps, 20% loss, seconds to the last boat.
+Unless a line says otherwise: commit `c0f4a5a` against the baseline, 9 MB, 2 Mbps, 20% loss, seconds to the last boat. That run
+found faults, and the rows marked † were measured again at `0943a60`, after the fixes: see [the last section](#measured-again).
 
 | Aim | `links` | `channel` |
 |---|---|---|
 | Twice as fast as libtorrent | **Missed:** 1.36 times | Not raced |
 | Within 5% of uftp on one hop | Met: 2% behind | **Missed:** 16% behind |
-| Never worse than the baseline in a sweep | Met | Met |
-| No cliff | Met | **Missed:** at a wide `sense`, and at fades in straits |
-| Killed relays cost at most 15% | Met: 7% | Met: 11% |
-| A deaf boat does not slow the others | Met: 2% | **Missed:** 16 to 41% |
-| An island that rejoins is as quick as a fresh delivery | Met | Met |
-| Time follows hops, and costs stay flat, to 10,000 boats | Met, but control bytes rise by half | **Missed** at 10,000 |
+| Never worse than the baseline in a sweep of `cove` † | Met | Met |
+| No cliff † | Met | **Missed:** near `sense` 2, and at fades in straits |
+| Killed relays cost at most 15% † | Met: 6% | Met: 4% |
+| A deaf boat does not slow the others † | 3% | 7% |
+| An island that rejoins is as quick as a fresh delivery † | Met | Met |
+| Time follows hops, and costs stay flat, to 10,000 boats | Met, but control bytes rise by half | † Time does. Memory rises by 60 kB a boat |
 
 ## The race
 
@@ -144,3 +145,30 @@ Memory is the whole simulator's, less that of a run with 10 boats, so it include
 On `links` each hop adds 0.9 s, and memory is flat. A boat's control bytes rise by half over a hundredfold fleet, while their rate
 falls. On `channel` the run of 10,000 is slower than the baseline's (median 89 s, 99th percentile 104 s, and 9009 boats after 70 s), and
 memory a boat more than doubles. At `9ae933e` the same run took 57 s and 111 kB. We have not found the cause.
+
+## Measured again
+
+At `0943a60`, on the same seeds. `bench/results/sweep-cove.*` are from this run; the other files there are from the first.
+
+| | `c0f4a5a` | `0943a60` | Baseline |
+|---|---|---|---|
+| `channel`, the others with a deaf boat among them (undisturbed: 221, 217, 215) | 249, 253, 308 | 227, 230, 229 | 386, 384, 380 |
+| `channel`, relays and a tenth of the fleet killed | | 230, 220, 224 | 376, 367, 366 |
+| `links`, the same two (undisturbed: 95, 97, 96) | | 98, 96, 97; 96, 97, 102 | 111 to 114; 118 to 131 |
+| `channel`, `cove` at `sense` 2 (at 1.8: 196 to 198) | 273, 286, 299 | 255, 265, 257 | 304, 298, 304 |
+| `channel`, 1 MB to 100, 1,000 and 10,000 boats (3, 8 and 22 hops) | 24, 34, 110 | 24, 32, 52 | 38, 65, 98 |
+| and control a boat, kB | 8.5, 9.0, 16.6 | 8.6, 8.9, 10.1 | 3.5, 4.4, 5.1 |
+
+The deaf boat's cost fell when boats stopped serving a neighbour that wastes what it is sent ([27](27-liars.md)). The run of 10,000 was
+already well (55 s) before we changed anything for it, so its cause was never seen; a change of tempo now gets more notice in a wide
+fleet, which is a guess. Memory in `sim` is 96 kB a boat at 1,000 and 152 at 10,000, since each neighbour's list is a bitmap of boat numbers.
+
+**What we tried on each miss.**
+
+- *libtorrent, twice over.* Pull (72 to 74 s), pull with repeated grants, and push (66 to 67 s): see [11](11-links.md). The floor is 47.6 s and
+  half of libtorrent is 46.
+- *A wide `sense`.* Skipping slots, stopping the weaker sender, a fixed and a learnt distance, and a coin: see [12](12-the-beat.md). What
+  is left is senders with no neighbour in common, which no message can reach within an election. On `isles` at `sense` 2 we are only level
+  with the baseline: 366 to 413 s against 401 to 412.
+- *Fades in a strait.* Four margins, more steps, and two chunk sizes (312 to 405 s). A relay that falls short waits three rounds, and a
+  strait has no second relay to stand in.
