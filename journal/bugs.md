@@ -134,3 +134,14 @@ faults, limits and assertions are the same, and the next release must now be bui
 The race was real, but the 40 failures were not the test's fault. A boat that had been paused shunned its only provider for 20 s, which
 gave shore the time ([15](15-real-processes.md)). With that fixed the old scenario passes 200 of 200 too. The new one cannot see
 such a stall, so `a_boat_that_was_paused_does_not_blame_its_provider` does.
+
+## The first 10,000 seeds
+
+Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, and one more never ended.
+
+| Seed | What happened | Now |
+|---|---|---|
+| 101716, 103460, 103800 | Never settled | Fixed: see [the swarm](#the-swarm) |
+| 106478, 107044, 107179, 107812 | Never settled, or not on the right version; all on `channel` | **Open**, and not diagnosed. Any change moves a seed's history, so one that passes now proves nothing |
+| 109420 | A boat whose only model, the factory's, was rotted again and again had still not mended it after 35 minutes, and ran nothing. It fetched deltas meanwhile | **Open.** We suspect that a beat for a delta keeps a boat from pulling the blocks that it needs far more |
+| unknown | The simulator span at one instant, in a job to encode a model's block | From the stack and the code: a block that could not be read stayed on offer while a record was being saved, so it was tried again at once. It is now withdrawn. The seed was not recovered, so this has no test |

@@ -227,6 +227,12 @@ impl Cargo {
         self.serving = serving;
     }
 
+    /// Stops offering a stream until the next `arrange`, which may be a while: it waits for records to be saved.
+    pub fn withdraw(&mut self, release: &Release, part: Part) {
+        self.streams.remove(&StreamId::new(release.id(), part));
+        self.wanted.retain(|id| self.streams.contains_key(id));
+    }
+
     pub fn handle_encoded(&mut self, symbols: Vec<Verified<Symbol>>) {
         self.supply.fill(symbols);
     }

@@ -17,6 +17,9 @@ impl Node {
         if let JobError::Disk(error) = error {
             io.disk_error(error);
         }
+        if *part != Part::Delta {
+            cargo.withdraw(release, *part);
+        }
         match (part, error) {
             (Part::Delta, JobError::Lacks(Lacks::Delta(blended))) => cargo.lose(io, release, blended.iter()),
             (Part::Delta, _) => cargo.lose(io, release, [*number]),
