@@ -40,6 +40,25 @@ stragglers only because it counted as one. So it was given the weight of the boa
 slower or no faster: `isles` went from 212 to 219 s, to 221 to 226 at a light backing and 233 to 236 at a heavy one. The
 front ran ahead, and left more holes than blends could mend.
 
+## Fresh seeds, twice
+
+The first five seeds after tuning (56514, 76441, 82187, 83886, 90821, at `0943a60`) **missed one target**: `slow-radio-channel` took 952 to
+1,023 s. Its frames are 7% longer, but a ballot is 75% longer, since the preamble is the same for a small frame, and the silences had been
+scaled by the 7%. The tempo now carries that overhead (`7cb398b`). That was more tuning, so we drew five new seeds for `channel`:
+
+| Seconds | First five | 40034 | 40450 | 42439 | 68522 | 95139 |
+|---|---|---|---|---|---|---|
+| `kestrel-channel` | 823 to 869 | 850 | 869 | 862 | 874 | 817 |
+| `open-water-channel` | 819 to 844 | 832 | 824 | 823 | 832 | 833 |
+| `line-channel` | 844 to 852 | 845 | 863 | 847 | 842 | 866 |
+| `slow-radio-channel` | 952 to 1,023 | 929 | 914 | 969 | 935 | 894 |
+| `rough-channel` | 1,007 to 1,116 | 1,057 | 1,069 | 1,048 | 1,052 | 1,123 |
+| `wide-sense-channel` | 1,050 to 1,151 | 1,139 | 1,075 | 1,061 | 1,122 | 1,127 |
+| `bay-channel` | 190 to 194 | 194 | 194 | 198 | 194 | 199 |
+
+`links` kept the first five: `kestrel-links` 339 to 343, `open-water-links` 322 to 324, `bay-links` 86 to 88. Runs of `kestrel-channel`
+spread by about 20 s either way, so an unlucky seed can come close to 900: one tuning run, with longer silences, took 896.
+
 ## Not built
 
 - **Relaying verified symbols before the chunk decodes.** It would save at most the filling and the margin, but a list of
