@@ -49,6 +49,9 @@ waiting for the operator after 30 minutes. The rules were settled on seed 1, and
 | Half its health commands fail | 1000 | 1000 | 0 | 0 | 0 | 0 |
 | Does not load | 1000 | 1000 | 0 | 0 | 0 | 0 |
 
+After the two fixes that the second independent check brought, seed 31877 gave much the same. The rows that were worse: 2 good releases
+recalled among unlike boats, 5 in the storm of 0.035, and the sick islands of 36 and 14 reached everyone 3 and 293 times.
+
 The weak rows:
 
 - **Six liars** who are down only on the new version hold 18% of rollouts at 25%. They recalled none.
