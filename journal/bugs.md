@@ -145,3 +145,15 @@ Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, a
 | 106478, 107044, 107179, 107812 | Never settled, or not on the right version; all on `channel` | **Open**, and not diagnosed. Any change moves a seed's history, so one that passes now proves nothing |
 | 109420 | A boat whose only model, the factory's, was rotted again and again had still not mended it after 35 minutes, and ran nothing. It fetched deltas meanwhile | **Open.** We suspect that a beat for a delta keeps a boat from pulling the blocks that it needs far more |
 | unknown | The simulator span at one instant, in a job to encode a model's block | From the stack and the code: a block that could not be read stayed on offer while a record was being saved, so it was tried again at once. It is now withdrawn. The seed was not recovered, so this has no test |
+
+An independent reading agrees: the replacement alone was less strict. The two together are as strict, and the restored test of a
+rollback that travels in to shore adds to them.
+
+## The outside check, on the final code
+
+Run once on d0cce66, with four fresh seeds (101 to 104, two on each radio) and both kinds of work, side by side.
+**All 16 checks were kept in all eight runs:** 862 kills, 156 pauses, 251 rotten files, 71 restored or blank disks, 61 releases and
+27 rollbacks by hand. Shore recalled all four sick releases at their canaries, and completed all four good ones. Each run had
+settled 6 to 91 s after healing.
+
+Rollouts are slow under these faults, since a shore that is killed forgets every report: 2 of the eight ended before the faults did.
