@@ -290,10 +290,8 @@ def shore_never_contradicts_itself(story, lines):
 
 @promise
 def shore_forgets_no_order_and_no_verdict(story, lines):
-    # `status` can change the last digit of a p-value as it passes it on.
-    rounded = lambda it: json.loads(json.dumps(it), parse_float=lambda text: round(float(text), 9))
     for line in only(lines, "audit"):
-        if rounded(line["entry"]) not in map(rounded, story.audit):
+        if line["entry"] not in story.audit:
             yield line, "the audit log no longer has this"
     for line in only(lines, "answer"):
         deed = {"rollout": "began", "pause": "paused", "resume": "resumed"}.get(line["command"])

@@ -11,8 +11,6 @@ ENDING_LIMIT = 240
 # Long enough to break the 30 s of a revert, if it could delay one.
 LEASE = 90
 SURVEY_LINE = 8
-# The stranger passes for shore and swallows the reports of half the grid, which may hold a rollout up for good.
-STRANGER_STAYS = 30
 
 
 class Rollouts:
@@ -22,7 +20,8 @@ class Rollouts:
         self.sick, self.surveys = set(), {}
 
     def run(self, until):
-        threading.Timer(STRANGER_STAYS, self.fleet.stranger.kill).start()
+        # The stranger passes for shore and swallows half the grid's reports, so it must end with the other faults.
+        threading.Timer(until - time.time(), self.fleet.stranger.kill).start()
         version, base, sick = 1, 1, self.dice.random() < 0.5
         # At least one of each kind, though the second may begin after the faults.
         while time.time() < until or (base == 1 or not self.sick) and time.time() < until + ENDING_LIMIT:
