@@ -59,3 +59,13 @@ Playing that test's scenario in `sim` on many seeds found two stalls that single
 |---|---|---|---|
 | `channel`: a small release straight after another | 20 to 50 s for 50 kB, where 7 s is usual | It waited for the old beat, and was not advertised when that ended (`ac984d8`) | 100 seeds of 100 pass |
 | `links`: a boat that had been paused | 20 s lost in half the seeds; 40 of 100 failed | It woke past a download's deadline, and shunned its only provider as a dripper | 100 of 100 pass; one still loses 20 s, for a reason not traced |
+
+## Run again, with the defences
+
+Once each at `b8ce65e`, unchanged, side by side. The rig ran at a raised priority and other work at idle priority, so that the radio kept time.
+
+| Scenario | In `rig` | Radio late, p99 | Result |
+|---|---|---|---|
+| `bay-good-then-bad-channel` | 3 boats ran the bad one; the rollback was heard in 0.6 s | 3.4 ms | pass |
+| `bay-good-then-bad-links` | 3 boats; 1.9 s | 1.6 ms | pass |
+| `bay-channel` with a 45 MB delta and a 46 MB model | last boat 859 s. The worst daemon: 30 MB of memory, 1% of a core, 96 MB written | 2.5 ms | pass |

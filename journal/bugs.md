@@ -157,3 +157,17 @@ Run once on d0cce66, with four fresh seeds (101 to 104, two on each radio) and b
 settled 6 to 91 s after healing.
 
 Rollouts are slow under these faults, since a shore that is killed forgets every report: 2 of the eight ended before the faults did.
+
+## The check of the check, and the last run
+
+Someone who had not made them read the changes to the outside check. Two of them had given something up.
+
+- Comparing p-values to nine places hid a small fault of ours: `status` parsed a number and printed it with another last digit. Parsing is
+  now exact, and so is the comparison.
+- The false shore had been cut to 30 s. It now stays as long as the other faults.
+
+With both put back, and after the last change to the code, all 16 checks were kept in four runs: rollouts on seeds 1 and 2, which had failed, and
+by hand on fresh seeds 205 and 206. Still loose: the check does not demand that shore's verdict comes *before* its rollback, nor that a run had
+both a good and a sick rollout.
+
+**Open, from reading:** a model is not hashed again after the detector's `check`, which may take five minutes. Rot in that time would reach the detector.
