@@ -90,6 +90,18 @@ now bounded: made-up tags filling the places for records, and replayed frames mo
 
 Not fuzzed: the hold's note (plain `serde_json`), the daemon's replies as commands read them, and the dashboard's HTTP.
 
+## What a thief could sign
+
+Found by reading, and asking of each field of a record what happens if no command chose it. Fuzzing had missed them: the first needs one
+exact value under a good signature, and the next two a clash of hashes. All are fixed, each with a test that failed first.
+
+| With | The bug | Now |
+|---|---|---|
+| the rollout key | A rollback of number 1 under any other manifest's name was accepted, and forbade the factory version as its twin. Every boat then panicked, at every start | It is refused |
+| the release key | Two manifests with one stream number take some 40,000 attempts to find. One offer then made a boat panic, on a chunk that the other release lacks | The first keeps the number |
+| the release key | A folder was named by 32 bits of a hash, so a twin could be made to share the running version's folder. Seen only as a clash of names | 64 bits |
+| the rollout key | A stage of NaN percent equals nothing, so shore would have begun its trial anew every second and never acted on a verdict | It is refused |
+
 ## The second independent check
 
 The outside check learnt rollouts, holds and restored disks. Two bugs showed in the evidence of its first two runs, though

@@ -11,7 +11,7 @@ use bytes::Bytes;
 
 use crate::{
     Amendment, Content, Epoch, Hash, Keys, MAX_RECORD_SIZE, Manifest, Record, RecordId, Release, ReleaseId,
-    Rollback, Stage, Trust, Verified, VerifyError,
+    Rollback, Stage, Trust, Verified, VerifyError, Version,
     signed::{self, kind},
 };
 
@@ -75,14 +75,19 @@ impl Trust {
 
     fn verify_stage(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
         let keys = self.known_keys(signed::peek::<Stage>(bytes)?.epoch)?;
-        let (stage, name) = signed::verify(bytes, &keys.rollout, self.fleet())?;
+        let (stage, name) = signed::verify::<Stage>(bytes, &keys.rollout, self.fleet())?;
+        // Stages are ranked and compared by it, and a NaN equals not even itself.
+        if !(stage.percent > 0.0 && stage.percent <= 100.0) {
+            return Err(VerifyError::Invalid("a stage is more than 0% and at most 100% of the fleet"));
+        }
         Ok((Content::Stage(stage), name))
     }
 
     fn verify_rollback(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
         let keys = self.known_keys(signed::peek::<Rollback>(bytes)?.epoch)?;
         let (rollback, name) = signed::verify::<Rollback>(bytes, &keys.rollout, self.fleet())?;
-        if rollback.release == self.factory().id() {
+        // Either would forbid it: see `Rollback::forbids`.
+        if rollback.release == self.factory().id() || rollback.version == Version::FACTORY {
             return Err(VerifyError::Invalid("the factory version cannot be rolled back"));
         }
         Ok((Content::Rollback(rollback), name))

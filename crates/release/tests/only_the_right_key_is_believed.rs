@@ -77,6 +77,16 @@ fn nobody_can_roll_back_or_replace_the_factory_version() {
 }
 
 #[test]
+fn a_stage_is_a_share_of_the_fleet() {
+    let (fleet, second) = fleet();
+    let Content::Stage(sound) = fleet.stage(&second.release, 3.0).content.clone() else { unreachable!() };
+    for percent in [f64::NAN, -3.0, 0.0, 100.5] {
+        let signed = Stage { percent, ..sound.clone() }.sign(&fleet.rollout_key, &fleet.trust);
+        assert!(matches!(signed, Err(VerifyError::Invalid(_))), "{percent}");
+    }
+}
+
+#[test]
 fn a_manifest_cannot_name_an_empty_model() {
     let (fleet, second) = fleet();
     let empty = Manifest { model: Model { len: 0, ..second.release.model }, ..(*second.release).clone() };

@@ -39,6 +39,7 @@ pub(crate) fn chunk_prefix(release: &Release, part: Part) -> String {
     format!("{}.{part}.", name(release))
 }
 
+/// Too long for a thief with the release key to match, and so have another model built in this one's folder.
 pub(crate) fn name(release: &Release) -> String {
-    format!("{}-{:08x}", release.version, release.id().0.short() >> 32)
+    format!("{}-{:016x}", release.version, release.id().0.short())
 }

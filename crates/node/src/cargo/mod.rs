@@ -10,7 +10,9 @@ mod wariness;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_release::{BitSet, Blend, BoatId, Code, Layout, Part, Release, Symbol, Trust, Verified};
+use driftnet_release::{
+    BitSet, Blend, BoatId, Code, Layout, Part, Release, ReleaseId, Symbol, Trust, Verified,
+};
 use driftnet_store::{ChunkRef, Job};
 
 use self::{inbox::Inbox, supply::Supply, vouching::Vouching, wariness::Wariness};
@@ -47,6 +49,9 @@ pub(crate) struct Want {
 
 pub(crate) struct Cargo {
     streams: BTreeMap<StreamId, Stream>,
+    /// A thief with the release key can make two releases share a stream's number. The first keeps it for good,
+    /// since whatever is remembered under a number assumes one layout. It grows only as the ledger does.
+    owners: BTreeMap<StreamId, ReleaseId>,
     /// The streams with chunks to fetch, most urgent first.
     wanted: Vec<StreamId>,
     serving: bool,
@@ -134,6 +139,7 @@ impl Cargo {
     pub fn new(settings: &Settings, trust: &Trust) -> Self {
         Self {
             streams: BTreeMap::new(),
+            owners: BTreeMap::new(),
             wanted: Vec::new(),
             serving: false,
             rest_until: Time::default(),
@@ -145,7 +151,8 @@ impl Cargo {
     }
 
     pub fn held(&self, release: &Release, part: Part) -> Option<&BitSet> {
-        self.stream(StreamId::new(release.id(), part)).map(|stream| &stream.have)
+        let stream = self.stream(StreamId::new(release.id(), part))?;
+        (stream.release == *release).then_some(&stream.have)
     }
 
     /// The releases whose deltas are kept.
@@ -166,7 +173,7 @@ impl Cargo {
 
     /// These chunks of the delta are on disk.
     pub fn hold(&mut self, io: &mut Io, release: &Release, chunks: impl IntoIterator<Item = u16>) {
-        let stream = self.open(release, Part::Delta);
+        let Some(stream) = self.open(release, Part::Delta) else { return };
         let new = chunks.into_iter().filter(|&number| stream.have.insert(number)).count();
         let (version, held, chunks) = (release.version, stream.have.len() as u16, stream.layout.chunks());
         if new > 0 {
@@ -198,15 +205,15 @@ impl Cargo {
             keep
         });
         for (release, part) in models.iter().flat_map(|&model| [(model, Part::Index), (model, Part::Model)]) {
-            self.open(release, part).have = BitSet::full(release.layout(part).chunks());
+            self.offer_whole(release, part);
         }
         self.wanted.clear();
         for Want { release, part, chunks, fetched } in wants {
             let id = StreamId::new(release.id(), part);
             if part == Part::Model {
-                self.open(&release, Part::Index).have = BitSet::full(1);
+                self.offer_whole(&release, Part::Index);
             }
-            let stream = self.open(&release, part);
+            let Some(stream) = self.open(&release, part) else { continue };
             stream.want = chunks;
             stream.have.add(&fetched);
             if !self.streams[&id].want.is_empty() && !self.wanted.contains(&id) {
@@ -237,14 +244,25 @@ impl Cargo {
         self.supply.fill(symbols);
     }
 
-    fn open(&mut self, release: &Release, part: Part) -> &mut Stream {
-        self.streams.entry(StreamId::new(release.id(), part)).or_insert_with(|| Stream {
+    fn offer_whole(&mut self, release: &Release, part: Part) {
+        if let Some(stream) = self.open(release, part) {
+            stream.have = BitSet::full(stream.layout.chunks());
+        }
+    }
+
+    /// `None` if the stream's number is another release's.
+    fn open(&mut self, release: &Release, part: Part) -> Option<&mut Stream> {
+        let id = StreamId::new(release.id(), part);
+        if *self.owners.entry(id).or_insert(release.id()) != release.id() {
+            return None;
+        }
+        Some(self.streams.entry(id).or_insert_with(|| Stream {
             release: release.clone(),
             part,
             layout: release.layout(part),
             have: BitSet::default(),
             want: BitSet::default(),
-        })
+        }))
     }
 }
 
