@@ -17,6 +17,7 @@ pub mod run;
 pub mod scenario;
 pub mod seed;
 pub mod sickness;
+mod signer;
 pub mod sim;
 pub mod swarm;
 pub mod units;

@@ -3,7 +3,7 @@ use std::{num::NonZero, process::ExitCode};
 use clap::Parser;
 use driftnet_lab::{
     demo, rig,
-    run::{self, RunArgs},
+    run::{self, RunArgs, ScenarioArgs},
     sim, swarm, verdicts,
 };
 
@@ -29,6 +29,16 @@ enum Command {
         args: RunArgs,
         #[command(flatten)]
         options: rig::Options,
+        /// Spread the fleet over these hosts. The first is this one, and the others run `host`
+        #[arg(long, value_name = "NAME:PORT,...", value_delimiter = ',')]
+        hosts: Vec<String>,
+    },
+    /// Run some of the boats of a `rig --hosts`. The same command starts it again after a power loss
+    Host {
+        #[command(flatten)]
+        args: ScenarioArgs,
+        #[command(flatten)]
+        options: rig::HostOptions,
     },
     /// Watch a few dozen real processes take one release, and roll another back
     Demo(rig::Options),
@@ -55,8 +65,11 @@ fn main() -> ExitCode {
         Command::Sim { args, threads } => {
             args.execute(|scenario| sim::run(scenario, sim::Options { threads, progress: args.progress }))
         }
-        Command::Rig { args, options } => {
-            args.execute(|scenario| rig::run(scenario, &options, args.progress))
+        Command::Rig { args, options, hosts } => {
+            args.execute(|scenario| rig::run(scenario, &options, &hosts, args.progress))
+        }
+        Command::Host { args, options } => {
+            args.execute(|scenario| rig::host(scenario, &options).map(|()| true))
         }
         Command::Demo(options) => run::exit_code(demo::run(&options)),
         Command::Swarm(options) => run::exit_code(swarm::run(&options)),

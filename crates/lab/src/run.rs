@@ -20,9 +20,33 @@ use crate::{
 const SHOWN: usize = 10;
 
 #[derive(clap::Args)]
-pub struct RunArgs {
+pub struct ScenarioArgs {
     /// The scenario: a TOML file, as docs/scenarios.md describes
     file: PathBuf,
+    /// Use this seed instead of the scenario's
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Change one value of the scenario, such as radio.loss=0.3 or event.0.delta=4MB
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+}
+
+impl ScenarioArgs {
+    /// Loads the scenario for `play`. Exits with 2 if the file is wrong, 0 if `play` passes, else 1.
+    pub fn execute(&self, play: impl FnOnce(&Scenario) -> Result<bool>) -> ExitCode {
+        match Scenario::load(&self.file, &self.overrides) {
+            Ok(scenario) => {
+                exit_code(play(&Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario }))
+            }
+            Err(error) => fail(&error, 2),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    #[command(flatten)]
+    scenario: ScenarioArgs,
     /// Write the report here, as JSON
     #[arg(long, value_name = "OUT.json")]
     report: Option<PathBuf>,
@@ -32,27 +56,15 @@ pub struct RunArgs {
     /// Draw the delivery curve and a map of arrival times here
     #[arg(long, value_name = "OUT.svg")]
     plot: Option<PathBuf>,
-    /// Use this seed instead of the scenario's
-    #[arg(long, value_name = "N")]
-    seed: Option<u64>,
-    /// Change one value of the scenario, such as radio.loss=0.3 or event.0.delta=4MB
-    #[arg(long = "set", value_name = "KEY=VALUE")]
-    overrides: Vec<Override>,
     /// Show on standard error how far the run has come
     #[arg(long)]
     pub progress: bool,
 }
 
 impl RunArgs {
-    /// Loads the scenario, has `run` play it, and writes the results.
-    ///
-    /// Exits with 0 if no promise is broken and every expectation is met, 2 if the file is wrong, else 1.
+    /// Has `run` play the scenario, and writes the results. It passes if no promise is broken and nothing is unmet.
     pub fn execute(&self, run: impl FnOnce(&Scenario) -> Result<Outcome>) -> ExitCode {
-        let scenario = match Scenario::load(&self.file, &self.overrides) {
-            Ok(scenario) => Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario },
-            Err(error) => return fail(&error, 2),
-        };
-        exit_code(self.play(&scenario, run))
+        self.scenario.execute(|scenario| self.play(scenario, run))
     }
 
     fn play(&self, scenario: &Scenario, run: impl FnOnce(&Scenario) -> Result<Outcome>) -> Result<bool> {

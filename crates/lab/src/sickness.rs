@@ -5,7 +5,11 @@ use std::{collections::BTreeSet, f64::consts::TAU};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{scenario::Station, seed::Dice, units::Micros};
+use crate::{
+    scenario::{Publish, Station},
+    seed::Dice,
+    units::Micros,
+};
 
 /// The score of a boat that is well, and the standard deviation of every score.
 pub const WELL: f64 = 0.95;
@@ -17,6 +21,16 @@ pub struct Sickness {
     pub health: f64,
     pub boats: BTreeSet<Station>,
     pub after: Micros,
+}
+
+impl Sickness {
+    pub fn of(release: &Publish, boats: impl IntoIterator<Item = Station>) -> Self {
+        Self {
+            health: release.health.map_or(WELL, |health| health.0),
+            boats: boats.into_iter().collect(),
+            after: release.sick_after.map_or(0, |after| after.0),
+        }
+    }
 }
 
 /// One sample from a boat that first loaded the version this long ago.

@@ -27,7 +27,7 @@ pub fn run(options: &rig::Options) -> Result<bool> {
     let scenario = Scenario::parse(SCENARIO, Chart::read(POSITIONS.as_bytes())?)?;
     let mut screen =
         Screen { term: Term::buffered_stdout(), story: Story::default(), panel_lines: 0, due: 0 };
-    let report = rig::watch(&scenario, options, |view| Ok(screen.show(&scenario, view)?))?.report;
+    let report = rig::watch(&scenario, options, &[], |view| Ok(screen.show(&scenario, view)?))?.report;
     writeln!(screen.term, "\n{}", story::summary(&report))?;
     screen.term.flush()?;
     Ok(report.passed())

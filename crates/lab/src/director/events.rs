@@ -9,7 +9,7 @@ use super::{Director, Fleet, Tamper};
 use crate::{
     history::{Happening, Life},
     scenario::{Action, Boats, Publish, SHORE, Selector, Station, Trigger, Version, When},
-    sickness::{Sickness, WELL},
+    sickness::Sickness,
     units::{MILLISECOND, Micros, SECOND, Span},
 };
 
@@ -189,10 +189,9 @@ impl Director<'_> {
         release: &Publish,
         fleet: &mut impl Fleet,
     ) -> Result<()> {
-        let Publish { version, delta, base, starts, health, ref sick, sick_after } = *release;
+        let Publish { version, delta, base, starts, ref sick, .. } = *release;
         let sick = self.select(index, sick.as_ref().unwrap_or(&Boats(vec![Selector::All])), fleet);
-        let (health, after) = (health.map_or(WELL, |health| health.0), sick_after.map_or(0, |after| after.0));
-        fleet.sicken(version, Sickness { health, boats: sick.into_iter().collect(), after })?;
+        fleet.sicken(version, Sickness::of(release, sick))?;
         let starts = starts.unwrap_or(true);
         let base = base.unwrap_or_else(|| self.knowledge.newest_live());
         let model = self.models.get(&base).with_context(|| format!("version {base} is not published yet"))?;

@@ -1,6 +1,7 @@
 //! What becomes of a frame that did not collide: loss, fades and flipped bits.
 
 use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
 
 use crate::{seed::Dice, units::Micros};
 
@@ -36,7 +37,7 @@ impl Fade {
 }
 
 /// Which bits of a frame arrive flipped.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Flips(pub(super) u64);
 
 impl Flips {

@@ -26,7 +26,7 @@ use crate::{
     director::Tamper,
     history::Happening,
     model::{MODEL_FILE, Model},
-    scenario::{FACTORY, Rot, Station, Version},
+    scenario::{FACTORY, Rot, SHORE, Station, Version},
     units::Micros,
     witness::Codewords,
 };
@@ -43,7 +43,8 @@ pub struct Audit {
     rotted: BTreeSet<(Station, Rot)>,
     found: Sender<Finding>,
     findings: Receiver<Finding>,
-    inspector: Option<(Sender<Check>, thread::JoinHandle<()>)>,
+    /// To the inspector's thread.
+    claims: Sender<Check>,
 }
 
 /// What was really published.
@@ -65,6 +66,8 @@ impl Truth {
 struct Published {
     codewords: Codewords,
     releases: BTreeMap<Version, Arc<Truth>>,
+    /// The newest that boats may have heard of.
+    newest: Version,
     rolled_back: BTreeSet<Version>,
 }
 
@@ -85,7 +88,7 @@ impl Audit {
         let good = vec![BTreeSet::from([FACTORY]); data.len()];
         let mut inspector = Inspector { published: Arc::clone(&published), hashes: BTreeMap::new() };
         let report = found.clone();
-        let inspector = thread::Builder::new().name("audit".into()).spawn(move || {
+        thread::Builder::new().name("audit".into()).spawn(move || {
             for (at, station, claim) in inbox {
                 let data: &PathBuf = &data[station];
                 if inspector
@@ -96,23 +99,27 @@ impl Audit {
                 }
             }
         })?;
-        Ok(Self {
-            published,
-            good,
-            rotted: BTreeSet::new(),
-            found,
-            findings,
-            inspector: Some((claims, inspector)),
-        })
+        Ok(Self { published, good, rotted: BTreeSet::new(), found, findings, claims })
     }
 
     pub fn publish(&self, truth: Truth) {
+        self.supersede(truth.release.version.0);
+        self.foresee(truth);
+    }
+
+    /// Learns a release that may be published at any time.
+    pub fn foresee(&self, truth: Truth) {
         let Truth { release, delta, index, model } = &truth;
         let mut published = self.published.write().expect(UNPOISONED);
         published.codewords.add(release, Part::Delta, delta.iter().cloned());
         published.codewords.add(release, Part::Index, [index.clone()]);
         published.codewords.add(release, Part::Model, model.blocks().iter().cloned());
         published.releases.insert(release.version.0, Arc::new(truth));
+    }
+
+    pub fn supersede(&self, by: Version) {
+        let mut published = self.published.write().expect(UNPOISONED);
+        published.newest = published.newest.max(by);
     }
 
     pub fn roll_back(&self, version: Version) {
@@ -148,7 +155,7 @@ impl Audit {
                 good.remove(&version);
                 Claim::Fallback(good.clone())
             }
-            Happening::Kill => Claim::Fallback(good.clone()),
+            Happening::Kill | Happening::PowerCut => Claim::Fallback(good.clone()),
             _ => return,
         };
         let spoilt_by = if matches!(claim, Claim::Delta(_)) { Rot::Chunks } else { Rot::Running };
@@ -159,9 +166,7 @@ impl Audit {
 
     /// Call before the lab tampers with a disk. It waits until the claims made so far are checked.
     pub fn allow_for(&mut self, station: Station, tamper: &Tamper) {
-        let (marker, checked) = channel();
-        self.inspect(0, station, Claim::Marker(marker));
-        checked.iter().for_each(drop);
+        self.wait();
         match *tamper {
             Tamper::Restore | Tamper::Wipe => self.good[station] = BTreeSet::from([FACTORY]),
             Tamper::Rot(what, _) => _ = self.rotted.insert((station, what)),
@@ -170,8 +175,7 @@ impl Audit {
     }
 
     fn inspect(&self, at: Micros, station: Station, claim: Claim) {
-        let (claims, _) = self.inspector.as_ref().expect("the audit is not finished");
-        claims.send((at, station, claim)).expect("the inspector does not panic");
+        self.claims.send((at, station, claim)).expect("the inspector does not panic");
     }
 
     pub fn findings(&self) -> impl Iterator<Item = Finding> {
@@ -179,12 +183,10 @@ impl Audit {
     }
 
     /// Waits for the checks that are still to do.
-    pub fn finish(&mut self) -> Vec<Finding> {
-        if let Some((claims, inspector)) = self.inspector.take() {
-            drop(claims);
-            inspector.join().expect("the inspector does not panic");
-        }
-        self.findings().collect()
+    pub fn wait(&self) {
+        let (marker, checked) = channel();
+        self.inspect(0, SHORE, Claim::Marker(marker));
+        checked.iter().for_each(drop);
     }
 }
 
@@ -228,7 +230,7 @@ impl Inspector {
     /// A boat may have cleared away any delta but the newest live one, in the moment since it spoke.
     fn may_be_removed(&self, version: Version) -> bool {
         let published = self.published.read().expect(UNPOISONED);
-        published.rolled_back.contains(&version) || published.releases.keys().next_back() != Some(&version)
+        published.rolled_back.contains(&version) || published.newest != version
     }
 
     fn holds_model(&mut self, data: &Path, version: Version) -> io::Result<bool> {

@@ -4,23 +4,31 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::units::Micros;
 
-/// Counts from the start of the warm-up.
 #[derive(Clone, Copy)]
-pub struct Clock {
-    start: Instant,
+pub enum Clock {
+    /// Counts from the start of the warm-up.
+    Run(Instant),
+    /// Counts from 1970, for a host that may be started again in the middle of a run.
+    Wall,
 }
 
 impl Clock {
     pub fn start() -> Self {
-        Self { start: Instant::now() }
+        Self::Run(Instant::now())
     }
 
     pub fn now(&self) -> Micros {
-        self.start.elapsed().as_micros() as Micros
+        match self {
+            Self::Run(start) => start.elapsed().as_micros() as Micros,
+            Self::Wall => wall_clock(),
+        }
     }
 
     /// How to read the wall clock's stamps just now. Take a fresh one often: the wall clock may be set.
     pub fn wall(&self) -> Wall {
+        if let Self::Wall = self {
+            return Wall { at_start: 0 };
+        }
         // A thread that is preempted between the readings would skew every stamp, so it reads again.
         loop {
             let (before, wall, after) = (self.now(), wall_clock(), self.now());

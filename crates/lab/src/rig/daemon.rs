@@ -1,6 +1,6 @@
 //! One station's `driftnet` process, through all its starts and deaths.
 
-use std::{collections::BTreeMap, io, process::Child};
+use std::{collections::BTreeMap, io, path::Path, process::Child};
 
 use anyhow::Result;
 use driftnet_node::Event;
@@ -35,8 +35,8 @@ struct Live {
 }
 
 impl Daemon {
-    pub fn new(station: Station, operator: &Operator) -> io::Result<Self> {
-        let log = Log::create(&operator.folder(station))?;
+    pub fn new(station: Station, logs: &Path) -> io::Result<Self> {
+        let log = Log::open(logs)?;
         Ok(Self { station, log, usage: Usage::default(), held: BTreeMap::new(), live: None })
     }
 
@@ -83,6 +83,10 @@ impl Daemon {
 
     pub fn usage(&self) -> Usage {
         self.usage
+    }
+
+    pub fn add_entry(&self, entry: &Entry) -> io::Result<()> {
+        entry.write(self.log.writer()?)
     }
 
     pub fn next_entry(&mut self) -> io::Result<Option<Entry>> {

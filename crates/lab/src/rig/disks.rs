@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Result, bail};
 
 use super::{
-    host,
     operator::Operator,
+    room,
     volume::{self, FILLER, Volume},
 };
 use crate::{
@@ -34,11 +34,11 @@ impl Disks {
         let data: Vec<_> = scenario.chart.stations().map(|station| operator.data(station)).collect();
         let provisioned = operator.factory();
         let mount = |(station, folder): (Station, &PathBuf)| {
-            let volume = Volume::new(folder, host::volume_size(scenario))?;
+            let volume = Volume::new(folder, room::volume_size(scenario))?;
             replace(folder, &provisioned)?;
             Ok((station, volume))
         };
-        let volumes = if host::needs_volumes(scenario) {
+        let volumes = if room::needs_volumes(scenario) {
             volume::isolate().and_then(|()| data.iter().enumerate().map(mount).collect())
         } else {
             Ok(BTreeMap::new())

@@ -8,15 +8,15 @@ use driftnet_release::{BoatId, Content, Trust};
 use driftnet_store::{Disk, RealDisk};
 
 use super::{
+    air::Air,
     attacker::Captured,
-    audit::{Audit, Finding, Truth},
+    audit::{Finding, Truth},
     clock::Clock,
-    daemon::Daemon,
+    crew::Crew,
     disks::Disks,
-    log::Entry,
+    hosts::{self, Hub, Port},
     operator::{Operator, Parcel},
-    radio::{Antennas, LiveRadio},
-    stand_in::StandIn,
+    radio::Antennas,
     usage::RigFigures,
 };
 use crate::{
@@ -38,105 +38,77 @@ const START_LOOK_EVERY: Duration = Duration::from_millis(2);
 pub struct Processes<'a> {
     scenario: &'a Scenario,
     pub clock: Clock,
-    daemons: Vec<Daemon>,
+    crew: Crew<'a>,
     captured: BTreeMap<Station, Captured>,
     antennas: Arc<Antennas>,
     operator: Operator<'a>,
-    radio: LiveRadio,
-    audit: Audit,
+    air: Air,
     disks: Disks,
     trust: Trust,
     /// Releases that are signed and not yet handed to shore, by version and base.
     packed: BTreeMap<(Version, Version), (Parcel, Truth)>,
-    /// What has happened and is not in the history yet.
-    news: Vec<Finding>,
 }
 
 impl<'a> Processes<'a> {
-    /// Provisions every station, then starts the clock and the radio. The stations are all down.
-    pub fn new(scenario: &'a Scenario, operator: Operator<'a>, factory: &Model) -> Result<Self> {
-        let stations = scenario.chart.stations();
-        let antennas = Arc::new(Antennas::raise(stations.len()).context("cannot open the radio's sockets")?);
-        operator.provision(factory)?;
-        operator.configure(scenario, &antennas, &StandIn::command_line(scenario)?)?;
-        let daemons =
-            stations.clone().map(|station| Daemon::new(station, &operator)).collect::<Result<_, _>>()?;
-        let trust = operator.trust()?;
+    /// Provisions this machine's stations, then starts the clock and the radio. The stations are all down.
+    pub fn new(
+        scenario: &'a Scenario,
+        operator: Operator<'a>,
+        factory: &Model,
+        port: Option<Port>,
+    ) -> Result<Self> {
+        match port {
+            Some(_) => hosts::provision(scenario, &operator, factory)?,
+            None => operator.provision(factory)?,
+        }
         let disks = Disks::new(scenario, &operator);
-        let audit = Audit::start(stations.map(|station| operator.data(station)).collect())?;
-        audit.publish(Truth::new(trust.factory(), Vec::new(), factory)?);
-        let clock = Clock::start();
-        let radio =
-            LiveRadio::start(scenario, antennas.clone(), clock, audit.wiretap(operator.frame_key()?))?;
-        let (captured, packed, news) = Default::default();
-        Ok(Self {
-            scenario,
-            clock,
-            daemons,
-            captured,
-            antennas,
-            operator,
-            radio,
-            audit,
-            disks,
-            trust,
-            packed,
-            news,
-        })
+        let (crew, antennas) = Crew::new(scenario, &operator, &operator.root, factory)?;
+        let tap = crew.audit.wiretap(operator.frame_key()?);
+        let (clock, air) = Air::start(scenario, port, antennas.clone(), tap)?;
+        let (trust, (captured, packed)) = (operator.trust()?, Default::default());
+        Ok(Self { scenario, clock, crew, captured, antennas, operator, air, disks, trust, packed })
+    }
+
+    pub fn start_all(&mut self) {
+        self.operator
+            .stations
+            .clone()
+            .for_each(|station| self.crew.start(station, &self.operator, self.clock));
     }
 
     pub fn radio_is_broken(&self) -> bool {
-        self.radio.is_broken()
+        self.air.is_broken()
     }
 
     /// Its address, once shore serves it.
     pub fn dashboard(&self) -> Option<String> {
-        self.daemons[SHORE].is_listening().then(|| self.operator.dashboard().ok()).flatten()
+        self.crew[SHORE].is_listening().then(|| self.operator.dashboard().ok()).flatten()
     }
 
     pub fn held_share(&self, station: Station, version: Version) -> f64 {
-        self.daemons[station].holds(version)
+        match self.air.hub() {
+            Some(hub) if station != SHORE => hub.held_share(station, version),
+            _ => self.crew[station].holds(version),
+        }
     }
 
     /// Everything that has happened since the last call.
     pub fn take_news(&mut self) -> Result<Vec<Finding>> {
-        self.scenario.chart.stations().try_for_each(|station| self.catch_up(station))?;
-        Ok(self.news.drain(..).chain(self.audit.findings()).collect())
+        let mut news = self.crew.take_logged(self.clock)?;
+        news.extend(self.crew.take_seen());
+        news.extend(self.air.hub().into_iter().flat_map(Hub::take_news));
+        Ok(news)
     }
 
     /// Stops every daemon, and returns the last of the news.
     pub fn halt(&mut self) -> Result<Vec<Finding>> {
-        // Frozen first, so that none outlives the others by the time that killing them all takes.
-        self.daemons.iter_mut().for_each(|daemon| daemon.set_paused(true));
-        let news = self.take_news()?;
-        self.daemons.iter_mut().for_each(Daemon::kill);
-        Ok(news.into_iter().chain(self.audit.finish()).collect())
+        self.crew.halt(self.clock)?;
+        self.air.hub().into_iter().for_each(Hub::end);
+        self.take_news()
     }
 
     pub fn into_figures(self) -> Result<RigFigures> {
-        let names =
-            self.scenario.chart.stations().map(|station| self.scenario.chart.name(station).to_owned());
-        Ok(RigFigures::new(self.radio.stop()?, names.zip(self.daemons.iter().map(Daemon::usage)).collect()))
-    }
-
-    fn catch_up(&mut self, station: Station) -> Result<()> {
-        let (daemon, wall) = (&mut self.daemons[station], self.clock.wall());
-        // Before the log is read, so that its last words are in it.
-        let exit = daemon.exited()?;
-        while let Some(Entry { time_us, said }) = daemon.next_entry()? {
-            if let Some(event) = said.happening(&self.scenario.chart) {
-                if let Happening::HeardRollback { version } = event {
-                    self.audit.roll_back(version);
-                }
-                self.audit.note(wall.moment(time_us), station, &event);
-                self.news.push((wall.moment(time_us), station, event));
-            }
-        }
-        if let Some(status) = exit {
-            let reason = format!("{status}; it last said: {}", daemon.last_words());
-            self.news.push((self.clock.now(), station, Happening::Exited { reason }));
-        }
-        Ok(())
+        self.air.stop(self.scenario, self.crew.usage())
     }
 
     /// Hands the station's keys, disk and address to an attacker.
@@ -161,9 +133,9 @@ impl<'a> Processes<'a> {
     fn reach(&mut self, station: Station) -> Result<()> {
         let (name, deadline) = (self.scenario.chart.name(station), self.clock.now() + START_PATIENCE);
         while self.clock.now() < deadline {
-            self.catch_up(station)?;
-            ensure!(self.daemons[station].is_awake(), "{name} is down or paused");
-            if self.daemons[station].is_listening() {
+            self.crew.catch_up(station, self.clock)?;
+            ensure!(self.crew[station].is_awake(), "{name} is down or paused");
+            if self.crew[station].is_listening() {
                 return Ok(());
             }
             thread::sleep(START_LOOK_EVERY);
@@ -178,7 +150,7 @@ impl Fleet for Processes<'_> {
     }
 
     fn with_medium<T>(&mut self, act: impl FnOnce(&mut Medium) -> T) -> T {
-        act(self.radio.model().medium())
+        self.air.with_medium(act)
     }
 
     fn prepare(&mut self, version: Version, base: Version, model: &Model) -> Result<()> {
@@ -198,7 +170,7 @@ impl Fleet for Processes<'_> {
     fn publish(&mut self, version: Version, base: Version, _: &Model, _: bool) -> Result<()> {
         let (parcel, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
         self.reach(SHORE)?;
-        self.audit.publish(truth);
+        self.crew.audit.publish(truth);
         self.operator.import(&parcel, SHORE)
     }
 
@@ -221,34 +193,28 @@ impl Fleet for Processes<'_> {
         // Shore knows every release. Without it the operator must go by what the boat knows.
         let signer = if self.reach(SHORE).is_ok() { SHORE } else { via };
         let parcel = self.operator.sign_rollback(version, signer)?;
-        self.audit.roll_back(version);
+        self.crew.audit.roll_back(version);
         self.operator.import(&parcel, via)
     }
 
     fn set_life(&mut self, station: Station, from: Life, to: Life) {
         // A log that cannot be read now cannot be read by `take_news` either, which ends the run.
-        let _ = self.catch_up(station);
-        let daemon = &mut self.daemons[station];
+        let _ = self.crew.catch_up(station, self.clock);
         match (from, to) {
             (_, Life::Down) => {
-                daemon.kill();
-                self.audit.note(self.clock.now(), station, &Happening::Kill);
+                self.crew[station].kill();
+                self.crew.audit.note(self.clock.now(), station, &Happening::Kill);
             }
             (_, Life::Hostile { tactic, acting }) => {
-                daemon.kill();
+                self.crew[station].kill();
                 self.captured.remove(&station);
                 if acting && let Err(error) = self.capture(station, tactic) {
                     let reason = format!("it could not be captured: {error:#}");
-                    self.news.push((self.clock.now(), station, Happening::Exited { reason }));
+                    self.crew.seen.push((self.clock.now(), station, Happening::Exited { reason }));
                 }
             }
-            (Life::Down, _) => {
-                if let Err(error) = daemon.start(&self.operator) {
-                    let reason = format!("it could not be started: {error:#}");
-                    self.news.push((self.clock.now(), station, Happening::Exited { reason }));
-                }
-            }
-            _ => daemon.set_paused(to == Life::Paused),
+            (Life::Down, _) => self.crew.start(station, &self.operator, self.clock),
+            _ => self.crew[station].set_paused(to == Life::Paused),
         }
     }
 
@@ -261,14 +227,14 @@ impl Fleet for Processes<'_> {
     }
 
     fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()> {
-        self.catch_up(station)?;
-        self.audit.allow_for(station, &tamper);
+        self.crew.catch_up(station, self.clock)?;
+        self.crew.audit.allow_for(station, &tamper);
         if matches!(tamper, Tamper::Restore | Tamper::Wipe) {
-            self.daemons[station].forget();
+            self.crew[station].forget();
         }
         // A copy of a folder that is being written to could hold what no crash would leave.
-        let freeze = tamper == Tamper::Snapshot && self.daemons[station].is_awake();
-        let mut set_paused = |paused| freeze.then(|| self.daemons[station].set_paused(paused));
+        let freeze = tamper == Tamper::Snapshot && self.crew[station].is_awake();
+        let mut set_paused = |paused| freeze.then(|| self.crew[station].set_paused(paused));
         set_paused(true);
         let outcome = self.disks.tamper(station, tamper);
         set_paused(false);

@@ -3,8 +3,8 @@
 //! A file and not a pipe: the rig can be busy without ever blocking a daemon, and `--data` keeps the evidence.
 
 use std::{
-    fs::File,
-    io::{self, BufRead, BufReader},
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Write},
     path::{Path, PathBuf},
 };
 
@@ -26,6 +26,13 @@ pub struct Entry {
     pub said: Said,
 }
 
+impl Entry {
+    /// In one write, because others append to the same file.
+    pub fn write(&self, mut log: impl Write) -> io::Result<()> {
+        log.write_all((serde_json::to_string(self)? + "\n").as_bytes())
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Said {
@@ -35,6 +42,8 @@ pub enum Said {
     Loading { version: Version, pid: i32 },
     /// It has read the whole model.
     Running { version: Version, hash: String },
+    /// One of many hosts saw this itself, and keeps it here until the hub has it.
+    Seen { what: Happening },
     #[serde(untagged)]
     Node(Event),
 }
@@ -44,6 +53,7 @@ impl Said {
         match self {
             Self::Started | Self::Loading { .. } => None,
             Self::Running { version, hash } => Some(Happening::Running { version, hash }),
+            Self::Seen { what } => Some(what),
             Self::Node(event) => witness::happening(&event, chart),
         }
     }
@@ -59,9 +69,15 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn create(folder: &Path) -> io::Result<Self> {
+    /// A log that is there already is read from its start.
+    pub fn open(folder: &Path) -> io::Result<Self> {
         let path = folder.join("log.jsonl");
-        File::create(&path)?;
+        fs::create_dir_all(folder)?;
+        let mut file = File::options().create(true).append(true).open(&path)?;
+        if file.metadata()?.len() > 0 {
+            // A power loss may have torn its last line.
+            writeln!(file)?;
+        }
         Ok(Self {
             reader: BufReader::new(File::open(&path)?),
             path,

@@ -1,23 +1,26 @@
 //! Plays a scenario on real processes: one shipped `driftnet` for each station, behind the lab's radio in
 //! real time. docs/rig.md says how to use it.
 //!
-//! - `operator`, `daemon`, `fleet`: set the stations up and command them, as a person would.
+//! - `operator`, `daemon`, `crew`, `fleet`: set the stations up and command them, as a person would.
 //! - `disks`, `volume`: wipe, rot and fill their disks, and cut their power.
-//! - `radio`: carries their datagrams over loopback.
+//! - `air`: carries their datagrams, by `radio` on one machine, or between `hosts`.
 //! - `log`, `stand_in`, `health`, `audit`: find out what they did.
 
+mod air;
 mod attacker;
 mod audit;
 mod binary;
 mod clock;
+mod crew;
 mod daemon;
 mod disks;
 mod fleet;
 mod health;
-mod host;
+mod hosts;
 mod log;
 mod operator;
 mod radio;
+mod room;
 mod stand_in;
 mod usage;
 mod volume;
@@ -35,9 +38,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use self::{fleet::Processes, operator::Operator};
+use self::{fleet::Processes, hosts::Port, operator::Operator};
 pub use self::{
     health::Health,
+    hosts::{Crossings, HostOptions, host},
     radio::Lag,
     stand_in::StandIn,
     usage::{RigFigures, Usage},
@@ -45,7 +49,6 @@ pub use self::{
 };
 use crate::{
     director::{Director, Fleet, Outcome},
-    history::Life,
     scenario::{FACTORY, Publish, Scenario, Station, Version},
     units::{MILLISECOND, Micros, SECOND},
 };
@@ -81,16 +84,17 @@ impl View<'_> {
     }
 }
 
-pub fn run(scenario: &Scenario, options: &Options, progress: bool) -> Result<Outcome> {
+/// With `hosts`, this machine is the first of them.
+pub fn run(scenario: &Scenario, options: &Options, hosts: &[String], progress: bool) -> Result<Outcome> {
     let mut next = 0;
-    let mut outcome = watch(scenario, options, |view| {
+    let mut outcome = watch(scenario, options, hosts, |view| {
         if progress && view.now >= next {
             eprintln!("{}", view.director.progress(view.now));
             next += PROGRESS_EVERY;
         }
         Ok(())
     })?;
-    outcome.report.unmet.extend(outcome.report.rig.as_ref().and_then(|rig| rig.lag.complaint()));
+    outcome.report.unmet.extend(outcome.report.rig.iter().flat_map(RigFigures::complaints));
     Ok(outcome)
 }
 
@@ -98,9 +102,12 @@ pub fn run(scenario: &Scenario, options: &Options, progress: bool) -> Result<Out
 pub fn watch(
     scenario: &Scenario,
     options: &Options,
+    hosts: &[String],
     mut watcher: impl FnMut(&View) -> Result<()>,
 ) -> Result<Outcome> {
-    host::raise_file_limit(scenario)?;
+    let port = (!hosts.is_empty()).then(|| Port::open(scenario, hosts, hosts::HUB)).transpose()?;
+    let stations = port.as_ref().map_or(scenario.chart.stations(), Port::stations);
+    room::raise_file_limit(scenario)?;
     let binary = options.driftnet.clone().map_or_else(binary::find, Ok)?;
     let interrupted = catch_signals()?;
     let temporary;
@@ -111,12 +118,12 @@ pub fn watch(
             temporary.path()
         }
     };
-    host::check_space(scenario, root)?;
+    room::check_space(scenario, stations.len() - 1, root)?;
 
     let mut director = Director::new(scenario);
-    let operator = Operator::new(&binary, root, &scenario.chart)?;
-    let mut fleet = Processes::new(scenario, operator, director.factory())?;
-    scenario.chart.stations().for_each(|station| fleet.set_life(station, Life::Down, Life::Awake));
+    let operator = Operator::new(&binary, root, &scenario.chart, stations)?;
+    let mut fleet = Processes::new(scenario, operator, director.factory(), port)?;
+    fleet.start_all();
     prepare_first_release(scenario, &director, &mut fleet);
     while !fleet.radio_is_broken() {
         ensure!(!interrupted.load(Ordering::Relaxed), "interrupted");

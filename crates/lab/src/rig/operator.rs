@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
+    ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Arc,
@@ -23,9 +24,10 @@ use crate::{
 };
 
 const FLEET: &str = "fleet";
-const STATIONS: &str = "stations";
-const RELEASE_KEY: &str = "fleet/release.key";
-const ROLLOUT_KEY: &str = "fleet/rollout.key";
+pub const FRAME_KEY: &str = "fleet/frame.key";
+pub const STATIONS: &str = "stations";
+pub const RELEASE_KEY: &str = "fleet/release.key";
+pub const ROLLOUT_KEY: &str = "fleet/rollout.key";
 
 /// In a larger fleet the daemons run in the kernel's idle class, or the radio's threads would queue behind
 /// hundreds of them (see the journal). A small fleet has no such need, and other programs could starve it there.
@@ -35,16 +37,18 @@ const CROWD: usize = 200;
 pub struct Operator<'a> {
     binary: PathBuf,
     /// Every command runs here.
-    root: PathBuf,
-    chart: &'a Chart,
+    pub root: PathBuf,
+    pub chart: &'a Chart,
+    /// Those on this machine.
+    pub stations: Range<Station>,
     /// Every process is in this group, which is killed when it is dropped or the rig dies, by whatever means.
     group: Group,
 }
 
 impl<'a> Operator<'a> {
-    pub fn new(binary: &Path, root: &Path, chart: &'a Chart) -> Result<Self> {
+    pub fn new(binary: &Path, root: &Path, chart: &'a Chart, stations: Range<Station>) -> Result<Self> {
         let binary = binary.canonicalize().with_context(|| format!("cannot find {}", binary.display()))?;
-        Ok(Self { binary, root: root.canonicalize()?, chart, group: Group::new()? })
+        Ok(Self { binary, root: root.canonicalize()?, chart, stations, group: Group::new()? })
     }
 
     pub fn trust(&self) -> Result<Trust> {
@@ -57,7 +61,7 @@ impl<'a> Operator<'a> {
     }
 
     pub fn frame_key(&self) -> Result<FrameKey> {
-        Ok(FrameKey::from_text(&fs::read_to_string(self.root.join(FLEET).join("frame.key"))?)?)
+        Ok(FrameKey::from_text(&fs::read_to_string(self.root.join(FRAME_KEY))?)?)
     }
 
     /// What a thief finds on a stopped station.
@@ -90,7 +94,7 @@ impl<'a> Operator<'a> {
             RadioKind::Channel => "channel",
             RadioKind::Links => "links",
         };
-        for station in self.chart.stations() {
+        for station in self.stations.clone() {
             let (rate, activate) = (scenario.radio.nominal_rate().to_string(), activate.to_vec());
             let share = scenario.radio.as_told().share;
             let bind = antennas.daemon_address(station).to_string();

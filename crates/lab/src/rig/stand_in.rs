@@ -6,7 +6,7 @@
 use std::{
     env,
     fs::File,
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
     process,
 };
@@ -62,8 +62,6 @@ pub fn hash_file(path: &Path) -> io::Result<String> {
     Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
 }
 
-/// In one write, because the daemon appends to the same file.
 fn say(said: Said) -> io::Result<()> {
-    let line = serde_json::to_string(&Entry { time_us: wall_clock(), said })? + "\n";
-    io::stdout().write_all(line.as_bytes())
+    Entry { time_us: wall_clock(), said }.write(io::stdout())
 }

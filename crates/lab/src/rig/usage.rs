@@ -5,12 +5,14 @@ use std::{collections::BTreeMap, fmt};
 use procfs::{ProcResult, process::Process};
 use serde::{Deserialize, Serialize};
 
-use super::radio::Lag;
+use super::{hosts::Crossings, radio::Lag};
 
 /// The part of a report that only real processes have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RigFigures {
     pub lag: Lag,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub between_hosts: Option<Crossings>,
     /// Over the boats, figure by figure. Shore is left out.
     pub median: Usage,
     pub worst: Usage,
@@ -56,11 +58,16 @@ impl Usage {
 
 impl RigFigures {
     /// Shore comes first.
-    pub(super) fn new(lag: Lag, daemons: Vec<(String, Usage)>) -> Self {
+    pub(super) fn new(lag: Lag, between_hosts: Option<Crossings>, daemons: Vec<(String, Usage)>) -> Self {
         let mut boats: Vec<_> = daemons[1..].iter().map(|(_, usage)| *usage).collect();
         let (middle, last) = (boats.len() / 2, boats.len() - 1);
         let (median, worst) = (Usage::ranked(&mut boats, middle), Usage::ranked(&mut boats, last));
-        Self { lag, median, worst, daemons: daemons.into_iter().collect() }
+        Self { lag, between_hosts, median, worst, daemons: daemons.into_iter().collect() }
+    }
+
+    /// Why the run does not count, if it does not.
+    pub(super) fn complaints(&self) -> impl Iterator<Item = String> {
+        self.lag.complaint().into_iter().chain(self.between_hosts.iter().flat_map(Crossings::complaints))
     }
 }
 

@@ -21,7 +21,6 @@ use super::{
     clock::Clock,
     daemon::{Daemon, Work},
     disk::MemoryDisk,
-    operator::key,
     packet::{Incoming, Outgoing, Packet},
     world::World,
 };
@@ -32,6 +31,7 @@ use crate::{
     scenario::{Rot, SHORE, Scenario, Station},
     seed::{Dice, dice},
     sickness,
+    signer::key,
     units::Micros,
 };
 

@@ -11,7 +11,6 @@ use rayon::prelude::*;
 use super::{
     boat::{Boat, Errand},
     disk::MemoryDisk,
-    operator::Operator,
     packet::{Incoming, Outgoing, Packet},
     world::World,
 };
@@ -22,6 +21,7 @@ use crate::{
     radio::{Arrival, Medium, Radio},
     scenario::{SHORE, Scenario, Station},
     sickness::Sickness,
+    signer::Signer,
     units::Micros,
 };
 
@@ -34,7 +34,7 @@ pub(super) struct SimFleet {
     window: Micros,
     radio: Radio<Arc<Packet>>,
     world: World,
-    operator: Operator,
+    signer: Signer,
     /// What every disk holds at first, and after a wipe.
     provisioned: Arc<MemoryDisk>,
     boats: Vec<Boat>,
@@ -48,18 +48,18 @@ pub(super) struct SimFleet {
 impl SimFleet {
     pub fn new(scenario: &Scenario, factory: &Model) -> Result<Self> {
         let mut world = World::new(scenario);
-        let operator = Operator::new(scenario, factory, &*world.math)?;
-        world.licences = scenario.chart.stations().map(|station| operator.licence(station)).collect();
-        let files = operator.model(Version::FACTORY);
-        world.add_model(operator.trust().factory(), files, factory.hash())?;
+        let signer = Signer::new(scenario, factory, &*world.math)?;
+        world.licences = scenario.chart.stations().map(|station| signer.licence(station)).collect();
+        let files = signer.model(Version::FACTORY);
+        world.add_model(signer.trust().factory(), files, factory.hash())?;
         let disk = Arc::new(MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0));
-        Store::provision(&*disk, operator.trust(), files)?;
+        Store::provision(&*disk, signer.trust(), files)?;
         // This reserves the room for records, as `new-fleet` does.
         Store::open(disk.clone(), world.math.clone())?;
 
         let stations = scenario.chart.stations();
         let boats = stations.clone().into_par_iter().map(|station| {
-            let mut boat = Boat::new(scenario, station, operator.role(scenario, station), disk.fork());
+            let mut boat = Boat::new(scenario, station, signer.role(scenario, station), disk.fork());
             boat.set_life(0, Life::Down, Life::Awake, &world);
             boat
         });
@@ -73,7 +73,7 @@ impl SimFleet {
             sent: Vec::new(),
             provisioned: disk,
             world,
-            operator,
+            signer,
         })
     }
 
@@ -140,8 +140,8 @@ impl Fleet for SimFleet {
 
     fn publish(&mut self, version: u32, base: u32, model: &Model, starts: bool) -> Result<()> {
         let version = Version(version);
-        let (release, bundle) = self.operator.publish(version, Version(base), model, self.world.radio)?;
-        self.world.add_model(&release, self.operator.model(version), model.hash())?;
+        let (release, bundle) = self.signer.publish(version, Version(base), model, self.world.radio)?;
+        self.world.add_model(&release, self.signer.model(version), model.hash())?;
         self.world.codewords.add(
             &release,
             Part::Delta,
@@ -170,20 +170,20 @@ impl Fleet for SimFleet {
     }
 
     fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
-        let bundle = self.operator.rollback(Version(version), via)?;
+        let bundle = self.signer.rollback(Version(version), via)?;
         self.disturb(via).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }
 
     fn rotate(&mut self) -> Result<()> {
         let bundle =
-            self.operator.rotate(self.boats[SHORE].ledger().context("shore is down, and cannot export")?)?;
+            self.signer.rotate(self.boats[SHORE].ledger().context("shore is down, and cannot export")?)?;
         self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }
 
     fn revoke(&mut self, boats: &[Station]) -> Result<()> {
-        let bundle = self.operator.revoke(boats)?;
+        let bundle = self.signer.revoke(boats)?;
         self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }

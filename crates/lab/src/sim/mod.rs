@@ -13,7 +13,6 @@ mod daemon;
 pub mod disk;
 mod fleet;
 pub mod math;
-mod operator;
 mod packet;
 mod world;
 

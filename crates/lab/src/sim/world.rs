@@ -9,13 +9,12 @@ use anyhow::Result;
 use bytes::Bytes;
 use driftnet_node::Radio;
 use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, Version};
-use rand::RngExt;
 
 use super::math::SharedMath;
 use crate::{
     scenario::{Chart, Scenario},
-    seed::dice,
     sickness::Sickness,
+    signer,
     units::{Micros, SECOND},
     witness::Codewords,
 };
@@ -49,7 +48,7 @@ impl World {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
             seed: scenario.seed,
-            frame_key: FrameKey(dice(scenario.seed, "frame key", 0).random()),
+            frame_key: signer::frame_key(scenario.seed),
             licences: Vec::new(),
             radio: scenario.radio.as_told(),
             kept_deltas: scenario.fleet.keep.deltas(),

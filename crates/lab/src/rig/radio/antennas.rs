@@ -35,6 +35,7 @@ pub struct Antennas {
 }
 
 /// A datagram that a daemon handed to its radio.
+#[derive(Clone)]
 pub struct Sent {
     /// By the kernel's stamp, so it does not matter when the rig gets round to reading it.
     pub at: Micros,

@@ -16,7 +16,28 @@ use crate::{
 const LEAST_ALLOWANCE: Micros = 5 * MILLISECOND;
 
 /// How long after it was due each frame reached its daemon.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub struct Lateness(Histogram<u64>);
+
+/// Each lateness, and how many frames had it.
+type Counts = Vec<(Micros, u64)>;
+
+impl From<Lateness> for Counts {
+    fn from(Lateness(lateness): Lateness) -> Self {
+        lateness.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}
+
+impl From<Counts> for Lateness {
+    fn from(counts: Counts) -> Self {
+        let mut lateness = Self::default();
+        for (late, frames) in counts {
+            lateness.0.record_n(late, frames).expect("the histogram grows");
+        }
+        lateness
+    }
+}
 
 impl Default for Lateness {
     fn default() -> Self {

@@ -1,6 +1,6 @@
 //! Collects what the daemons send, in sweeps over a share of the antennas.
 
-use std::{io, sync::Arc, thread, time::Duration};
+use std::{io, sync::Arc};
 
 use nix::{
     errno::Errno,
@@ -9,10 +9,6 @@ use nix::{
 
 use super::antennas::{Antennas, Sent};
 use crate::{rig::clock::Clock, scenario::Station, units::Micros};
-
-/// A twentieth of the default latency, which is the slack that the radio has. Sleeping between sweeps, instead
-/// of waiting on the sockets, spares every daemon's `send` the cost of waking this thread.
-const PAUSE: Duration = Duration::from_millis(1);
 
 pub struct Sweep {
     /// Everything that reached these antennas before this moment is in this sweep or an earlier one.
@@ -45,7 +41,6 @@ impl Listener {
     }
 
     pub fn sweep(&mut self) -> io::Result<Sweep> {
-        thread::sleep(PAUSE);
         let wall = self.clock.wall();
         let mut sweep = Sweep { complete_to: self.clock.now(), sent: Vec::new(), overflowed: 0 };
         let ready = match self.epoll.wait(&mut self.ready, EpollTimeout::ZERO) {

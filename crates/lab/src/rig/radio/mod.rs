@@ -8,7 +8,7 @@
 //! The model's thread touches no socket: sweeps come in and deliveries go out over channels.
 
 mod antennas;
-mod courier;
+pub mod courier;
 mod lag;
 mod listener;
 
@@ -21,6 +21,7 @@ use std::{
         mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -28,13 +29,10 @@ use bytes::Bytes;
 
 pub use self::{
     antennas::{Antennas, Sent},
-    lag::Lag,
+    lag::{Lag, Lateness},
+    listener::Listener,
 };
-use self::{
-    courier::Delivery,
-    lag::Lateness,
-    listener::{Listener, Sweep},
-};
+use self::{courier::Delivery, listener::Sweep};
 use super::clock::Clock;
 use crate::{
     radio::{Arrival, Radio},
@@ -44,8 +42,11 @@ use crate::{
 /// A busy station sends and gets about 160 frames a second. This many took a sixth of a core for each
 /// courier, and half that for each listener.
 const STATIONS_PER_THREAD: usize = 128;
+/// A twentieth of the default latency, which is the slack that the radio has. Sleeping between sweeps, instead
+/// of waiting on the sockets, spares every daemon's `send` the cost of waking a listener.
+const SWEEP_EVERY: Duration = Duration::from_millis(1);
 /// About a second of sweeps. A thread that is further behind holds up the one before it.
-const BACKLOG: usize = 1024;
+pub const BACKLOG: usize = 1024;
 
 pub struct LiveRadio {
     model: Arc<Mutex<Radio<Bytes>>>,
@@ -56,9 +57,17 @@ pub struct LiveRadio {
     couriers: Vec<JoinHandle<io::Result<Lateness>>>,
 }
 
-/// Ends the listeners when dropped. The other threads follow, as their channels close.
+/// Ends the threads that watch it when dropped. The other threads follow, as their channels close.
 #[derive(Default)]
-struct Stop(Arc<AtomicBool>);
+pub struct Stop(Arc<AtomicBool>);
+
+impl Stop {
+    /// Something that says whether to go on.
+    pub fn watch(&self) -> impl Fn() -> bool + Send + use<> {
+        let stop = self.0.clone();
+        move || !stop.load(Ordering::Relaxed)
+    }
+}
 
 impl Drop for Stop {
     fn drop(&mut self) {
@@ -82,9 +91,10 @@ impl LiveRadio {
         for index in 0..threads {
             let share = (index..antennas.count()).step_by(threads);
             let mut listener = Listener::new(antennas.clone(), share, clock)?;
-            let (stop, sweeps_in, mut tap) = (stop.0.clone(), sweeps_in.clone(), tap.clone());
+            let (goes_on, sweeps_in, mut tap) = (stop.watch(), sweeps_in.clone(), tap.clone());
             listeners.push(spawn("listener", move || {
-                while !stop.load(Ordering::Relaxed) {
+                while goes_on() {
+                    thread::sleep(SWEEP_EVERY);
                     let sweep = listener.sweep()?;
                     sweep.sent.iter().for_each(&mut tap);
                     sweeps_in.send((index, sweep)).map_err(io::Error::other)?;
@@ -166,13 +176,13 @@ fn address(arrival: &Arrival<'_, Bytes>, batches: &mut [Vec<Delivery>]) {
     }
 }
 
-fn spawn<T: Send + 'static>(
+pub fn spawn<T: Send + 'static>(
     name: &str,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<JoinHandle<T>> {
     thread::Builder::new().name(name.into()).spawn(work)
 }
 
-fn join<T>(thread: JoinHandle<T>) -> T {
+pub fn join<T>(thread: JoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

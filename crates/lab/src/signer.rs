@@ -1,4 +1,6 @@
-//! The person with the keys: founds the fleet, and signs releases, rollbacks and amendments.
+//! Founds a fleet on keys that come from the seed, and signs its releases, rollbacks and amendments.
+//!
+//! The same seed gives the same bytes, so the simulator repeats, and the rig's hosts need not be sent any key.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -9,8 +11,9 @@ use driftnet_node::{
     shore::{self, Shore},
 };
 use driftnet_release::{
-    BoatId, Change, Charter, Content, Epoch, Index, Keys, Licence, Manifest, Math, Member, MemoryModel,
-    Packed, Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack, role,
+    BoatId, Change, Charter, Content, Epoch, FrameKey, Index, Keys, Licence, Manifest, Math, Member,
+    MemoryModel, Packed, Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack,
+    role,
 };
 use rand::RngExt;
 
@@ -20,15 +23,16 @@ use crate::{
     seed::dice,
 };
 
-pub(super) struct Operator {
+pub(crate) struct Signer {
     seed: u64,
     shore: Shore,
+    roster: Bytes,
     /// What has been handed to shore, whether or not shore is up to take it.
     ledger: Ledger,
     models: BTreeMap<Version, MemoryModel>,
 }
 
-impl Operator {
+impl Signer {
     pub fn new(scenario: &Scenario, factory: &Model, math: &dyn Math) -> Result<Self> {
         let (seed, chart, factory) = (scenario.seed, &scenario.chart, factory.as_file());
         let root = epoch_key(seed, Epoch::FIRST);
@@ -46,14 +50,15 @@ impl Operator {
                 key: key(seed, boat).public(),
             })
         };
-        let roster = Roster { boats: chart.boats().map(member).collect::<Result<_>>()? };
+        let roster = Roster { boats: chart.boats().map(member).collect::<Result<_>>()? }.sign(&root, &trust);
         // Shore is given each rollout key ahead of the rotation that brings it in.
         let rotations =
             scenario.events.iter().filter(|event| matches!(event.action, Action::Rotate {})).count();
         let rollout_keys = (0..=rotations as u32).map(|n| epoch_key(seed, Epoch(Epoch::FIRST.0 + n)));
         Ok(Self {
             seed,
-            shore: Shore::new(rollout_keys.collect(), Roster::verify(&roster.sign(&root, &trust), &trust)?),
+            shore: Shore::new(rollout_keys.collect(), Roster::verify(&roster, &trust)?),
+            roster,
             ledger: Ledger::new(trust),
             models: BTreeMap::from([(Version::FACTORY, factory)]),
         })
@@ -71,6 +76,10 @@ impl Operator {
     pub fn licence(&self, station: Station) -> Bytes {
         Licence { station: BoatId(station as u16), key: key(self.seed, station).public() }
             .sign(&self.key(), self.trust())
+    }
+
+    pub fn roster(&self) -> &Bytes {
+        &self.roster
     }
 
     pub fn trust(&self) -> &Trust {
@@ -128,7 +137,7 @@ impl Operator {
     }
 
     /// The one in force.
-    fn key<R: Role>(&self) -> Secret<R> {
+    pub fn key<R: Role>(&self) -> Secret<R> {
         epoch_key(self.seed, self.trust().epoch())
     }
 
@@ -146,6 +155,10 @@ fn epoch_key<R: Role>(seed: u64, epoch: Epoch) -> Secret<R> {
     Secret::from_seed(dice(seed, R::NAME, (epoch.0 - Epoch::FIRST.0).into()).random())
 }
 
-pub(super) fn key(seed: u64, station: Station) -> Secret<role::Boat> {
+pub(crate) fn key(seed: u64, station: Station) -> Secret<role::Boat> {
     Secret::from_seed(dice(seed, role::Boat::NAME, station as u64).random())
+}
+
+pub(crate) fn frame_key(seed: u64) -> FrameKey {
+    FrameKey(dice(seed, "frame key", 0).random())
 }

@@ -20,9 +20,10 @@ const MOST_BUILT: u64 = Upkeep::BOAT.versions as u64 + 1;
 /// An antenna and a log for each station, and these for the radio's threads and the operator's commands.
 const SPARE_FILES: u64 = 256;
 
-pub fn check_space(scenario: &Scenario, folder: &Path) -> Result<()> {
+pub fn check_space(scenario: &Scenario, boats: usize, folder: &Path) -> Result<()> {
     let disk = statvfs(folder)?;
-    let (free, needed) = (disk.blocks_available() as f64 * disk.fragment_size() as f64, space(scenario));
+    let (free, needed) =
+        (disk.blocks_available() as f64 * disk.fragment_size() as f64, space(scenario, boats as u64));
     ensure!(
         needed <= free,
         "not enough space: this scenario may need {:.1} GB, and {} has {:.1} GB free; \
@@ -34,18 +35,16 @@ pub fn check_space(scenario: &Scenario, folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// An upper bound, in bytes. Stations share the factory model by hard link.
-fn space(scenario: &Scenario) -> f64 {
-    let (boats, model) = (scenario.chart.boats().len() as u64, scenario.fleet.model.0 as f64);
+/// An upper bound for this many of the boats, in bytes. Stations share the factory model by hard link.
+fn space(scenario: &Scenario, boats: u64) -> f64 {
+    let (fleet, model) = (scenario.chart.boats().len() as f64, scenario.fleet.model.0 as f64);
     let mut staged = BTreeMap::new();
     for event in &scenario.events {
         match event.action {
             Action::Publish(Publish { version, .. }) => _ = staged.insert(version, 0),
-            Action::Rollout { version, .. } => {
-                _ = staged.insert(version, scenario.chart.boats().len() as u64)
-            }
+            Action::Rollout { version, .. } => _ = staged.insert(version, boats),
             Action::Stage { version, percent } => {
-                let included = (boats as f64 * percent / 100.0).ceil() as u64;
+                let included = boats.min((fleet * percent / 100.0).ceil() as u64);
                 staged.entry(version).and_modify(|most| *most = included.max(*most));
             }
             _ => {}

@@ -1,0 +1,73 @@
+//! What carries the frames: loopback on one machine, or the network between many.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::Result;
+
+use super::{
+    clock::Clock,
+    hosts::{Hub, Port},
+    radio::{Antennas, LiveRadio, Sent},
+    usage::{RigFigures, Usage},
+};
+use crate::{
+    radio::Medium,
+    scenario::{Scenario, Station},
+};
+
+pub enum Air {
+    OneMachine(LiveRadio),
+    Hosts(Hub),
+}
+
+impl Air {
+    /// Starts the run's clock too, once every host is there. `tap` sees every datagram sent on this machine.
+    pub fn start(
+        scenario: &Scenario,
+        port: Option<Port>,
+        antennas: Arc<Antennas>,
+        tap: impl FnMut(&Sent) + Clone + Send + 'static,
+    ) -> Result<(Clock, Self)> {
+        port.iter().try_for_each(Hub::muster)?;
+        let clock = Clock::start();
+        let air = match port {
+            Some(port) => Self::Hosts(Hub::start(scenario, port, antennas, clock, tap)?),
+            None => Self::OneMachine(LiveRadio::start(scenario, antennas, clock, tap)?),
+        };
+        Ok((clock, air))
+    }
+
+    pub fn hub(&self) -> Option<&Hub> {
+        match self {
+            Self::OneMachine(_) => None,
+            Self::Hosts(hub) => Some(hub),
+        }
+    }
+
+    pub fn with_medium<T>(&self, act: impl FnOnce(&mut Medium) -> T) -> T {
+        match self {
+            Self::OneMachine(radio) => act(radio.model().medium()),
+            Self::Hosts(hub) => act(hub.umpire.model().medium()),
+        }
+    }
+
+    pub fn is_broken(&self) -> bool {
+        match self {
+            Self::OneMachine(radio) => radio.is_broken(),
+            Self::Hosts(hub) => hub.is_broken(),
+        }
+    }
+
+    /// `usage` is that of this machine's daemons.
+    pub fn stop(self, scenario: &Scenario, mut usage: BTreeMap<Station, Usage>) -> Result<RigFigures> {
+        let (lag, crossings) = match self {
+            Self::OneMachine(radio) => (radio.stop()?, None),
+            Self::Hosts(hub) => {
+                hub.stop(&scenario.radio, &mut usage).map(|(lag, crossings)| (lag, Some(crossings)))?
+            }
+        };
+        let chart = &scenario.chart;
+        let named = |station| (chart.name(station).to_owned(), usage.remove(&station).unwrap_or_default());
+        Ok(RigFigures::new(lag, crossings, chart.stations().map(named).collect()))
+    }
+}

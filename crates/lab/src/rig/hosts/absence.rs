@@ -1,0 +1,75 @@
+//! Finds out when a whole host was without power, paused or cut off. Nobody tells the rig, and the checker
+//! must know: a boat is not late for time in which it could not run.
+
+use std::{
+    fs::File,
+    io,
+    path::Path,
+    sync::mpsc::{Receiver, channel},
+    thread,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use crate::{
+    history::Happening,
+    rig::{
+        clock::wall_clock,
+        radio::{Stop, spawn},
+    },
+    units::{Micros, SECOND},
+};
+
+const TICK: Duration = Duration::from_millis(20);
+/// A thread that only sleeps does not wait this long for a core.
+const PAUSED_AFTER: Micros = SECOND;
+/// A second or two of results with no receipt. They are counted and not timed, so that a pause is not a cut.
+const CUT_AFTER: u32 = 10;
+
+pub struct Absence {
+    /// Touched for as long as the host runs.
+    pulse: File,
+    /// When it was last touched before this start.
+    pub last_pulse: Micros,
+    pauses: Receiver<(Micros, Happening)>,
+    answered_at: Micros,
+    unanswered: u32,
+    _stop: Stop,
+}
+
+impl Absence {
+    pub fn watch(logs: &Path) -> io::Result<Self> {
+        let pulse = File::options().create(true).append(true).open(logs.join("pulse"))?;
+        let last_pulse = pulse.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (stop, (noticed, pauses)) = (Stop::default(), channel());
+        let (goes_on, mut before) = (stop.watch(), wall_clock());
+        spawn("absence", move || {
+            while goes_on() {
+                thread::sleep(TICK);
+                let now = wall_clock();
+                if now > before + PAUSED_AFTER {
+                    // Nobody is listening only if the run is over.
+                    let _ = noticed.send((before, Happening::Pause));
+                    let _ = noticed.send((now, Happening::Resume));
+                }
+                before = now;
+            }
+        })?;
+        let last_pulse = last_pulse.as_micros() as Micros;
+        Ok(Self { pulse, last_pulse, pauses, answered_at: wall_clock(), unanswered: 0, _stop: stop })
+    }
+
+    /// Call after each exchange with the hub. Returns what has befallen all of this host's boats.
+    pub fn note(&mut self, answered: bool) -> io::Result<Vec<(Micros, Happening)>> {
+        self.pulse.set_modified(SystemTime::now())?;
+        let mut events: Vec<_> = self.pauses.try_iter().collect();
+        if answered {
+            self.answered_at = wall_clock();
+            events.extend((self.unanswered >= CUT_AFTER).then_some((self.answered_at, Happening::Heal)));
+            self.unanswered = 0;
+        } else {
+            self.unanswered += 1;
+            events.extend((self.unanswered == CUT_AFTER).then_some((self.answered_at, Happening::Cut)));
+        }
+        Ok(events)
+    }
+}

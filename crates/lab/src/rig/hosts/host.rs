@@ -1,0 +1,196 @@
+//! A host of boats, from its start to the end of the run.
+//!
+//! Invariant: every line of the history is in a station's log before it is sent. A host that is started again
+//! sends all that its logs hold, so nothing that they kept is lost, even if it was cut off when it died.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+
+use super::{
+    HUB, Host, Port, absence::Absence, hub::PATIENCE, packet::Figures, relay::Relay, reporter::Reporter,
+    seeded,
+};
+use crate::{
+    history::Happening,
+    model::Model,
+    rig::{
+        binary, claim,
+        clock::{Clock, wall_clock},
+        crew::Crew,
+        log::{Entry, Said},
+        operator::Operator,
+        room,
+    },
+    scenario::Scenario,
+    units::Micros,
+};
+
+/// The lines carry their own times, so this only delays a `when`.
+const REPORT_EVERY: Duration = Duration::from_millis(100);
+/// The hub leaves once it has every host's figures, so the last receipt may never come. This is ten seconds.
+const LAST_TRIES: usize = 100;
+/// In the data folder, once it is provisioned and synced. It holds when the run began.
+const RUN_FILE: &str = "run";
+
+#[derive(clap::Args)]
+pub struct HostOptions {
+    /// Every host, as `rig` was given them
+    #[arg(long, value_name = "NAME:PORT,...", value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// This host's place among them. The hub's is 0
+    #[arg(long, value_name = "N")]
+    index: Host,
+    /// A folder for the boats' data: empty, new, or left by this host earlier in the same run
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// A folder for their logs, on a disk that loses nothing when the power fails [default: --data]
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+    /// The program to run [default: the one beside this one, built if need be]
+    #[arg(long, value_name = "PATH")]
+    driftnet: Option<PathBuf>,
+}
+
+struct Watch<'a> {
+    scenario: &'a Scenario,
+    operator: Operator<'a>,
+    crew: Crew<'a>,
+    reporter: Reporter,
+}
+
+pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
+    ensure!(options.index != HUB, "host 0 is the hub; run `rig --hosts` there");
+    let port = Port::open(scenario, &options.hosts, options.index)?;
+    room::raise_file_limit(scenario)?;
+    let binary = options.driftnet.clone().map_or_else(binary::find, Ok)?;
+    let (data, logs) = (&options.data, options.logs.as_ref().unwrap_or(&options.data));
+    let earlier = fs::read_to_string(data.join(RUN_FILE)).ok();
+    if earlier.is_none() {
+        claim(logs)?;
+        room::check_space(scenario, port.stations().len(), claim(data)?)?;
+    }
+    let operator = Operator::new(&binary, data, &scenario.chart, port.stations())?;
+    let factory = Model::factory(scenario.seed, scenario.fleet.model.0);
+    if earlier.is_none() {
+        seeded::provision(scenario, &operator, &factory)?;
+    }
+    let (crew, antennas) = Crew::new(scenario, &operator, logs, &factory)?;
+    seeded::foresee(scenario, &operator, &factory, &crew.audit)?;
+
+    let mut watch = Watch { scenario, operator, crew, reporter: Reporter::new(&port)? };
+    let began = watch.join()?;
+    match &earlier {
+        Some(earlier) => {
+            ensure!(*earlier == began.to_string(), "{} is from another run; empty it", data.display())
+        }
+        None => keep(data, began)?,
+    }
+    let tap = watch.crew.audit.wiretap(watch.operator.frame_key()?);
+    let clock = (Clock::Wall, watch.reporter.offset.clone());
+    let relay = Relay::start(Arc::new(port), antennas, clock, tap, drop)?;
+    let absence = Absence::watch(logs)?;
+    watch.start_boats(earlier.map(|_| absence.last_pulse))?;
+    watch.follow(began, absence, &relay)?;
+    watch.hand_in(relay)
+}
+
+impl Watch<'_> {
+    /// Waits for the hub, which answers once every host is ready. Returns when the run began.
+    fn join(&mut self) -> Result<Micros> {
+        let deadline = Instant::now() + self.patience();
+        let mut tries = std::iter::repeat(()).take_while(|()| Instant::now() < deadline);
+        let receipt = tries.find_map(|()| self.reporter.exchange());
+        Ok(receipt
+            .context(
+                "the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts",
+            )?
+            .began)
+    }
+
+    /// `last_pulse` is when the host was last known to be running, if it has run before.
+    fn start_boats(&mut self, last_pulse: Option<Micros>) -> Result<()> {
+        if let Some(last_pulse) = last_pulse {
+            self.read_logs()?;
+            let died = self.reporter.lines.iter().fold(last_pulse, |latest, &(at, ..)| latest.max(at + 1));
+            self.log_for_all(died, &Happening::PowerCut)?;
+            self.read_logs()?;
+            // All that the boats ever claimed is checked against what the power loss left, before they can mend it.
+            self.crew.audit.wait();
+            self.log_for_all(wall_clock(), &Happening::Start)?;
+        }
+        self.operator.stations.clone().for_each(|boat| self.crew.start(boat, &self.operator, Clock::Wall));
+        Ok(())
+    }
+
+    /// Reports until the run is over.
+    fn follow(&mut self, began: Micros, mut absence: Absence, relay: &Relay) -> Result<()> {
+        let mut answered = Instant::now();
+        while !relay.is_broken() {
+            self.read_logs()?;
+            let receipt = self.reporter.exchange();
+            absence
+                .note(receipt.is_some())?
+                .iter()
+                .try_for_each(|(at, event)| self.log_for_all(*at, event))?;
+            let Some(receipt) = receipt else {
+                ensure!(answered.elapsed() < self.patience(), "the hub has gone");
+                continue;
+            };
+            ensure!(receipt.began == began, "the hub has begun another run");
+            if receipt.is_over {
+                break;
+            }
+            answered = Instant::now();
+            if self.reporter.lines.is_empty() {
+                thread::sleep(REPORT_EVERY);
+            }
+        }
+        Ok(())
+    }
+
+    fn hand_in(mut self, relay: Relay) -> Result<()> {
+        self.crew.halt(Clock::Wall)?;
+        self.reporter.figures = Some(Figures { usage: self.crew.usage(), ..relay.stop()? });
+        self.read_logs()?;
+        let mut unanswered = 0;
+        while self.reporter.figures.is_some() && unanswered < LAST_TRIES {
+            unanswered += usize::from(self.reporter.exchange().is_none());
+        }
+        Ok(())
+    }
+
+    fn read_logs(&mut self) -> Result<()> {
+        for (time_us, boat, what) in self.crew.take_seen() {
+            self.crew[boat].add_entry(&Entry { time_us, said: Said::Seen { what } })?;
+        }
+        self.reporter.lines.extend(self.crew.take_logged(Clock::Wall)?);
+        for release in self.scenario.releases() {
+            let held = |boat| ((boat, release.version), self.crew[boat].holds(release.version));
+            self.reporter.held.extend(self.operator.stations.clone().map(held));
+        }
+        Ok(())
+    }
+
+    fn log_for_all(&self, time_us: Micros, what: &Happening) -> Result<()> {
+        let entry = Entry { time_us, said: Said::Seen { what: what.clone() } };
+        Ok(self.operator.stations.clone().try_for_each(|boat| self.crew[boat].add_entry(&entry))?)
+    }
+
+    /// A host may be cut off for any time, but no run is longer than this.
+    fn patience(&self) -> Duration {
+        Duration::from_micros(self.scenario.warm_up.0 + self.scenario.limit.0) + 2 * PATIENCE
+    }
+}
+
+/// Makes the folder one that can be started from again.
+fn keep(data: &Path, began: Micros) -> Result<()> {
+    fs::write(data.join(RUN_FILE), began.to_string())?;
+    Ok(nix::unistd::syncfs(File::open(data)?)?)
+}

@@ -1,0 +1,113 @@
+//! The one radio model, on the hub. It sees every frame's stamp and none of its bytes.
+//!
+//! It runs a fixed time behind the clock and waits for no host, so one that has died holds up nobody. A stamp
+//! that comes later than that goes on the air late, and is counted.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        mpsc::{Receiver, TryRecvError},
+    },
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use super::{
+    Host, Port,
+    packet::{Fate, Packet, Stamp, Ticket},
+};
+use crate::{
+    radio::{Arrival, Radio},
+    rig::{
+        clock::Clock,
+        radio::{Lateness, join, spawn},
+    },
+    scenario::Scenario,
+    units::{MILLISECOND, Micros},
+};
+
+/// How often stamps go to the hub, and fates come back. Fifty hosts then cost it 25,000 packets a second.
+pub const BATCH: Duration = Duration::from_millis(4);
+/// A batch, and as long again for the network. With the batch of fates, that leaves 8 ms of the default
+/// latency for the fate and then the frame to cross it.
+const BEHIND: Micros = 8 * MILLISECOND;
+/// Stamps or fates in one packet. This many fit in an Ethernet frame, unless fates have many receivers.
+const PER_PACKET: usize = 64;
+
+pub struct Umpire {
+    model: Arc<Mutex<Radio<Ticket>>>,
+    thread: JoinHandle<Tally>,
+}
+
+#[derive(Default)]
+pub struct Tally {
+    /// How long after it was sent each frame was given to the model.
+    pub lateness: Lateness,
+    /// Frames that should reach a station, counted once for each receiver.
+    pub carried: u64,
+}
+
+impl Umpire {
+    /// It runs until nothing more can come from `stamps`.
+    pub fn start(
+        scenario: &Scenario,
+        port: Arc<Port>,
+        clock: Clock,
+        stamps: Receiver<Vec<Stamp>>,
+    ) -> io::Result<Self> {
+        let model = Arc::new(Mutex::new(Radio::new(scenario)));
+        let shared = model.clone();
+        Ok(Self { model, thread: spawn("radio", move || run(&shared, &port, clock, &stamps))? })
+    }
+
+    /// The air stands still while this is held.
+    pub fn model(&self) -> MutexGuard<'_, Radio<Ticket>> {
+        self.model.lock().expect("the radio model does not panic")
+    }
+
+    pub fn join(self) -> Tally {
+        join(self.thread)
+    }
+}
+
+fn run(model: &Mutex<Radio<Ticket>>, port: &Port, clock: Clock, stamps: &Receiver<Vec<Stamp>>) -> Tally {
+    let (mut tally, mut waiting, mut now) = (Tally::default(), Vec::new(), 0);
+    loop {
+        thread::sleep(clock.until(now + BEHIND + BATCH.as_micros() as Micros));
+        let horizon = clock.now() - BEHIND;
+        loop {
+            match stamps.try_recv() {
+                Ok(stamps) => waiting.extend(stamps),
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => return tally,
+            }
+        }
+        waiting.sort_by_key(|stamp| stamp.at);
+        let mut fates = BTreeMap::<Host, Vec<Fate>>::new();
+        let mut decide = |Arrival { at, from, frame, intact, corrupted }: Arrival<'_, Ticket>| {
+            tally.carried += (intact.len() + corrupted.len()) as u64;
+            let fate = Fate { ticket: frame, due: at, intact: intact.into(), corrupted: corrupted.into() };
+            fates.entry(port.host_of(from)).or_default().push(fate);
+        };
+        let mut model = model.lock().expect("the rig ends when it panics");
+        for stamp in waiting.drain(..waiting.partition_point(|stamp| stamp.at <= horizon)) {
+            tally.lateness.record(now.saturating_sub(stamp.at));
+            model.run(stamp.at.max(now), &mut decide);
+            model.send(stamp.from, stamp.to, stamp.length, stamp.ticket);
+        }
+        model.run(horizon, decide);
+        drop(model);
+        now = horizon;
+        for (host, fates) in fates {
+            packets(fates).for_each(|fates| port.send(host, &Packet::Fates(fates)));
+        }
+    }
+}
+
+pub fn packets<T>(items: Vec<T>) -> impl Iterator<Item = Vec<T>> {
+    let mut items = items.into_iter();
+    std::iter::repeat_with(move || items.by_ref().take(PER_PACKET).collect::<Vec<_>>())
+        .take_while(|packet| !packet.is_empty())
+}

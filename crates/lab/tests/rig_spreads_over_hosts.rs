@@ -1,0 +1,152 @@
+//! The rig on a hub and two hosts of two boats each, all on loopback.
+
+use std::{
+    fs::{self, File},
+    net::UdpSocket,
+    process::{Child, Command},
+    thread,
+    time::{Duration, Instant},
+};
+
+use driftnet_lab::{
+    history::{self, Happening},
+    report::Report,
+};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use tempfile::TempDir;
+
+/// Only so that a broken test ends.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+const RELEASE: &str = r#"
+    event = [
+        { at = "0s", do = "publish", version = 2, delta = "300kB" },
+        { after = "0s", do = "stage", version = 2, percent = 100 },
+"#;
+
+struct Hosts {
+    folder: TempDir,
+    addresses: String,
+}
+
+/// Killed when dropped, and its daemons with it.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+impl Process {
+    fn signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.0.id() as i32), signal).unwrap();
+    }
+}
+
+impl Hosts {
+    fn new(kind: &str, more_events: &str) -> Self {
+        let folder = TempDir::new().unwrap();
+        let positions = "name,x,y,group\nshore,0,0,a\na,0.8,0,a\nb,1.6,0,a\nc,2.4,0,a\nd,2.4,0.3,a\n";
+        let scenario = format!(
+            "warm_up = '1s'\nlimit = '8m'\nsettled_for = '1s'\nfleet = {{ positions = 'line.csv', model = '1MB' }}\n\
+             radio = {{ kind = '{kind}', corrupt = 0.01 }}\n{RELEASE}{more_events}]"
+        );
+        fs::write(folder.path().join("line.csv"), positions).unwrap();
+        fs::write(folder.path().join("line.toml"), scenario).unwrap();
+        let free = [(); 3].map(|()| UdpSocket::bind("127.0.0.3:0").unwrap());
+        Self { folder, addresses: free.map(|socket| socket.local_addr().unwrap().to_string()).join(",") }
+    }
+
+    fn start(&self, index: usize) -> Process {
+        let (name, mut command) = (index.to_string(), Command::new(env!("CARGO_BIN_EXE_driftnet-lab")));
+        match index {
+            0 => command.args(["rig", "--report", "report.json", "--history", "history.jsonl"]),
+            _ => command.args(["host", "--index", &name]),
+        };
+        let output = File::create(self.folder.path().join(format!("{name}.out"))).unwrap();
+        command.args(["line.toml", "--hosts", &self.addresses, "--data", &name]).current_dir(&self.folder);
+        Process(command.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap())
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join(name)).unwrap_or_default()
+    }
+
+    fn wait_for(&self, log: &str, event: &str) {
+        let start = Instant::now();
+        while !self.read(&format!("{log}/log.jsonl")).contains(event) {
+            assert!(start.elapsed() < PATIENCE, "{log} never said {event}");
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    /// Whether the radio kept time depends on the machine, so that alone may be unmet.
+    fn finish(&self, [mut hub, boat_hosts @ ..]: [Process; 3]) -> Report {
+        hub.0.wait().unwrap();
+        let report: Report = serde_json::from_str(&self.read("report.json"))
+            .unwrap_or_else(|_| panic!("{}", self.read("0.out")));
+        assert!(boat_hosts.into_iter().all(|mut host| host.0.wait().unwrap().success()));
+        assert_eq!(report.violations, []);
+        assert!(report.unmet.iter().all(|unmet| unmet.contains("real time")), "{:?}", report.unmet);
+        report
+    }
+}
+
+#[test]
+fn a_release_crosses_hosts_on_both_radios() {
+    for kind in ["channel", "links"] {
+        let hosts = Hosts::new(kind, "");
+        let report = hosts.finish([0, 1, 2].map(|index| hosts.start(index)));
+        assert_eq!(report.running, [(2, 4)].into());
+        let figures = report.rig.unwrap();
+        assert!(figures.daemons.values().all(|usage| usage.peak_rss_bytes > 0));
+    }
+}
+
+#[test]
+fn a_host_that_dies_or_pauses_loses_no_history() {
+    // The run cannot end before the second release has crossed both hosts.
+    let hosts = Hosts::new(
+        "links",
+        r#"{ when = { version = 2, boats = "d", hold = 1.0 }, do = "publish", version = 3, base = 2, delta = "100kB" },
+           { after = "0s", do = "stage", version = 3, percent = 100 },
+           { when = { version = 3, boats = "d", hold = 1.0 }, do = "rollback", version = 3 },"#,
+    );
+    let [hub, near, far] = [0, 1, 2].map(|index| hosts.start(index));
+    hosts.wait_for("2/stations/d", "started");
+    far.signal(Signal::SIGSTOP);
+    // The hub is stopped too, so the nearer host dies cut off, with lines that the hub never had.
+    hosts.wait_for("1/stations/a", "delivered");
+    hub.signal(Signal::SIGSTOP);
+    hosts.wait_for("1/stations/a", r#""cut""#);
+    drop(near);
+    hub.signal(Signal::SIGCONT);
+    far.signal(Signal::SIGCONT);
+    let report = hosts.finish([hub, hosts.start(1), far]);
+
+    assert_eq!(report.running, [(2, 4)].into());
+    assert_eq!(report.rig.unwrap().between_hosts.unwrap().away, [1, 2]);
+    let history = history::read(&hosts.read("history.jsonl")).unwrap();
+    let count = |boat, event| history.iter().filter(|line| line.boat == boat && line.event == event).count();
+    for (boat, event) in
+        [("a", Happening::PowerCut), ("b", Happening::Start), ("a", Happening::Cut), ("d", Happening::Pause)]
+    {
+        assert!(count(boat, event.clone()) > 0, "{boat} has no {event:?}");
+    }
+    let said = hosts.read("1/stations/a/log.jsonl");
+    let said = said.lines().filter(|line| line.contains(r#""delivered""#) && line.contains(r#""version":2"#));
+    assert_eq!(count("a", Happening::Delivered { version: 2 }), said.count());
+}
+
+#[test]
+fn an_event_that_would_take_a_command_is_refused() {
+    let hosts = Hosts::new("links", r#"{ at = "1s", do = "kill", boats = "b" }"#);
+    for index in [0, 1] {
+        assert!(!hosts.start(index).0.wait().unwrap().success());
+        assert!(hosts.read(&format!("{index}.out")).contains("event 3 cannot be played on many hosts"));
+    }
+}
