@@ -22,7 +22,7 @@ a second from loopback. The table builds only the rows in view.
 ## The server
 
 It is a client of the control socket, and serves a snapshot that it takes once a second. So it adds no path into the protocol
-loop, and no number of browsers can take a clerk from a rollback. A boat starts none of it unless asked for metrics: an idle
+loop, and no number of browsers can take the control socket from a rollback. A boat starts none of it unless asked for metrics: an idle
 one has 9 threads and 2.6 MB of heap, against the baseline's 9 and 2.5 MB.
 
 The token travels in the address's fragment and then in a header. A cookie would have needed a defence against forged

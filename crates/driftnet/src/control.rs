@@ -20,7 +20,7 @@ use driftnet_node::{
 use driftnet_release::Trust;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{config::Config, report::Report};
+use crate::{config::Config, status::StationStatus};
 
 /// The largest is all of a station's records, which have to fit in its memory.
 const MAX_MESSAGE: u32 = 64 << 20;
@@ -112,11 +112,11 @@ impl<'a> Client<'a> {
         Self { data }
     }
 
-    pub fn status(&self) -> Result<Report> {
+    pub fn status(&self) -> Result<StationStatus> {
         let Reply::Status { name, status, traffic, fleet } = self.ask(&Request::Status)? else {
             bail!(MISMATCH)
         };
-        Ok(Report { name, status, traffic, fleet })
+        Ok(StationStatus { name, status, traffic, fleet })
     }
 
     pub fn ledger(&self) -> Result<Ledger> {

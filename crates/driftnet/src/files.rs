@@ -44,7 +44,7 @@ fn replace_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
 }
 
 /// An empty folder is free too.
-pub fn ensure_free(path: &Path) -> Result<()> {
+fn ensure_free(path: &Path) -> Result<()> {
     let free = !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none());
     ensure!(free, "{} exists and will not be overwritten; choose another name", path.display());
     Ok(())

@@ -6,7 +6,7 @@ use driftnet_node::{Radio, RadioKind};
 use driftnet_release::{Delta, Version};
 use serde::Serialize;
 
-use crate::report::Size;
+use crate::size::Size;
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);

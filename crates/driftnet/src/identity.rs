@@ -16,31 +16,31 @@ use crate::files;
 
 const FRAME_KEY: &str = "frame.key";
 const LICENCE: &str = "licence";
-const PLATE: &str = "boat.toml";
+const NAMEPLATE: &str = "boat.toml";
 const ROSTER: &str = "roster";
 
 /// What a station is called, on the air and by people.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Plate {
+pub struct Nameplate {
     pub number: BoatId,
     pub name: String,
 }
 
-impl Plate {
+impl Nameplate {
     pub fn shore() -> Self {
         Self { number: BoatId::SHORE, name: "shore".into() }
     }
 
     pub fn read(folder: &Path) -> Result<Self> {
-        let path = folder.join(PLATE);
+        let path = folder.join(NAMEPLATE);
         let advice =
             || format!("cannot use {}; a boat needs a folder made by `driftnet enrol`", path.display());
         toml::from_str(&fs::read_to_string(&path).with_context(advice)?).with_context(advice)
     }
 
     pub fn write(&self, folder: &Path) -> Result<()> {
-        files::create(&folder.join(PLATE), toml::to_string(self)?.as_bytes(), files::PUBLIC)
+        files::create(&folder.join(NAMEPLATE), toml::to_string(self)?.as_bytes(), files::PUBLIC)
     }
 }
 

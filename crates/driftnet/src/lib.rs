@@ -11,17 +11,18 @@ mod data;
 mod doctor;
 mod files;
 mod forecast;
-mod group;
 mod identity;
-mod lease;
+mod process_group;
+
 mod parcel;
 mod probe;
-mod report;
+mod size;
+mod status;
 mod web;
 
 pub use commands::Cli;
 pub use config::Config;
 pub use control::Request;
-pub use group::Group;
 pub use parcel::{ParcelReader, ParcelWriter};
 pub use probe::{Listener, Probe, ProbeKey};
+pub use process_group::Group;

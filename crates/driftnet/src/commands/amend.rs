@@ -13,7 +13,7 @@ use driftnet_release::{BoatId, Change, Public, Role, Roster, Version, role};
 use serde_json::json;
 
 use super::{Format, carry, fleet::Fleet};
-use crate::identity::{self, Plate, random_seed};
+use crate::identity::{self, Nameplate, random_seed};
 
 #[derive(Args)]
 pub struct Rotate {
@@ -93,7 +93,7 @@ impl Revoke {
         let mut fleet = Fleet::open(&self.fleet)?;
         let (root, roster) = (fleet.root_key()?, fleet.roster()?.amended(fleet.trust()));
         let (shore_named, names): (Vec<_>, Vec<_>) =
-            self.names.iter().partition(|&name| *name == Plate::shore().name);
+            self.names.iter().partition(|&name| *name == Nameplate::shore().name);
         let boats: BTreeSet<_> = names.iter().map(|name| number_of(&roster, name)).collect::<Result<_>>()?;
         let shore = if shore_named.is_empty() {
             fleet.shore_key()?.public()

@@ -14,7 +14,7 @@ use driftnet_store::chunk_file;
 use serde_json::json;
 
 use super::{
-    Format, Station, list,
+    Format, StationArgs, list,
     terminal::{bar, busy},
 };
 use crate::{ParcelReader, ParcelWriter, control::Client, files};
@@ -30,7 +30,7 @@ pub struct Export {
     #[arg(long, value_name = "VERSION", default_value_t = 1, conflicts_with = "records_only")]
     after: u32,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
 }
 
 impl Export {
@@ -86,7 +86,7 @@ pub struct Import {
     #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
 }
 
 impl Import {

@@ -1,7 +1,7 @@
 //! Adding boats to the fleet.
 //!
-//! A boat's folder gets its name only after the roster or amendment that holds its number is synced. So an enrolment that
-//! fails or is cut short can never lead to two boats with one number.
+//! A boat's folder gets its name only after the roster or amendment that holds its number is synced. So an
+//! enrolment that fails or is cut short can never lead to two boats with one number.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +22,7 @@ use super::{
 use crate::{
     config,
     files::{self, DraftFolder},
-    identity::{self, Plate, random_seed},
+    identity::{self, Nameplate, random_seed},
 };
 
 /// The time goes on waiting for syncs, which a disk can serve together.
@@ -49,7 +49,7 @@ pub struct Enrol {
 }
 
 struct Recruit {
-    plate: Plate,
+    plate: Nameplate,
     key: Secret<role::Boat>,
 }
 
@@ -85,7 +85,8 @@ impl Enrol {
             recruits.iter().map(|new| (&new.plate.name, new.plate.number)).collect();
         let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
         let text = format!(
-            "Enrolled {} in {}; the fleet has {boats}. Give each boat its folder, and set its radio in {}.\n{next_step}",
+            "Enrolled {} in {}; the fleet has {boats}. Give each boat its folder, and set its radio in {}.\n\
+             {next_step}",
             recruits.len(),
             self.out.display(),
             config::FILE_NAME
@@ -96,7 +97,7 @@ impl Enrol {
     fn recruits(&self, so_far: &[&Member]) -> Result<Vec<Recruit>> {
         let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
         let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
-        taken.insert(Plate::shore().name);
+        taken.insert(Nameplate::shore().name);
         let recruit = |place: usize| {
             let number = u16::try_from(usize::from(last.0) + 1 + place).ok();
             let number = number.context("a fleet has room for 65,535 boats; found another")?;
@@ -107,7 +108,7 @@ impl Enrol {
             );
             ensure!(taken.insert(name.clone()), "{name} is already in the fleet; choose another name");
             Ok(Recruit {
-                plate: Plate { number: BoatId(number), name },
+                plate: Nameplate { number: BoatId(number), name },
                 key: Secret::from_seed(random_seed()),
             })
         };

@@ -96,10 +96,11 @@ impl NewShore {
             files::replace(&identity::roster_path(folder), &roster)
         })?;
         station.finish()?;
-        format.tell(json!({ "shore": self.out.to_string_lossy(), "boats": boats }), format_args!(
+        let text = format!(
             "Made the shore station for {boats} boats. Set its radio in {}, then run `driftnet shore` there.",
             self.out.join(config::FILE_NAME).display()
-        ))
+        );
+        format.tell(json!({ "shore": self.out.to_string_lossy(), "boats": boats }), text)
     }
 }
 

@@ -48,9 +48,9 @@ enum Command {
     /// Shut boats out of the fleet, and replace the key that models travel under
     Revoke(amend::Revoke),
     /// Run a boat's daemon
-    Boat(Station),
+    Boat(StationArgs),
     /// Run the shore station
-    Shore(Station),
+    Shore(StationArgs),
     /// Sign a new model and start sending it to every boat. None runs it until it is staged
     Publish(publish::Publish),
     /// Let shore take a version through its stages, and roll it back if health drops
@@ -68,9 +68,9 @@ enum Command {
     /// Show what a running station knows, holds and runs; at shore, the whole fleet too
     Status(station::Status),
     /// Print the address of shore's dashboard, with the token that lets it act
-    Dashboard(Station),
+    Dashboard(StationArgs),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
-    Recover(Station),
+    Recover(StationArgs),
     /// Check a station's config, keys, disk and radio
     Doctor(station::Doctor),
     /// Print a script that completes these commands in a shell
@@ -105,13 +105,13 @@ impl Cli {
 }
 
 #[derive(Args)]
-struct Station {
+struct StationArgs {
     /// The station's config file
     #[arg(long, value_name = "FILE", default_value = config::FILE_NAME)]
     config: PathBuf,
 }
 
-impl Station {
+impl StationArgs {
     fn config(&self) -> Result<Config> {
         Config::load(&self.config)
     }

@@ -16,7 +16,7 @@ use driftnet_store::{ModelFiles, version_folder};
 use serde::Serialize;
 
 use super::{
-    Format, Station,
+    Format, StationArgs,
     carry::{self, Destination},
     open_model,
     terminal::bar,
@@ -51,7 +51,7 @@ pub struct Publish {
     #[arg(long, value_name = "PATH")]
     base_model: Option<PathBuf>,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
     #[command(flatten)]
     destination: Destination,
 }

@@ -8,7 +8,7 @@ use driftnet_node::shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohor
 use driftnet_release::{Score, Version, Watch};
 use serde_json::json;
 
-use super::{Format, Station};
+use super::{Format, StationArgs};
 use crate::control::Client;
 
 #[derive(Args)]
@@ -26,7 +26,7 @@ pub struct Rollout {
     #[command(flatten)]
     rules: Rules,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -82,8 +82,11 @@ impl Rollout {
                 let plan = Plan { stages: self.stages, watch, gate: self.gate, picks };
                 let fleet = shore.order(Order::Begin(version, plan))?;
                 warn_of_weak_evidence(&fleet, first);
-                return format.tell(json!({ "version": version, "rollout": fleet.rollout }), format_args!("The rollout of version {version} has begun. `driftnet status --watch` shows how it goes."
-                ));
+                let next = "`driftnet status --watch` shows how it goes";
+                return format.tell(
+                    json!({ "version": version, "rollout": fleet.rollout }),
+                    format_args!("The rollout of version {version} has begun. {next}."),
+                );
             }
         };
         let facts = json!({ "version": version, "rollout": shore.order(order)?.rollout });

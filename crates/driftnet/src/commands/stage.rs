@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{
-    Format, Station,
+    Format, StationArgs,
     carry::Destination,
     rollout::{Rules, warn_of_weak_evidence},
 };
@@ -28,7 +28,7 @@ pub struct Stage {
     #[command(flatten)]
     rules: Rules,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
 }
 
 impl Stage {
@@ -70,7 +70,7 @@ pub struct Rollback {
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
     #[command(flatten)]
     destination: Destination,
 }

@@ -13,7 +13,7 @@ use humantime_serde::re::humantime;
 use serde_json::json;
 
 use super::{
-    Format, Station,
+    Format, StationArgs,
     terminal::{busy, say},
 };
 use crate::{
@@ -21,7 +21,7 @@ use crate::{
     control::Client,
     data::Data,
     doctor,
-    report::{AuditLog, Boats},
+    status::{AuditLog, Boats},
     web,
 };
 
@@ -35,7 +35,7 @@ pub struct Hold {
     #[arg(value_parser = humantime::parse_duration)]
     lease: Duration,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
 }
 
 impl Hold {
@@ -67,7 +67,7 @@ pub struct Status {
     #[arg(long)]
     watch: bool,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
 }
 
 impl Status {
@@ -107,7 +107,7 @@ pub struct Doctor {
     #[arg(long)]
     no_radio: bool,
     #[command(flatten)]
-    station: Station,
+    station: StationArgs,
 }
 
 impl Doctor {

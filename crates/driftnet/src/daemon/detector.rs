@@ -13,7 +13,7 @@ use std::{
 use driftnet_node::{DetectorCall, Hook};
 use driftnet_store::CURRENT;
 
-use super::inbox::{Letter, Post};
+use super::inbox::{Input, Post};
 use crate::{
     Group,
     config::{self, CommandLine, Config},
@@ -105,7 +105,7 @@ impl Detector {
         let (post, serial, hook) = (self.post.clone(), self.serial, call.hook);
         let wait = move || {
             let printed = child.stdout.take().and_then(|out| io::read_to_string(out.take(MAX_PRINTED)).ok());
-            post.send(Letter::Detector(Exit {
+            post.send(Input::Detector(Exit {
                 hook,
                 serial,
                 status: child.wait(),

@@ -13,12 +13,12 @@ use rustix::{
     io::Errno,
 };
 
-use super::{desk::Call, detector::Exit};
+use super::{detector::Exit, server::Call};
 
-/// One turn of the loop takes at most this many letters, and a sender that finds the inbox full waits.
+/// One turn of the loop takes at most this many inputs, and a sender that finds the inbox full waits.
 const CAPACITY: usize = 64;
 
-pub enum Letter {
+pub enum Input {
     Done(Done),
     Detector(Exit),
     Operator(Call),
@@ -26,32 +26,32 @@ pub enum Letter {
 }
 
 pub struct Inbox {
-    letters: mpsc::Receiver<Letter>,
+    inputs: mpsc::Receiver<Input>,
     bell: Arc<OwnedFd>,
 }
 
 #[derive(Clone)]
 pub struct Post {
-    letters: mpsc::SyncSender<Letter>,
+    inputs: mpsc::SyncSender<Input>,
     bell: Arc<OwnedFd>,
 }
 
 /// What ended a sleep. Neither, if it was the timeout.
 pub struct Ready {
     pub datagram: bool,
-    pub letters: bool,
+    pub inputs: bool,
 }
 
 pub fn open() -> io::Result<(Post, Inbox)> {
     let bell = Arc::new(eventfd(0, EventfdFlags::CLOEXEC)?);
     let (sender, receiver) = mpsc::sync_channel(CAPACITY);
-    Ok((Post { letters: sender, bell: bell.clone() }, Inbox { letters: receiver, bell }))
+    Ok((Post { inputs: sender, bell: bell.clone() }, Inbox { inputs: receiver, bell }))
 }
 
 impl Post {
-    /// A letter posted while the daemon stops is dropped.
-    pub fn send(&self, letter: Letter) {
-        if self.letters.send(letter).is_ok() {
+    /// An input posted while the daemon stops is dropped.
+    pub fn send(&self, input: Input) {
+        if self.inputs.send(input).is_ok() {
             rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).expect("an eventfd counts to 2^64");
         }
     }
@@ -65,14 +65,14 @@ impl Inbox {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
-        let [datagram, letters] = fds.map(|fd| !fd.revents().is_empty());
-        Ok(Ready { datagram, letters })
+        let [datagram, inputs] = fds.map(|fd| !fd.revents().is_empty());
+        Ok(Ready { datagram, inputs })
     }
 
-    /// Call this only when [`Ready::letters`] says so. A letter left behind was posted after the bell was
+    /// Call this only when [`Ready::inputs`] says so. An input left behind was posted after the bell was
     /// silenced, and so rings it again.
-    pub fn collect(&self) -> io::Result<Vec<Letter>> {
+    pub fn collect(&self) -> io::Result<Vec<Input>> {
         rustix::io::read(&self.bell, &mut [0; 8])?;
-        Ok(self.letters.try_iter().take(CAPACITY).collect())
+        Ok(self.inputs.try_iter().take(CAPACITY).collect())
     }
 }

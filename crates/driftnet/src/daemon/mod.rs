@@ -3,17 +3,18 @@
 //! ```text
 //!   udp ⇄ ┌───────────────┐ → workers (the disk)      ┐
 //!         │ protocol loop │ → detector (its commands) ├→ inbox → the loop
-//!   log ← └───────────────┘ → desk (the operator)     ┘
+//!   log ← └───────────────┘ → server (the operator)   ┘
 //! ```
 //!
 //! There is no shutdown to get right. The store is safe against a kill at any moment, so stopping is just leaving.
 
-mod desk;
 mod detector;
 mod inbox;
+mod lease;
 mod log;
 mod memory;
 mod operator;
+mod server;
 mod station;
 mod udp;
 mod watchdog;
@@ -32,7 +33,7 @@ use signal_hook::{
 pub use self::udp::bind;
 use self::{
     detector::Detector,
-    inbox::{Letter, Post},
+    inbox::{Input, Post},
     operator::Operator,
     station::{Clock, Station},
     udp::Udp,
@@ -41,8 +42,7 @@ use self::{
 use crate::{
     config::{self, Config},
     data::Data,
-    identity::{self, Plate},
-    lease,
+    identity::{self, Nameplate},
     probe::{Listener, ProbeKey},
     web,
 };
@@ -61,56 +61,66 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     stop_on_signal(post.clone())?;
 
     let Data { lock, store, contents } = Data::open(&config.data)?;
-    let (plate, duty) = match role {
-        Role::Boat => (Plate::read(&config.identity)?, open_boat(config)),
-        Role::Shore => (Plate::shore(), open_shore(config, &contents.trust)?),
-    };
-    let frame_key = identity::read_frame_key(&config.identity)?;
-    let key = identity::read_station_key(&config.identity)?;
-    let probes = Listener::new(ProbeKey::new(&frame_key), plate.number);
-    let licence = identity::read_licence(&config.identity)?;
+    let (name, settings) = settings(config, role, &contents.trust)?;
+    let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = Udp::open(&config.radio)?;
-    match (desk::open(&lock, &config.data, &post), &role) {
+    match (server::open(&lock, &config.data, &post), role) {
         // On a full disk, a boat must still hear a rollback.
         (Err(error), Role::Boat) => tracing::warn!(%error, "running without a control socket"),
         (result, _) => result.context("cannot make the control socket in the data folder")?,
     }
     serve_web(config, role);
 
-    let upkeep = config.disk.upkeep(if matches!(role, Role::Shore) { Upkeep::SHORE } else { Upkeep::BOAT });
-    let seed = getrandom::u64()?;
-    let settings = Settings {
-        id: plate.number,
-        key,
-        licence,
-        frame_key,
-        radio: config.radio.nominal(),
-        role: duty,
-        upkeep,
-        seed,
-    };
     let clock = Clock::start();
     let mut node = Node::new(settings, contents, clock.now());
     node.hold(clock.now(), lease::remaining(&config.data))
         .expect("nothing moves forward before the node is awake");
     let station = Station {
         node,
-        id: plate.number,
+        id,
         clock,
         udp,
         workers: Workers::start(store, &post)?,
-        detector: Detector::new(config, &plate.name, post.clone()),
-        sampler: Detector::new(config, &plate.name, post),
-        operator: Operator::new(plate.name.clone()),
+        detector: Detector::new(config, &name, post.clone()),
+        sampler: Detector::new(config, &name, post),
+        operator: Operator::new(name.clone()),
         probes,
     };
-    tracing::info!(event = "started", name = plate.name, number = plate.number.0);
+    tracing::info!(event = "started", name, number = id.0);
     let result = station.run(&inbox);
-    desk::close(&lock);
+    server::close(&lock);
     tracing::info!(event = "stopped");
     // A worker may still be writing, so the lock must last until the process is gone.
     mem::forget(lock);
     result
+}
+
+/// The station's name, and what its node is told, from the config and the identity folder.
+fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Settings)> {
+    let folder = &config.identity;
+    let (Nameplate { number, name }, role, upkeep) = match role {
+        Role::Boat => {
+            let sample_every = config.detector.health.as_ref().map(|_| config.detector.health_every);
+            (Nameplate::read(folder)?, driftnet_node::Role::Boat { sample_every }, Upkeep::BOAT)
+        }
+        Role::Shore => {
+            let keys = identity::read_keys::<role::Rollout>(folder)?;
+            let shore = Shore::new(keys, identity::read_roster(folder, trust)?);
+            let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            (Nameplate::shore(), driftnet_node::Role::Shore { shore, unix_s }, Upkeep::SHORE)
+        }
+    };
+    let settings = Settings {
+        id: number,
+        frame_key: identity::read_frame_key(folder)?,
+        key: identity::read_station_key(folder)?,
+        licence: identity::read_licence(folder)?,
+        radio: config.radio.nominal(),
+        role,
+        upkeep: config.disk.upkeep(upkeep),
+        seed: getrandom::u64()?,
+    };
+    Ok((name, settings))
 }
 
 /// A station that cannot be looked at must still do its work.
@@ -121,17 +131,6 @@ fn serve_web(config: &Config, role: Role) {
     {
         tracing::warn!(error = format!("{error:#}"), "running without metrics or a dashboard");
     }
-}
-
-fn open_boat(config: &Config) -> driftnet_node::Role {
-    let sample_every = config.detector.health.as_ref().map(|_| config.detector.health_every);
-    driftnet_node::Role::Boat { sample_every }
-}
-
-fn open_shore(config: &Config, trust: &Trust) -> Result<driftnet_node::Role> {
-    let keys = identity::read_keys::<role::Rollout>(&config.identity)?;
-    let shore = Shore::new(keys, identity::read_roster(&config.identity, trust)?);
-    Ok(driftnet_node::Role::Shore { shore, unix_s: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() })
 }
 
 /// A daemon that had lost a worker would look alive and never finish a job.
@@ -145,7 +144,7 @@ fn die_with_any_thread() {
 
 fn stop_on_signal(post: Post) -> Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
-    let watch = move || signals.forever().for_each(|_| post.send(Letter::Stop));
+    let watch = move || signals.forever().for_each(|_| post.send(Input::Stop));
     thread::Builder::new().name("signals".into()).spawn(watch)?;
     Ok(())
 }

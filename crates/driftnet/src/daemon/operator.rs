@@ -6,12 +6,12 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_node::{Ledger, Node, Ticket, Time};
 use driftnet_release::{Record, Verified};
 
-use super::desk::{Call, Caller, Errand};
+use super::server::{Call, Caller, VerifiedRequest};
 use crate::control::{Reply, Traffic};
 
 pub struct Operator {
     name: String,
-    /// At most one for each clerk, with the reply to give if the save succeeds.
+    /// At most one for each of the server's threads, with the reply to give if the save succeeds.
     waiting: BTreeMap<Ticket, (Caller, Confirmation)>,
 }
 
@@ -22,18 +22,18 @@ impl Operator {
         Self { name, waiting: BTreeMap::new() }
     }
 
-    pub fn serve(&mut self, Call { errand, caller }: Call, node: &mut Node, traffic: Traffic, now: Time) {
+    pub fn serve(&mut self, Call { request, caller }: Call, node: &mut Node, traffic: Traffic, now: Time) {
         let ledger = node.ledger();
-        let (ticket, confirmation): (_, Confirmation) = match errand {
-            Errand::Status => {
+        let (ticket, confirmation): (_, Confirmation) = match request {
+            VerifiedRequest::Status => {
                 let (name, status, fleet) = (self.name.clone(), node.status(), node.fleet(now));
                 return caller.reply(Reply::Status { name, status, traffic, fleet });
             }
-            Errand::Records => return caller.reply(records(ledger, ledger.records())),
-            Errand::Amendments => return caller.reply(records(ledger, ledger.amendments())),
-            Errand::Hold(lease) => return caller.reply(hold(node, now, lease)),
-            Errand::Order(order) => (node.order(now, order), obeyed),
-            Errand::Submit(bundle) => (node.submit(now, bundle), |_, _| Reply::Done),
+            VerifiedRequest::Records => return caller.reply(records(ledger, ledger.records())),
+            VerifiedRequest::Amendments => return caller.reply(records(ledger, ledger.amendments())),
+            VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, lease)),
+            VerifiedRequest::Order(order) => (node.order(now, order), obeyed),
+            VerifiedRequest::Submit(bundle) => (node.submit(now, bundle), |_, _| Reply::Done),
         };
         self.waiting.insert(ticket, (caller, confirmation));
     }

@@ -1,4 +1,4 @@
-//! The protocol loop. It feeds the node datagrams, letters and time, and carries out its outputs in order.
+//! The protocol loop. It feeds the node datagrams, inputs and time, and carries out its outputs in order.
 //!
 //! It never waits for anything but the next of those. A frame costs it one `ppoll` and one `recvfrom`.
 
@@ -10,7 +10,7 @@ use driftnet_release::BoatId;
 
 use super::{
     detector::{Detector, Exit},
-    inbox::{Inbox, Letter},
+    inbox::{Inbox, Input},
     log,
     operator::Operator,
     udp::Udp,
@@ -45,14 +45,14 @@ impl Station {
             if ready.datagram {
                 self.receive();
             }
-            for letter in if ready.letters { inbox.collect()? } else { Vec::new() } {
-                match letter {
-                    Letter::Done(done) => self.node.handle_done(self.clock.now(), done),
-                    Letter::Detector(exit) => self.finish_command(exit),
-                    Letter::Operator(call) => {
+            for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
+                match input {
+                    Input::Done(done) => self.node.handle_done(self.clock.now(), done),
+                    Input::Detector(exit) => self.finish_command(exit),
+                    Input::Operator(call) => {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
-                    Letter::Stop => return Ok(()),
+                    Input::Stop => return Ok(()),
                 }
                 self.carry_out();
             }

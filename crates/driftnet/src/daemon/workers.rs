@@ -8,7 +8,7 @@ use std::{
 
 use driftnet_store::{Job, Lane, Store};
 
-use super::inbox::{Letter, Post};
+use super::inbox::{Input, Post};
 
 /// The node bounds these queues, by how many jobs it lets be under way. A second bound here could only block
 /// the protocol or lose a job.
@@ -23,7 +23,7 @@ impl Workers {
         for lane in Lane::ALL {
             let (queue, jobs) = mpsc::channel();
             let (store, post) = (store.clone(), post.clone());
-            let work = move || jobs.into_iter().for_each(|job| post.send(Letter::Done(store.run(job))));
+            let work = move || jobs.into_iter().for_each(|job| post.send(Input::Done(store.run(job))));
             thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(work)?;
             queues.push((lane, queue));
         }

@@ -15,8 +15,8 @@ use crate::{
     config::{CommandLine, Config},
     control::Client,
     data::Data,
-    identity::{self, Plate},
-    report::Size,
+    identity::{self, Nameplate},
+    size::Size,
 };
 
 /// A daemon that does not answer may be starting, and opening its data folder would lock it out.
@@ -49,9 +49,9 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     let Some(config) = findings.need("config", Config::load(config_file)) else { return findings };
     findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
     let plate = if identity::roster_path(&config.identity).exists() {
-        Ok(Plate::shore())
+        Ok(Nameplate::shore())
     } else {
-        Plate::read(&config.identity)
+        Nameplate::read(&config.identity)
     };
     let Some(plate) = findings.need("keys", plate) else { return findings };
     let is_boat = plate.number != BoatId::SHORE;
@@ -84,7 +84,7 @@ fn records(config: &Config) -> Result<Ledger> {
     })
 }
 
-fn keys(config: &Config, plate: &Plate, ledger: &Ledger) -> Result<String> {
+fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
     let (folder, trust) = (&config.identity, ledger.trust());
     identity::read_frame_key(folder)?;
     identity::read_licence(folder)?;

@@ -12,15 +12,15 @@ use driftnet_node::{
 use driftnet_release::Version;
 
 use super::delivery::{Delivery, is_silent};
-use crate::{control::Traffic, report::Report};
+use crate::{control::Traffic, status::StationStatus};
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4";
 
-pub struct Metrics<'a>(pub &'a Report, pub Option<&'a Delivery>);
+pub struct Metrics<'a>(pub &'a StationStatus, pub Option<&'a Delivery>);
 
 impl Display for Metrics<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let Report { status, traffic, fleet, .. } = self.0;
+        let StationStatus { status, traffic, fleet, .. } = self.0;
         let out = &mut Out(f);
         station(out, status)?;
         releases(out, &status.releases)?;

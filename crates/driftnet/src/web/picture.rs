@@ -8,7 +8,7 @@ use driftnet_release::{BoatId, Score, Version};
 use serde::Serialize;
 
 use super::delivery::{Delivery, is_silent};
-use crate::report::words;
+use crate::status::words;
 
 #[derive(Serialize)]
 pub struct Picture<'a> {

@@ -11,10 +11,10 @@ use serde::Serialize;
 
 use self::fleet::Summary;
 pub use self::fleet::{AuditLog, Boats};
-use crate::control::Traffic;
+use crate::{control::Traffic, size::Size};
 
 #[derive(Serialize)]
-pub struct Report {
+pub struct StationStatus {
     pub name: String,
     #[serde(flatten)]
     pub status: Status,
@@ -24,7 +24,7 @@ pub struct Report {
     pub fleet: Option<FleetView>,
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for StationStatus {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { name, status, fleet, .. } = self;
         match status.running {
@@ -80,15 +80,5 @@ fn state(release: &ReleaseStatus, station: &Status) -> &'static str {
         _ if release.held_bytes < release.delta_bytes => "downloading",
         _ if release.allowed || station.id == BoatId::SHORE => "to be built",
         _ => "waiting for a stage",
-    }
-}
-
-/// Bytes, in powers of ten.
-pub struct Size(pub u64);
-
-impl fmt::Display for Size {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (scale, unit) = if self.0 < 1_000_000 { (1e3, "kB") } else { (1e6, "MB") };
-        f.pad(&format!("{:.1} {unit}", self.0 as f64 / scale))
     }
 }

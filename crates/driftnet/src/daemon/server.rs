@@ -16,22 +16,25 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use driftnet_node::{Bundle, shore::Order};
 
-use super::inbox::{Letter, Post};
+use super::{
+    inbox::{Input, Post},
+    lease,
+};
 use crate::{
     ParcelReader,
     control::{self, Reply, Request},
-    files, lease,
+    files,
 };
 
 /// Each serves one command at a time. More than one, so that a rollback need not wait behind a release.
-const CLERKS: usize = 3;
-/// A command that stalls for this long loses its clerk.
+const THREADS: usize = 3;
+/// A command that stalls for this long is dropped.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Accepting fails when descriptors run out, which takes time to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
 /// A request that the protocol loop can believe.
-pub enum Errand {
+pub enum VerifiedRequest {
     Status,
     Records,
     /// Of the records, only these.
@@ -42,7 +45,7 @@ pub enum Errand {
 }
 
 pub struct Call {
-    pub errand: Errand,
+    pub request: VerifiedRequest,
     pub caller: Caller,
 }
 
@@ -50,7 +53,7 @@ pub struct Caller(mpsc::SyncSender<Reply>);
 
 impl Caller {
     pub fn reply(self, reply: Reply) {
-        // Never blocks, since there is room for the one reply. The clerk waits for it without a time limit.
+        // Never blocks, since there is room for the one reply. The server's thread waits for it without a time limit.
         let _ = self.0.send(reply);
     }
 }
@@ -62,9 +65,9 @@ pub fn open(data: &File, folder: &Path, post: &Post) -> io::Result<()> {
     let listener = UnixListener::bind(&path)?;
     fs::set_permissions(&path, Permissions::from_mode(files::SECRET))?;
     let holds = Arc::new(Mutex::new(folder.to_owned()));
-    for _ in 0..CLERKS {
-        let clerk = Clerk { listener: listener.try_clone()?, holds: holds.clone(), post: post.clone() };
-        thread::Builder::new().name("clerk".into()).spawn(move || clerk.run())?;
+    for _ in 0..THREADS {
+        let server = Server { listener: listener.try_clone()?, holds: holds.clone(), post: post.clone() };
+        thread::Builder::new().name("control".into()).spawn(move || server.run())?;
     }
     Ok(())
 }
@@ -74,14 +77,14 @@ pub fn close(data: &File) {
     let _ = fs::remove_file(control::socket_path(data));
 }
 
-struct Clerk {
+struct Server {
     listener: UnixListener,
     /// The data folder. Locked, so that holds are noted there in the order that they took effect.
     holds: Arc<Mutex<PathBuf>>,
     post: Post,
 }
 
-impl Clerk {
+impl Server {
     fn run(&self) {
         for stream in self.listener.incoming() {
             let Ok(stream) = stream else {
@@ -99,9 +102,9 @@ impl Clerk {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
         match control::receive(stream)? {
-            Request::Status => self.ask(Errand::Status),
-            Request::Records => self.ask(Errand::Records),
-            Request::Order(order) => self.ask(Errand::Order(order)),
+            Request::Status => self.ask(VerifiedRequest::Status),
+            Request::Records => self.ask(VerifiedRequest::Records),
+            Request::Order(order) => self.ask(VerifiedRequest::Order(order)),
             Request::Submit => self.submit(stream),
             Request::Hold(length) => self.hold(length),
         }
@@ -109,10 +112,10 @@ impl Clerk {
 
     /// Each bundle is synced before the next is read.
     fn submit(&self, stream: &UnixStream) -> Result<Reply> {
-        let trust = control::ledger_from(self.ask(Errand::Amendments)?)?.trust().clone();
+        let trust = control::ledger_from(self.ask(VerifiedRequest::Amendments)?)?.trust().clone();
         let mut parcel = ParcelReader::new(stream, Some(trust))?;
         while let Some(bundle) = parcel.next_bundle()? {
-            self.ask(Errand::Submit(bundle))?;
+            self.ask(VerifiedRequest::Submit(bundle))?;
         }
         Ok(Reply::Done)
     }
@@ -120,14 +123,14 @@ impl Clerk {
     fn hold(&self, length: Duration) -> Result<Reply> {
         ensure!(length <= lease::LONGEST, "a hold lasts 12 hours at most; take a shorter one, and renew it");
         let data = self.holds.lock().expect("a panic ends the daemon");
-        self.ask(Errand::Hold(length))?;
+        self.ask(VerifiedRequest::Hold(length))?;
         lease::save(&data, length).context("it is in force, but a restart of the daemon would undo it")?;
         Ok(Reply::Done)
     }
 
-    fn ask(&self, errand: Errand) -> Result<Reply> {
+    fn ask(&self, request: VerifiedRequest) -> Result<Reply> {
         let (caller, reply) = mpsc::sync_channel(1);
-        self.post.send(Letter::Operator(Call { errand, caller: Caller(caller) }));
+        self.post.send(Input::Operator(Call { request, caller: Caller(caller) }));
         match reply
             .recv()
             .ok()

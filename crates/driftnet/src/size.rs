@@ -1,0 +1,13 @@
+//! Sizes, as people read them.
+
+use std::fmt;
+
+/// Bytes, in powers of ten.
+pub struct Size(pub u64);
+
+impl fmt::Display for Size {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (scale, unit) = if self.0 < 1_000_000 { (1e3, "kB") } else { (1e6, "MB") };
+        f.pad(&format!("{:.1} {unit}", self.0 as f64 / scale))
+    }
+}
