@@ -11,7 +11,6 @@
 
 mod allowance;
 mod cargo;
-mod closing;
 mod duty;
 mod gossip;
 mod health;

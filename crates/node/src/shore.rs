@@ -164,7 +164,7 @@ pub fn base_for(ledger: &Ledger, version: Version, base: Option<Version>) -> Res
     }
     match base {
         Some(base) => live(ledger, ledger.release(base).ok_or(Refusal::Unknown(base))?),
-        None => Ok(ledger.live().next().expect("the factory version is always live")),
+        None => Ok(ledger.newest_live()),
     }
 }
 

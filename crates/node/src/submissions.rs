@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use driftnet_release::{BitSet, Chunk, Content, Part, Record, Release, Verified};
+use driftnet_release::{BitSet, Chunk, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
 use crate::{Ledger, Output, io::Io, shore};
@@ -51,7 +51,8 @@ impl Submissions {
         is_gone: impl Fn(&Release) -> bool,
     ) -> Ticket {
         let ticket = self.ticket();
-        let delta = release_among(&records).filter(|_| !chunks.is_empty());
+        let release = records.iter().find_map(|record| record.content.release());
+        let delta = release.filter(|_| !chunks.is_empty()).cloned();
         records.retain(|record| !saved(record));
         let submission = Submission { ticket, records, delta: delta.clone() };
         match delta.map(|release| self.check(ledger, &release, is_gone).map(|()| release)) {
@@ -126,13 +127,6 @@ impl Submissions {
         io.job(Job::SaveRecords(submission.records.clone()));
         self.saving_records.push(submission);
     }
-}
-
-fn release_among(records: &[Verified<Record>]) -> Option<Release> {
-    records.iter().find_map(|record| match &record.content {
-        Content::Release(release) => Some(release.clone()),
-        _ => None,
-    })
 }
 
 pub(crate) fn answer(io: &mut Io, ticket: Ticket, result: Result<(), String>) {

@@ -80,6 +80,10 @@ pub enum Content {
 }
 
 impl Content {
+    pub fn release(&self) -> Option<&Release> {
+        if let Self::Release(release) = self { Some(release) } else { None }
+    }
+
     /// The version that the record is about.
     pub fn version(&self) -> Option<Version> {
         match self {

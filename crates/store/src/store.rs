@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Content, Math, ModelError, Part, Record, Release, Trust, Verified};
+use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
     Contents, Disk, Done, Job, Mark,
@@ -149,11 +149,8 @@ fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
 
 /// Oldest first.
 fn releases(records: &[Verified<Record>]) -> Vec<Release> {
-    let releases = records.iter().filter_map(|record| match &record.content {
-        Content::Release(release) => Some(release.clone()),
-        _ => None,
-    });
-    let mut releases: Vec<_> = releases.collect();
+    let mut releases: Vec<_> =
+        records.iter().filter_map(|record| record.content.release()).cloned().collect();
     releases.sort_by_key(|release| release.version);
     releases
 }

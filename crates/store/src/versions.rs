@@ -95,7 +95,7 @@ impl Store {
         Index::parse(&self.index_chunk(release)?, &release.model).ok_or(JobError::Damaged)
     }
 
-    pub(crate) fn index_chunk(&self, release: &Release) -> Result<Verified<Chunk>, JobError> {
+    fn index_chunk(&self, release: &Release) -> Result<Verified<Chunk>, JobError> {
         let model = release.model;
         match self.loose(release, Part::Index, 0, model.index) {
             Err(_) if *release == self.factory => {

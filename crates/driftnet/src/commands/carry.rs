@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, Upkeep};
-use driftnet_release::{Chunk, Content, Direct, Part, Release, Verified, Version};
+use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
 use driftnet_store::chunk_file;
 use serde_json::json;
 
@@ -59,8 +59,7 @@ impl Export {
 fn write_export(out: impl Write, ledger: &Ledger, releases: &[&Release], data: &Path) -> Result<()> {
     let mut parcel = ParcelWriter::export(out, ledger)?;
     for &release in releases {
-        let mut records = ledger.records();
-        let manifest = records.find(|record| matches!(&record.content, Content::Release(r) if r == release));
+        let manifest = ledger.records().find(|record| record.content.release() == Some(release));
         parcel.delta(manifest.expect("a release comes from its manifest"), read_delta(data, release))?;
     }
     Ok(parcel.finish().map(drop)?)

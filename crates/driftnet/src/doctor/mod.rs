@@ -114,7 +114,7 @@ fn room(data: &Path, ledger: &Ledger) -> Result<String> {
     let written = tempfile::tempfile_in(data).and_then(|file| file.sync_all());
     written.with_context(|| format!("cannot write in {}; run this as the station's user", data.display()))?;
     let disk = rustix::fs::statvfs(data)?;
-    let model = ledger.live().next().expect("the factory version is always live").model.len;
+    let model = ledger.newest_live().model.len;
     let (free, wanted) = (Size(disk.f_bavail * disk.f_frsize), Size(MODELS_OF_ROOM * model));
     ensure!(free.0 >= wanted.0, "{free} is free, and the next releases need {wanted}; make room");
     Ok(format!("{free} free"))

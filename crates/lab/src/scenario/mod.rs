@@ -11,6 +11,7 @@ use driftnet_node::Upkeep;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
+pub use driftnet_node::RadioKind;
 pub use event::{Action, Event, Publish, Rot, Trigger, When};
 pub use file::Override;
 pub use selector::{Boats, Selector};
@@ -124,13 +125,6 @@ fn default_clock_ppm() -> f64 {
     50.0
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum RadioKind {
-    Channel,
-    Links,
-}
-
 #[derive(Clone, Debug, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RadioSettings {
@@ -153,12 +147,8 @@ pub struct RadioSettings {
 impl RadioSettings {
     /// All that a boat is told of it.
     pub fn as_told(&self) -> driftnet_node::Radio {
-        let kind = match self.kind {
-            RadioKind::Channel => driftnet_node::RadioKind::Channel,
-            RadioKind::Links => driftnet_node::RadioKind::Links,
-        };
         let share = self.share.map_or(1.0, |share| share.0);
-        driftnet_node::Radio { kind, bits_per_second: self.nominal_rate().0, share }
+        driftnet_node::Radio { kind: self.kind, bits_per_second: self.nominal_rate().0, share }
     }
 
     /// The rate that boats are told, which need not be the true one.

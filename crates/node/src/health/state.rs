@@ -11,7 +11,7 @@ use crate::{
 
 pub(crate) fn state(io: &Io, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo, activator: &Activator) -> State {
     let running = activator.running().map(|release| release.version);
-    let newest = ledger.live().next().expect("the factory version is always live");
+    let newest = ledger.newest_live();
     let held_percent = if shelf.has(newest) { 100 } else { held_percent(cargo, newest) };
     let waiting = match () {
         () if running == Some(newest.version) => None,

@@ -4,6 +4,8 @@
 //! state. A rollback beats every stage. The set only grows, but for what a rotation declines to keep: that
 //! goes for good, exactly as if it had come after the rotation and been refused.
 
+mod closing;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
@@ -101,6 +103,10 @@ impl Ledger {
     /// The releases that are not rolled back, newest first. The last is the factory version.
     pub fn live(&self) -> impl Iterator<Item = &Release> {
         self.releases().into_iter().filter(|release| !self.is_rolled_back(release))
+    }
+
+    pub fn newest_live(&self) -> &Release {
+        self.live().next().expect("the factory version is always live")
     }
 
     pub fn release(&self, version: Version) -> Option<&Release> {
