@@ -50,7 +50,7 @@ def with_driftnet(driftnet, old, new, work):
     (shore / "driftnet.toml").write_text(CONFIG)
 
     def built():
-        return next((shore / "data/versions").glob("2-????????"), None)
+        return next((shore / "data/versions").glob("2-" + "?" * 16), None)
 
     with station(driftnet, shore):
         publish = [driftnet, "publish", new, "--version", "2", "--key", "../fleet/release.key", "--json"]
