@@ -1,8 +1,8 @@
 //! A captured boat, in the simulator and the rig alike. It has its own keys and the fleet's frame key, and knows
 //! only what was on its disk and what it hears.
 //!
-//! A [`puppet`] speaks the real protocol for it, so that it stays a plausible neighbour as the protocol changes.
-//! Its [`Tactic`] decides which of the puppet's frames go out, and which [`tricks`] are played besides.
+//! A `puppet` speaks the real protocol for it, so that it stays a plausible neighbour as the protocol changes.
+//! Its [`Tactic`] decides which of the puppet's frames go out, and which `tricks` are played besides.
 
 mod forgery;
 mod puppet;

@@ -12,7 +12,7 @@ use crate::{Bundle, Ticket, Time, rollout::is_at_hand, submissions, time::second
 const SAVE_AGAIN: Duration = seconds(10);
 
 impl Node {
-    /// Takes signed records from the operator. [`Output::Submitted`] answers.
+    /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
     pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
         self.io.now = now;
         let pending =
