@@ -22,7 +22,9 @@ def say(event, **fields):
 
 dice = random.Random(f"{seed} {os.environ['DRIFTNET_BOAT']} {version} {hook}")
 # Shore may rightly recall a version that boats refuse, so in a rollout only the score tells good from sick.
-answer = "pass" if version == 1 or work == "rollouts" else dice.choices(["pass", "fail", "hang"], [90, 6, 4])[0]
+answer = (
+    "pass" if version == 1 or work == "rollouts" else dice.choices(["pass", "fail", "hang"], [90, 6, 4])[0]
+)
 say("called", model=digest(os.environ["DRIFTNET_MODEL"]), current=digest(os.environ["DRIFTNET_CURRENT"]))
 time.sleep(600 if answer == "hang" else dice.uniform(0, 0.8))
 say("answered", ok=answer == "pass")

@@ -19,7 +19,11 @@ MEAN_GAP = 1.5
 
 class Faults:
     def __init__(self, fleet, seed):
-        self.fleet, self.dice, self.aim_dice = fleet, random.Random(f"{seed} faults"), random.Random(f"{seed} aims")
+        self.fleet, self.dice, self.aim_dice = (
+            fleet,
+            random.Random(f"{seed} faults"),
+            random.Random(f"{seed} aims"),
+        )
         self.rotted = set()
 
     def run(self, until):
@@ -87,7 +91,9 @@ class Faults:
         """Flips a bit in a chunk, one copy of the records, or (once for each boat) a model."""
         patterns = ["chunks/*", "chunks/*.index.*", "records.a"]
         patterns += [] if station.name in self.rotted else ["current/weights", "versions/*/weights"]
-        files = [file for file in sorted(station.data.glob(dice.choice(patterns))) if ".draft" not in str(file)]
+        files = [
+            file for file in sorted(station.data.glob(dice.choice(patterns))) if ".draft" not in str(file)
+        ]
         if not files:
             return
         file = dice.choice(files).resolve()

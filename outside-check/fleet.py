@@ -25,7 +25,13 @@ class Fleet:
     stolen this fleet's frame key."""
 
     def __init__(self, binary, folder, record, relay, options, factory):
-        self.binary, self.folder, self.record, self.relay, self.options = binary, folder, record, relay, options
+        self.binary, self.folder, self.record, self.relay, self.options = (
+            binary,
+            folder,
+            record,
+            relay,
+            options,
+        )
         self.on_line = lambda station, line: None
         names = [f"boat{number:02}" for number in range(1, options.boats + 1)]
         for arguments in (
@@ -40,7 +46,9 @@ class Fleet:
         shutil.move(shutil.copy(folder / "fleet/frame.key", folder), folder / "stranger/identity/frame.key")
 
         self.shore = Station(self, "shore", "shore", complex(-1, 1))
-        self.boats = [Station(self, name, "boat", complex(*divmod(at, ROWS))) for at, name in enumerate(names)]
+        self.boats = [
+            Station(self, name, "boat", complex(*divmod(at, ROWS))) for at, name in enumerate(names)
+        ]
         self.stranger = Station(self, "stranger", "shore", self.boats[-1].place + 1)
         self.stations = [self.shore, *self.boats]
 

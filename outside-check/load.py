@@ -56,7 +56,14 @@ class Operator:
         if self.dice.random() < 0.25:
             base = self.dice.choice([1, *self.live[-3:]])
             choice = ["--base", base]
-        arguments = ["publish", self.models.make(version, base), "--version", version, "--key", "fleet/release.key"]
+        arguments = [
+            "publish",
+            self.models.make(version, base),
+            "--version",
+            version,
+            "--key",
+            "fleet/release.key",
+        ]
         if self.shore.command("publish", arguments + choice, version=version):
             self.live.append(version)
         self.meddle(version)
@@ -65,7 +72,9 @@ class Operator:
         boat, parcel = self.dice.choice(self.fleet.boats), self.fleet.folder / f"rollback-{version}"
         way = self.dice.choice(["shore", "key", "parcel"])
         if way == "key":
-            ok = boat.command("rollback", ["rollback", version, "--key", "fleet/rollout.key"], version=version)
+            ok = boat.command(
+                "rollback", ["rollback", version, "--key", "fleet/rollout.key"], version=version
+            )
         elif way == "parcel" and self.shore.run("rollback", version, "--out", parcel)[0]:
             damaged = bytearray(parcel.read_bytes())
             damaged[self.dice.randrange(len(damaged))] ^= 1

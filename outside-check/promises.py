@@ -4,7 +4,6 @@
 allowed, and what was confirmed is required.
 """
 
-import json
 import math
 
 REVERT_LIMIT = 30
@@ -22,7 +21,9 @@ def promise(check):
 
 class Story:
     def __init__(self, lines):
-        self.lines = sorted((line for line in lines if line["station"] != "stranger"), key=lambda line: line["t"])
+        self.lines = sorted(
+            (line for line in lines if line["station"] != "stranger"), key=lambda line: line["t"]
+        )
         self.models = {line["version"]: line["model"] for line in only(self.lines, "model")}
         self.versions = {model: version for version, model in self.models.items()}
         self.stations = sorted({line["station"] for line in only(self.lines, "start")})
@@ -52,11 +53,15 @@ class Story:
         return [(deed, None) if isinstance(deed, str) else next(iter(deed.items())) for deed in deeds]
 
     def found_sick(self, version):
-        return any(kind == "judged" and it["finding"]["verdict"] == "sick" for kind, it in self.deeds(version))
+        return any(
+            kind == "judged" and it["finding"]["verdict"] == "sick" for kind, it in self.deeds(version)
+        )
 
     def asked(self, command, version, before):
         asks = only(self.commands, "ask")
-        return any((ask["command"], ask.get("version")) == (command, version) and ask["t"] < before for ask in asks)
+        return any(
+            (ask["command"], ask.get("version")) == (command, version) and ask["t"] < before for ask in asks
+        )
 
     def answers(self, command):
         return [line for line in only(self.commands, "answer") if line["command"] == command]
@@ -96,7 +101,10 @@ def nothing_forged_is_believed_or_relayed(story, lines):
     commands = {"heard_release": "publish", "heard_stage": "stage", "heard_rollback": "rollback"}
     for line in only(lines, *commands):
         command, version = commands[line["what"]], line["version"]
-        by_shore = {"stage": story.asked("rollout", version, line["t"]), "rollback": story.found_sick(version)}
+        by_shore = {
+            "stage": story.asked("rollout", version, line["t"]),
+            "rollback": story.found_sick(version),
+        }
         if not story.asked(command, version, line["t"]) and not by_shore.get(command):
             yield line, "neither the operator nor shore's verdict called for this"
     for line in only(lines, "bad_symbols"):
@@ -139,7 +147,11 @@ def there_is_always_a_whole_model(story, lines):
         if rots_model(line):
             rotted.add(str(line["version"]))
         elif line["what"] in ("current", "recovered") and line["model"] not in story.versions:
-            if line["what"] == "recovered" or line["model"] is None or line["folder"].split("-")[0] not in rotted:
+            if (
+                line["what"] == "recovered"
+                or line["model"] is None
+                or line["folder"].split("-")[0] not in rotted
+            ):
                 yield line, "`current` holds no published model"
         elif line["what"] == "answer" and line["command"] == "recover" and not line["ok"]:
             yield line, "`recover` failed"
@@ -326,8 +338,12 @@ def the_fleet_catches_up_and_loses_nothing(story, lines):
     for command, kept in {
         "publish": lambda line, release: True,
         "rollback": lambda line, release: release["rolled_back"],
-        "stage": lambda line, release: release["staged_percent"] >= line["percent"]
-        and (release["allowed"] or release["rolled_back"] or last["station"] not in line["answer"]["boats"]),
+        "stage": lambda line, release: (
+            release["staged_percent"] >= line["percent"]
+            and (
+                release["allowed"] or release["rolled_back"] or last["station"] not in line["answer"]["boats"]
+            )
+        ),
     }.items():
         for line in story.confirmed(command):
             if line["version"] not in releases or not kept(line, releases[line["version"]]):
@@ -342,7 +358,10 @@ def the_fleet_catches_up_and_loses_nothing(story, lines):
     if last["station"] != "shore":
         refused = {line["version"] for line in only(lines, "load_failed")}
         allowed = [version for version, release in live.items() if release["allowed"]]
-        due = max((version for version in allowed if not (version in refused and live[version]["failed"])), default=1)
+        due = max(
+            (version for version in allowed if not (version in refused and live[version]["failed"])),
+            default=1,
+        )
         current = story.versions.get(list(only(lines, "current"))[-1]["model"])
         if not status["running"] == current == due:
             yield brief, f"version {due} is due, but it runs {status['running']} and `current` is {current}"
@@ -352,4 +371,6 @@ def breaches(lines, promises=PROMISES):
     """For each promise, what broke it."""
     story = Story(lines)
     stations = [lines for station in story.stations for lines in story.disks(station)]
-    return {check.__name__: [found for them in stations for found in check(story, them)] for check in promises}
+    return {
+        check.__name__: [found for them in stations for found in check(story, them)] for check in promises
+    }

@@ -15,7 +15,8 @@ from pathlib import Path
 from faults import Faults, RolloutFaults
 from fleet import Fleet
 from load import Models, Operator
-from promises import breaches, the_fleet_catches_up_and_loses_nothing as caught_up
+from promises import breaches
+from promises import the_fleet_catches_up_and_loses_nothing as caught_up
 from record import Record
 from relay import Relay
 from rollouts import Rollouts
@@ -104,13 +105,18 @@ def main():
     parser.add_argument("--work", choices=WORK, default="by-hand", help="who stages and rolls back")
     parser.add_argument("--boats", type=int, default=30)
     parser.add_argument("--seconds", type=float, default=150, help="how long load and faults go on")
-    parser.add_argument("--keep", action="store_true", help="keep the record and the disks of a run that passes")
+    parser.add_argument(
+        "--keep", action="store_true", help="keep the record and the disks of a run that passes"
+    )
     options = parser.parse_args()
     if options.binary.suffix == ".jsonl":
         return judge([json.loads(text) for text in options.binary.read_text().splitlines()])
     options.radio = options.radio or ["channel", "links"][options.seed % 2]
     folder = Path(tempfile.mkdtemp(prefix="outside-check-"))
-    print(f"Seed {options.seed}, {options.work}, {options.boats} boats on {options.radio}, in {folder}", flush=True)
+    print(
+        f"Seed {options.seed}, {options.work}, {options.boats} boats on {options.radio}, in {folder}",
+        flush=True,
+    )
     passed = judge(play(options, folder))
     if passed and not options.keep:
         shutil.rmtree(folder, ignore_errors=True)

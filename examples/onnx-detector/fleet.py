@@ -160,7 +160,7 @@ def main(stack):
     blinded = logged("activated", 3)
     if not blinded or not blinded <= CANARIES:
         sys.exit(f"FAILED: the damaged model ran on {sorted(blinded)}")
-    print(f"PASSED: the tuned model reached every boat, and the damaged one was stopped at the canaries.")
+    print("PASSED: the tuned model reached every boat, and the damaged one was stopped at the canaries.")
 
 
 if __name__ == "__main__":
