@@ -1,7 +1,7 @@
 # Deltas
 
 Every byte of a delta is airtime for the whole fleet: 1 MB is over 5 s on `links` and about 18 s on `channel`. And a boat must
-apply it in a few MB of memory, where `zstd --patch-from` took 1,154 MiB and xdelta3 98 MiB in the study before the design.
+apply it in a few MB of memory, where `zstd --patch-from` took 1,154 MiB and xdelta3 98 MiB in trials before the design.
 
 ## A recipe for each block
 

@@ -12,11 +12,11 @@ figures from fresh seeds.
 | Option | `kestrel-channel` | |
 |---|---|---|
 | Plain pull (`baseline`) | 1,812 | Hidden senders collide. |
-| Claims with no shared time | over 1,500, in models | A boat under a burst hears no hidden claim. |
-| A fixed backbone, or collision-free schedules | 950 to over 2,000, in models | They spend air protecting boats that need nothing. |
+| Claims with no shared time | over 1,500, in prototypes | A boat under a burst hears no hidden claim. |
+| A fixed backbone, or collision-free schedules | 950 to over 2,000, in prototypes | They spend air protecting boats that need nothing. |
 | **Rounds, with an election in common silences** (`b165008`) | **879** | |
 
-We kept the models' election, since three separate attempts had arrived at it, and spent the effort on what they assumed.
+We kept the prototypes' election, since three separate attempts had arrived at it, and spent the effort on what they assumed.
 
 ## What replaced each assumption
 

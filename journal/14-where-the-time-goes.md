@@ -65,7 +65,7 @@ spread by about 20 s either way, so an unlucky seed can come close to 900: one t
   symbol hashes costs 4.5% of the air, 33 s, and a relay could pass on only the 80% that reached it.
 - **Small first and last chunks.** The last island has no spare air, so it never wins back the time lost while the chunks
   grow. On paper the gain is nil.
-- **Another style of election.** The models' other two were 20 to 70 s slower, and as brittle.
+- **Another style of election.** The prototypes' other two were 20 to 70 s slower, and as brittle.
 
 ## One hop
 

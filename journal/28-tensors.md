@@ -1,6 +1,6 @@
 # Tensors
 
-Tuning changes the low bytes of every weight that it touches, so matching bytes finds nothing, and zstd saves only 7%. The study before the
+Tuning changes the low bytes of every weight that it touches, so matching bytes finds nothing, and zstd saves only 7%. A trial before the
 design halved such a delta by sending differences. The aim was at most 0.6 of `zstd --patch-from` when the last 7% is tuned, at most
 1.05 of it otherwise, and under 32 MB to apply.
 
@@ -27,7 +27,7 @@ share of each weight. zstd made 9,584 kB of the first column.
 | **every 8 kB** | 5,665 | 6,671 | 5,126 | 775 | 1,541 |
 | every 2 kB | 5,693 | 6,681 | 5,243 | 808 | 1,550 |
 
-The study's method, on the first noise that was tried (even, 0.1%), gave 0.62 of zstd: a miss. Relative noise reproduces the study's 0.53.
+That trial's method, on the first noise that was tried (even, 0.1%), gave 0.62 of zstd: a miss. Relative noise reproduces its 0.53.
 Even noise is more like training, where the size of a step does not depend on the weight. There, the same step is many more units in the last
 place of a small weight, and the boat knows which weights were small. Ordering by that takes 5% off, and 15% in bfloat16, and costs 1% on relative noise.
 Planes of 16 or 256 bytes as the threshold changed under 0.1%. Neither zstd level won everywhere, so it stays at 9.
