@@ -9,7 +9,7 @@ seconds from signing a rollback until the last boat has reverted. Safety comes b
 
 | Other candidates | Why not |
 |---|---|
-| The median boat | In the first models 40 to 100 s lay between the median and the last. A design that starves the far islands improves the median. |
+| The median boat | In the first prototypes 40 to 100 s lay between the median and the last. A design that starves the far islands improves the median. |
 | Throughput of one link | uftp already fills a lossy link (3 MB in 16.2 to 16.6 s). The time goes in who waits for whom, which one link never shows. |
 | Time until every boat *runs* it | Adds a constant for building and loading that belongs to the disk and the detector. We report it too. |
 | A warm fleet | Hides finding neighbours, spreading the manifest and filling the pipeline, which every real release pays. |

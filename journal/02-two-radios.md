@@ -10,7 +10,7 @@ know their radio, and the two honest answers call for different protocols.
 | A frame reaches | one neighbour | all of them, unless a hidden sender collides with it |
 | Floor for 45 MB | 238 s: one copy, with headers and loss | about 730 s: a relay hears, sends, then keeps quiet for the next relay |
 
-**How we knew that one protocol would not do.** In throwaway models with free and perfect knowledge, on the
+**How we knew that one protocol would not do.** In throwaway prototypes with free and perfect knowledge, on the
 1,000-boat archipelago:
 
 | Design | on `links` | on `channel` |

@@ -1,7 +1,7 @@
 # A beat that measures its own radio
 
 **The problem.** On `channel` the baseline took 1,812 s. The floor is about 735 s: a relay hears, sends and keeps quiet,
-so a strait costs three copies of 245 s. Throwaway models reached 822 to 879 s by electing a few senders for each round
+so a strait costs three copies of 245 s. Throwaway prototypes reached 822 to 879 s by electing a few senders for each round
 of one chunk, but they were told the frame time and the latency, and doubled their time on a radio 7% slower.
 
 Unless it says otherwise, a figure is the last boat's seconds in `sim`, on seeds used for tuning. The README has the
