@@ -5,10 +5,13 @@ mod bench;
 
 use std::collections::BTreeMap;
 
-use bench::{Bench, FLEET, publish};
+use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::*;
 use driftnet_store::version_folder;
+use fastrand::Rng;
+
+const SEEDS: u64 = 40;
 
 #[test]
 fn a_rollback_of_number_one_does_not_reach_the_factory_version() {
@@ -47,6 +50,61 @@ fn two_releases_with_one_stream_number_are_kept_apart() {
 fn a_folder_is_named_by_too_much_of_a_hash_to_match() {
     let release = &FLEET.factory.release;
     assert!(version_folder(release).ends_with(format!("1-{:.16}", release.id().0)));
+}
+
+#[test]
+fn records_that_contradict_each_other_leave_a_boat_with_a_model() {
+    for seed in 0..SEEDS {
+        let mut dice = Rng::with_seed(seed);
+        let mut bench = Bench::on(pick(&mut dice, &[RadioKind::Links, RadioKind::Channel]));
+        let mut known = vec![FLEET.factory.clone()];
+        for _ in 0..20 {
+            let (other, version) =
+                (pick(&mut dice, &known), Version(pick(&mut dice, &[0, 1, 2, 3, 4, u32::MAX])));
+            let (release, epoch) = (other.release.id(), Epoch::FIRST);
+            match dice.u8(..8) {
+                0..3 => known.extend(
+                    odd_release(&mut dice, version, &other).inspect(|new| bench.hear(&new.records[0])),
+                ),
+                3..6 => {
+                    let watch = Watch { soak_s: pick(&mut dice, &[0, u32::MAX]), drop: Score::new(0.0) };
+                    let stage = Stage { release, version, epoch, percent: 100.0, boats: None, watch };
+                    bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+                }
+                6 => {
+                    let rollback =
+                        Rollback { release, version, epoch }.sign(&FLEET.rollout_key, &FLEET.trust);
+                    rollback.iter().for_each(|record| bench.hear(record));
+                }
+                _ => bench = bench.restart(),
+            }
+            bench.pass(pick(&mut dice, &[1, 1, 25]));
+            known.iter().for_each(|release| bench.hear_part(release, Part::Delta));
+        }
+        bench.pass(200);
+        assert!(known.iter().any(|release| bench.runs(release)), "seed {seed}");
+    }
+}
+
+/// A true delta, under a manifest that may name another model or another base.
+fn odd_release(dice: &mut Rng, version: Version, base: &Published) -> Option<Published> {
+    let is_true = Index::of(&base.model, &Direct).ok()?.model() == base.release.model;
+    let honest = publish(dice.u32(2..15), if is_true { base } else { &FLEET.factory });
+    let mut manifest = Manifest { version, ..(*honest.release).clone() };
+    manifest.delta.as_mut()?.base = base.release.id();
+    match dice.u8(..8) {
+        0 => manifest.model = base.release.model,
+        1 => manifest.model.len = pick(dice, &[1, 8 << 30]),
+        2 => manifest.model.index_len = pick(dice, &[1, 2 << 20]),
+        3 => manifest.delta.as_mut()?.base = pick(dice, &[FLEET.factory.release.id(), honest.release.id()]),
+        _ => {}
+    }
+    let record = manifest.sign(&FLEET.release_key, &FLEET.trust).ok()?;
+    Some(Published { release: record.content.release()?.clone(), records: vec![record], ..honest })
+}
+
+fn pick<T: Clone>(dice: &mut Rng, choices: &[T]) -> T {
+    dice.choice(choices).expect("there is a choice").clone()
 }
 
 /// A stream's number has 30 bits of the release's name, so this takes some 40,000 attempts. The shorter is first.

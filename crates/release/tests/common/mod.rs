@@ -50,7 +50,7 @@ impl Fleet {
         let cut = |_| Cut { chunk_size: 64_000, expansion: 2 };
         let Packed { model: named, delta, chunks } =
             pack(&base.release, &base.model, &model, hints, cut, |_, _| {}).unwrap();
-        let version = Version(base.release.version.0 + 1);
+        let version = Version(base.release.version.0.saturating_add(1));
         let (release, record) =
             self.sign(&Manifest { version, epoch: self.trust.epoch(), model: named, delta: Some(delta) });
         Published { release, model, records: vec![record], chunks }
