@@ -150,6 +150,7 @@ pub struct Detector {
     pub check: Option<CommandLine>,
     pub activate: Option<CommandLine>,
     pub health: Option<CommandLine>,
+    pub stop: Option<CommandLine>,
     #[serde(with = "humantime_serde")]
     pub check_limit: Duration,
     #[serde(with = "humantime_serde")]
@@ -166,6 +167,7 @@ impl Default for Detector {
             check: None,
             activate: None,
             health: None,
+            stop: None,
             // A guess: room to run a test set on a small computer.
             check_limit: Duration::from_secs(300),
             // A revert has 30 s, and must first verify the model that it returns to.

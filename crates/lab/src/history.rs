@@ -140,6 +140,8 @@ pub enum Happening {
         version: Version,
         hash: String,
     },
+    /// The stand-in was told to run nothing.
+    Stopped,
     SentBad {
         version: Version,
     },

@@ -123,7 +123,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents) -> bool {
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),
-        Job::Swap(_) | Job::Encode(..) | Job::Verify(_) | Job::Scrub(_) => true,
+        Job::Swap(_) | Job::Encode(..) | Job::Verify(_) | Job::VerifyFactory | Job::Scrub(_) => true,
     }
 }
 
@@ -261,7 +261,7 @@ fn a_rollback_needs_no_space() {
     let (store, _) = open(disk.clone()).unwrap();
     run_all(
         &store,
-        (0..500).map(|n| Job::SaveRecords(vec![FLEET.stage(&THIRD.release, f64::from(n) / 5.0)])),
+        (1..=500).map(|n| Job::SaveRecords(vec![FLEET.stage(&THIRD.release, f64::from(n) / 5.0)])),
     );
     run_all(&store, reverting.iter().cloned());
     assert!(matches!(outcome(store.run(receive(&THIRD, Part::Delta, 0))), Err(JobError::Disk(_))));
@@ -299,4 +299,25 @@ fn a_build_that_cannot_finish_or_need_not_start_writes_no_model() {
     run_all(&store, [receive(&SECOND, Part::Model, 3)]);
     assert_eq!(written(build(&SECOND, Some(&FLEET.factory))), SECOND.release.model.len);
     assert_eq!(written(build(&SECOND, Some(&FLEET.factory))), 0);
+}
+
+#[test]
+fn one_failed_read_condemns_no_model() {
+    let disk = Arc::new(provisioned());
+    run_all(&open(disk.clone()).unwrap().0, upgrade(&SECOND, &FLEET.factory));
+    at_every_step(&disk, 1, ErrorKind::Other, |faulty, _| {
+        let Ok((store, _)) = open(faulty.clone()) else { return };
+        let serve = |part| Job::Encode(chunk(&SECOND, part, 0), Blend::NONE, 0..1);
+        run_all(&store, [Job::Verify(SECOND.release.clone()), serve(Part::Index), serve(Part::Model)]);
+    });
+}
+
+#[test]
+fn mending_writes_only_the_rotten_block_and_needs_no_space() {
+    let disk = Arc::new(provisioned());
+    let (store, _) = open(disk.clone()).unwrap();
+    disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();
+    disk.set_full(true);
+    let (done, usage) = disk.timed(NOW, || store.run(Job::VerifyFactory));
+    assert!(matches!(done, Done::VerifyFactory(Ok(1))) && usage.written == BLOCK_SIZE as u64);
 }

@@ -53,6 +53,8 @@ pub enum Hook {
     Activate,
     /// How well is it doing?
     Health,
+    /// Run nothing: this version is rolled back, and there is no sound one to give you yet.
+    Stop,
 }
 
 /// Worth a line in the log. A record is "heard" once it is verified and its save has ended, which is before
@@ -101,6 +103,10 @@ pub enum Event {
     Damaged {
         version: Version,
     },
+    /// This version is rolled back, and nothing sound is left to revert to. The detector's `stop` has been run.
+    NothingToRun {
+        version: Version,
+    },
     /// Symbols from the air decoded to the wrong bytes, and were dropped.
     BadSymbols {
         version: Version,
@@ -131,7 +137,9 @@ pub enum Event {
 
 impl Event {
     pub fn needs_operator(&self) -> bool {
-        let Self::Audit { entry } = self else { return matches!(self, Self::CannotSign { .. }) };
+        let Self::Audit { entry } = self else {
+            return matches!(self, Self::CannotSign { .. } | Self::NothingToRun { .. });
+        };
         let Deed::Judged { finding, .. } = &entry.deed else { return false };
         matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::FleetWideDrop))
     }

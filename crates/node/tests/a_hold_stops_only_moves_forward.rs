@@ -34,6 +34,8 @@ fn a_hold_stops_a_check_and_lasts_exactly_its_lease() {
 fn a_hold_that_comes_after_the_swap_has_begun_is_refused() {
     let mut bench = checking();
     bench.answer(true);
+    bench.run_job(Lane::Swaps);
+    bench.report_jobs();
     assert_eq!(bench.node.hold(bench.now, MINUTE), Err(Version(2)));
     assert_eq!(bench.node.status().held_for_s, 0);
 }

@@ -115,6 +115,10 @@ impl Voyage {
         let (seed, whole) = (self.seed, self.versions.iter().any(|version| bench.holds(CURRENT, version)));
         assert!(whole || self.rots, "seed {seed}: no model is current");
         let Some(call) = &bench.call else { return };
+        if call.hook == Hook::Stop {
+            let rolled_back = bench.events.contains(&Event::HeardRollback { version: call.version });
+            return assert!(self.rots && rolled_back, "seed {seed}: {call:?} has no cause");
+        }
         let version = &self.versions[call.version.0 as usize - 1];
         assert!(bench.holds(&call.folder, version), "seed {seed}: {call:?} has no model");
         assert!(

@@ -1,26 +1,28 @@
 //! Makes a version's folder whole, from whatever on this disk verifies.
 //!
 //! Every block is found once before anything is written, so a build that cannot finish costs only reads.
-//! Invariants: a new folder gets its name only once it is whole and synced. An old one is mended by
-//! replacing whole files, so it never vanishes, and a file that other folders share is never written to.
+//! Invariants: a new folder gets its name only once it is whole and synced. An old one that cannot be mended
+//! where it lies has its files replaced one by one, so it never vanishes.
 
-use std::{collections::BTreeMap, io, path::Path};
+use std::{io, path::Path};
 
-use bytes::Bytes;
-use driftnet_release::{BitSet, Hash, Index, ModelSource, Part, Patch, Release};
+use driftnet_release::{BitSet, Part, Patch, Release};
 
 use crate::{
     JobError, Lacks, ModelFiles, Store,
     durable::or_later,
     files::{fill_folder, write_model},
-    parity,
     paths::{VERSIONS, chunk_file, spare_link, version_folder},
+    sources::Sources,
 };
 
 impl Store {
     pub(crate) fn build(&self, release: &Release, base: Option<&Release>) -> Result<(), JobError> {
-        let whole = self.verify(release).is_ok();
-        let built = if whole { self.adopt(release) } else { self.write_version(release, base) };
+        let built = match self.mend(release, base) {
+            Ok(_) => self.adopt(release),
+            Err(JobError::Lacks(lacks)) => Err(JobError::Lacks(lacks)),
+            Err(_) => self.write_version(release, base),
+        };
         match built {
             Ok(()) => {
                 or_later(self.remove_chunks(release, &[Part::Model]));
@@ -36,14 +38,14 @@ impl Store {
         }
     }
 
-    /// The folder is whole, but a job that failed or was killed may have left its names unsynced.
+    /// The folder is whole, but a job that failed or was killed may have left some of it unsynced.
     fn adopt(&self, release: &Release) -> Result<(), JobError> {
         let index = self.index_or_rescan(release)?;
         self.install(release, |exists| {
             if !exists {
                 return Err(io::ErrorKind::NotFound.into());
             }
-            fill_folder(&*self.disk, &version_folder(release), index.files(), |_, _| Ok(()))
+            fill_folder(&*self.disk, &version_folder(release), index.files(), |_, file| self.disk.sync(file))
         })
     }
 
@@ -102,7 +104,11 @@ impl Store {
         Ok(())
     }
 
-    fn open_delta<'a>(&'a self, release: &'a Release, base: &Release) -> Option<(Patch<'a>, ModelFiles)> {
+    pub(crate) fn open_delta<'a>(
+        &'a self,
+        release: &'a Release,
+        base: &Release,
+    ) -> Option<(Patch<'a>, ModelFiles)> {
         let (hashes, base_index) = (&release.delta.as_ref()?.chunks, self.index_or_rescan(base).ok()?);
         let fetch = move |number| self.loose(release, Part::Delta, number, hashes[usize::from(number)]).ok();
         Some((Patch::open(release, &base_index, fetch, &*self.math)?, self.files(base, &base_index)))
@@ -118,82 +124,5 @@ impl Store {
             }
         }
         gaps
-    }
-}
-
-/// Everywhere that a version's blocks may be. None of it is trusted, and a failed read is just a miss.
-struct Sources<'a> {
-    store: &'a Store,
-    release: &'a Release,
-    index: &'a Index,
-    folder: ModelFiles,
-    delta: Option<(Patch<'a>, ModelFiles)>,
-    /// Read only if some block is nowhere else.
-    others: Option<Vec<(Index, ModelFiles)>>,
-    /// The blocks that have been looked for in the folder, and were not sound.
-    rotten: BitSet,
-    restored: BTreeMap<u16, Bytes>,
-}
-
-impl<'a> Sources<'a> {
-    fn new(
-        store: &'a Store,
-        release: &'a Release,
-        index: &'a Index,
-        delta: Option<(Patch<'a>, ModelFiles)>,
-    ) -> Self {
-        let folder = store.files(release, index);
-        Self {
-            store,
-            release,
-            index,
-            folder,
-            delta,
-            others: None,
-            rotten: BitSet::default(),
-            restored: BTreeMap::new(),
-        }
-    }
-
-    fn lacking(&mut self, among: &BitSet) -> BitSet {
-        let blocks = self.index.numbered();
-        blocks
-            .filter(|(number, hash)| among.contains(*number) && self.block(*number, *hash).is_none())
-            .map(|(number, _)| number)
-            .collect()
-    }
-
-    fn block(&mut self, number: u16, hash: Hash) -> Option<Bytes> {
-        let store = self.store;
-        let found = (store.check(self.folder.block(number), hash).ok())
-            .or_else(|| {
-                self.rotten.insert(number);
-                let (patch, base) = self.delta.as_mut()?;
-                patch.block(number, |range| base.read(range).ok())
-            })
-            .or_else(|| store.loose(self.release, Part::Model, number, hash).ok())
-            .or_else(|| store.check(Ok(self.restored.get(&number)?.clone()), hash).ok())
-            .or_else(|| {
-                self.others().iter().find_map(|(index, files)| {
-                    let (there, _) = index.numbered().find(|(_, theirs)| *theirs == hash)?;
-                    store.check(files.block(there), hash).ok()
-                })
-            });
-        found.map(|block| block.bytes.clone())
-    }
-
-    fn others(&mut self) -> &[(Index, ModelFiles)] {
-        self.others.get_or_insert_with(|| {
-            let built = self.store.built().clone();
-            let open = |other| {
-                self.store.index(other).ok().map(|index| (index.clone(), self.store.files(other, &index)))
-            };
-            built.iter().filter_map(open).collect()
-        })
-    }
-
-    fn restore_from_parity(&mut self) {
-        self.restored = parity::restore(&*self.store.disk, &*self.store.math, &self.folder, &self.rotten)
-            .unwrap_or_default();
     }
 }

@@ -4,12 +4,13 @@
 
 use std::{io, ops::Range, path::Path};
 
-use driftnet_release::{BitSet, Blend, Chunk, Hash, Index, ModelSource, Part, Release, Symbol, Verified};
+use driftnet_release::{BitSet, Blend, Chunk, Hash, Index, Part, Release, Symbol, Verified};
 
 use crate::{
     ChunkRef, JobError, Lacks, Store,
     durable::or_later,
     paths::{CHUNKS, chunk_file, chunk_prefix},
+    versions::twice,
 };
 
 impl Store {
@@ -45,15 +46,14 @@ impl Store {
         wanted: Range<u16>,
     ) -> Result<Vec<Verified<Symbol>>, JobError> {
         let ChunkRef { release, part, number } = chunk;
+        let index = || twice(|| self.index_or_rescan(release));
         let found = match part {
             Part::Delta => self.loose(release, *part, *number, self.hash_of(chunk)?)?,
-            Part::Index => {
-                self.check(Ok(self.index_or_rescan(release)?.bytes().clone()), release.model.index)?
-            }
+            Part::Index => self.check(Ok(index()?.bytes().clone()), release.model.index)?,
             Part::Model => {
-                let index = self.index_or_rescan(release)?;
+                let index = index()?;
                 let hash = index.blocks()[usize::from(*number)];
-                let built = || self.check(self.files(release, &index).block(*number), hash);
+                let built = || self.block(&index, &self.files(release, &index), *number);
                 self.loose(release, *part, *number, hash).or_else(|_| built())?
             }
         };

@@ -35,6 +35,8 @@ pub trait Disk: Send + Sync {
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()>;
     /// Makes a file read-only.
     fn seal(&self, file: &Path, executable: bool) -> io::Result<()>;
+    /// Writes to a file that is read-only, and leaves it so.
+    fn overwrite(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()>;
     fn sync(&self, path: &Path) -> io::Result<()>;
 
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()>;
@@ -104,6 +106,16 @@ impl Disk for RealDisk {
     fn seal(&self, file: &Path, executable: bool) -> io::Result<()> {
         let mode = if executable { 0o555 } else { 0o444 };
         self.at(file, |file| fs::set_permissions(file, Permissions::from_mode(mode)))
+    }
+
+    fn overwrite(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
+        self.at(file, |file| {
+            let mode = fs::metadata(file)?.permissions().mode();
+            fs::set_permissions(file, Permissions::from_mode(mode | 0o200))?;
+            let opened = OpenOptions::new().write(true).open(file);
+            fs::set_permissions(file, Permissions::from_mode(mode & !0o200))?;
+            opened?.write_all_at(bytes, offset)
+        })
     }
 
     fn sync(&self, path: &Path) -> io::Result<()> {

@@ -49,7 +49,15 @@ impl Drafts {
 /// Removes the drafts that a crash left in `folder`, and returns the other names. A killed process may have
 /// left those unsynced, so they are synced before anything is built on them.
 pub(crate) fn tidy(disk: &dyn Disk, folder: &Path) -> io::Result<Vec<String>> {
-    let (drafts, names): (Vec<_>, _) = disk.list(folder)?.into_iter().partition(|name| name.ends_with(DRAFT));
+    let names = match disk.list(folder) {
+        // What it held is lost, but the boat can fetch that again.
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            or_later(disk.create_folder(folder).and_then(|()| disk.sync(parent(folder))));
+            Vec::new()
+        }
+        names => names?,
+    };
+    let (drafts, names): (Vec<_>, _) = names.into_iter().partition(|name| name.ends_with(DRAFT));
     for draft in drafts {
         or_later(disk.remove(&folder.join(draft)));
     }

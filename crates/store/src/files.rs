@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Direct, Math, ModelFile, ModelSource};
+use driftnet_release::{Chunk, Direct, Math, ModelFile, ModelSource, Verified, block_range};
 
 use crate::{Disk, Kind, RealDisk};
 
@@ -63,6 +63,16 @@ impl ModelFiles {
             }
         }
         Ok(true)
+    }
+
+    /// Writes over one block, and syncs it.
+    pub(crate) fn overwrite(&self, number: u16, block: &Verified<Chunk>) -> io::Result<()> {
+        let mut rest = block.bytes.clone();
+        spans(&self.files, block_range(number, self.size())).try_for_each(|(file, part)| {
+            let file = self.folder.join(file);
+            self.disk.overwrite(&file, part.start, &rest.split_to((part.end - part.start) as usize))?;
+            self.disk.sync(&file)
+        })
     }
 }
 

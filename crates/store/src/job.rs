@@ -37,6 +37,9 @@ pub enum Job {
     },
     /// Reads the whole version and checks it.
     Verify(Release),
+    /// The same for the factory version, and mends it on the spot if this disk has the means. It is a revert's
+    /// last resort, and cannot wait for a build.
+    VerifyFactory,
     /// Points `current` at the version. Needs no new space.
     Swap(Release),
     /// Needs no new space.
@@ -76,7 +79,11 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self {
             Self::SaveRecords(_) | Self::SaveNote(_) | Self::Scrub(Scrub::Records) => Lane::Records,
-            Self::Verify(_) | Self::Swap(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Swaps,
+            Self::Verify(_)
+            | Self::VerifyFactory
+            | Self::Swap(_)
+            | Self::Mark(..)
+            | Self::RemoveVersion(_) => Lane::Swaps,
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
@@ -95,6 +102,8 @@ pub enum Done {
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),
     Build(Release, Result<(), JobError>),
     Verify(Release, Result<(), JobError>),
+    /// With the number of blocks that were mended.
+    VerifyFactory(Result<usize, JobError>),
     Swap(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),

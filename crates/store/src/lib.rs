@@ -11,11 +11,13 @@ mod durable;
 mod files;
 mod job;
 mod log;
+mod mend;
 mod parity;
 mod paths;
 mod provision;
 mod records;
 mod scrub;
+mod sources;
 mod store;
 mod versions;
 

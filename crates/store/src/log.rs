@@ -47,8 +47,14 @@ struct LogFile {
 impl Log {
     /// Returns every entry that either copy holds, and mends each copy from the other.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Vec<Bytes>)> {
-        let [first, second] = RECORDS.map(|path| LogFile::open(&*disk, Path::new(path)));
-        let ((mut first, in_first), (mut second, in_second)) = (first?, second?);
+        let paths = RECORDS.map(Path::new);
+        let lens = match paths.map(|path| file_len(&*disk, path).or_else(|_| file_len(&*disk, path))) {
+            [Err(error), Err(_) | Ok(None)] | [Ok(None), Err(error)] => return Err(error),
+            // A copy that cannot even be measured is made again from the other.
+            lens => lens.map(Result::unwrap_or_default),
+        };
+        let [(mut first, in_first), (mut second, in_second)] =
+            [0, 1].map(|at| LogFile::open(&*disk, paths[at], lens[at]));
         first.lacks = missing(&in_second, &in_first);
         second.lacks = missing(&in_first, &in_second);
         let entries = [in_first, first.lacks.clone()].concat();
@@ -80,13 +86,12 @@ impl Log {
 }
 
 impl LogFile {
-    fn open(disk: &dyn Disk, path: &'static Path) -> io::Result<(Self, Vec<Bytes>)> {
-        let len = file_len(disk, path)?;
+    fn open(disk: &dyn Disk, path: &'static Path, len: Option<u64>) -> (Self, Vec<Bytes>) {
         let size = len.unwrap_or(0);
         // A copy that cannot be read today may be readable tomorrow, so new entries go after all of it.
         let unreadable = |_| (Vec::new(), size.next_multiple_of(SECTOR as u64));
         let (entries, end) = disk.read(path, 0..size).map_or_else(unreadable, |bytes| scan(&bytes));
-        Ok((Self { path, len, end, lacks: Vec::new() }, entries))
+        (Self { path, len, end, lacks: Vec::new() }, entries)
     }
 
     /// The file may have been cut short or removed.

@@ -31,7 +31,7 @@ impl Store {
     }
 
     /// Shares the factory model and its parity with `original`, a provisioned data folder on the same file
-    /// system, by hard link. The store never writes to either, so each folder still mends itself alone.
+    /// system, by hard link. The store writes to neither, except to put the true bytes back.
     pub fn provision_linked(disk: &dyn Disk, trust: &Trust, original: &Path) -> Result<(), StoreError> {
         let (model, folder) = (trust.factory().model, version_folder(trust.factory()));
         let bytes = disk.read(&original.join(FACTORY_INDEX), 0..model.index_len.into())?;

@@ -1,6 +1,6 @@
 //! Reads what nothing else reads, so that rot is found before the bytes are needed.
 
-use driftnet_release::{BitSet, ModelSource, Part, Release};
+use driftnet_release::Part;
 
 use crate::{JobError, Lacks, Scrub, Store, parity, paths::FACTORY_PARITY, store::mend_charter};
 
@@ -11,23 +11,13 @@ impl Store {
                 let gaps = self.drop_unusable_chunks(release, chunks);
                 if gaps.is_empty() { Ok(()) } else { Err(JobError::Lacks(Lacks::Delta(gaps))) }
             }
-            // The boat steps back from a damaged model, so one failed read is not enough to call it that.
-            Scrub::Chunks(release, _, blocks) => {
-                self.check_blocks(release, blocks).or_else(|_| self.check_blocks(release, blocks))
-            }
+            Scrub::Chunks(release, _, blocks) => self.verify_blocks(release, blocks),
             Scrub::Records => {
                 let records = self.records().scrub();
                 Ok(records.and(mend_charter(&*self.disk, &self.drafts, &self.charter))?)
             }
             Scrub::Parity => self.scrub_parity(),
         }
-    }
-
-    fn check_blocks(&self, release: &Release, blocks: &BitSet) -> Result<(), JobError> {
-        let index = self.index_or_rescan(release)?;
-        let files = self.files(release, &index);
-        let check = |number| self.check(files.block(number), index.blocks()[usize::from(number)]).map(drop);
-        blocks.iter().try_for_each(check)
     }
 
     fn scrub_parity(&self) -> Result<(), JobError> {

@@ -101,6 +101,7 @@ impl Store {
             }
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
+            Job::VerifyFactory => Done::VerifyFactory(self.mend(&self.factory, None)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),
             Job::Mark(release, mark) => {
                 let result = self.records().set_mark(release.id(), Some(mark));

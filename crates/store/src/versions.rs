@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Chunk, Content, Hash, Index, ModelSource, Part, Release, Verified};
+use driftnet_release::{BitSet, Chunk, Content, Hash, Index, ModelSource, Part, Release, Verified};
 
 use crate::{
     Contents, JobError, Mark, ModelFiles, Store,
@@ -42,12 +42,30 @@ impl Store {
     }
 
     pub(crate) fn verify(&self, release: &Release) -> Result<(), JobError> {
-        let index = self.index_or_rescan(release)?;
-        let files = self.files(release, &index);
-        if !files.has_its_shape()? {
-            return Err(JobError::Damaged);
-        }
-        index.numbered().try_for_each(|(number, hash)| self.check(files.block(number), hash).map(drop))
+        self.verify_blocks(release, &BitSet::full(release.layout(Part::Model).chunks()))
+    }
+
+    pub(crate) fn verify_blocks(&self, release: &Release, blocks: &BitSet) -> Result<(), JobError> {
+        let (index, files) = self.open_version(release)?;
+        blocks.iter().try_for_each(|number| self.block(&index, &files, number).map(drop))
+    }
+
+    /// Fails unless every file is there, with its length.
+    pub(crate) fn open_version(&self, release: &Release) -> Result<(Index, ModelFiles), JobError> {
+        twice(|| {
+            let index = self.index_or_rescan(release)?;
+            let files = self.files(release, &index);
+            if files.has_its_shape()? { Ok((index, files)) } else { Err(JobError::Damaged) }
+        })
+    }
+
+    pub(crate) fn block(
+        &self,
+        index: &Index,
+        files: &ModelFiles,
+        number: u16,
+    ) -> Result<Verified<Chunk>, JobError> {
+        twice(|| self.check(files.block(number), index.blocks()[usize::from(number)]))
     }
 
     /// A new symlink would need an inode, so `current` becomes a second name for the version's spare one.
@@ -119,6 +137,11 @@ impl Store {
     pub(crate) fn check(&self, read: io::Result<Bytes>, hash: Hash) -> Result<Verified<Chunk>, JobError> {
         Ok(Chunk::verify(read.map_err(damage_if_absent)?, hash, &*self.math)?)
     }
+}
+
+/// The boat steps back from a damaged model, so one failed read is not enough to call it that.
+pub(crate) fn twice<T>(read: impl Fn() -> Result<T, JobError>) -> Result<T, JobError> {
+    read().or_else(|_| read())
 }
 
 /// A file that is gone or cut short is damage. Any other error may pass.

@@ -149,3 +149,14 @@ fn a_scrub_mends_the_records_the_charter_and_the_parity() {
     std::fs::remove_file(boat.path("records.a")).unwrap();
     assert_eq!(boat.restart().records, SECOND.records);
 }
+
+#[test]
+fn a_lost_folder_or_a_broken_copy_of_the_records_does_not_stop_a_start() {
+    let mut boat = Boat::new();
+    boat.run_all(upgrade(&SECOND, &FLEET.factory));
+    fs::remove_dir_all(boat.path(CHUNKS)).unwrap();
+    fs::remove_file(boat.path(RECORDS[0])).unwrap();
+    fs::create_dir(boat.path(RECORDS[0])).unwrap();
+    assert_eq!(boat.recover().unwrap(), Version(2));
+    boat.run_all(download(&SECOND));
+}

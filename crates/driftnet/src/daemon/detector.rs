@@ -69,6 +69,7 @@ impl Detector {
             Hook::Check => (&self.commands.check, self.commands.check_limit),
             Hook::Activate => (&self.commands.activate, self.commands.activate_limit),
             Hook::Health => (&self.commands.health, self.commands.health_limit),
+            Hook::Stop => (&self.commands.stop, self.commands.activate_limit),
         };
         let Some(line) = line else { return Some(true) };
         match self.spawn(line, &call) {

@@ -15,6 +15,8 @@ pub(crate) struct Revert {
     /// Seconds awake until it ran a good version, or until the end if it never did.
     pub took: f64,
     pub finished: bool,
+    /// Seconds awake until its detector was stopped for want of a good version, if it was.
+    pub stopped: Option<f64>,
 }
 
 pub(super) fn check(log: &Log) -> Vec<Breach> {
@@ -30,11 +32,14 @@ pub(super) fn check(log: &Log) -> Vec<Breach> {
             _ => {}
         }
     }
-    for Revert { version, heard, took, .. } in
+    for Revert { version, heard, took, stopped, .. } in
         reverts(log).into_iter().filter(|revert| revert.took > REVERT_LIMIT)
     {
-        breaches
-            .push((heard, format!("stayed on version {version} for {took:.1} s after hearing its rollback")));
+        let what = match stopped.filter(|stopped| *stopped <= REVERT_LIMIT) {
+            Some(_) => format!("stopped version {version} in time, but took {took:.1} s to run another"),
+            None => format!("stayed on version {version} for {took:.1} s after hearing its rollback"),
+        };
+        breaches.push((heard, what));
     }
     breaches
 }
@@ -50,7 +55,7 @@ pub(crate) fn reverts(log: &Log) -> Vec<Revert> {
             }
             Happening::HeardRollback { version } => {
                 if heard.insert(version) && running == Some(version) {
-                    since.get_or_insert((version, entry));
+                    since.get_or_insert((version, entry, None));
                 }
                 continue;
             }
@@ -61,11 +66,23 @@ pub(crate) fn reverts(log: &Log) -> Vec<Revert> {
                 }
                 true
             }
+            Happening::Stopped => {
+                since = since.map(|(version, heard, stopped)| {
+                    (version, heard, stopped.or(Some(entry.awake - heard.awake)))
+                });
+                continue;
+            }
             Happening::End => false,
             _ => continue,
         };
-        if let Some((version, since)) = since.take() {
-            reverts.push(Revert { version, heard: since.t, took: entry.awake - since.awake, finished });
+        if let Some((version, since, stopped)) = since.take() {
+            reverts.push(Revert {
+                version,
+                heard: since.t,
+                took: entry.awake - since.awake,
+                finished,
+                stopped,
+            });
         }
     }
     reverts

@@ -107,6 +107,7 @@ impl Knowledge {
             Happening::Running { version, .. } => {
                 (state.running, state.last_ran) = (Some(version), Some(version))
             }
+            Happening::Stopped => state.running = None,
             Happening::Refused { version } => _ = state.holds.remove(&version),
             Happening::Snapshot => state.has_snapshot = true,
             Happening::Rot { what: Rot::Running, ref versions } => {

@@ -44,6 +44,8 @@ pub enum Said {
     Running { version: Version, hash: String },
     /// One of many hosts saw this itself, and keeps it here until the hub has it.
     Seen { what: Happening },
+    /// It was told to run nothing.
+    Stopped,
     #[serde(untagged)]
     Node(Event),
 }
@@ -54,6 +56,7 @@ impl Said {
             Self::Started | Self::Loading { .. } => None,
             Self::Running { version, hash } => Some(Happening::Running { version, hash }),
             Self::Seen { what } => Some(what),
+            Self::Stopped => Some(Happening::Stopped),
             Self::Node(event) => witness::happening(&event, chart),
         }
     }

@@ -118,10 +118,12 @@ impl<'a> Operator<'a> {
             } else {
                 let (lab, root) = (activate[0].clone(), self.root.display().to_string());
                 let health = vec![lab, "health".into(), root, station.to_string()];
+                let stop = [&activate[..], &["--stop".into()]].concat();
                 let every = format!("{}us", scenario.fleet.sample_every.0);
                 let detector = toml::toml! {
                     activate = activate
                     health = health
+                    stop = stop
                     health_every = every
                 };
                 config.insert("detector".into(), detector.into());

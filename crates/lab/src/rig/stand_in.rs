@@ -1,4 +1,4 @@
-//! The stand-in for the detector: every boat's `activate` command.
+//! The stand-in for the detector: every boat's `activate` and `stop` commands.
 //!
 //! It opens the model that it is given and hashes it, so the history's `running` lines never rest on the
 //! daemon's word.
@@ -28,6 +28,9 @@ pub struct StandIn {
     /// Fail to load this version
     #[arg(long)]
     refuse: Vec<Version>,
+    /// Load nothing
+    #[arg(long)]
+    stop: bool,
     #[arg(long, env = "DRIFTNET_VERSION")]
     version: Version,
     #[arg(long, env = "DRIFTNET_MODEL")]
@@ -44,6 +47,10 @@ impl StandIn {
 
     /// Returns whether the model loaded.
     pub fn load(&self) -> Result<bool> {
+        if self.stop {
+            say(Said::Stopped)?;
+            return Ok(true);
+        }
         let version = self.version;
         say(Said::Loading { version, pid: process::id() as i32 })?;
         if self.refuse.contains(&version) {

@@ -134,7 +134,7 @@ impl Boat {
             Tamper::Restore => self.disk.restore(self.snapshot.as_ref().expect("the director saw one taken")),
             Tamper::Wipe => self.disk.restore(provisioned),
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
-            // No program can see rot that falls between its check and the detector's opening, so that waits.
+            // No program can see rot that falls between its last read and the detector's opening, so that waits.
             Tamper::Rot(Rot::Running, places)
                 if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
             {

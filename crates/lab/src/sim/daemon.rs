@@ -69,8 +69,9 @@ impl Daemon {
         DetectorCall { hook, version, .. }: DetectorCall,
         world: &World,
     ) {
-        if hook == Hook::Check {
-            return self.under_way.push((awake, Work::Detector { hook, ok: true, line: None }));
+        if hook != Hook::Activate {
+            let line = (hook == Hook::Stop).then_some(Happening::Stopped);
+            return self.under_way.push((awake, Work::Detector { hook, ok: true, line }));
         }
         let opened = self.disk.model_hash(Path::new(CURRENT)).filter(|_| !world.duds.contains(&version));
         let line = opened.map(|index| {
@@ -80,10 +81,10 @@ impl Daemon {
         self.under_way.push((awake + world.load_time, Work::Detector { hook, ok: line.is_some(), line }));
     }
 
-    /// Whether a model has been verified, or is being, and the detector has yet to open it.
+    /// Whether a model is being verified or swapped in, which is all that comes before the detector opens it.
     pub fn is_about_to_load(&self) -> bool {
         let busy = |work: &Work| {
-            matches!(work, Work::Job(Lane::Swaps, _) | Work::Detector { hook: Hook::Check, .. })
+            matches!(work, Work::Job(_, Done::Verify(..) | Done::VerifyFactory(_) | Done::Swap(..)))
         };
         self.under_way.iter().any(|(_, work)| busy(work))
     }

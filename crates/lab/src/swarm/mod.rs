@@ -101,7 +101,7 @@ pub fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
 }
 
 /// A rotten model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
-/// but no boat can be quick if its last resort, the factory version, must be mended first.
+/// but a boat whose last resort, the factory version, is past its parity can only stop the detector in time.
 fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
     let before = history.iter().filter(|line| line.boat == violation.boat && line.t <= violation.t);
     let (mut rotten, mut in_snapshot) = (false, false);
@@ -114,7 +114,7 @@ fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
             _ => {}
         }
     }
-    let is_slow_revert = violation.promise == 2 && violation.what.starts_with("stayed on");
+    let is_slow_revert = violation.promise == 2 && violation.what.starts_with("stopped version");
     rotten && is_slow_revert && !went_to_a_sound_fallback(violation, history)
 }
 

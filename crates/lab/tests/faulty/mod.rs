@@ -60,6 +60,7 @@ impl<D: Disk> Disk for Faulty<D> {
         create_folder(folder: &Path) -> ();
         write(file: &Path, offset: u64, bytes: &Bytes) -> ();
         seal(file: &Path, executable: bool) -> ();
+        overwrite(file: &Path, offset: u64, bytes: &Bytes) -> ();
         sync(path: &Path) -> ();
         symlink(target: &Path, link: &Path) -> ();
         hard_link(original: &Path, link: &Path) -> ();

@@ -188,12 +188,8 @@ impl Node {
             }
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => builder.handle_built(io, shelf, cargo, result),
-            Done::Verify(release, result) => {
-                if result.is_err() {
-                    shelf.found_damaged(io, &release);
-                }
-                activator.handle_verified(io, ledger, &release, result.is_ok());
-            }
+            Done::Verify(release, result) => self.handle_verified(&release, result.is_ok()),
+            Done::VerifyFactory(result) => self.handle_factory_verified(result.ok()),
             Done::Swap(_, result) => activator.handle_swapped(io, ledger, result),
             Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
             Done::RemoveVersion(_, result) => {

@@ -1,9 +1,10 @@
 //! What a node does on finding that its disk has rotted. The next review sets about mending it.
 
-use driftnet_release::Part;
+use driftnet_release::{Part, Release};
 use driftnet_store::{ChunkRef, JobError, Lacks, Scrub};
 
 use super::Node;
+use crate::Event;
 
 impl Node {
     /// A chunk could not be read to be sent.
@@ -26,6 +27,26 @@ impl Node {
             _ if shelf.has(release) => shelf.found_damaged(io, release),
             _ => builder.handle_lost(release),
         }
+    }
+
+    pub(super) fn handle_verified(&mut self, release: &Release, sound: bool) {
+        if !sound {
+            self.shelf.found_damaged(&mut self.io, release);
+        }
+        self.activator.handle_verified(&mut self.io, &self.ledger, &mut self.shelf, release);
+    }
+
+    pub(super) fn handle_factory_verified(&mut self, mended: Option<usize>) {
+        let factory = self.ledger.trust().factory().clone();
+        let Self { io, shelf, .. } = self;
+        if mended > Some(0) {
+            shelf.found_damaged(io, &factory);
+        }
+        if mended.is_some() && shelf.is_damaged(&factory) {
+            shelf.add(&factory, io.now);
+            io.event(Event::Built { version: factory.version });
+        }
+        self.handle_verified(&factory, mended.is_some());
     }
 
     pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<(), JobError>) {

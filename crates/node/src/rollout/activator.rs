@@ -1,6 +1,8 @@
 //! Decides what the detector runs, one change at a time.
 //!
-//! - It is only ever given a version that has just been verified and is not rolled back.
+//! - It is only ever given a version that has just been verified and is not rolled back. `check` may take minutes,
+//!   so a version is verified again after it, and only then is the answer believed.
+//! - If it may have a version that is rolled back, and there is no sound one to give it, it is stopped.
 //! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
 //! - Only in a revert does it fall past a version that no longer loads, since the detector may still have the
 //!   forbidden one. At any other time that would be an unsigned step back, so it keeps trying.
@@ -17,7 +19,7 @@ use crate::{DetectorCall, Event, Hook, Ledger, Output, Time, io::Io, time::secon
 
 /// The longest that neighbours who claim to know more can delay an activation.
 const DOUBT_LIMIT: Duration = seconds(20);
-/// A build verifies every block, so a version this fresh is not read again.
+/// A build verifies every block, so a version this fresh goes straight to `check`.
 const FRESH: Duration = seconds(30);
 /// Once the running version is rolled back, how long the loading of its successor may go on. It leaves
 /// two thirds of the promised 30 seconds for the revert.
@@ -51,6 +53,8 @@ pub(crate) struct Activator {
 /// How far `running` has taken hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
+    /// The detector was told to run nothing.
+    Stopped,
     /// The detector may have anything, or nothing.
     Unloaded,
     /// The detector has it, but the disk would not move `current`.
@@ -69,14 +73,16 @@ struct Change {
     swapped: bool,
 }
 
-/// In order. A fallback skips `Check`.
+/// In order. A fallback goes from `Verify` to `Swap`, and `Stop` is a change by itself.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
     Verify,
     Check,
+    VerifyAgain { passed: bool },
     Swap,
     Activate,
     Mark,
+    Stop,
 }
 
 impl Activator {
@@ -111,9 +117,9 @@ impl Activator {
     pub fn hold(&mut self, io: &mut Io, lease: Duration) -> Result<(), Version> {
         if let Some(change) = self.change.as_ref().filter(|change| change.forward && !lease.is_zero()) {
             match change.step {
-                Step::Verify => {}
+                Step::Verify | Step::VerifyAgain { .. } => {}
                 Step::Check => io.outputs.push_back(Output::AbortDetector),
-                Step::Swap | Step::Activate | Step::Mark => return Err(change.release.version),
+                _ => return Err(change.release.version),
             }
             self.change = None;
         }
@@ -123,11 +129,12 @@ impl Activator {
 
     /// Stops a detector command that a rollback has made wrong, or that stands in a revert's way.
     pub fn interrupt(&mut self, io: &mut Io, ledger: &Ledger) {
+        let must_revert = self.must_revert(ledger);
         let Some(change) = self.change.as_mut().filter(|c| matches!(c.step, Step::Check | Step::Activate))
         else {
             return;
         };
-        if change.forward && self.running.as_ref().is_some_and(|running| ledger.is_rolled_back(running)) {
+        if change.forward && must_revert {
             let grace = if change.step == Step::Activate { GRACE } else { Duration::ZERO };
             change.abort_at = change.abort_at.min(io.now + grace);
         }
@@ -163,6 +170,10 @@ impl Activator {
                     if self.standing == Standing::Unmarked { Step::Mark } else { Step::Verify },
                 );
             }
+            // Verifying the factory version may mend it, long before a build would have its turn.
+            None if self.standing != Standing::Stopped && shelf.forbidden(ledger).is_some() => {
+                self.begin(io, ledger.trust().factory(), false, Step::Verify);
+            }
             // While a fallback waits to be tried again, the detector may as well be offered the new version.
             _ => self.advance(io, shelf, next, in_doubt),
         }
@@ -186,13 +197,23 @@ impl Activator {
         }
     }
 
-    pub fn handle_verified(&mut self, io: &mut Io, ledger: &Ledger, release: &Release, sound: bool) {
-        let Some(change) = self.change.take_if(|c| c.step == Step::Verify && c.release == *release) else {
+    pub fn handle_verified(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, release: &Release) {
+        let verifying = |c: &mut Change| matches!(c.step, Step::Verify | Step::VerifyAgain { .. });
+        let Some(change) = self.change.take_if(|change| verifying(change) && change.release == *release)
+        else {
             return;
         };
-        if sound {
-            let next = if change.forward { Step::Check } else { Step::Swap };
-            self.go_on(io, ledger, change, next);
+        if !shelf.has(release) {
+            if let Some(forbidden) = shelf.forbidden(ledger).filter(|_| release.version == Version::FACTORY) {
+                self.begin(io, forbidden, false, Step::Stop);
+            }
+            return;
+        }
+        match change.step {
+            Step::VerifyAgain { passed: false } => self.refuse(io, ledger, shelf, change, Hook::Check),
+            _ if change.forward && self.must_revert(ledger) => {}
+            Step::Verify if change.forward => self.go_on(io, ledger, change, Step::Check),
+            _ => self.go_on(io, ledger, change, Step::Swap),
         }
     }
 
@@ -209,14 +230,29 @@ impl Activator {
         }
     }
 
-    /// After a failure, the next [`poll`](Self::poll) goes back to the last-known-good.
     pub fn handle_detector(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, hook: Hook, ok: bool) {
-        let step = if hook == Hook::Check { Step::Check } else { Step::Activate };
+        let step = match hook {
+            Hook::Check => Step::Check,
+            Hook::Stop => Step::Stop,
+            _ => Step::Activate,
+        };
         let Some(change) = self.change.take_if(|change| change.step == step) else { return };
-        if ok {
-            self.ailing &= hook == Hook::Check;
-            return self.go_on(io, ledger, change, if hook == Hook::Check { Step::Swap } else { Step::Mark });
+        match hook {
+            Hook::Check => self.go_on(io, ledger, change, Step::VerifyAgain { passed: ok }),
+            Hook::Stop => {
+                io.event(Event::NothingToRun { version: change.release.version });
+                (self.running, self.standing) = (None, Standing::Stopped);
+            }
+            _ if ok => {
+                self.ailing = false;
+                self.go_on(io, ledger, change, Step::Mark);
+            }
+            _ => self.refuse(io, ledger, shelf, change, hook),
         }
+    }
+
+    /// The next [`poll`](Self::poll) goes back to the last-known-good.
+    fn refuse(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, change: Change, hook: Hook) {
         io.event(Event::LoadFailed { version: change.release.version, hook });
         self.ailing |= !change.forward;
         if change.forward && self.ailing {
@@ -224,7 +260,7 @@ impl Activator {
         } else if change.forward {
             shelf.mark(&change.release, Mark::Failed);
             io.job(Job::Mark(change.release, Mark::Failed));
-        } else if shelf.is_reverting(ledger) && change.release.version != Version::FACTORY {
+        } else if shelf.forbidden(ledger).is_some() && change.release.version != Version::FACTORY {
             shelf.pass_over(&change.release);
         } else {
             self.finish(io, change.release, Standing::Unloaded);
@@ -253,6 +289,10 @@ impl Activator {
         (self.running, self.standing, self.ready_since) = (Some(release), standing, None);
     }
 
+    fn must_revert(&self, ledger: &Ledger) -> bool {
+        self.running.as_ref().is_some_and(|running| ledger.is_rolled_back(running))
+    }
+
     /// When to try again.
     fn rest(&mut self, io: &Io) -> Time {
         self.setbacks += 1;
@@ -274,11 +314,13 @@ impl Activator {
         let release = change.release.clone();
         let call = |hook| DetectorCall { hook, version: release.version, folder: version_folder(&release) };
         io.outputs.push_back(match change.step {
-            Step::Verify => Output::Job(Job::Verify(release)),
+            Step::Verify if release.version == Version::FACTORY => Output::Job(Job::VerifyFactory),
+            Step::Verify | Step::VerifyAgain { .. } => Output::Job(Job::Verify(release)),
             Step::Check => Output::Detector(call(Hook::Check)),
             Step::Swap => Output::Job(Job::Swap(release)),
             Step::Activate => Output::Detector(call(Hook::Activate)),
             Step::Mark => Output::Job(Job::Mark(release, Mark::Loaded)),
+            Step::Stop => Output::Detector(call(Hook::Stop)),
         });
         if change.step == Step::Swap && self.running.as_ref() != Some(&change.release) {
             // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.

@@ -69,9 +69,10 @@ impl Shelf {
         self.tried.get(&release.id()).copied().unwrap_or(0)
     }
 
-    /// Whether the detector may still have a version that is rolled back. That is cleared out once it has not.
-    pub fn is_reverting(&self, ledger: &Ledger) -> bool {
-        self.built.values().any(|built| built.loaded && ledger.is_rolled_back(&built.release))
+    /// A rolled-back version that the detector may still have. It is cleared out once the detector has not.
+    pub fn forbidden(&self, ledger: &Ledger) -> Option<&Release> {
+        let loaded = self.built.values().filter(|built| built.loaded);
+        loaded.map(|built| &built.release).rfind(|release| ledger.is_rolled_back(release))
     }
 
     pub fn made_at(&self, release: &Release) -> Option<Time> {

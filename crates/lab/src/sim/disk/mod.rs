@@ -125,7 +125,7 @@ impl MemoryDisk {
         }
         state.live.apply(path, &change)?;
         let at = self.spend(&mut state, |usage| match &change {
-            Change::Write(_, bytes) => usage.written += bytes.len() as u64,
+            Change::Write(_, bytes) | Change::Overwrite(_, bytes) => usage.written += bytes.len() as u64,
             Change::Sync => usage.syncs += 1,
             _ => {}
         });
@@ -221,6 +221,10 @@ impl Disk for MemoryDisk {
 
     fn seal(&self, file: &Path, executable: bool) -> io::Result<()> {
         self.change(file, Change::Seal { executable })
+    }
+
+    fn overwrite(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
+        self.change(file, Change::Overwrite(offset, self.math.keep(bytes)))
     }
 
     fn sync(&self, path: &Path) -> io::Result<()> {

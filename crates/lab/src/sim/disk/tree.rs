@@ -26,6 +26,7 @@ pub(super) enum Change {
     Create,
     CreateFolder,
     Write(u64, Bytes),
+    Overwrite(u64, Bytes),
     Seal { executable: bool },
     Sync,
     Symlink { target: PathBuf },
@@ -127,6 +128,7 @@ impl Tree {
             (Node::Folder(folder), Change::Sync) => folder.unsynced = Vec::new(),
             (Node::File(file), Change::Sync) => file.sync(),
             (Node::File(file), Change::Write(offset, bytes)) if !file.sealed => file.write(*offset, bytes),
+            (Node::File(file), Change::Overwrite(offset, bytes)) => file.write(*offset, bytes),
             (Node::File(file), Change::Seal { executable }) => {
                 (file.sealed, file.executable) = (true, *executable)
             }

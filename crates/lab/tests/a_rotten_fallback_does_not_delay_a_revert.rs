@@ -1,0 +1,41 @@
+//! One boat whose model takes six seconds to read, as Kestrel's does. The factory version rots as the boat
+//! leaves it, and the rollback comes before the scrub does, with no neighbour in reach.
+
+#[allow(dead_code, reason = "each test file uses its own share")]
+mod common;
+
+use driftnet_lab::{report::Report, scenario::Scenario, sim};
+
+fn revert_after(rots: usize) -> Report {
+    let rot = "{ at = '145s', do = 'rot', boats = 'all', what = 'running' },".repeat(rots);
+    let text = format!(
+        "limit = '30m'
+        fleet = {{ positions = '', model = '60MB', disk = '10MB/s' }}
+        radio = {{ kind = 'links', rate = '20Mbps' }}
+        event = [
+            {{ at = '0s', do = 'publish', version = 2, delta = '60MB' }},
+            {{ at = '140s', do = 'stage', version = 2, percent = 100 }},
+            {{ at = '145s', do = 'cut', boats = 'all' }},
+            {rot}
+            {{ at = '172s', do = 'rollback', version = 2, via = 'boat1' }},
+            {{ at = '5m', do = 'heal' }},
+        ]"
+    );
+    sim::run(&Scenario::parse(&text, common::chart(&[[0.5, 0.0]])).unwrap(), Default::default())
+        .unwrap()
+        .report
+}
+
+#[test]
+fn what_the_parity_covers_is_mended_within_the_limit() {
+    let report = revert_after(1);
+    assert!(report.passed() && report.running[&1] == 1, "{report:#?}");
+    assert!(report.rollbacks[0].slowest_revert_s > Some(15.0), "it found no rot: {report:#?}");
+}
+
+#[test]
+fn beyond_that_the_detector_is_stopped_within_the_limit() {
+    let report = revert_after(4);
+    assert!(report.violations.iter().all(|violation| violation.what.starts_with("stopped version 2")));
+    assert!(report.violations.len() == 1 && report.running[&1] == 1, "{report:#?}");
+}

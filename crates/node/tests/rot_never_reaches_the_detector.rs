@@ -1,0 +1,84 @@
+//! Rot at the worst moments: while `check` runs, and under the last fallback when a rollback comes.
+
+mod bench;
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{Event, Hook};
+use driftnet_release::{Part, Version};
+use driftnet_store::{CURRENT, Lane, version_folder};
+
+fn rot(bench: &Bench, version: &Published) {
+    let file = bench.path(version_folder(&version.release)).join("model.bin");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[2100] ^= 1;
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+    fs::write(file, bytes).unwrap();
+}
+
+fn hook(bench: &Bench) -> Option<(Hook, u32)> {
+    bench.call.as_ref().map(|call| (call.hook, call.version.0))
+}
+
+fn running_second() -> (Bench, Published) {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    bench.pass(30);
+    assert!(bench.runs(&second));
+    (bench, second)
+}
+
+#[test]
+fn a_model_that_rots_during_its_check_is_neither_activated_nor_condemned() {
+    for passes in [true, false] {
+        let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+        bench.pass(20);
+        bench.deliver(&second);
+        bench.work(&Lane::ALL);
+        assert_eq!(hook(&bench), Some((Hook::Check, 2)));
+        rot(&bench, &second);
+        bench.answer(passes);
+        bench.work(&[Lane::Swaps]);
+        assert!(bench.call.is_none() && bench.holds(CURRENT, &FLEET.factory));
+        bench.pass(5);
+        assert!(bench.runs(&second));
+    }
+}
+
+#[test]
+fn a_revert_mends_the_factory_version_without_waiting_for_a_build() {
+    for known in [false, true] {
+        let (mut bench, second) = running_second();
+        rot(&bench, &FLEET.factory);
+        while known && !bench.events.contains(&Event::Damaged { version: Version::FACTORY }) {
+            bench.wait(1.0);
+            bench.run_job(Lane::Records);
+            bench.run_job(Lane::Builds);
+            bench.report_jobs();
+        }
+        bench.hear(&FLEET.rollback(&second.release));
+        bench.work(&[Lane::Records, Lane::Swaps]);
+        assert_eq!(hook(&bench), Some((Hook::Activate, 1)));
+        assert!(bench.holds(CURRENT, &FLEET.factory));
+    }
+}
+
+#[test]
+fn with_nothing_sound_to_revert_to_the_detector_is_stopped_until_a_neighbour_helps() {
+    let (mut bench, second) = running_second();
+    rot(&bench, &FLEET.factory);
+    fs::remove_file(bench.path("factory.parity")).unwrap();
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&Lane::ALL);
+    assert_eq!(hook(&bench), Some((Hook::Stop, 2)));
+    bench.answer(true);
+    bench.work(&Lane::ALL);
+    assert!(bench.call.is_none() && !bench.path(CURRENT).exists());
+    assert_eq!(bench.node.status().running, None);
+
+    bench.pass(1);
+    bench.hear_part(&FLEET.factory, Part::Model);
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
+}
