@@ -46,12 +46,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let receipt = Receipt { chunk: held, next: 0, missing: 64 };
     let rollback = FLEET.rollback(&MOVING.0);
     let letter = Letter { haste: Haste::Urgent, report: vec![17; 80].into() };
+    let model = StreamId::new(MOVING.0.id(), Part::Model);
+    let lead = Lead { model, lasts_s: 600, hops: Some(1), guide: Some(us), asks: true };
     let talk = [
         Message::Hello(Digest(1)),
         Message::Bearing(Bearing { hops: 1, shore_boot: 1 }),
         Message::Inventory(vec![rollback.id.into()]),
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),
+        Message::Search(vec![lead]),
         Message::Wary,
         voucher(stream),
         Message::Neighbours(vec![1, 2]),

@@ -5,7 +5,8 @@ mod bench;
 use std::fs;
 
 use bench::{Bench, FLEET, fleet::Published, publish};
-use driftnet_node::{Event, Hook};
+use driftnet_node::{Event, Hook, RadioKind, wire::*};
+use driftnet_release::{BoatId, Part};
 use driftnet_store::{CURRENT, Lane, version_folder};
 
 fn on_third() -> (Bench, Published, Published) {
@@ -98,4 +99,19 @@ fn going_back_from_a_model_that_did_not_load_never_loads_rot() {
     fs::remove_file(&model).unwrap();
     fs::write(&model, b"rot").unwrap();
     assert_eq!(pass_loading(&mut bench, 1, |version| version != 4)[..2], [4, second.release.version.0]);
+}
+
+#[test]
+fn a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved() {
+    let (mut bench, second) = (Bench::on(RadioKind::Channel), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    bench.pass(30);
+    fs::remove_file(bench.path(version_folder(&second.release).join("model.bin"))).unwrap();
+    bench.hear(&publish(3, &second).records[0]);
+    let chunk = ChunkId { stream: StreamId::new(second.release.id(), Part::Model), number: 0 };
+    let ask = Message::Ask { from: BoatId(1), chunk, missing: 10, more: 1 };
+    bench.receive(BoatId(2), Body::Messages(vec![ask]));
+    assert!(bench.run_job(Lane::Chunks));
+    bench.report_jobs();
+    assert!(!bench.run_job(Lane::Chunks));
 }

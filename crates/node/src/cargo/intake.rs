@@ -65,10 +65,12 @@ impl Cargo {
             self.sort_out(stream, chunk, symbol.blend)?
         };
         let chunk = ChunkId { number, ..chunk };
-        if stream.want.contains(number)
-            && let Some(symbols) = self.inbox.add(chunk, symbol, blend, signer, || stream.layout.code(number))
-        {
-            io.job(Job::Assemble(stream.chunk(number), symbols));
+        if stream.want.contains(number) {
+            self.agenda.fed(io.now, chunk.stream);
+            if let Some(symbols) = self.inbox.add(chunk, symbol, blend, signer, || stream.layout.code(number))
+            {
+                io.job(Job::Assemble(stream.chunk(number), symbols));
+            }
         }
         Some(chunk)
     }
@@ -106,7 +108,9 @@ impl Cargo {
                 io.disk_error(error);
                 self.rest_until = io.now + DISK_REST;
             }
-            Err(JobError::Lacks(Lacks::Delta(blended))) => self.lose(io, &chunk.release, blended.iter()),
+            Err(JobError::Lacks(Lacks::Delta(blended))) => {
+                self.lose(io, &chunk.release, Part::Delta, blended.iter())
+            }
             Err(_) => io.event(Event::BadSymbols { version: chunk.release.version }),
         }
     }

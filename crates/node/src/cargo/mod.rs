@@ -2,31 +2,26 @@
 //!
 //! A chunk counts as held only once it is verified and synced, and only held chunks are offered or sent.
 
+mod agenda;
 mod inbox;
 mod intake;
 mod supply;
 mod vouching;
 mod wariness;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use driftnet_release::{
     BitSet, Blend, BoatId, Code, Layout, Part, Release, ReleaseId, Symbol, Trust, Verified,
 };
 use driftnet_store::{ChunkRef, Job};
 
-use self::{inbox::Inbox, supply::Supply, vouching::Vouching, wariness::Wariness};
+use self::{agenda::Agenda, inbox::Inbox, supply::Supply, vouching::Vouching, wariness::Wariness};
 use crate::{
     Event, Settings, Time,
     io::Io,
-    time::seconds,
     wire::{ChunkId, StreamId},
 };
-
-/// A transfer asks for only four streams at a time, and the most urgent may be on offer nowhere. So behind these
-/// few, the others take turns. A turn outlasts the longest gap between two adverts.
-const ALWAYS_FIRST: usize = 3;
-const TURN: Duration = seconds(10);
 
 /// One part of one release.
 pub(crate) struct Stream {
@@ -52,8 +47,7 @@ pub(crate) struct Cargo {
     /// A thief with the release key can make two releases share a stream's number. The first keeps it for good,
     /// since whatever is remembered under a number assumes one layout. It grows only as the ledger does.
     owners: BTreeMap<StreamId, ReleaseId>,
-    /// The streams with chunks to fetch, most urgent first.
-    wanted: Vec<StreamId>,
+    agenda: Agenda,
     serving: bool,
     rest_until: Time,
     inbox: Inbox,
@@ -68,8 +62,9 @@ impl Cargo {
         self.streams.get(&id)
     }
 
+    /// The streams to ask for.
     pub fn wanted(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
-        self.wanted.iter().map(|id| (*id, &self.streams[id])).filter(|(_, stream)| !stream.want.is_empty())
+        self.agenda.streams().map(|id| (id, &self.streams[&id])).filter(|(_, stream)| !stream.want.is_empty())
     }
 
     /// What may be advertised and sent of a stream.
@@ -140,7 +135,7 @@ impl Cargo {
         Self {
             streams: BTreeMap::new(),
             owners: BTreeMap::new(),
-            wanted: Vec::new(),
+            agenda: Agenda::default(),
             serving: false,
             rest_until: Time::default(),
             inbox: Inbox::default(),
@@ -184,10 +179,18 @@ impl Cargo {
         }
     }
 
-    /// These chunks of the delta have rotted.
-    pub fn lose(&mut self, io: &mut Io, release: &Release, chunks: impl IntoIterator<Item = u16>) {
-        if let Some(stream) = self.streams.get_mut(&StreamId::new(release.id(), Part::Delta)) {
-            chunks.into_iter().for_each(|number| stream.have.remove(number));
+    /// These chunks cannot be read, so from this moment they are not offered.
+    pub fn lose(
+        &mut self,
+        io: &mut Io,
+        release: &Release,
+        part: Part,
+        chunks: impl IntoIterator<Item = u16>,
+    ) {
+        let Some(stream) = self.streams.get_mut(&StreamId::new(release.id(), part)) else { return };
+        chunks.into_iter().for_each(|number| stream.have.remove(number));
+        // Of a model, the shelf says so.
+        if part == Part::Delta {
             io.event(Event::Damaged { version: release.version });
         }
     }
@@ -207,7 +210,7 @@ impl Cargo {
         for (release, part) in models.iter().flat_map(|&model| [(model, Part::Index), (model, Part::Model)]) {
             self.offer_whole(release, part);
         }
-        self.wanted.clear();
+        let mut wanted = Vec::new();
         for Want { release, part, chunks, fetched } in wants {
             let id = StreamId::new(release.id(), part);
             if part == Part::Model {
@@ -216,28 +219,17 @@ impl Cargo {
             let Some(stream) = self.open(&release, part) else { continue };
             stream.want = chunks;
             stream.have.add(&fetched);
-            if !self.streams[&id].want.is_empty() && !self.wanted.contains(&id) {
-                self.wanted.push(id);
+            if !self.streams[&id].want.is_empty() && !wanted.contains(&id) {
+                wanted.push(id);
             }
         }
-        if let Some(others) = self.wanted.get_mut(ALWAYS_FIRST..).filter(|others| !others.is_empty()) {
-            others.rotate_left((io.now.0 / TURN.as_micros() as u64 % others.len() as u64) as usize);
-        }
+        self.agenda.set(io, if io.now < self.rest_until { Vec::new() } else { wanted });
         let streams = &self.streams;
         self.inbox.retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.want.contains(chunk.number)));
-        if io.now < self.rest_until {
-            self.wanted.clear();
-        }
         if self.wanted().next().is_some() {
             self.wariness.remind(io);
         }
         self.serving = serving;
-    }
-
-    /// Stops offering a stream until the next `arrange`, which may be a while: it waits for records to be saved.
-    pub fn withdraw(&mut self, release: &Release, part: Part) {
-        self.streams.remove(&StreamId::new(release.id(), part));
-        self.wanted.retain(|id| self.streams.contains_key(id));
     }
 
     pub fn handle_encoded(&mut self, symbols: Vec<Verified<Symbol>>) {

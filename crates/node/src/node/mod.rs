@@ -19,7 +19,7 @@ use crate::{
     health,
     homeward::Courier,
     io::Io,
-    rollout::{Activator, Builder, Goals, Shelf},
+    rollout::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
     scrubber::Scrubber,
     shore::{FleetView, Helm, Order, Refusal},
     submissions::{self, Submissions},
@@ -59,6 +59,7 @@ pub struct Node {
     transfer: Box<dyn Transfer>,
     shelf: Shelf,
     builder: Builder,
+    search: Search,
     activator: Activator,
     scrubber: Scrubber,
     upkeep: Upkeep,
@@ -92,6 +93,7 @@ impl Node {
             transfer: transfer::for_radio(settings.radio.kind),
             shelf,
             builder: Builder::new(now),
+            search: Search::default(),
             activator: Activator::new(now),
             scrubber: Scrubber::new(now, settings.upkeep.scrub_bytes_per_second),
             upkeep: settings.upkeep,
@@ -141,6 +143,7 @@ impl Node {
                             pilot.handle_report(now, &self.ledger, &letter.report);
                         }
                     }
+                    self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
                     self.cargo.handle_message(&mut self.io, self.ledger.trust(), message);
                     self.transfer.handle_message(&mut self.io, &self.cargo, frame.sender, message);
                 }
@@ -283,24 +286,18 @@ impl Node {
     }
 
     fn review_versions(&mut self) {
-        let Self { io, ledger, gossip, cargo, shelf, builder, activator, upkeep, .. } = self;
-        let in_demand = ledger.in_demand(upkeep.deltas);
+        let Self { io, ledger, gossip, cargo, shelf, builder, search, activator, upkeep, .. } = self;
+        let stock = Stock { ledger, cargo, search, in_demand: &ledger.in_demand(upkeep.deltas) };
         let goals = if io.id == BoatId::SHORE {
-            let newest = ledger.live().take(upkeep.versions).cloned();
-            shelf.damaged(ledger).into_iter().chain(newest).collect()
+            Goals::of_shore(ledger, shelf, upkeep.versions)
         } else {
-            let Goals { next, to_build } =
-                Goals::of(io.id, ledger, shelf, cargo, &in_demand, builder.starvations());
-            activator.poll(
-                io,
-                ledger,
-                shelf,
-                next.as_ref().filter(|_| gossip.awake()),
-                gossip.in_doubt(io.now),
-            );
-            to_build
+            let goals = Goals::of(io.id, shelf, &stock, builder.starvations());
+            let next = goals.next.as_ref().filter(|_| gossip.awake());
+            activator.poll(io, ledger, shelf, next, gossip.in_doubt(io.now));
+            goals
         };
-        let plan = builder.plan(io, ledger, shelf, cargo, &goals, &in_demand);
+        let plan = builder.plan(io, shelf, &stock, goals);
+        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, cargo));
         // In mid-change, `current` may point at a version that is about to go.
         if !activator.is_changing() {
             shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);

@@ -18,12 +18,12 @@ impl Node {
         if let JobError::Disk(error) = error {
             io.disk_error(error);
         }
-        if *part != Part::Delta {
-            cargo.withdraw(release, *part);
+        match error {
+            JobError::Lacks(Lacks::Delta(blended)) => cargo.lose(io, release, *part, blended.iter()),
+            _ => cargo.lose(io, release, *part, [*number]),
         }
-        match (part, error) {
-            (Part::Delta, JobError::Lacks(Lacks::Delta(blended))) => cargo.lose(io, release, blended.iter()),
-            (Part::Delta, _) => cargo.lose(io, release, [*number]),
+        match part {
+            Part::Delta => {}
             _ if shelf.has(release) => shelf.found_damaged(io, release),
             _ => builder.handle_lost(release),
         }
@@ -55,7 +55,7 @@ impl Node {
         match (scrub, result) {
             (_, Ok(())) => {}
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
-                cargo.lose(io, &release, gaps.iter())
+                cargo.lose(io, &release, Part::Delta, gaps.iter())
             }
             (Scrub::Chunks(release, ..), Err(_)) => shelf.found_damaged(io, &release),
             (Scrub::Records | Scrub::Parity, Err(error)) => io.disk_error(&error),

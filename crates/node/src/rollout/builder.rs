@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_release::{BitSet, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{Shelf, route::Route};
+use super::{Goals, Search, Shelf, route::Route};
 use crate::{
     Event, Ledger, Time,
     cargo::{Cargo, Want},
@@ -26,6 +26,8 @@ pub(crate) struct Builder {
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
     fed_at: Time,
+    /// Favours wait until then, so that nobody's asking can slow a release that is moving.
+    favours_at: Time,
     /// How often it has starved since a chunk of a delta last arrived.
     starvations: usize,
     retry_at: Time,
@@ -41,68 +43,72 @@ struct Shortfall {
     stale_at: Time,
 }
 
-#[derive(Default)]
 pub(crate) struct Plan {
     /// Most urgent first.
     pub wants: Vec<Want>,
     /// Versions that must stay on the shelf.
     pub ingredients: Vec<Release>,
+    /// Models that this station starves for.
+    pub sought: Vec<Release>,
+}
+
+/// What a plan is made from.
+pub(crate) struct Stock<'a> {
+    pub ledger: &'a Ledger,
+    pub cargo: &'a Cargo,
+    pub search: &'a Search,
+    pub in_demand: &'a [&'a Release],
 }
 
 impl Builder {
     pub fn new(now: Time) -> Self {
-        Self { building: None, lacks: BTreeMap::new(), fed_at: now, starvations: 0, retry_at: now }
+        Self {
+            building: None,
+            lacks: BTreeMap::new(),
+            fed_at: now,
+            favours_at: now,
+            starvations: 0,
+            retry_at: now,
+        }
     }
 
     pub fn starvations(&self) -> usize {
         self.starvations
     }
 
-    /// Starts the next build towards `goals` if it can, and says what they need.
-    pub fn plan(
-        &mut self,
-        io: &mut Io,
-        ledger: &Ledger,
-        shelf: &mut Shelf,
-        cargo: &Cargo,
-        goals: &[Release],
-        in_demand: &[&Release],
-    ) -> Plan {
-        if goals.iter().all(|goal| shelf.has(goal)) {
+    /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
+    pub fn plan(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, goals: Goals) -> Plan {
+        let Stock { cargo, search, in_demand, .. } = *stock;
+        if goals.to_build.iter().all(|goal| shelf.has(goal)) {
             (self.fed_at, self.starvations) = (io.now, 0);
-            self.lacks.clear();
         } else if io.now - self.fed_at >= STARVED_AFTER {
             (self.fed_at, self.starvations) = (io.now, self.starvations + 1);
         }
-        let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_vec() };
-        let (mut last_resort, mut enquiries) = (Vec::new(), Vec::new());
-        for goal in goals {
-            if shelf.has(goal) {
-                continue;
-            }
-            let route = Route::to(goal, ledger, shelf, cargo, in_demand);
-            plan.ingredients.extend(route.shortcuts.iter().copied().cloned());
-            if let Some(&(first, base)) = route.chain.first().filter(|_| !route.broken) {
-                plan.ingredients.extend([first.clone(), base.clone()]);
-                if cargo.lacking(first).is_empty() {
-                    self.build(io, shelf, first, Some(base));
-                    plan.wants.extend(self.want(first));
-                }
-            }
-            if let Some(model) = self.shortcut(&route) {
-                self.build(io, shelf, model, None);
-                if route.by_blocks { &mut plan.wants } else { &mut last_resort }.extend(self.want(model));
-            }
+        let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
+        let mut last_resort = Vec::new();
+        for goal in &goals.to_build {
+            let route = self.follow_deltas(io, shelf, stock, goal, &mut plan);
+            let Some(shortcut) = route.shortcut else { continue };
+            plan.ingredients.push(shortcut.clone());
             if self.starvations > 0 {
-                enquiries.extend(self.enquire(io, shelf, &route));
+                plan.sought.extend([goal.clone(), shortcut.clone()]);
             }
-            plan.wants.extend(
-                route.chain.iter().filter(|_| !route.broken).map(|(release, _)| delta(cargo, release)),
-            );
+            if route.by_blocks || self.starvations > 0 {
+                let model = self.choose(search, goal, shortcut);
+                let wants = if route.by_blocks { &mut plan.wants } else { &mut last_resort };
+                wants.extend(self.fetch_blocks(io, shelf, model));
+            }
         }
         // Bytes go to every boat, since the boats that are to run them need relays.
         plan.wants.extend(in_demand.iter().map(|release| delta(cargo, release)));
-        plan.wants.extend(last_resort.into_iter().chain(enquiries));
+        plan.wants.extend(last_resort);
+        if let Some(favour) = search.favour(io.now) {
+            plan.ingredients.push(favour.clone());
+            let route = self.follow_deltas(io, shelf, stock, favour, &mut plan);
+            if route.shortcut.is_some() && io.now >= self.favours_at {
+                plan.wants.extend(self.fetch_blocks(io, shelf, favour));
+            }
+        }
         plan.ingredients
             .extend(self.building.iter().flat_map(|(release, base)| base.iter().chain([release])).cloned());
         // The shelf clears away the loose blocks of any other.
@@ -110,31 +116,43 @@ impl Builder {
         plan
     }
 
-    /// The model whose blocks to ask for, if any: one whose index has come, since a neighbour had that one. The
-    /// likeliest has every other turn.
-    fn shortcut<'a>(&self, route: &Route<'a>) -> Option<&'a Release> {
-        let turn = self.starvations.checked_sub(usize::from(!route.by_blocks))?;
-        let place = if turn.is_multiple_of(2) { 0 } else { turn.div_ceil(2) };
-        let indexed: Vec<_> = route.shortcuts.iter().copied().filter(|model| self.has_index(model)).collect();
-        let models = if indexed.is_empty() { &route.shortcuts } else { &indexed };
-        Some(models[place.checked_rem(models.len())?])
+    /// Takes the next step along the chain of deltas, if that leads to the goal.
+    fn follow_deltas<'a>(
+        &mut self,
+        io: &mut Io,
+        shelf: &mut Shelf,
+        &Stock { ledger, cargo, in_demand, .. }: &Stock<'a>,
+        goal: &'a Release,
+        plan: &mut Plan,
+    ) -> Route<'a> {
+        let route = Route::to(goal, ledger, shelf, cargo, in_demand);
+        if let Some(&(first, base)) = route.chain.first() {
+            plan.ingredients.extend([first.clone(), base.clone()]);
+            if cargo.lacking(first).is_empty() {
+                self.build(io, shelf, first, Some(base));
+                plan.wants.extend(self.want(first));
+            }
+        }
+        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(cargo, release)));
+        route
     }
 
-    /// Asks for the index of every model that would help. It is small, and shows which of them neighbours have.
-    fn enquire(&mut self, io: &mut Io, shelf: &mut Shelf, route: &Route) -> Vec<Want> {
-        let unknown: Vec<_> = route.shortcuts.iter().filter(|model| !self.has_index(model)).collect();
-        unknown.iter().for_each(|model| self.build(io, shelf, model, None));
-        unknown.iter().filter_map(|model| self.want(model)).collect()
+    /// The shortcut is only a guess, so a goal that has been found is better, unless the guess has proved right.
+    fn choose<'a>(&self, search: &Search, goal: &'a Release, shortcut: &'a Release) -> &'a Release {
+        let fetched = |model: &Release| self.lacks.get(&model.id()).map_or(0, |lacks| lacks.fetched.len());
+        let promise = |model| search.has_found(model).then(|| fetched(model));
+        if search.has_found(goal) && promise(goal) >= promise(shortcut) { goal } else { shortcut }
     }
 
-    fn has_index(&self, model: &Release) -> bool {
-        self.lacks.get(&model.id()).is_some_and(|lacks| lacks.part == Part::Model)
+    fn fetch_blocks(&mut self, io: &mut Io, shelf: &mut Shelf, model: &Release) -> Option<Want> {
+        self.build(io, shelf, model, None);
+        self.want(model)
     }
 
     pub fn handle_fetched(&mut self, now: Time, chunk: &ChunkRef) {
         self.fed_at = now;
         if chunk.part == Part::Delta {
-            self.starvations = 0;
+            (self.starvations, self.favours_at) = (0, now + STARVED_AFTER);
         } else if let Some(lacks) = self.lacks.get_mut(&chunk.release.id()).filter(|l| l.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
             if chunk.part == Part::Model {
@@ -164,7 +182,7 @@ impl Builder {
                 return io.event(Event::Built { version: release.version });
             }
             Err(JobError::Lacks(Lacks::Delta(chunks))) => {
-                return cargo.lose(io, &release, chunks.iter());
+                return cargo.lose(io, &release, Part::Delta, chunks.iter());
             }
             Err(JobError::Lacks(Lacks::Index)) => (Part::Index, BitSet::full(1)),
             Err(JobError::Lacks(Lacks::Blocks(blocks))) => (Part::Model, blocks),

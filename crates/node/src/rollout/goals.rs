@@ -4,54 +4,55 @@ use std::iter::successors;
 
 use driftnet_release::{BoatId, Release};
 
-use super::{Shelf, route};
-use crate::{Ledger, Upkeep, cargo::Cargo};
+use super::{Shelf, Stock, route};
+use crate::Ledger;
 
-/// As many as shore keeps built.
-const STOPGAPS: usize = Upkeep::SHORE.versions;
-
+#[derive(Default)]
 pub(crate) struct Goals {
     pub next: Option<Release>,
     /// Most urgent first.
     pub to_build: Vec<Release>,
+    /// Older versions that would be better than nothing, if they can be found.
+    pub to_find: Vec<Release>,
 }
 
 impl Goals {
+    /// Shore runs nothing, and builds the newest few to serve and to base releases on.
+    pub fn of_shore(ledger: &Ledger, shelf: &Shelf, kept: usize) -> Self {
+        let newest = ledger.live().take(kept).cloned();
+        Self { to_build: shelf.damaged(ledger).into_iter().chain(newest).collect(), ..Self::default() }
+    }
+
     /// `starvations` is the builder's count of long spells in which nothing arrived.
     pub fn of(
         boat: BoatId,
-        ledger: &Ledger,
         shelf: &Shelf,
-        cargo: &Cargo,
-        in_demand: &[&Release],
+        &Stock { ledger, cargo, search, in_demand }: &Stock,
         starvations: usize,
     ) -> Self {
         let mut targets = shelf.targets(ledger, boat);
         let target = targets.next();
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and
-        // asks for each of the better ones in turn.
-        let older: Vec<_> = targets.take(if starvations > 0 { STOPGAPS } else { 0 }).collect();
+        // searches for the better ones. Each that is found has a turn, since the finding may be a lie.
+        let mut older: Vec<_> = targets.filter(|_| starvations > 0).collect();
         let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, shelf, cargo));
-        let asked = starvations.checked_rem(at_hand.unwrap_or(older.len()));
-        let (stopgap, asked) = (at_hand.map(|at| older[at]), asked.map(|at| older[at]));
+        let stopgap = at_hand.and_then(|at| older.drain(at..).next());
+        let found: Vec<_> = target.iter().chain(&older).filter(|release| search.has_found(release)).collect();
+        let asked = starvations.saturating_sub(1).checked_rem(found.len()).map(|turn| *found[turn]);
 
-        // The rest is for the sake of neighbours, who may be canaries with no other way to shore. If the delta
-        // on trial never comes, this boat builds the model from blocks and serves that.
-        let on_trial = ledger.on_trial().map(|(release, _)| release);
-        let relayed =
-            on_trial.filter(|release| !cargo.lacking(release).is_empty() && !shelf.has_loaded(release));
-        let anchors =
-            [in_demand.first().copied(), on_trial].map(|head| anchor(head?, ledger, shelf, in_demand));
-        let others = anchors.into_iter().flatten().chain(relayed);
-        let others = others.filter(|other| target.is_none_or(|target| target.version < other.version));
+        // The rest is for the sake of neighbours, who may be canaries with no other way to shore.
+        let heads = [in_demand.first().copied(), ledger.on_trial().map(|(release, _)| release)];
+        let anchors = heads.into_iter().filter_map(|head| anchor(head?, ledger, shelf, in_demand));
+        let anchors = anchors.filter(|anchor| target.is_none_or(|target| target.version < anchor.version));
 
         let mut to_build = shelf.damaged(ledger);
-        for goal in target.into_iter().chain(stopgap).chain(asked).chain(others) {
+        for goal in target.into_iter().chain(stopgap).chain(asked).chain(anchors) {
             if !to_build.contains(goal) {
                 to_build.push(goal.clone());
             }
         }
-        Self { next: target.into_iter().chain(stopgap).find(|release| shelf.has(release)).cloned(), to_build }
+        let next = target.into_iter().chain(stopgap).find(|release| shelf.has(release)).cloned();
+        Self { next, to_build, to_find: older.into_iter().cloned().collect() }
     }
 }
 

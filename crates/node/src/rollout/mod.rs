@@ -4,8 +4,14 @@ mod activator;
 mod builder;
 mod goals;
 mod route;
+mod search;
 mod shelf;
 
 pub(crate) use self::{
-    activator::Activator, builder::Builder, goals::Goals, route::is_at_hand, shelf::Shelf,
+    activator::Activator,
+    builder::{Builder, Stock},
+    goals::Goals,
+    route::is_at_hand,
+    search::Search,
+    shelf::Shelf,
 };

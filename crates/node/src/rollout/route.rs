@@ -9,15 +9,14 @@ use driftnet_release::Release;
 use super::Shelf;
 use crate::{Ledger, cargo::Cargo};
 
+#[derive(Default)]
 pub(super) struct Route<'a> {
-    /// Each release to build on the way, with its base, oldest first. Empty if it leads nowhere.
+    /// Each release to build on the way, with its base, oldest first. Empty if a delta that it needs is gone.
     pub chain: Vec<(&'a Release, &'a Release)>,
-    /// Whether the chain lacks a delta that the fleet no longer keeps.
-    pub broken: bool,
     /// Whether to ask for blocks from the start, and not only when no delta comes.
     pub by_blocks: bool,
-    /// The models whose blocks would help, the one that neighbours most likely have first.
-    pub shortcuts: Vec<&'a Release>,
+    /// Of the models whose blocks would help, the one that neighbours most likely have.
+    pub shortcut: Option<&'a Release>,
 }
 
 impl<'a> Route<'a> {
@@ -28,23 +27,24 @@ impl<'a> Route<'a> {
         cargo: &Cargo,
         in_demand: &[&Release],
     ) -> Self {
+        if shelf.has(goal) {
+            return Self::default();
+        }
         let chain = chain(ledger, shelf, goal).unwrap_or_default();
         let lacks = |&(release, _): &(&Release, &Release)| !cargo.lacking(release).is_empty();
         let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
         let gap = gone.or_else(|| chain.iter().position(lacks));
         if chain.is_empty() || shelf.is_damaged(goal) && gap.is_some() {
-            return Self { chain: Vec::new(), broken: true, by_blocks: true, shortcuts: vec![goal] };
+            return Self { chain: Vec::new(), by_blocks: true, shortcut: Some(goal) };
         }
         let beyond = chain[gap.unwrap_or(chain.len())..].iter().map(|&(release, _)| release);
-        let live = beyond.filter(|release| !ledger.is_rolled_back(release));
+        let mut live = beyond.filter(|release| !ledger.is_rolled_back(release));
         // Neighbours run the newest version that is staged for all, or else they keep their anchor.
-        let (mut shortcuts, others): (Vec<_>, Vec<_>) =
-            live.partition(|release| ledger.staged_percent(release) == 100.0);
-        shortcuts.reverse();
-        shortcuts.extend(others);
+        let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
+        let shortcut = for_all.or_else(|| live.next());
         let cost = || chain.iter().map(|(release, _)| cargo.bytes_lacking(release)).sum::<u64>();
         let by_blocks = gone.is_some() || cost() > goal.model.len;
-        Self { chain, broken: gone.is_some(), by_blocks, shortcuts }
+        Self { chain: if gone.is_some() { Vec::new() } else { chain }, by_blocks, shortcut }
     }
 }
 

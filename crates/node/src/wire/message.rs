@@ -122,6 +122,22 @@ pub enum Message {
     Wary,
     /// A signed [`Voucher`](driftnet_release::Voucher) for the symbols around this frame.
     Voucher(Bytes),
+    /// The models that somebody is searching for.
+    Search(Vec<Lead>),
+}
+
+/// What the sender knows of the way to one model.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lead {
+    pub model: StreamId,
+    /// Seconds for which the search goes on, unless the station that needs the model renews it.
+    pub lasts_s: u16,
+    /// To the nearest station that has it, or can build it.
+    pub hops: Option<u8>,
+    /// The first of those hops.
+    pub guide: Option<BoatId>,
+    /// Whether the guide should get it for the sender.
+    pub asks: bool,
 }
 
 /// On links: I have time to send you one of these, and would rather it were the first.

@@ -34,6 +34,7 @@ fn ballot() -> Ballot {
 
 fn messages() -> Vec<(&'static str, Message)> {
     let receipt = Receipt { chunk: CHUNK, next: 20, missing: 5 };
+    let lead = Lead { model: STREAM, lasts_s: 600, hops: Some(3), guide: Some(TO), asks: true };
     let letters = vec![Letter { haste: Haste::Soon, report: "report".into() }];
     vec![
         ("hello", Message::Hello(Digest(TAG.0))),
@@ -59,6 +60,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("chain", Message::Chain { first: 2, tags: vec![TAG] }),
         ("wary", Message::Wary),
         ("voucher", Message::Voucher("voucher".into())),
+        ("search", Message::Search(vec![lead])),
     ]
 }
 

@@ -42,7 +42,7 @@ impl Transfer for Channel {
         if let Message::Ask { from, chunk, missing, more } = *message
             && from == io.id
             && cargo.offers(chunk)
-            && !self.beat.is_busy(now)
+            && !self.beat.is_busy(now, chunk.stream)
             && (self.pull.is_sending() || !self.beat.try_to_start(io, cargo, sender, chunk, more))
         {
             self.pull.answer(io, cargo, chunk, missing);
@@ -68,6 +68,6 @@ impl Transfer for Channel {
             self.pull.ask_for(io, provider, chunk);
         }
         let now = io.now;
-        self.pull.poll(io, cargo, |stream| self.beat.displaces(now, stream));
+        self.pull.poll(io, cargo, self.beat.is_engaged(), |stream| self.beat.displaces(now, stream));
     }
 }

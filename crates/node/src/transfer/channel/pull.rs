@@ -113,7 +113,10 @@ impl Pull {
         if !resting {
             self.stir(io);
         }
-        self.heard_traffic(io, cargo, chunk);
+        // A beat never falls silent, so a boat that wants another stream cannot wait for that.
+        if !resting || cargo.wanted().all(|(stream, _)| stream == chunk.stream) {
+            self.heard_traffic(io, cargo, chunk);
+        }
         if let Some(asking) = self.asking.as_mut().filter(|asking| asking.chunk == chunk) {
             asking.tries = 0;
         }
@@ -153,17 +156,25 @@ impl Pull {
         self.trickle.deadline().min(asking).min(burst)
     }
 
-    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, resting: impl Fn(StreamId) -> bool) {
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        cargo: &mut Cargo,
+        in_beat: bool,
+        resting: impl Fn(StreamId) -> bool,
+    ) {
         if self.withheld.take_if(|stream| !resting(*stream)).is_some() {
             self.stir(io);
         }
         if self.trickle.poll(io) && self.burst.is_none() {
-            for advert in self.demand.adverts(io.now, cargo) {
-                if resting(advert.stream) {
-                    self.withheld = Some(advert.stream);
-                } else {
-                    io.send(None, &[Message::Advert(advert)]);
-                }
+            let (withheld, adverts): (Vec<_>, Vec<_>) =
+                self.demand.adverts(io.now, cargo).into_iter().partition(|advert| resting(advert.stream));
+            self.withheld = withheld.last().map(|advert| advert.stream).or(self.withheld);
+            let adverts: Vec<_> = adverts.into_iter().map(Message::Advert).collect();
+            if in_beat {
+                io.piggyback(&adverts);
+            } else {
+                adverts.chunks(1).for_each(|advert| io.send(None, advert));
             }
         }
         self.ask(io, cargo);
@@ -184,7 +195,8 @@ impl Pull {
             self.trickle.agree();
         }
         let free = self.asking.is_none() && self.burst.is_none() && io.now - self.earlier_at > DEFER;
-        if let Some(chunk) = next.filter(|_| free && !cargo.bans(io.now, sender)) {
+        let due = cargo.wanted().any(|(id, _)| id == advert.stream);
+        if let Some(chunk) = next.filter(|_| free && due && !cargo.bans(io.now, sender)) {
             self.ask_for(io, sender, chunk);
         }
     }

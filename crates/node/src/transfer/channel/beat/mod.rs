@@ -74,26 +74,33 @@ impl Default for Keeper {
 }
 
 impl Keeper {
-    /// Whether this boat has no air to answer a pull.
-    pub fn is_busy(&self, now: Time) -> bool {
-        self.is_sounding(now) || self.rounds.as_ref().is_some_and(Rounds::is_sending)
+    /// Whether this boat has no air to answer a pull. One for another stream than the beat's has no other hope, so
+    /// it is answered as the turn ends.
+    pub fn is_busy(&self, now: Time, stream: StreamId) -> bool {
+        self.is_sounding(now) || self.carries(stream) && self.rounds.as_ref().is_some_and(Rounds::is_sending)
     }
 
     /// Whether pulling this stream would only get in a beat's way.
     pub fn displaces(&self, now: Time, stream: StreamId) -> bool {
-        self.is_sounding(now) || self.is_taken(stream)
+        self.is_sounding(now) || self.carries(stream)
+    }
+
+    /// Whether a beat matters here, so that a pull must make do with little air.
+    pub fn is_engaged(&self) -> bool {
+        self.rounds.as_ref().is_some_and(Rounds::is_engaged)
     }
 
     /// Whether the neighbourhood can spare the air for this ask, whoever is to answer it.
     pub fn has_room_for(&mut self, io: &Io, cargo: &Cargo, chunk: ChunkId, missing: u16) -> bool {
         let symbols = cargo.code(chunk).map_or(0, |code| missing.min(code.needed()));
         let cost = (io.radio.airtime(MAX_DATAGRAM) * symbols.into()).div_f64(PULL_SHARE);
-        !self.rounds.as_ref().is_some_and(Rounds::is_engaged) || self.pulls.take(io.now, cost)
+        !self.is_engaged() || self.pulls.take(io.now, cost)
     }
 
     /// Answers an ask by starting a beat, if that is worth it. The asker lacks `more` chunks.
     pub fn try_to_start(&mut self, io: &Io, cargo: &Cargo, asker: BoatId, chunk: ChunkId, more: u16) -> bool {
-        if !self.is_taken(chunk.stream) && sounding::is_worth_a_beat(cargo, chunk, more) {
+        if !self.carries(chunk.stream) && !self.is_engaged() && sounding::is_worth_a_beat(cargo, chunk, more)
+        {
             self.sounding = Some(Sounding::new(io, cargo, asker, chunk));
         }
         self.sounding.is_some()
@@ -181,9 +188,8 @@ impl Keeper {
         self.sounding.is_some() || now < self.quiet_until
     }
 
-    /// Whether a beat carries this stream already, or carries another that matters here.
-    fn is_taken(&self, stream: StreamId) -> bool {
-        self.rounds.as_ref().is_some_and(|rounds| rounds.stream() == stream || rounds.is_engaged())
+    fn carries(&self, stream: StreamId) -> bool {
+        self.rounds.as_ref().is_some_and(|rounds| rounds.stream() == stream)
     }
 
     fn consider_joining(&mut self, io: &mut Io, cargo: &Cargo, ballot: &Ballot) -> bool {

@@ -84,7 +84,7 @@ impl Turn {
     /// Returns whether the turn goes on.
     pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, schedule: &Schedule, now: u64) -> bool {
         let frame = u64::from(schedule.tempo.frame_time);
-        self.slot = self.slot.max(schedule.slot_at(now));
+        self.skip_to(schedule.slot_at(now), schedule);
         while self.slot < self.shares.last().map_or(0, |share| share.1).min(schedule.slots) {
             let (due, run_begins) = schedule.slot(self.slot);
             // One frame ahead, so that a late timer leaves no gap.
@@ -115,6 +115,17 @@ impl Turn {
             }
         }
         false
+    }
+
+    /// Slots that were missed are made up for at the end, if the round has room. Or else a disk that is a little
+    /// late would miss a short turn altogether, in every round.
+    fn skip_to(&mut self, slot: u32, schedule: &Schedule) {
+        let spare = schedule.slots.saturating_sub(self.shares.last().map_or(0, |share| share.1));
+        let missed = slot.saturating_sub(self.slot);
+        for share in self.shares.iter_mut().filter(|share| share.1 > self.slot) {
+            share.1 += missed.min(spare);
+        }
+        self.slot += missed;
     }
 }
 

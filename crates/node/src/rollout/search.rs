@@ -1,0 +1,175 @@
+//! Brings a model across boats that have no use for it.
+//!
+//! Deltas go to every boat, but a model only to those that are to run it. So a boat that starves for one starts a
+//! search, which spreads until it meets stations that have the model or can build it. Their distance spreads back.
+//! The boat asks the neighbour that is nearest to one, its guide, which fetches the model as a favour, and so asks
+//! its own guide. Only the boats along that one way ever do.
+//!
+//! Invariants:
+//! - Only a station that needs the model for itself keeps a search alive, so boats cannot sustain one in a loop.
+//! - Whatever it is told, a station does one favour at a time, and only for a live release.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_release::{BoatId, Part, Release, Version};
+
+use super::builder::Plan;
+use crate::{
+    Ledger, Time,
+    io::Io,
+    time::seconds,
+    trickle::Trickle,
+    wire::{Lead, Message, StreamId},
+};
+
+const SHORTEST_GAP: Duration = seconds(2);
+const LONGEST_GAP: Duration = seconds(16);
+/// A neighbour's word holds for a dozen gaps. A favour that lapsed would lose the blocks fetched for it.
+const WORD_HOLDS: Duration = seconds(150);
+/// Each hop takes a gap or two to pass on that a search is still alive, so this carries it some thirty.
+const LASTS: Duration = seconds(600);
+/// Boats that have lost their way to a model guide each other in a circle, counting up to this.
+const MAX_HOPS: u8 = 64;
+/// A guide that brings nothing for this long may be lying. It is longer than a favour waits for deltas to stop.
+const PATIENCE: Duration = seconds(240);
+/// In one message: under 1,000 bytes.
+const MAX_LEADS: usize = 64;
+
+pub(crate) struct Search {
+    trails: BTreeMap<(Version, StreamId), Trail>,
+    trickle: Trickle,
+}
+
+/// The search for one model.
+struct Trail {
+    release: Release,
+    ends_at: Time,
+    at_hand: bool,
+    guide: Option<Guide>,
+    /// The last guide that brought nothing. Any other is preferred.
+    doubted: Option<BoatId>,
+    /// While we ask for it: how many blocks are lacking, and since when.
+    asking: Option<(usize, Time)>,
+    /// A neighbour asks it of us.
+    asked_until: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Guide {
+    boat: BoatId,
+    hops: u8,
+    heard_at: Time,
+}
+
+impl Default for Search {
+    fn default() -> Self {
+        Self { trails: BTreeMap::new(), trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX) }
+    }
+}
+
+impl Search {
+    /// Whether some neighbour says that it knows a way to the model.
+    pub fn has_found(&self, release: &Release) -> bool {
+        self.trails.get(&key(release)).is_some_and(|trail| trail.guide.is_some())
+    }
+
+    /// The model to get for a neighbour. All take the newest, so two favours never wait for each other.
+    pub fn favour(&self, now: Time) -> Option<&Release> {
+        self.trails.values().rfind(|trail| now < trail.asked_until).map(|trail| &trail.release)
+    }
+
+    pub fn handle(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, message: &Message) {
+        let Message::Search(leads) = message else { return };
+        for release in ledger.live() {
+            let Some(lead) = leads.iter().find(|lead| lead.model == key(release).1) else { continue };
+            // Less a second, for the time that the frame took.
+            let lasts = seconds(lead.lasts_s.saturating_sub(1).into()).min(LASTS);
+            self.prolong(io, release, lasts);
+            if self.trails.get_mut(&key(release)).is_some_and(|trail| trail.hear(io, sender, lead)) {
+                self.trickle.disagree(io);
+            }
+        }
+    }
+
+    /// Call every second or so, with what the builder now needs.
+    pub fn review(&mut self, io: &mut Io, ledger: &Ledger, plan: &Plan, at_hand: impl Fn(&Release) -> bool) {
+        plan.sought.iter().for_each(|release| self.prolong(io, release, LASTS));
+        self.trails.retain(|_, trail| io.now < trail.ends_at && !ledger.is_rolled_back(&trail.release));
+        for trail in self.trails.values_mut() {
+            let want =
+                plan.wants.iter().find(|want| want.part != Part::Delta && want.release == trail.release);
+            if trail.review(io.now, at_hand(&trail.release), want.map(|want| want.chunks.len())) {
+                self.trickle.disagree(io);
+            }
+        }
+        if self.trickle.poll(io) && !self.trails.is_empty() {
+            let leads = self.trails.values().rev().take(MAX_LEADS).map(|trail| trail.lead(io.now)).collect();
+            io.piggyback(&[Message::Search(leads)]);
+        }
+    }
+
+    fn prolong(&mut self, io: &mut Io, release: &Release, lasts: Duration) {
+        if let Some(trail) = self.trails.get_mut(&key(release)) {
+            trail.ends_at = trail.ends_at.max(io.now + lasts);
+        } else if !lasts.is_zero() {
+            self.trails.insert(key(release), Trail::new(release, io.now + lasts));
+            self.trickle.disagree(io);
+        }
+    }
+}
+
+impl Trail {
+    fn new(release: &Release, ends_at: Time) -> Self {
+        let (release, asked_until) = (release.clone(), Time::default());
+        Self { release, ends_at, at_hand: false, guide: None, doubted: None, asking: None, asked_until }
+    }
+
+    /// Returns whether the neighbours should hear of it soon.
+    fn hear(&mut self, io: &Io, sender: BoatId, lead: &Lead) -> bool {
+        let before = self.news();
+        let through_us = lead.guide == Some(io.id);
+        if through_us && lead.asks {
+            self.asked_until = io.now + WORD_HOLDS;
+        }
+        let offer = lead.hops.filter(|&hops| hops < MAX_HOPS && !through_us);
+        let offer = offer.map(|hops| Guide { boat: sender, hops, heard_at: io.now });
+        let others = self.guide.filter(|guide| guide.boat != sender);
+        let rank = |guide: &Guide| (Some(guide.boat) == self.doubted, guide.hops);
+        self.guide = others.into_iter().chain(offer).min_by_key(rank);
+        self.news() != before
+    }
+
+    /// The same. `lacking` counts the blocks that are being fetched, if any are.
+    fn review(&mut self, now: Time, at_hand: bool, lacking: Option<usize>) -> bool {
+        let before = self.news();
+        self.at_hand = at_hand;
+        self.guide.take_if(|guide| now - guide.heard_at > WORD_HOLDS);
+        let stuck = |lacking| self.asking.filter(|&(lacked, _)| lacked == lacking);
+        self.asking = self.guide.and(lacking).map(|lacking| stuck(lacking).unwrap_or((lacking, now)));
+        if self.asking.take_if(|(_, since)| now - *since > PATIENCE).is_some() {
+            self.doubted = self.guide.map(|guide| guide.boat);
+        }
+        self.news() != before
+    }
+
+    /// What our lead says, but for the time.
+    fn news(&self) -> Lead {
+        self.lead(self.ends_at)
+    }
+
+    /// A station that has the model at hand carries the search no further.
+    fn lead(&self, now: Time) -> Lead {
+        let guide = self.guide.filter(|_| !self.at_hand);
+        Lead {
+            model: key(&self.release).1,
+            lasts_s: if self.at_hand { 0 } else { (self.ends_at - now).as_secs() as u16 },
+            hops: if self.at_hand { Some(0) } else { guide.map(|guide| guide.hops + 1) },
+            guide: guide.map(|guide| guide.boat),
+            asks: self.asking.is_some(),
+        }
+    }
+}
+
+fn key(release: &Release) -> (Version, StreamId) {
+    (release.version, StreamId::new(release.id(), Part::Model))
+}
