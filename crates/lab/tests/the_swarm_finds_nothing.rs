@@ -1,6 +1,9 @@
 //! A fixed share of the swarm's seeds. `driftnet-lab swarm` runs ten thousand.
 
+use std::fs;
+
 use driftnet_lab::{scenario::Scenario, sim, swarm};
+use rayon::prelude::*;
 
 #[test]
 fn in_its_first_seeds() {
@@ -8,12 +11,15 @@ fn in_its_first_seeds() {
     assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
 }
 
-/// They are kept as files, since a seed means something else once the swarm changes. journal/bugs.md tells of each.
+/// They are kept as files, since a seed means something else once the swarm changes. Any change to the protocol
+/// moves a long story off its bug, so the later ones also have a short file, named for the cause. journal/bugs.md
+/// tells of each.
 #[test]
 fn in_the_scenarios_that_once_failed() {
-    for seed in [907, 941, 1687, 1923, 2067, 3041, 101716, 103460, 103800] {
-        let path = format!("{}/tests/found/{seed}.toml", env!("CARGO_MANIFEST_DIR"));
-        let outcome = sim::run(&Scenario::load(path.as_ref(), &[]).unwrap(), Default::default()).unwrap();
-        assert_eq!(swarm::complaints(&outcome), [""; 0], "{path}");
-    }
+    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found")).unwrap();
+    let paths = files.map(|file| file.unwrap().path());
+    paths.filter(|path| path.extension() == Some("toml".as_ref())).par_bridge().for_each(|path| {
+        let outcome = sim::run(&Scenario::load(&path, &[]).unwrap(), Default::default()).unwrap();
+        assert_eq!(swarm::complaints(&outcome), [""; 0], "{}", path.display());
+    });
 }

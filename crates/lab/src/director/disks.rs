@@ -53,7 +53,7 @@ impl Director<'_> {
             self.inflict(now, &event, &[station], fleet);
             return Ok(());
         }
-        ensure!(tamper != Tamper::Restore || state.has_snapshot, "{name} has no snapshot to restore");
+        ensure!(tamper != Tamper::Restore || state.snapshot.is_some(), "{name} has no snapshot to restore");
         fleet.can(&tamper)?;
         let (life, stops) = (state.life, event.stops());
         if stops && life.is_up() {
@@ -138,6 +138,16 @@ impl Director<'_> {
         let versions = hit.filter_map(|file| version_of(file)).collect::<BTreeSet<_>>().into_iter().collect();
         (Tamper::Rot(what, places), Happening::Rot { what, versions })
     }
+}
+
+pub(super) fn models_on(disk: &dyn Disk) -> BTreeSet<Version> {
+    let folders = in_folder(disk, VERSIONS).into_iter().filter(|path| path.extension().is_none());
+    folders.filter_map(|folder| version_of(&folder)).collect()
+}
+
+/// The deltas of which any chunk is there.
+pub(super) fn deltas_on(disk: &dyn Disk) -> BTreeSet<Version> {
+    in_folder(disk, CHUNKS).into_iter().filter(is_delta).filter_map(|file| version_of(&file)).collect()
 }
 
 fn in_folder(disk: &dyn Disk, folder: &str) -> Vec<PathBuf> {

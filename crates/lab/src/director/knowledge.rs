@@ -34,7 +34,10 @@ pub(crate) struct State {
     /// The widest stage that it has heard for each version, in percent. Stages are nested.
     pub stages: BTreeMap<Version, f64>,
     pub rollbacks: BTreeSet<Version>,
-    pub has_snapshot: bool,
+    /// The models that the lab has rotted, and that it has not run since.
+    pub rotten: BTreeSet<Version>,
+    /// If it has a snapshot, the models that are rotten in that.
+    pub snapshot: Option<BTreeSet<Version>>,
     last_ran: Option<Version>,
     memory: Memory,
     /// When it last lost its records. What it said before then no longer holds, however late the line comes.
@@ -105,13 +108,17 @@ impl Knowledge {
             Happening::HeardRollback { version } => self.hear_rollback(station, version),
             Happening::Delivered { version } => _ = state.holds.insert(version),
             Happening::Running { version, .. } => {
-                (state.running, state.last_ran) = (Some(version), Some(version))
+                (state.running, state.last_ran) = (Some(version), Some(version));
+                state.rotten.remove(&version);
             }
             Happening::Stopped => state.running = None,
             Happening::Refused { version } => _ = state.holds.remove(&version),
-            Happening::Snapshot => state.has_snapshot = true,
+            Happening::Snapshot => state.snapshot = Some(state.rotten.clone()),
+            Happening::Restore => state.rotten = state.snapshot.clone().unwrap_or_default(),
+            Happening::Wipe => state.rotten.clear(),
             Happening::Rot { what: Rot::Running, ref versions } => {
-                _ = state.running.take_if(|v| versions.contains(v))
+                state.running.take_if(|running| versions.contains(running));
+                state.rotten.extend(versions);
             }
             Happening::Rot { ref versions, .. } => state.holds.retain(|held| !versions.contains(held)),
             _ => {}
@@ -141,6 +148,17 @@ impl Knowledge {
         self.releases.range(version + 1..).nth(self.kept_deltas - 1).is_none()
     }
 
+    /// A station does not say when it clears away a delta that has grown old, so this asks what is `on_disk`.
+    pub fn clear_old_deltas(&mut self, on_disk: impl Fn(Station) -> BTreeSet<Version>) {
+        let old: Vec<_> = self.releases.keys().copied().filter(|&version| !self.is_kept(version)).collect();
+        for (station, state) in self.stations.iter_mut().enumerate() {
+            if old.iter().any(|old| state.holds.contains(old)) {
+                let on_disk = on_disk(station);
+                state.holds.retain(|held| !old.contains(held) || on_disk.contains(held));
+            }
+        }
+    }
+
     /// A station says again at every start all that it still knows and holds.
     fn forget(&mut self, at: Micros, station: Station) {
         let state = &mut self.stations[station];
@@ -148,8 +166,8 @@ impl Knowledge {
         {
             handed.retain(|&via| via != station);
         }
-        *state =
-            State { life: state.life, has_snapshot: state.has_snapshot, forgot_at: at, ..State::default() };
+        let State { life, rotten, snapshot, .. } = std::mem::take(state);
+        *state = State { life, rotten, snapshot, forgot_at: at, ..State::default() };
         if station == SHORE {
             (self.rollout, self.confirming) = (None, false);
         }

@@ -210,8 +210,10 @@ impl<'a> Director<'a> {
     }
 
     fn review(&mut self, now: Micros, fleet: &mut impl Fleet) {
+        let disks: Vec<_> = (0..self.knowledge.stations.len()).map(|station| fleet.disk(station)).collect();
+        self.knowledge.clear_old_deltas(|station| disks::deltas_on(&*disks[station]));
         let review = fleet.with_medium(|medium| {
-            let review = settled::review(&self.knowledge, medium);
+            let review = settled::review(&self.knowledge, medium, &disks);
             medium.set_counting(review.delta_moving);
             review
         });

@@ -2,15 +2,21 @@
 //! records say, and holds the newest live release if that can reach it.
 //!
 //! What can reach a boat is what its island has: the stations that it can exchange frames with, over any
-//! number of hops. Of a release whose deltas are gone, it is only a model that a neighbour has built.
+//! number of hops. A version can reach it if any of them has the model on its disk, or they have the delta and
+//! can get its base.
 
-use driftnet_node::Upkeep;
+use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 
-use super::knowledge::{Knowledge, State};
+use driftnet_store::Disk;
+
+use super::{
+    disks::models_on,
+    knowledge::{Knowledge, State},
+};
 use crate::{
     history::Life,
     radio::Medium,
-    scenario::{FACTORY, SHORE, Station, Version},
+    scenario::{SHORE, Station, Version},
 };
 
 pub(super) struct Review {
@@ -21,18 +27,22 @@ pub(super) struct Review {
     pub stranded: Vec<(Station, Version)>,
 }
 
-pub(super) fn review(knowledge: &Knowledge, medium: &Medium) -> Review {
+pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Disk>]) -> Review {
     let mut review = Review { settled: true, delta_moving: false, stranded: Vec::new() };
     let stations = knowledge.stations.iter().enumerate();
     let talks: Vec<_> =
         stations.map(|(at, state)| state.life == Life::Awake && !medium.is_deaf(at)).collect();
     for island in islands(knowledge, medium, &talks) {
         let pooled = pool(knowledge, &island);
+        let built = LazyCell::new(|| models(knowledge, &island, disks));
+        let can_reach = |version| {
+            let mut links = knowledge.lineage(version);
+            let Some(gap) = links.position(|link| !pooled.holds.contains(&link)) else { return true };
+            knowledge.lineage(version).take(gap + 1).any(|link| built.contains(&link))
+        };
         for &boat in island.iter().filter(|&&station| station != SHORE) {
             let state = &knowledge.stations[boat];
-            let near: Vec<_> =
-                medium.neighbours(boat).iter().copied().filter(|near| talks[boat] && talks[*near]).collect();
-            review.settled = review.settled && is_settled(knowledge, &pooled, boat, &near);
+            review.settled = review.settled && is_settled(knowledge, &pooled, boat, can_reach);
             for version in knowledge
                 .live()
                 .filter(|version| knowledge.is_kept(*version) && !state.holds.contains(version))
@@ -71,7 +81,7 @@ fn islands(knowledge: &Knowledge, medium: &Medium, talks: &[bool]) -> Vec<Vec<St
 fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
     let mut pooled = State::default();
     for state in island.iter().map(|&station| &knowledge.stations[station]) {
-        pooled.holds.extend(state.holds.iter().filter(|version| knowledge.is_kept(**version)));
+        pooled.holds.extend(&state.holds);
         pooled.rollbacks.extend(&state.rollbacks);
         state.stages.iter().for_each(|(&version, &percent)| pooled.hear_stage(version, percent));
     }
@@ -80,22 +90,31 @@ fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
     pooled
 }
 
-fn is_settled(knowledge: &Knowledge, island: &State, boat: Station, near: &[Station]) -> bool {
+/// The sound models on an island's disks.
+fn models(knowledge: &Knowledge, island: &[Station], disks: &[Arc<dyn Disk>]) -> BTreeSet<Version> {
+    let sound = |&station: &Station| &models_on(&*disks[station]) - &knowledge.stations[station].rotten;
+    island.iter().flat_map(sound).collect()
+}
+
+fn is_settled(
+    knowledge: &Knowledge,
+    island: &State,
+    boat: Station,
+    can_reach: impl Fn(Version) -> bool,
+) -> bool {
     let state = &knowledge.stations[boat];
+    let Some(running) = state.running else { return false };
     let is_live = |version: &Version| !island.rollbacks.contains(version);
-    let mut live = knowledge.releases.keys().rev().copied().filter(is_live);
+    let live = knowledge.releases.keys().rev().copied().filter(is_live);
     let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
-    let by_deltas = |version| knowledge.lineage(version).all(|link| island.holds.contains(&link));
-    let by_blocks = |version| near.iter().any(|&near| has_built(knowledge, near, version));
-    let due = live
-        .find(|&v| may_run(knowledge, island, boat, v) && (by_deltas(v) || by_blocks(v)))
-        .unwrap_or(FACTORY);
+    let mut newer = live.take_while(|&version| version > running);
 
     let mut stages = island.stages.iter().filter(|(version, _)| is_live(version));
     stages.all(|(version, widest)| state.stages.get(version) == Some(widest))
         && state.rollbacks == island.rollbacks
-        && state.running.is_some_and(|running| running >= due && is_live(&running))
-        && newest.is_none_or(|newest| state.holds.contains(&newest) || state.running == Some(newest))
+        && is_live(&running)
+        && !newer.any(|version| may_run(knowledge, island, boat, version) && can_reach(version))
+        && newest.is_none_or(|newest| state.holds.contains(&newest))
 }
 
 /// Whether the island has a stage that includes the boat, and the model loads.
@@ -103,14 +122,4 @@ fn may_run(knowledge: &Knowledge, island: &State, boat: Station, version: Versio
     let release = &knowledge.releases[&version];
     let known = |percent: &f64| island.stages.get(&version).is_some_and(|widest| percent <= widest);
     release.starts && release.stages.iter().any(|(percent, boats)| known(percent) && boats.contains(&boat))
-}
-
-/// A boat has what it runs. Shore builds the newest few of the releases that it has been able to.
-fn has_built(knowledge: &Knowledge, station: Station, version: Version) -> bool {
-    let state = &knowledge.stations[station];
-    let mut newest = knowledge.releases.keys().rev().take(Upkeep::SHORE.versions);
-    state.running == Some(version)
-        || station == SHORE
-            && newest.any(|&newest| newest == version)
-            && knowledge.lineage(version).all(|link| state.holds.contains(&link))
 }

@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use driftnet_node::{Event, Frame, Ledger};
 use driftnet_release::Version;
+use driftnet_store::{ChunkRef, chunk_file};
 
 use super::{disk::MemoryDisk, world::World};
 use crate::{history::Happening, witness};
@@ -11,7 +12,8 @@ use crate::{history::Happening, witness};
 pub(super) struct Audit {
     disk: Arc<MemoryDisk>,
     activated: BTreeSet<Version>,
-    /// The files that the lab has ever rotted.
+    /// The files that the lab has rotted, and that have not been fetched again. A job may have removed one, and not
+    /// yet told the boat.
     pub rotted: BTreeSet<PathBuf>,
     /// Whether its records have rotted since it last started.
     may_forget: bool,
@@ -41,7 +43,13 @@ impl Audit {
                 match ledger.release(version).map(|release| self.disk.gaps(now, release)) {
                     Some(gaps) if gaps.is_empty() => None,
                     // The boat does not know yet. That is no lie, and no delivery either.
-                    Some(gaps) if gaps.iter().all(|file| self.rotted.contains(file)) => return [None, None],
+                    Some(gaps)
+                        if gaps
+                            .iter()
+                            .all(|file| self.rotted.contains(file) || self.disk.is_rotten(file)) =>
+                    {
+                        return [None, None];
+                    }
                     _ => Some(Happening::FalseDelivery { version: version.0 }),
                 }
             }
@@ -52,6 +60,14 @@ impl Audit {
             _ => None,
         };
         [witness::happening(event, &world.chart), finding]
+    }
+
+    pub fn fetched(&mut self, ChunkRef { release, part, number }: &ChunkRef) {
+        let file = chunk_file(release, *part, *number);
+        // Rot can fall between the writing and the end of the job.
+        if !self.disk.is_rotten(&file) {
+            self.rotted.remove(&file);
+        }
     }
 
     /// The lab may have taken away the boat's note of what has loaded.

@@ -264,6 +264,9 @@ impl Boat {
                     if matches!(done, Done::RemoveVersion(..) | Done::Build(..)) {
                         self.note(self.audit.fallbacks(self.disk_time(), daemon.node.ledger()));
                     }
+                    if let Done::Assemble(chunk, Ok(())) = &done {
+                        self.audit.fetched(chunk);
+                    }
                     daemon.node.handle_done(self.time(), done);
                 }
                 Some(Work::Detector { hook, ok, line }) => {

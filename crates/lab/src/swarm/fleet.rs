@@ -16,6 +16,8 @@ pub struct Fleet {
     /// In kB.
     pub deltas: Range<u64>,
     pub loss: f64,
+    /// Ranges an hour. Boats that drift may end out of reach.
+    pub drift: f64,
     /// The rest of `[fleet]`, and `[radio]`.
     pub settings: String,
     pub positions: String,
@@ -31,11 +33,14 @@ impl Fleet {
         let kind = pick(dice, &["channel", "links"]);
         let pirates = pick(dice, &[0, 0, 0, 1, 1, 2]);
         let loss = pick(dice, &[0.0, 0.1, 0.2, 0.2, 0.3, 0.4]);
+        let drift = pick(dice, &[0.0, 0.0, 0.0, 0.0, 0.5, 5.0]);
         let settings = [
             format!("model = '{model}kB'"),
             // The slowest takes as long over the largest model as a real disk over a real one.
             format!("disk = '{}MB/s'", pick(dice, &[1, 10, 100])),
             format!("keep.deltas = {}", pick(dice, &[1, 2, 12, 12])),
+            format!("clock_ppm = {}", pick(dice, &[0, 50, 50, 200])),
+            format!("drift = {drift}"),
             "[radio]".into(),
             format!("kind = '{kind}'"),
             format!("rate = '{}Mbps'", pick(dice, &[1, 2, 2, 5])),
@@ -46,12 +51,15 @@ impl Fleet {
             format!("jitter = '{}ms'", pick(dice, &[0, 10, 10, 50])),
             format!("corrupt = {}", pick(dice, &[0.0, 0.0, 0.02])),
             format!("sense = {}", pick(dice, &[1.0, 1.0, 1.5, 2.0])),
+            format!("preamble = '{}us'", pick(dice, &[20, 100, 100, 386])),
+            format!("window = {}", pick(dice, &[8, 16, 16, 32])),
         ];
         Self {
             boats,
             pirates,
             deltas,
             loss,
+            drift,
             settings: settings.join("\n") + "\n",
             positions: positions(boats, pirates, dice),
         }

@@ -10,7 +10,7 @@ const SETTLE_MINUTES: u64 = 30;
 
 /// Each with the event that ends it. A story has a few of these kinds, and often: mixing all of them every
 /// time would hide the bugs that need one thing to happen many times.
-const FAULTS: [(&str, Option<&str>); 13] = [
+const FAULTS: [(&str, Option<&str>); 14] = [
     ("'kill'", Some("'start'")),
     ("'power-cut'", Some("'start'")),
     ("'pause'", Some("'resume'")),
@@ -24,6 +24,15 @@ const FAULTS: [(&str, Option<&str>); 13] = [
     ("'rot', what = 'running'", None),
     ("'rot', what = 'records'", None),
     ("'skew', by = '-3h'", None),
+    ("'skew', by = '1000h'", None),
+];
+
+/// What may be amiss with a release.
+const QUIRKS: [&str; 4] = [
+    "starts = false",
+    "health = 0.5",
+    "health = 0.5, sick = 'group:far'",
+    "health = 0.5, sick_after = '40s'",
 ];
 
 struct Story<'a> {
@@ -55,8 +64,12 @@ pub fn tell(fleet: &Fleet, dice: Dice) -> String {
         }
     }
     story.heal();
-    let running =
-        if story.dice.random() { format!("running = {}, ", story.last_word()) } else { String::new() };
+    let all_in_reach = fleet.drift == 0.0;
+    let running = if all_in_reach && story.dice.random() {
+        format!("running = {}, ", story.last_word())
+    } else {
+        String::new()
+    };
     format!(
         "warm_up = '10s'\nlimit = '{}m'\nsettled_for = '150s'\nevent = [\n{}]\n\
          expect = {{ {running}settled_within = '{SETTLE_MINUTES}m' }}",
@@ -94,8 +107,11 @@ impl Story<'_> {
     fn publish(&mut self) {
         let (delta, base) =
             (self.dice.random_range(self.fleet.deltas.clone()), self.dice.random_range(1..=self.newest()));
-        let base = format!(", base = {base}");
-        let quirk = pick(&mut self.dice, &["", "", "", "", "", ", starts = false", ", health = 0.5", &base]);
+        let quirk = match self.dice.random_range(0..8) {
+            0 => format!(", base = {base}"),
+            1..4 => format!(", {}", pick(&mut self.dice, &QUIRKS)),
+            _ => String::new(),
+        };
         self.staged.push(0);
         self.then(&format!("'publish', version = {}, delta = '{delta}kB'{quirk}", self.newest()));
         if self.dice.random_ratio(2, 3) {
@@ -119,7 +135,10 @@ impl Story<'_> {
     }
 
     fn fault(&mut self, faults: &[(&str, Option<&str>)]) {
-        let ((fault, ending), boats) = (pick(&mut self.dice, faults), self.boats());
+        let ((fault, ending), named) = (pick(&mut self.dice, faults), self.boats());
+        // An ending could not name the same boats again.
+        let unnamed = pick(&mut self.dice, &["random:1", "random:50%", "busiest:2"]);
+        let boats = if ending.is_none() && self.dice.random_ratio(1, 4) { unnamed } else { &named };
         self.then(&format!("{fault}, boats = '{boats}'"));
         self.endings.extend(ending.map(|ending| format!("{ending}, boats = '{boats}'")));
     }
@@ -137,10 +156,14 @@ impl Story<'_> {
     }
 
     fn heal(&mut self) {
+        if self.dice.random() {
+            self.then("'heal'");
+        }
         while !self.endings.is_empty() {
             self.end_a_fault();
         }
-        if self.fleet.pirates > 0 {
+        // Or else the fleet must settle with them still at work.
+        if self.fleet.pirates > 0 && self.dice.random() {
             self.then("'kill', boats = 'group:pirates'");
         }
         self.then(&format!("'radio', loss = {}, boats = ['all', 'shore']", self.fleet.loss));

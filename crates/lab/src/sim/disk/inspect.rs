@@ -42,7 +42,7 @@ impl MemoryDisk {
             && self.model_hash(&version_folder(release)) == Some(release.model.index)
     }
 
-    fn is_rotten(&self, file: &Path) -> bool {
+    pub fn is_rotten(&self, file: &Path) -> bool {
         self.state().live.file(file).is_ok_and(|file| file.rotten)
     }
 
