@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use zstd::zstd_safe::CParameter;
 
 use crate::{BLOCK_SIZE, Math, ModelSource, Width};
 
@@ -14,12 +15,17 @@ use crate::{BLOCK_SIZE, Math, ModelSource, Width};
 pub(super) const MAX_RECIPE_SIZE: u32 = BLOCK_SIZE as u32 + 1024;
 
 /// See journal/06-deltas.md for what other levels cost and save.
-const ZSTD_LEVEL: i32 = 9;
+const THOROUGH: &[CParameter] = &[CParameter::CompressionLevel(9)];
 
-/// A plane of this many bytes pays for an entropy table of its own. See journal/28-tensors.md.
+/// Planes of noise repeat only by chance, and such matches cost more than they save. This finds as few as zstd
+/// allows. See journal/28-tensors.md.
+const FOR_NOISE: &[CParameter] =
+    &[CParameter::CompressionLevel(1), CParameter::MinMatch(7), CParameter::HashLog(6)];
+
+/// A plane of this many bytes pays for an entropy table of its own. The same journal has the figures.
 const MIN_PLANE_APART: usize = 64;
 
-/// Statistics drift along a plane, so it gets a new table this often. The same journal has the figures.
+/// Statistics drift along a plane, so it gets a new table this often. Likewise.
 const TABLE_EVERY: usize = 8192;
 
 /// Each makes `len` bytes. New kinds go at the end: a boat that does not know one fetches that block whole.
@@ -71,7 +77,10 @@ pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io:
             }
         }
     }
-    let squeezed = compress(&raw, &breaks)?;
+    let mut squeezed = compress(&raw, &breaks, THOROUGH)?;
+    if !breaks.is_empty() {
+        squeezed = std::cmp::min_by_key(squeezed, compress(&raw, &breaks, FOR_NOISE)?, Vec::len);
+    }
     let (kind, literals) =
         if squeezed.len() < raw.len() { (Literals::Zstd, squeezed) } else { (Literals::Raw, raw) };
     let mut recipe = postcard::to_stdvec(&(steps, kind)).expect("a Vec always has room");
@@ -80,8 +89,9 @@ pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io:
 }
 
 /// At each break, and often between them, zstd is flushed, which lets it begin a new entropy table.
-fn compress(raw: &[u8], breaks: &[usize]) -> io::Result<Vec<u8>> {
-    let mut encoder = zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?;
+fn compress(raw: &[u8], breaks: &[usize], settings: &[CParameter]) -> io::Result<Vec<u8>> {
+    let mut encoder = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
+    settings.iter().try_for_each(|&setting| encoder.set_parameter(setting))?;
     encoder.set_pledged_src_size(Some(raw.len() as u64))?;
     let mut start = 0;
     for &end in breaks {
