@@ -3,11 +3,11 @@
 mod common;
 mod simulated;
 
-use driftnet_lab::history::Happening;
-use simulated::{RADIOS, Run, release};
+use driftnet_lab::{history::Happening, report::Report, sim};
+use simulated::{RADIOS, Run, event, release};
 
 fn busiest_share(radio: &str, share: f64, delta: &str) -> f64 {
-    let events = [release("at = '0s'", 2, "").replace("2MB", delta)];
+    let events = [small_release(delta)];
     let run = Run::passing(&format!("{radio}\nshare = {share}"), &events, "running = 2");
     assert_eq!(run.times(None, |event| matches!(event, Happening::Delivered { .. })).len(), 12);
     run.report.air.busiest_share.unwrap()
@@ -26,4 +26,45 @@ fn a_cap_holds_at_every_station_on_both_radios() {
 #[test]
 fn without_a_cap_a_release_takes_most_of_the_air() {
     RADIOS.iter().for_each(|radio| assert!(busiest_share(radio, 1.0, "2MB") > 0.7));
+}
+
+/// A square of boats, `side` by `side`, under the least cap.
+fn capped(radio: &str, side: u8, spacing: f64, events: &[String]) -> Report {
+    let place = |n: u8| [0.5 + f64::from(n / side) * spacing, f64::from(n % side) * spacing];
+    let boats: Vec<_> = (0..side * side).map(place).collect();
+    let scenario = common::scenario(&boats, &format!("[radio]\n{radio}\nshare = 0.2\n{}", events.concat()));
+    let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+    assert!(report.passed() && report.settled_s.is_some(), "{radio}\n{report:#?}");
+    report
+}
+
+fn small_release(delta: &str) -> String {
+    release("at = '0s'", 2, "").replace("2MB", delta)
+}
+
+#[test]
+fn a_cap_holds_where_senders_sense_each_other_from_afar() {
+    capped("kind = 'channel'\nsense = 2.0", 9, 0.6, &[small_release("600kB")]);
+    capped("kind = 'channel'\nsense = 3.0", 9, 0.6, &[small_release("600kB")]);
+}
+
+#[test]
+fn a_cap_holds_while_a_crowd_passes_on_records_and_reports() {
+    for radio in RADIOS {
+        capped(&format!("{radio}\nrate = '500kbps'"), 10, 0.05, &[small_release("50kB")]);
+    }
+}
+
+#[test]
+fn a_cap_holds_while_a_slow_radio_is_sounded() {
+    capped("kind = 'channel'\nrate = '200kbps'", 2, 0.3, &[small_release("150kB")]);
+}
+
+#[test]
+fn a_rollback_does_not_wait_for_the_cap() {
+    let rollback = event("when = { version = 2, boats = 'all', hold = 0.5 }", "rollback", "version = 2");
+    for radio in RADIOS {
+        let report = capped(radio, 6, 0.4, &[small_release("600kB"), rollback.clone()]);
+        assert!(report.rollbacks[0].last_heard_s.unwrap() < 5.0, "{radio}\n{report:#?}");
+    }
 }

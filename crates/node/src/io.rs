@@ -12,6 +12,9 @@ use crate::{
 
 /// Frames that a radio can hold.
 const LONGEST_QUEUE: u32 = 64;
+/// A usual offer, inventory or report, and the part of a cap that each such kind of talk gets. See journal/31.
+const TALK_SIZE: usize = 64;
+const TALK_PARTS: u32 = 6;
 
 pub(crate) struct Io {
     pub now: Time,
@@ -123,6 +126,12 @@ impl Io {
     /// rollback never waits behind them.
     pub fn air_free_at(&self) -> Time {
         self.air_free_at
+    }
+
+    /// Under a cap, how long to leave between frames of a kind that every neighbour may be sending too.
+    pub fn crowd_gap(&self) -> Duration {
+        let gap = self.radio.airtime(TALK_SIZE) * self.degree * TALK_PARTS;
+        if self.radio.is_capped() { gap } else { Duration::ZERO }
     }
 
     /// Puts off the next symbol.

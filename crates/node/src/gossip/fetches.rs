@@ -103,7 +103,7 @@ impl Fetches {
                 let have = fetch.pieces.keys().map(|&number| number.into()).collect();
                 io.send(Some(fetch.provider), &[Message::WantRecord { from: fetch.provider, record, have }]);
             }
-            fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD);
+            fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD + io.crowd_gap());
             fetch.tries += 1;
         }
         self.open.retain(|_, fetch| fetch.tries <= TRIES);

@@ -57,6 +57,7 @@ pub(crate) struct Gossip {
     replies: Replies,
     trickle: Trickle,
     stirs: Allowance,
+    listings: Allowance,
     news: VecDeque<(RecordTag, Time)>,
     alarm: Option<Alarm>,
     next_listed: usize,
@@ -75,6 +76,7 @@ impl Gossip {
             replies: Replies::default(),
             trickle,
             stirs: Allowance::new(STIR_EVERY * STIRS),
+            listings: Allowance::default(),
             news: VecDeque::new(),
             alarm: None,
             next_listed: 0,
@@ -98,11 +100,13 @@ impl Gossip {
         self.neighbours.outgrow(ledger.digest());
         self.fetches.learnt(record.id.into());
         self.stirs.refill();
-        if record.bytes.len() <= PIECE_SIZE {
+        let is_rollback = matches!(record.content, Content::Rollback(_));
+        // A push costs air for every neighbour. Under a cap, only a rollback is worth that.
+        if record.bytes.len() <= PIECE_SIZE && (is_rollback || !io.radio.is_capped()) {
             self.news.push_front((record.id.into(), io.now + NEWS_FOR));
             self.news.truncate(MAX_NEWS);
         }
-        if matches!(record.content, Content::Rollback(_)) && io.radio.kind == RadioKind::Channel {
+        if is_rollback && io.radio.kind == RadioKind::Channel {
             self.alarm = Some(Alarm::raise(io, record));
         }
         self.trickle.disagree(io);
@@ -170,8 +174,10 @@ impl Gossip {
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
                 io.send(None, &[replies::piece(record, 0), hello.clone()]);
             }
-            let lists = [Some(hello.clone()), chain::listing(io, ledger), Some(self.inventory(ledger))];
-            io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());
+            if self.listings.take(io.now, io.crowd_gap()) {
+                let lists = [Some(hello.clone()), chain::listing(io, ledger), Some(self.inventory(ledger))];
+                io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());
+            }
         }
         if io.now >= self.hello_at {
             self.neighbours.forget_the_silent(io);

@@ -57,6 +57,8 @@ pub(crate) struct Courier {
     speak_at: Time,
     /// Whether the last time was without waiting for a silence.
     barged: bool,
+    /// Under a cap, only an alarm goes before this.
+    rested_at: Time,
 }
 
 struct Flight {
@@ -85,6 +87,7 @@ impl Courier {
             free_at: io.now,
             speak_at: Time::NEVER,
             barged: false,
+            rested_at: io.now,
         }
     }
 
@@ -204,7 +207,7 @@ impl Courier {
         if let Some(flight) = &self.flight {
             return io.now >= flight.retry_at;
         }
-        let least = self.pace(io).least;
+        let least = if io.now < self.rested_at { Haste::Alarm } else { self.pace(io).least };
         let full = least == FREE.least && self.bag.len() >= FULL_FRAME;
         self.slope.hops() < UNREACHABLE && (full || io.now >= self.bag.leave_at(least))
     }
@@ -232,7 +235,9 @@ impl Courier {
         batch.letters.extend(self.bag.take(pace.least, pace.room - size(&batch)));
         io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
         // On a slow radio, the frame's own time in the air counts.
-        let wait = RECEIPT * u32::from(tries + 1) + (io.air_free_at() - io.now);
+        let rest = if batch.is_alarm() { Duration::ZERO } else { io.crowd_gap() };
+        let wait = rest.max(RECEIPT * u32::from(tries + 1) + (io.air_free_at() - io.now));
+        self.rested_at = io.now + rest;
         self.flight = Some(Flight { batch, tries: tries + 1, retry_at: io.between(wait, wait * 2) });
     }
 

@@ -10,6 +10,7 @@ use driftnet_release::BoatId;
 use super::adverts::Demand;
 use crate::{
     Time,
+    allowance::Allowance,
     cargo::Cargo,
     io::Io,
     time::{millis, seconds},
@@ -39,6 +40,7 @@ const HIDDEN_SENDERS: u32 = 2;
 
 pub(super) struct Pull {
     trickle: Trickle,
+    adverts: Allowance,
     demand: Demand,
     /// How much was held and wanted when the cargo last changed.
     summary: (usize, usize),
@@ -70,6 +72,7 @@ impl Default for Pull {
     fn default() -> Self {
         Self {
             trickle: Trickle::new(SHORTEST_ADVERT, LONGEST_ADVERT, 1),
+            adverts: Allowance::default(),
             demand: Demand::default(),
             summary: (0, 0),
             changed_at: Time::default(),
@@ -166,7 +169,7 @@ impl Pull {
         if self.withheld.take_if(|stream| !resting(*stream)).is_some() {
             self.stir(io);
         }
-        if self.trickle.poll(io) && self.burst.is_none() {
+        if self.trickle.poll(io) && self.burst.is_none() && self.adverts.take(io.now, io.crowd_gap()) {
             let (withheld, adverts): (Vec<_>, Vec<_>) =
                 self.demand.adverts(io.now, cargo).into_iter().partition(|advert| resting(advert.stream));
             self.withheld = withheld.last().map(|advert| advert.stream).or(self.withheld);

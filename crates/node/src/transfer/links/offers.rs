@@ -28,9 +28,6 @@ const AGAIN: Duration = millis(100);
 const REST: Duration = millis(250);
 /// How long an offer can be taken up: several tries on a slow radio.
 const OPEN_FOR: Duration = seconds(1);
-/// Under a cap, offers take this much of it at a boat that all its neighbours are courting.
-const OFFER_SHARE: f64 = 0.15;
-const OFFER_SIZE: usize = 64;
 
 /// The neediest of this many neighbours, drawn at random. Were all compared, everyone would pick the same.
 const SAMPLE: usize = 4;
@@ -114,7 +111,7 @@ impl Offers {
         self.offer_at = if idle { Time::NEVER } else { io.now + OFFER_EVERY };
 
         let (to, stream, useful) = chosen?;
-        self.rested_at = io.now + (io.radio.airtime(OFFER_SIZE) * io.degree).div_f64(OFFER_SHARE);
+        self.rested_at = io.now + io.crowd_gap();
         let serial = self.serial;
         self.serial = serial.wrapping_add(1);
         self.open.push(Open { to, serial, made_at: io.now, declined: false });

@@ -22,6 +22,7 @@ mod slew;
 mod sounding;
 mod turn;
 mod voice;
+mod volley;
 
 use std::time::Duration;
 

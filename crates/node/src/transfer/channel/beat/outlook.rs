@@ -31,8 +31,8 @@ impl Outlook {
     pub fn new(io: &Io, cargo: &Cargo, gauge: &Gauge, pulse: &Pulse, symbols: u16) -> Self {
         let (stream, schedule) = (pulse.beat.stream, &pulse.schedule);
         let arriving = schedule.slot_at(pulse.now(io).saturating_sub(pulse.beat.latency.into()));
-        let live =
-            || gauge.bursts().iter().filter(|b| b.heard > FEWEST_HEARD && io.now - b.heard_at < BURST_LOST);
+        let lost = BURST_LOST.mul_f64(io.radio.slowdown());
+        let live = || gauge.bursts().iter().filter(|b| b.heard > FEWEST_HEARD && io.now - b.heard_at < lost);
         let (mut needs, mut have) = (Needs::default(), cargo.offered(stream).cloned());
         let wanted =
             cargo.wanted().filter(|&(id, _)| id == stream).flat_map(|(_, stream)| stream.want.iter());

@@ -224,7 +224,7 @@ impl Rounds {
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
         self.reserve.end_round(self.rival.is_some());
         self.rival = self.election.nearest_rival(around).filter(|_| wins);
-        // A cap holds because all senders use the same part of each slot, and a timed batch would not.
+        // A cap holds because all senders fire their volleys together, and a timed batch would not.
         let timed = self.pulse.conductor.is_some() && !io.radio.is_capped();
         self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, timed));
         gauge.clear();

@@ -51,11 +51,7 @@ pub(super) fn assist(io: &mut Io, gauge: &Gauge, sender: BoatId, message: &Messa
             let Some(burst) = gauge.of(sender) else { return };
             let Some(spacing) = burst.spacing(last, BATCH) else { return };
             let delivery = (burst.delivery() * 255.0) as u8;
-            io.piggyback(&[Message::Timing {
-                to: sender,
-                frame_time: (spacing * io.radio.slowdown()) as u32,
-                delivery,
-            }]);
+            io.piggyback(&[Message::Timing { to: sender, frame_time: spacing as u32, delivery }]);
         }
         _ => {}
     }
@@ -127,7 +123,8 @@ impl Sounding {
         }
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
         let late = self.sent + 2 * u16::from(BATCH) >= self.code.needed();
-        if late && self.trips.len() < PONGS as usize && self.pings < MAX_PINGS {
+        let between_batches = self.sent.is_multiple_of(BATCH.into());
+        if late && between_batches && self.trips.len() < PONGS as usize && self.pings < MAX_PINGS {
             self.began += PING_EVERY;
             io.send(None, &[Message::Ping { to: self.asker, sent: io.now.0 as u32 }]);
             (self.pings, self.wake_at) = (self.pings + 1, io.now + PING_EVERY);
@@ -157,13 +154,17 @@ impl Sounding {
         if self.sent == 0 {
             self.began = io.now;
         }
-        let batch = self.sent..whole.min(self.sent + u16::from(BATCH));
+        // On a slow radio one batch would break a cap, so there the listeners time the cap's own pace.
+        let at_once = if io.radio.is_capped() { 1 } else { BATCH.into() };
+        let batch = self.sent..whole.min(self.sent + at_once);
         for number in batch.clone() {
             if let Some(symbol) = cargo.symbol(io, self.chunk, number) {
                 cargo.send(io, None, self.chunk, &symbol);
             }
         }
-        ask_for_timing(io, batch.end - 1);
+        if batch.end.is_multiple_of(BATCH.into()) || batch.end == whole {
+            ask_for_timing(io, batch.end - 1);
+        }
         // If the radio is slower than we thought, earlier batches are still in its queue.
         let time_for = |frames: usize| self.conductor.frame_time().mul_f64(frames as f64 * 1.01);
         self.wake_at = (io.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));

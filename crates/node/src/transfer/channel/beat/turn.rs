@@ -3,7 +3,7 @@
 
 use driftnet_release::{Blend, BoatId, Symbol, Verified};
 
-use super::{plan::Plan, pulse::Pulse, schedule::Schedule, sounding};
+use super::{plan::Plan, pulse::Pulse, schedule::Schedule, sounding, volley};
 use crate::{
     cargo::Cargo,
     io::Io,
@@ -87,9 +87,12 @@ impl Turn {
         self.skip_to(schedule.slot_at(now), schedule);
         while self.slot < self.shares.last().map_or(0, |share| share.1).min(schedule.slots) {
             let (due, run_begins) = schedule.slot(self.slot);
-            // One frame ahead, so that a late timer leaves no gap.
-            let queue_at =
-                if self.slot < self.batch_end { now } else { run_begins.max(due.saturating_sub(frame)) };
+            let queue_at = match self.slot {
+                slot if slot < self.batch_end => now,
+                slot if io.radio.is_capped() => volley::fired_at(&io.radio, schedule, slot),
+                // One frame ahead, so that a late timer leaves no gap.
+                _ => run_begins.max(due.saturating_sub(frame)),
+            };
             if now < queue_at {
                 self.wake_at = queue_at;
                 return true;
@@ -133,9 +136,13 @@ impl Turn {
 /// whether the symbol is from a turn in this round.
 pub(super) fn watch(io: &mut Io, pulse: &Pulse, sender: BoatId, number: u16, code_length: u16) -> bool {
     let (schedule, length) = (&pulse.schedule, u32::from(code_length));
-    let due = schedule.slot_at(pulse.now(io).saturating_sub(schedule.tempo.delay.into()));
+    let left_the_air = pulse.now(io).saturating_sub(schedule.tempo.delay.into());
+    let due = schedule.slot_at(left_the_air);
     let slot = (u32::from(number) + length - u32::from(schedule.symbol(0, code_length))) % length;
-    let late = due.saturating_sub(slot + 1);
+    let late = match io.radio.is_capped() {
+        true => volley::penalty(io, schedule, slot, left_the_air),
+        false => due.saturating_sub(slot + 1),
+    };
     if (BACKLOG..MAX_BACKLOG).contains(&late) && io.rng.f64() * f64::from(io.degree) < COMPLAINERS {
         io.send(None, &[Message::Backlog { sender, slot: slot as u16, slots: late as u8 + 1 }]);
     }
