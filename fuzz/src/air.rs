@@ -50,7 +50,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let lead = Lead { model, lasts_s: 600, hops: Some(1), guide: Some(us), asks: true };
     let talk = [
         Message::Hello(Digest(1)),
-        Message::Bearing(Bearing { hops: 1, shore_boot: 1 }),
+        Message::Bearing(Bearing { hops: 1, muster: 1 }),
         Message::Inventory(vec![rollback.id.into()]),
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),

@@ -1,4 +1,4 @@
-//! Charters, rosters, records, reports and vouchers. The input is one statement, and is tried bare and then signed.
+//! Charters, rosters, records, reports, musters and vouchers. The input is one statement, and is tried bare and then signed.
 
 use bytes::Bytes;
 use driftnet_node::{Ledger, RadioKind};
@@ -19,6 +19,8 @@ pub fn run(input: &[u8]) {
     let _ = Trust::from_bytes(statement.clone());
     let _ = Roster::verify(&statement, ledger.trust());
     let _ = Report::verify(&statement, &roster(), ledger.trust());
+    let _ = Report::verify_licensed(&statement, &LICENCE, ledger.trust());
+    let _ = Muster::verify(&statement, ledger.trust());
     let _ = Voucher::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
@@ -42,7 +44,7 @@ pub fn run(input: &[u8]) {
 fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3) => 2,
-        Some(4 | 5) => 3,
+        Some(4 | 5 | 20) => 3,
         Some(17 | 19) => 101,
         _ => 1,
     };
@@ -61,6 +63,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         health: Health::default(),
         hops: 1,
         neighbours: vec![],
+        stamp: Stamp::default(),
     };
     let changes = [
         Change::Enrol { boats: roster().boats, frame_key: None },
@@ -74,6 +77,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Voucher { licence: LICENCE.clone(), symbols: Vec::new() }.sign(&boat_key(id), trust.fleet());
     let others = [
         voucher,
+        Muster::default().sign(&FLEET.rollout_key, trust),
         trust.bytes().clone(),
         roster().sign(&FLEET.root, trust),
         report.sign(&boat_key(id), trust),

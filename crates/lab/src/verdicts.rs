@@ -98,6 +98,7 @@ impl Rollout {
             place: Place::Outside,
             heard: Heard::Lately,
             word: Some((state(OLD, None), Health { trial: None, ..boat.gauge.health() })),
+            down_already: false,
         };
         let storm_at = dice.random_range(kind.storm_begins.clone());
         Self { kind, dice, witnesses: boats.iter().map(witness).collect(), boats, storm_at }
@@ -117,7 +118,7 @@ impl Rollout {
                 }
                 self.sail(now);
                 match judge
-                    .look(Time(now * SECOND), watch, Evidence::gather(NEW, watch, &self.witnesses))
+                    .look(Time(now * SECOND), watch, Evidence::gather(NEW, watch, &self.witnesses), true)
                     .verdict
                 {
                     Verdict::Sick => return Outcome::RolledBack { stage },

@@ -116,6 +116,103 @@ fn two_liars_gain_nothing_by_silencing_the_other_canaries() {
 }
 
 #[test]
+fn two_liars_gain_nothing_from_a_stage_that_adds_few_boats() {
+    let mut shore = Station::new();
+    shore.hear(1..=BOATS, well);
+    for percent in [4.0, 5.0] {
+        assert_eq!(shore.order(stage(percent, Picks::default())), Some(Ok(())));
+    }
+    let (liars, staged) = (canaries(&shore)[..2].to_vec(), shore.cohorts[1].1.clone());
+    shore.restart();
+    let heard = (1..=BOATS).filter(|boat| liars.contains(boat) || !staged.contains(&BoatId(*boat)));
+    shore.hear(heard, sick(|_| true));
+    shore.wait(600);
+    assert!(!shore.is_rolled_back());
+}
+
+#[test]
+fn boats_that_are_down_on_any_version_do_not_hold_a_rollout() {
+    let mut shore = rolling_out(Plan::default());
+    let canaries = canaries(&shore);
+    shore.hear(1..=BOATS, |report| report.health.watched_s = 100);
+    let liars: Vec<_> = (1..=BOATS).filter(|boat| !canaries.contains(boat)).take(4).collect();
+    let lie = |report: &mut Report| report.health.fell_at_s = liars.contains(&report.boat.0).then_some(1);
+    shore.hear(liars.clone(), lie);
+    let pin = liars[..3].iter().map(|boat| format!("boat{boat}")).collect();
+    assert_eq!(shore.order(stage(25.0, Picks { pin, exclude: Vec::new() })), Some(Ok(())));
+    shore.hear(1..=BOATS, lie);
+    shore.wait(6);
+    assert_eq!(shore.percent(), 100.0);
+}
+
+#[test]
+fn one_silent_canary_of_three_delays_the_next_stage_and_never_allows_the_last() {
+    for (next, reached) in [(25.0, 25.0), (100.0, 1.5)] {
+        let mut shore = Station::new();
+        shore.hear(1..=BOATS, well);
+        shore.order(Order::Begin(NEW, Plan { stages: vec![1.5, next], ..Plan::default() }));
+        shore.wait(2);
+        shore.hear(canaries(&shore)[1..].to_vec(), well);
+        shore.wait(200);
+        assert_eq!(shore.percent(), 1.5);
+        shore.wait(60);
+        assert_eq!(shore.percent(), reached);
+    }
+}
+
+#[test]
+fn a_relay_that_passes_on_only_the_canaries_alarms_in_a_storm_recalls_nothing() {
+    let mut shore = rolling_out(Plan::default());
+    let canaries = canaries(&shore);
+    shore.reports.clear();
+    shore.hear(canaries, storm);
+    shore.wait(180);
+    assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Confirming));
+    assert_eq!(shore.muster.down.len(), 9);
+    // The others see from the muster that shore takes them for well, and shout.
+    shore.hear(1..=BOATS, storm);
+    shore.wait(600);
+    assert!(!shore.is_rolled_back());
+}
+
+#[test]
+fn silence_of_the_other_boats_only_delays_a_rollback() {
+    let mut shore = rolling_out(Plan::default());
+    shore.reports.clear();
+    shore.hear(canaries(&shore), sick(|_| true));
+    shore.wait(240);
+    assert!(shore.is_rolled_back());
+}
+
+#[test]
+fn reports_from_before_a_restart_are_no_evidence() {
+    for were_down in [false, true] {
+        let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
+        shore.hear(1..=BOATS, sick(|_| were_down));
+        let recorded = std::mem::take(&mut shore.reports);
+        shore.restart();
+        shore.hear([], well);
+        recorded.values().for_each(|old| shore.deliver(old.sign(&key(old.boat.0), &FLEET.trust)));
+        shore.wait(600);
+        assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Soaking));
+        assert_eq!(shore.muster.awaited.len(), usize::from(BOATS));
+    }
+}
+
+#[test]
+fn after_a_restart_shore_waits_for_the_last_few_who_may_be_the_sick_ones() {
+    let mut shore = rolling_out(Plan::default());
+    shore.hear(1..=BOATS, well);
+    let far: Vec<_> = shore.cohorts[1].1.iter().rev().take(6).map(|boat| boat.0).collect();
+    shore.restart();
+    shore.hear((1..=BOATS).filter(|boat| !far.contains(boat)), well);
+    shore.wait(180);
+    shore.hear(far, sick(|_| true));
+    shore.wait(20);
+    assert!(shore.is_rolled_back() && shore.percent() == 25.0);
+}
+
+#[test]
 fn scores_with_nothing_to_compare_them_to_never_promote() {
     let mut shore = rolling_out(Plan::default());
     let canaries = canaries(&shore);

@@ -33,10 +33,8 @@ pub(crate) enum Duty {
 impl Duty {
     pub fn new(io: &mut Io, settings: &Settings, notes: &[Bytes]) -> Self {
         match settings.role.clone() {
-            Role::Boat { sample_every } => {
-                Self::Boat(Box::new(Reporter::new(io, settings.key.clone(), sample_every)))
-            }
-            Role::Shore { shore, unix_s } => Self::Shore(Box::new(Pilot::new(shore, io.now, unix_s, notes))),
+            Role::Boat { sample_every } => Self::Boat(Box::new(Reporter::new(io, settings, sample_every))),
+            Role::Shore { shore, unix_s } => Self::Shore(Box::new(Pilot::new(shore, io, unix_s, notes))),
         }
     }
 

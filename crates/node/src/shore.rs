@@ -1,17 +1,19 @@
 //! The shore station's mind. This file is what may be signed, given the records so far.
 //!
-//! - `logbook`, `cohort`: what the boats have reported, and which of them a stage includes.
-//! - `evidence`, `verdict`, `trial`: whether the newest staged version is healthy.
+//! - `logbook`, `caller`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
+//! - `evidence`, `verdict`, `poll`, `trial`: whether the newest staged version is healthy.
 //! - `orders`, `pilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `clerk`, `view`: the record of it all, and the picture for the operator.
 
 mod audit;
+mod caller;
 mod clerk;
 mod cohort;
 mod evidence;
 mod logbook;
 mod orders;
 mod pilot;
+mod poll;
 mod trial;
 mod verdict;
 mod view;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, BitSet, BoatId, Change, Epoch, Hash, Manifest, Release, ReleaseId, Secret, Trust, Verified,
-    VerifyError, Version, Watch, role,
+    Amendment, BitSet, BoatId, Change, Epoch, Hash, Health, Manifest, Release, ReleaseId, Secret, State,
+    Trust, Verified, VerifyError, Version, Watch, role,
     signed::{self, Statement, kind},
 };
 
@@ -34,6 +34,11 @@ pub struct Stage {
 impl Stage {
     pub fn includes(&self, boat: BoatId) -> bool {
         boat != BoatId::SHORE && self.boats.as_ref().is_none_or(|boats| boats.contains(boat.0))
+    }
+
+    /// Whether a boat that says this has run the version for a whole soak.
+    pub fn is_soaked(&self, state: &State, health: &Health) -> bool {
+        state.running == Some(self.version) && health.watched_s >= self.watch.soak_s
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Roster, Secret, Trust, Verified, VerifyError, Version, role,
+    BoatId, Licence, Roster, Secret, Stamp, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
@@ -26,6 +26,8 @@ pub struct Report {
     pub hops: u8,
     /// A few boats in its range. The first is nearer to shore.
     pub neighbours: Vec<BoatId>,
+    /// The latest muster that it had heard, which proves the report to be no older than that.
+    pub stamp: Stamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,13 +117,43 @@ impl Statement for Report {
     type Signer = role::Boat;
 }
 
+impl Health {
+    /// Its score has fallen, or the version on trial would not load.
+    pub fn is_down(&self, state: &State) -> bool {
+        self.fell_at_s.is_some() || state.refused.is_some()
+    }
+}
+
 impl Report {
+    pub fn is_down(&self) -> bool {
+        self.health.is_down(&self.state)
+    }
+
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
         signed::sign(self, key, trust.fleet())
     }
 
+    /// What the bytes say, true or not. It spares checking a signature twice.
+    pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
+        signed::peek(
+            Some(bytes).filter(|bytes| bytes.len() <= MAX_REPORT_SIZE).ok_or(VerifyError::Malformed)?,
+        )
+    }
+
+    /// For a boat, which has no roster.
+    pub fn verify_licensed(
+        bytes: &[u8],
+        licence: &[u8],
+        trust: &Trust,
+    ) -> Result<Verified<Self>, VerifyError> {
+        let licence = Licence::verify(licence, trust)?;
+        let (report, _) = signed::verify::<Self>(bytes, &licence.key, trust.fleet())?;
+        let own = report.boat == licence.station;
+        own.then_some(Verified(report)).ok_or(VerifyError::Invalid("it speaks for another boat"))
+    }
+
     pub fn verify(bytes: &[u8], roster: &Roster, trust: &Trust) -> Result<Verified<Self>, VerifyError> {
-        let claimed: Self = signed::peek(bytes)?;
+        let claimed = Self::claimed(bytes)?;
         let member =
             roster.member(trust, claimed.boat).ok_or(VerifyError::Invalid("no such boat is enrolled"))?;
         Ok(Verified(signed::verify(bytes, &member.key, trust.fleet())?.0))

@@ -31,7 +31,9 @@ pub fn verdict(finding: &Finding) -> String {
         Verdict::Sick => return "sick".into(),
         Verdict::NotEnoughEvidence(Doubt::Soaking) => "the soak is not covered yet",
         Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are down than others",
-        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "the soak is over, and a few too many are down",
+        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => {
+            "the soak is over, and a few too many are down or silent"
+        }
         Verdict::NotEnoughEvidence(Doubt::Weather) => "scores are down on every version",
         Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
         Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_node::{Ledger, wire::Message};
 use driftnet_release::{
     BoatId, Charter, Chunk, Code, Direct, Epoch, Hash, Health, Manifest, Math, Record, Report, Rollback,
-    SYMBOL_SIZE, Score, Secret, Stage, State, Symbol, Verified, Version, Watch,
+    SYMBOL_SIZE, Score, Secret, Stage, Stamp, State, Symbol, Verified, Version, Watch,
 };
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -59,7 +59,7 @@ fn key<R: driftnet_release::Role>(dice: &mut Dice) -> Secret<R> {
 }
 
 /// Says that `boat` was well, has run the version on trial for a whole soak, and has this score on it.
-pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, score: f64) -> Option<Report> {
+pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, stamp: Stamp, score: f64) -> Option<Report> {
     let (release, stage) = ledger.on_trial()?;
     let version = Some(release.version);
     let state =
@@ -71,7 +71,7 @@ pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, score: f64) -> 
         watched_s: stage.watch.soak_s + serial,
         fell_at_s: (score < WELL).then_some(1),
     };
-    Some(Report { boat, boot: 0, serial, state, health, hops: 1, neighbours: Vec::new() })
+    Some(Report { boat, boot: 0, serial, state, health, hops: 1, neighbours: Vec::new(), stamp })
 }
 
 /// The message with a few of its bytes changed, if that is still a message.

@@ -5,6 +5,7 @@
 //! Its [`Tactic`] decides which of the puppet's frames go out, and which `tricks` are played besides.
 
 mod forgery;
+mod lure;
 mod puppet;
 mod tricks;
 
@@ -37,10 +38,11 @@ pub enum Tactic {
     Slander,
     Flatter,
     Garbage,
+    Lure,
 }
 
 impl Tactic {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Pollute,
         Self::Forge,
         Self::Replay,
@@ -49,6 +51,7 @@ impl Tactic {
         Self::Slander,
         Self::Flatter,
         Self::Garbage,
+        Self::Lure,
     ];
 
     fn claims_everything(self) -> bool {
@@ -58,9 +61,10 @@ impl Tactic {
     /// Every tactic keeps up with the records and swallows the reports that it is given. None passes either on.
     fn lets_out(self, message: &Message) -> bool {
         match message {
-            Message::Piece(_) | Message::Reports(_) => false,
+            Message::Piece(_) | Message::Reports(_) | Message::Muster(_) | Message::Shout(_) => false,
+            Message::Bearing(_) => self != Self::Lure,
             Message::Hello(_) | Message::Inventory(_) | Message::Chain { .. } => true,
-            Message::WantRecord { .. } | Message::Bearing(_) | Message::Taken { .. } => true,
+            Message::WantRecord { .. } | Message::Taken { .. } => true,
             Message::Voucher(_) => self == Self::Pollute,
             _ => self.claims_everything() || self == Self::Greedy,
         }

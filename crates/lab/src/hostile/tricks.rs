@@ -5,17 +5,18 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use driftnet_node::{
     Frame, Ledger, RadioKind, Settings, Time,
     wire::{
         Batch, Body, ChunkId, Digest, Haste, Letter, MAX_DATAGRAM, Message, PIECE_SIZE, Piece, RecordTag,
-        StreamId, UNREACHABLE,
+        Shout, StreamId, UNREACHABLE,
     },
 };
-use driftnet_release::{BitSet, BoatId, Part, Record, Secret, Symbol, role};
+use driftnet_release::{BitSet, BoatId, Muster, Part, Record, Secret, Symbol, role};
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{Shot, Tactic, forgery};
+use super::{Shot, Tactic, forgery, lure::Lure};
 use crate::seed::{Dice, dice};
 
 /// Of the newest frames, and of all frames ever heard.
@@ -27,11 +28,14 @@ const AHEAD: u16 = 40;
 const PHANTOMS: usize = 32;
 /// Reports in a batch. The first is in the attacker's own name.
 const LETTERS: usize = 6;
+/// A few times between one muster and the next.
+const SHOUT_EVERY: u32 = 32;
 
 pub(super) struct Tricks {
     tactic: Tactic,
     id: BoatId,
     key: Secret<role::Boat>,
+    licence: Bytes,
     radio: RadioKind,
     dice: Dice,
     /// Each with its hops to shore.
@@ -43,6 +47,9 @@ pub(super) struct Tricks {
     heard: usize,
     last_symbol: Option<(Time, BoatId, ChunkId, Symbol)>,
     serial: u32,
+    /// The latest heard.
+    muster: Muster,
+    lure: Lure,
 }
 
 impl Tricks {
@@ -51,6 +58,7 @@ impl Tricks {
             tactic,
             id: settings.id,
             key: settings.key.clone(),
+            licence: settings.licence.clone(),
             radio: settings.radio.kind,
             dice: dice(settings.seed, "tricks", 0),
             neighbours: BTreeMap::new(),
@@ -59,6 +67,8 @@ impl Tricks {
             heard: 0,
             last_symbol: None,
             serial: 0,
+            muster: Muster::default(),
+            lure: Lure::default(),
         }
     }
 
@@ -67,13 +77,7 @@ impl Tricks {
             Body::Symbol(chunk, symbol) => {
                 self.last_symbol = Some((now, frame.sender, *chunk, symbol.clone()))
             }
-            Body::Messages(messages) => {
-                if let Some(Message::Bearing(bearing)) =
-                    messages.iter().find(|m| matches!(m, Message::Bearing(_)))
-                {
-                    self.neighbours.insert(frame.sender, bearing.hops);
-                }
-            }
+            Body::Messages(messages) => messages.iter().for_each(|message| self.note(frame.sender, message)),
         }
         if matches!(self.tactic, Tactic::Replay | Tactic::Garbage) {
             self.keep(frame);
@@ -99,6 +103,7 @@ impl Tricks {
             Tactic::Greedy => (name, Body::Messages(vec![self.beg(ledger, to)?])),
             Tactic::Slander => return self.report(ledger, 0.0),
             Tactic::Flatter => return self.report(ledger, 1.0),
+            Tactic::Lure => return self.play_shore(ledger, to),
             Tactic::Garbage if self.dice.random_ratio(1, 5) => {
                 let length = self.dice.random_range(..=MAX_DATAGRAM);
                 return Some(Shot::Noise(forgery::noise(&mut self.dice, length)));
@@ -106,6 +111,21 @@ impl Tricks {
             Tactic::Garbage => self.mutate()?,
         };
         Some(Shot::Frame { name, to: Some(to), body })
+    }
+
+    fn note(&mut self, sender: BoatId, message: &Message) {
+        match message {
+            Message::Bearing(bearing) => _ = self.neighbours.insert(sender, bearing.hops),
+            Message::Muster(bytes) => {
+                if let Some(later) = Muster::claimed(bytes).ok().filter(|new| new.stamp > self.muster.stamp) {
+                    self.muster = later;
+                }
+            }
+            _ => {}
+        }
+        if self.tactic == Tactic::Lure {
+            self.lure.hear(sender, message, &mut self.dice);
+        }
     }
 
     fn keep(&mut self, frame: &Frame) {
@@ -169,7 +189,23 @@ impl Tricks {
         })
     }
 
-    /// The other names are the canaries', or else the neighbours'.
+    /// Its own shouts always contradict the muster, so that every boat must pass them on and shore sign another.
+    fn play_shore(&mut self, ledger: &Ledger, to: BoatId) -> Option<Shot> {
+        if self.dice.random_ratio(1, 16) {
+            return self.report(ledger, if self.muster.down.contains(self.id.0) { 1.0 } else { 0.0 });
+        }
+        let (name, to, message) = self.lure.receipt().or_else(|| {
+            let (name, lie) = self.lure.lie(
+                self.id,
+                self.neighbours.keys().copied().choose(&mut self.dice)?,
+                &mut self.dice,
+            )?;
+            Some((name, to, lie))
+        })?;
+        Some(Shot::Frame { name, to: Some(to), body: Body::Messages(vec![message]) })
+    }
+
+    /// Handed on, or now and then shouted. The other names are the canaries', or else the neighbours'.
     fn report(&mut self, ledger: &Ledger, score: f64) -> Option<Shot> {
         let lot = self.dice.random::<u16>();
         let (&to, _) = self.neighbours.iter().min_by_key(|&(boat, hops)| (hops, boat.0 ^ lot))?;
@@ -178,13 +214,22 @@ impl Tricks {
             None => self.neighbours.keys().copied().sample(&mut self.dice, LETTERS - 1),
         };
         self.serial += 1;
-        let letter = |boat| {
-            let report = forgery::report(ledger, boat, self.serial, score)?.sign(&self.key, ledger.trust());
-            Some(Letter { haste: Haste::Urgent, report })
+        let sign = |boat| {
+            let report = forgery::report(ledger, boat, self.serial, self.muster.stamp, score)?;
+            Some(report.sign(&self.key, ledger.trust()))
         };
-        let letters = [self.id].into_iter().chain(others).filter_map(letter).collect();
-        let batch = Batch { to, number: self.serial as u16, hops: UNREACHABLE, letters };
-        Some(Shot::Frame { name: self.id, to: Some(to), body: Body::Messages(vec![Message::Reports(batch)]) })
+        let reports = [self.id].into_iter().chain(others).filter_map(sign);
+        let (to, messages) = if self.tactic == Tactic::Lure || self.serial.is_multiple_of(SHOUT_EVERY) {
+            let shout = |report| Message::Shout(Shout { licence: self.licence.clone(), report });
+            (None, reports.map(shout).collect())
+        } else {
+            let letters = reports.map(|report| Letter { haste: Haste::Urgent, report }).collect();
+            (
+                Some(to),
+                vec![Message::Reports(Batch { to, number: self.serial as u16, hops: UNREACHABLE, letters })],
+            )
+        };
+        Some(Shot::Frame { name: self.id, to, body: Body::Messages(messages) })
     }
 
     /// A recent frame with some bytes changed: a symbol's, a message's, or the name's.

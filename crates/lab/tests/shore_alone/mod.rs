@@ -4,7 +4,7 @@
 pub mod fleet;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -40,6 +40,10 @@ pub struct Station {
     pub cohorts: Vec<(f64, BTreeSet<BoatId>)>,
     /// The power is cut in the middle of the job after this many more.
     pub jobs_until_cut: usize,
+    /// The latest that shore has sent.
+    pub muster: Muster,
+    /// What each boat last said. If it is polled, it says so again.
+    pub reports: BTreeMap<BoatId, Report>,
     store: Store,
     answers: Vec<(Ticket, Result<(), String>)>,
     now: Duration,
@@ -52,19 +56,29 @@ impl Station {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
         let (node, store) = start(&disk, Duration::ZERO);
-        let (cohorts, answers, now, serial) = Default::default();
-        let mut station =
-            Self { node, disk, cohorts, jobs_until_cut: usize::MAX, store, answers, now, serial };
+        let (cohorts, muster, reports, answers, now, serial) = Default::default();
+        let mut station = Self {
+            node,
+            disk,
+            cohorts,
+            jobs_until_cut: usize::MAX,
+            muster,
+            reports,
+            store,
+            answers,
+            now,
+            serial,
+        };
         let bundle = Bundle { records: RELEASE.records.clone(), chunks: RELEASE.chunks.clone() };
         station.node.submit(station.time(), bundle);
-        station.carry_out();
+        station.tick();
         station
     }
 
     pub fn restart(&mut self) {
         (self.node, self.store) = start(&self.disk, self.now);
         self.answers.clear();
-        self.carry_out();
+        self.tick();
     }
 
     /// `None` if the power was cut before the answer.
@@ -84,8 +98,13 @@ impl Station {
     pub fn wait(&mut self, seconds: u64) {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
-            self.node.handle_timeout(self.time());
-            self.carry_out();
+            self.tick();
+            for boat in std::mem::take(&mut self.muster.polled) {
+                if let Some(last) = self.reports.get(&boat).cloned() {
+                    let Report { serial, stamp, .. } = self.report(boat.0);
+                    self.deliver(Report { serial, stamp, ..last }.sign(&key(boat.0), &FLEET.trust));
+                }
+            }
         }
     }
 
@@ -108,6 +127,7 @@ impl Station {
             let mut report = self.report(boat);
             amend(&mut report);
             self.deliver(report.sign(&key(boat), &FLEET.trust));
+            self.reports.insert(report.boat, report);
         }
         self.wait(6);
     }
@@ -126,6 +146,7 @@ impl Station {
             health: Health { score, trial: Some(NEW), baseline: score, watched_s: 300, fell_at_s: None },
             hops: 2,
             neighbours: vec![BoatId(if boat == strait { 0 } else { strait })],
+            stamp: self.muster.stamp,
         }
     }
 
@@ -151,12 +172,26 @@ impl Station {
         Time(0) + self.now
     }
 
+    fn tick(&mut self) {
+        self.node.handle_timeout(self.time());
+        self.carry_out();
+    }
+
+    fn overhear(&mut self, datagram: &[u8]) {
+        if let Body::Messages(messages) = Frame::open(self.node.keyring(), datagram).unwrap().body
+            && let [Message::Muster(bytes)] = &messages[..]
+        {
+            self.muster = Muster::claimed(bytes).unwrap();
+        }
+    }
+
     fn carry_out(&mut self) {
         let mut jobs = VecDeque::new();
         loop {
             while let Some(output) = self.node.poll_output() {
                 match output {
                     Output::Job(job) => jobs.push_back(job),
+                    Output::Send { datagram, .. } => self.overhear(&datagram),
                     Output::Submitted { ticket, result } => self.answers.push((ticket, result)),
                     Output::Event(Event::Cohort { percent, boats, .. }) => {
                         self.cohorts.push((percent, boats.into_iter().collect()));

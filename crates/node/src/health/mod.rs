@@ -4,18 +4,25 @@
 //! otherwise. A report is written only at the moment that it can leave, so none grows stale at its source.
 
 mod gauge;
+mod patience;
 mod state;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftnet_release::{Health, Report, Secret, Stage, State, Version, role};
 use driftnet_store::version_folder;
 
 pub use self::gauge::Gauge;
+use self::patience::Patience;
 pub(crate) use self::state::state;
 use crate::{
-    DetectorCall, Hook, Ledger, Output, Time, homeward::Courier, io::Io, rollout::Activator, time::seconds,
-    wire::Haste,
+    DetectorCall, Hook, Ledger, Output, Settings, Time,
+    homeward::Courier,
+    io::Io,
+    rollout::Activator,
+    time::seconds,
+    wire::{Haste, Shout},
 };
 
 /// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
@@ -23,7 +30,7 @@ use crate::{
 const SOONEST: Duration = seconds(5);
 const LATEST: Duration = seconds(20);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
-/// In a small stage they do not: shore needs nearly every boat, and a captured relay swallows its share of each.
+/// In a small stage they do not, so that the operator sees the canaries' scores.
 const FIRST_REPEAT: Duration = seconds(60);
 /// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
 pub(crate) const HEARTBEAT: Duration = seconds(600);
@@ -32,6 +39,7 @@ const FEW: usize = 64;
 
 pub(crate) struct Reporter {
     key: Secret<role::Boat>,
+    licence: Bytes,
     gauge: Gauge,
     /// `None` if the detector has no `health` command.
     sample_every: Option<Duration>,
@@ -44,6 +52,7 @@ pub(crate) struct Reporter {
     /// The next report, and the wait for the one after.
     due: (Time, Haste),
     repeat: Duration,
+    patience: Patience,
 }
 
 /// Shore is told whenever any of this changes.
@@ -56,9 +65,10 @@ struct News {
 }
 
 impl Reporter {
-    pub fn new(io: &mut Io, key: Secret<role::Boat>, sample_every: Option<Duration>) -> Self {
+    pub fn new(io: &mut Io, settings: &Settings, sample_every: Option<Duration>) -> Self {
         Self {
-            key,
+            key: settings.key.clone(),
+            licence: settings.licence.clone(),
             gauge: Gauge::default(),
             sample_every,
             sample_at: io.now,
@@ -68,6 +78,7 @@ impl Reporter {
             news: None,
             due: (Time::NEVER, Haste::Whenever),
             repeat: HEARTBEAT,
+            patience: Patience::default(),
         }
     }
 
@@ -104,35 +115,50 @@ impl Reporter {
     }
 
     pub fn report(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &mut Courier) {
-        let health = self.gauge.health();
         let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(io.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
-        let news = News::new(state, &health, stage, courier.roll_call());
-        let alarming = news.down || state.refused.is_some();
+        let news = News::new(state, &self.gauge.health(), stage, courier.roll_call());
         let canary = cohort.is_some_and(|boats| boats.len() <= FEW);
+        let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&io.id));
         let haste = match () {
-            _ if alarming => Haste::Alarm,
-            _ if canary => Haste::Urgent,
+            _ if news.down => Haste::Alarm,
+            _ if canary || polled => Haste::Urgent,
             _ => Haste::Soon,
         };
-        if self.news.replace(news) != Some(news) {
+        // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is down.
+        let unheard = courier.muster().filter(|muster| {
+            let early = stage.is_some() && !news.soaked && news.down == muster.down.contains(io.id.0);
+            muster.misses(io.id, news.down) && !early
+        });
+        let missed = self.patience.notice(io.now, unheard.map(|muster| muster.stamp));
+        if self.news.replace(news) != Some(news) || missed {
             let (soonest, latest) = match haste {
                 Haste::Alarm | Haste::Urgent => (Duration::ZERO, Duration::ZERO),
                 _ => (SOONEST, LATEST),
             };
             self.due = (self.due.0.min(io.between(soonest, latest)), haste);
-            self.repeat = if alarming || cohort.is_some() { FIRST_REPEAT } else { HEARTBEAT };
+            self.repeat = if news.down || cohort.is_some() { FIRST_REPEAT } else { HEARTBEAT };
         }
         if io.now >= self.due.0 && courier.has_way(io, self.due.1) {
-            self.serial += 1;
-            let (hops, neighbours) = courier.whereabouts(io);
-            let Self { boot, serial, .. } = *self;
-            let report = Report { boat: io.id, boot, serial, state, health, hops, neighbours };
-            courier.post(io, report.sign(&self.key, ledger.trust()), self.due.1);
+            let report = self.write(io, ledger, state, courier);
+            courier.post(io, report, self.due.1);
             let haste = if self.repeat < HEARTBEAT { haste } else { Haste::Whenever };
             self.due = (io.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
             self.repeat = HEARTBEAT.min(self.repeat * if canary { 1 } else { 2 });
         }
+        if self.patience.runs_out(io, haste, &state) {
+            let report = self.write(io, ledger, state, courier);
+            courier.shout(io, ledger.trust(), &Shout { licence: self.licence.clone(), report });
+        }
+    }
+
+    fn write(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &Courier) -> Bytes {
+        self.serial += 1;
+        let (hops, neighbours) = courier.whereabouts(io);
+        let stamp = courier.muster().map(|muster| muster.stamp).unwrap_or_default();
+        let (boot, serial, health) = (self.boot, self.serial, self.gauge.health());
+        let report = Report { boat: io.id, boot, serial, state, health, hops, neighbours, stamp };
+        report.sign(&self.key, ledger.trust())
     }
 }
 
@@ -141,10 +167,8 @@ impl News {
         // A download is news by the quarter.
         Self {
             state: State { held_percent: state.held_percent / 25, ..state },
-            down: health.fell_at_s.is_some(),
-            soaked: stage.is_some_and(|stage| {
-                state.running == Some(stage.version) && health.watched_s >= stage.watch.soak_s
-            }),
+            down: health.is_down(&state),
+            soaked: stage.is_some_and(|stage| stage.is_soaked(&state, health)),
             roll_call,
         }
     }

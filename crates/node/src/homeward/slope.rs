@@ -8,12 +8,7 @@ use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use crate::{
-    Time,
-    io::Io,
-    time::seconds,
-    wire::{Bearing, UNREACHABLE},
-};
+use crate::{Time, io::Io, time::seconds, wire::UNREACHABLE};
 
 /// The nearest neighbours are remembered. Enough that a few can die or lie.
 const KEPT: usize = 12;
@@ -26,9 +21,6 @@ pub(super) struct Slope {
     at_shore: bool,
     /// Nearest first.
     neighbours: Vec<Neighbour>,
-    /// Shore's boot, and the one before, which some neighbours may still repeat.
-    boots: [u16; 2],
-    roll_call: u32,
 }
 
 struct Neighbour {
@@ -38,10 +30,8 @@ struct Neighbour {
 }
 
 impl Slope {
-    pub fn new(io: &mut Io) -> Self {
-        let at_shore = io.id == BoatId::SHORE;
-        let boot = if at_shore { io.rng.u16(1..) } else { 0 };
-        Self { at_shore, neighbours: Vec::new(), boots: [boot, 0], roll_call: 0 }
+    pub fn new(id: BoatId) -> Self {
+        Self { at_shore: id == BoatId::SHORE, neighbours: Vec::new() }
     }
 
     pub fn hops(&self) -> u8 {
@@ -52,17 +42,7 @@ impl Slope {
         }
     }
 
-    pub fn bearing(&self) -> Bearing {
-        Bearing { hops: self.hops(), shore_boot: self.boots[0] }
-    }
-
-    /// Rises whenever shore may have lost track of this boat: shore restarted, or was out of reach.
-    pub fn roll_call(&self) -> u32 {
-        self.roll_call
-    }
-
-    pub fn heard(&mut self, now: Time, id: BoatId, Bearing { hops, shore_boot }: Bearing) {
-        let before = self.hops();
+    pub fn heard(&mut self, now: Time, id: BoatId, hops: u8) {
         self.forget(id);
         if hops >= UNREACHABLE - 1 || (hops == 0) != (id == BoatId::SHORE) {
             return;
@@ -70,11 +50,6 @@ impl Slope {
         let place = self.neighbours.partition_point(|other| (other.hops, other.id) < (hops, id));
         self.neighbours.insert(place, Neighbour { hops, id, heard_at: now });
         self.neighbours.truncate(KEPT);
-        let restarted = hops < self.hops() && !self.boots.contains(&shore_boot);
-        if restarted {
-            self.boots = [shore_boot, self.boots[0]];
-        }
-        self.roll_call += u32::from(restarted || before == UNREACHABLE);
     }
 
     pub fn forget(&mut self, id: BoatId) {

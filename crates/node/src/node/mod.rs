@@ -138,9 +138,11 @@ impl Node {
                     {
                         self.io.job(Job::SaveRecords(vec![record]));
                     }
-                    for letter in self.courier.handle(&mut self.io, frame.sender, message) {
+                    for report in
+                        self.courier.handle(&mut self.io, self.ledger.trust(), frame.sender, message)
+                    {
                         if let Some(pilot) = self.duty.pilot() {
-                            pilot.handle_report(now, &self.ledger, &letter.report);
+                            pilot.handle_report(now, &self.ledger, &report);
                         }
                     }
                     self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
@@ -226,10 +228,10 @@ impl Node {
     /// Takes an order from the operator at shore. [`Output::Submitted`] answers.
     pub fn order(&mut self, now: Time, order: Order) -> Ticket {
         self.io.now = now;
-        let Self { io, ledger, submissions, duty, .. } = self;
+        let Self { io, ledger, submissions, courier, duty, .. } = self;
         let ticket = submissions.ticket();
         match duty.pilot() {
-            Some(pilot) => pilot.order(&mut Helm { io, ledger, submissions }, ticket, order),
+            Some(pilot) => pilot.order(&mut Helm { io, ledger, submissions, courier }, ticket, order),
             None => submissions::answer(io, ticket, Err(Refusal::NotShore.to_string())),
         }
         self.review();
@@ -313,7 +315,7 @@ impl Node {
         match &mut self.duty {
             Duty::Shore(pilot) => {
                 let in_doubt = gossip.in_doubt(io.now);
-                pilot.review(&mut Helm { io, ledger, submissions }, in_doubt);
+                pilot.review(&mut Helm { io, ledger, submissions, courier }, in_doubt);
             }
             Duty::Boat(reporter) => {
                 reporter.sample(io, ledger, activator);

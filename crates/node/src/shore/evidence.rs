@@ -21,6 +21,8 @@ pub struct Witness {
     pub heard: Heard,
     /// From its latest report.
     pub word: Option<(State, Health)>,
+    /// It has said that it is down since before any stage included it.
+    pub down_already: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +36,9 @@ pub enum Place {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
+    /// The boats that a stage includes and those that none does, whether or not they have been heard from.
+    pub included: usize,
+    pub outside: usize,
     /// The boats in the stage. Those that would not load the version are down.
     pub staged: Group,
     /// The boats on older versions.
@@ -46,6 +51,8 @@ pub struct Evidence {
     pub proven_down: usize,
     /// Staged boats that are down and have not switched yet, so that the version is not to blame.
     pub down_before: usize,
+    /// Staged boats that are down on the version, and were before it came to them.
+    pub down_already: usize,
     /// The boats that the widest stage added, and how many of them have reported a whole soak.
     pub newcomers: usize,
     pub soaked: usize,
@@ -66,11 +73,11 @@ pub struct Group {
 
 impl Evidence {
     pub fn gather(version: Version, watch: Watch, witnesses: &[Witness]) -> Self {
-        let mut evidence = Self::default();
+        let outside = witnesses.iter().filter(|witness| witness.place == Place::Outside).count();
+        let mut evidence = Self { included: witnesses.len() - outside, outside, ..Self::default() };
         let floor = floor(version, watch, witnesses);
         // A score that cannot be found low says nothing. That matters while there are boats left to spare.
-        let needs_baseline =
-            floor.is_none() && witnesses.iter().any(|witness| witness.place == Place::Outside);
+        let needs_baseline = floor.is_none() && outside > 0;
         let (mut staged, mut others) = (Vec::new(), Vec::new());
         for witness in witnesses {
             if witness.place == Place::Newcomer {
@@ -96,6 +103,7 @@ impl Evidence {
             let proven = witness.place == Place::Veteran && runs && health.watched_s >= watch.soak_s;
             evidence.count_staged(witness.boat, refused || runs && down, refused || early, proven);
             evidence.down_before += usize::from(down && !runs && !refused);
+            evidence.down_already += usize::from(down && runs && witness.down_already);
             evidence.refused += usize::from(refused);
         }
         evidence.staged.describe(&staged);

@@ -1,4 +1,7 @@
 //! Each boat's latest report. It is never saved: when shore starts, the boats report again.
+//!
+//! A report from before that start could be a replay, however true it once was. It is shown until the boat sends
+//! another, and is no evidence.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -25,36 +28,63 @@ pub enum Heard {
     Never,
 }
 
-#[derive(Default)]
-pub struct Logbook(BTreeMap<BoatId, Page>);
+pub struct Logbook {
+    /// Shore's. Its musters carry it to the boats, and their reports bring it back.
+    boot: u32,
+    pages: BTreeMap<BoatId, Page>,
+}
 
 struct Page {
     report: Verified<Report>,
     heard_at: Time,
     /// The highest serial number of each boot, latest first.
     serials: VecDeque<(u16, u32)>,
+    down_already: bool,
 }
 
 impl Logbook {
+    pub fn new(boot: u32) -> Self {
+        Self { boot, pages: BTreeMap::new() }
+    }
+
+    pub fn boot(&self) -> u32 {
+        self.boot
+    }
+
     /// Ignores a report that is a repeat, or was overtaken on its way.
-    pub fn enter(&mut self, now: Time, report: Verified<Report>) {
-        let new = || Page { report: report.clone(), heard_at: now, serials: VecDeque::new() };
-        let page = self.0.entry(report.boat).or_insert_with(new);
+    pub fn enter(&mut self, now: Time, report: Verified<Report>, staged: bool) {
+        if report.stamp.shore_boot != self.boot && self.word(report.boat).is_some() {
+            return;
+        }
+        let new =
+            || Page { report: report.clone(), heard_at: now, serials: VecDeque::new(), down_already: false };
+        let page = self.pages.entry(report.boat).or_insert_with(new);
         if page.serials.iter().any(|&(boot, serial)| boot == report.boot && serial >= report.serial) {
             return;
         }
         page.serials.retain(|&(boot, _)| boot != report.boot);
         page.serials.push_front((report.boot, report.serial));
         page.serials.truncate(BOOTS_KEPT);
+        page.down_already = report.is_down() && (page.down_already || !staged);
         (page.report, page.heard_at) = (report, now);
     }
 
     pub fn report(&self, boat: BoatId) -> Option<&Report> {
-        self.0.get(&boat).map(|page| &*page.report)
+        self.pages.get(&boat).map(|page| &*page.report)
+    }
+
+    /// Its report, if that was written since shore started.
+    pub fn word(&self, boat: BoatId) -> Option<&Report> {
+        self.report(boat).filter(|report| report.stamp.shore_boot == self.boot)
+    }
+
+    /// Whether it has been down since before any stage included it.
+    pub fn was_down_already(&self, boat: BoatId) -> bool {
+        self.pages.get(&boat).is_some_and(|page| page.down_already)
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
-        self.0.get(&boat).map(|page| now - page.heard_at)
+        self.pages.get(&boat).map(|page| now - page.heard_at)
     }
 
     pub fn heard(&self, boat: BoatId, now: Time) -> Heard {

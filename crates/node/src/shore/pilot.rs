@@ -14,12 +14,14 @@ use driftnet_store::JobError;
 
 use super::{
     Author, Deed, Ending, Logbook, Order, Refusal, Shore, Verdict,
+    caller::Caller,
     clerk::Clerk,
     orders::{Decision, Staging},
     trial::{self, Trial},
 };
 use crate::{
     Event, Ledger, Ticket, Time,
+    homeward::Courier,
     io::Io,
     submissions::{Submissions, answer},
     time::seconds,
@@ -37,6 +39,7 @@ const REST: Duration = seconds(10);
 
 pub(crate) struct Pilot {
     pub(super) shore: Shore,
+    pub(super) caller: Caller,
     pub(super) clerk: Clerk,
     pub(super) logbook: Logbook,
     pub(super) trial: Option<Trial>,
@@ -54,14 +57,17 @@ pub(crate) struct Helm<'a> {
     pub io: &'a mut Io,
     pub ledger: &'a Ledger,
     pub submissions: &'a mut Submissions,
+    pub courier: &'a mut Courier,
 }
 
 impl Pilot {
-    pub fn new(shore: Shore, now: Time, unix_s: u64, notes: &[Bytes]) -> Self {
+    pub fn new(shore: Shore, io: &mut Io, unix_s: u64, notes: &[Bytes]) -> Self {
+        let now = io.now;
         Self {
             shore,
+            caller: Caller::new(now),
             clerk: Clerk::new(now, unix_s, notes),
-            logbook: Logbook::default(),
+            logbook: Logbook::new(io.rng.u32(1..)),
             trial: None,
             recovered: false,
             met_at: None,
@@ -73,7 +79,8 @@ impl Pilot {
 
     pub fn handle_report(&mut self, now: Time, ledger: &Ledger, bytes: &[u8]) {
         if let Ok(report) = Report::verify(bytes, &self.shore.roster, ledger.trust()) {
-            self.logbook.enter(now, report);
+            let staged = ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
+            self.logbook.enter(now, report, staged);
         }
     }
 
@@ -126,6 +133,7 @@ impl Pilot {
         if now >= self.look_at {
             self.look_at = now + LOOK_EVERY;
             self.judge(helm.io, helm.ledger);
+            self.call_muster(helm);
         }
         self.steer(helm);
     }
@@ -135,7 +143,8 @@ impl Pilot {
         self.trial.take_if(|trial| !trial.is_of(stage));
         let witnesses =
             trial::witnesses(&self.shore.roster(ledger), ledger.stages(release), &self.logbook, io.now);
-        if let Some(deed) = self.trial.get_or_insert_with(|| Trial::new(stage)).look(io.now, &witnesses) {
+        let trial = self.trial.get_or_insert_with(|| Trial::new(stage));
+        if let Some(deed) = trial.look(io, &witnesses, &self.logbook, self.caller.stamp()) {
             self.clerk.write(io, release.version, deed, None);
         }
     }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use driftnet_release::{Roster, Stage};
+use driftnet_release::{BoatId, Roster, Stage, Stamp};
 
-use super::{Deed, Evidence, Finding, Judge, Logbook, Place, Verdict, Witness};
-use crate::{Time, time::seconds};
+use super::{Deed, Doubt, Evidence, Finding, Judge, Logbook, Place, Verdict, Witness, poll::Poll};
+use crate::{Time, io::Io, time::seconds};
 
 /// The least time between two entries, so that a wavering verdict cannot fill the disk.
 const REST: Duration = seconds(5);
@@ -14,23 +14,43 @@ pub(super) struct Trial {
     pub stage: Stage,
     pub finding: Option<Finding>,
     judge: Judge,
+    /// While the version looks sick.
+    poll: Option<Poll>,
     logged: Option<(Verdict, Time)>,
 }
 
 impl Trial {
     pub fn new(stage: &Stage) -> Self {
-        Self { stage: stage.clone(), finding: None, judge: Judge::default(), logged: None }
+        Self { stage: stage.clone(), finding: None, judge: Judge::default(), poll: None, logged: None }
     }
 
     pub fn is_of(&self, stage: &Stage) -> bool {
         self.stage == *stage
     }
 
-    /// Returns an entry for the log if the verdict has changed.
-    pub fn look(&mut self, now: Time, witnesses: &[Witness]) -> Option<Deed> {
+    /// The boats that should report at once.
+    pub fn polled(&self, logbook: &Logbook) -> impl Iterator<Item = BoatId> {
+        self.poll.iter().flat_map(|poll| poll.unanswered(logbook))
+    }
+
+    /// `stamp` is the latest muster's. Returns an entry for the log if the verdict has changed.
+    pub fn look(
+        &mut self,
+        io: &mut Io,
+        witnesses: &[Witness],
+        logbook: &Logbook,
+        stamp: Stamp,
+    ) -> Option<Deed> {
+        let now = io.now;
         let Stage { version, percent, watch, .. } = self.stage;
-        let finding = self.judge.look(now, watch, Evidence::gather(version, watch, witnesses));
+        let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(logbook));
+        let finding = self.judge.look(now, watch, Evidence::gather(version, watch, witnesses), checked);
         let finding = self.finding.insert(finding);
+        if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
+            self.poll.get_or_insert_with(|| Poll::begin(witnesses, logbook, stamp, &mut io.rng));
+        } else {
+            self.poll = None;
+        }
         let is_news = |(logged, at)| {
             finding.verdict != logged && (finding.verdict == Verdict::Sick || now - at >= REST)
         };
@@ -62,7 +82,8 @@ pub(super) fn witnesses(roster: &Roster, stages: &[Stage], logbook: &Logbook, no
             Some(_) => Place::Veteran,
         },
         heard: logbook.heard(boat, now),
-        word: logbook.report(boat).map(|report| (report.state, report.health)),
+        word: logbook.word(boat).map(|report| (report.state, report.health)),
+        down_already: logbook.was_down_already(boat),
     };
     boats().map(witness).collect()
 }

@@ -30,6 +30,8 @@ const LAST_WORD: usize = 5;
 const ISLAND: usize = 25;
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
+/// Time for a report that was swallowed to be missed, shouted, and carried home. journal/34 has the measurements.
+const SHOUTED: Duration = seconds(240);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -46,7 +48,7 @@ pub enum Doubt {
     Soaking,
     /// More staged boats are down than others, though not so many that it proves anything.
     Suspect,
-    /// The same, and the soak is over. Only a wider stage can tell more.
+    /// The same, and the soak is over; or one of a handful of canaries stays silent. Only a wider stage can tell more.
     Inconclusive,
     /// Many boats are down, on old and new versions alike.
     Weather,
@@ -74,18 +76,48 @@ pub struct Finding {
 /// Judges one version.
 #[derive(Default)]
 pub struct Judge {
+    began_at: Option<Time>,
     sick_since: Option<Time>,
+    short_handed_since: Option<Time>,
 }
 
 impl Judge {
-    pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence) -> Finding {
-        let (mut verdict, p_value) = weigh(evidence.clone());
-        self.sick_since = (verdict == Verdict::Sick).then(|| self.sick_since.unwrap_or(now));
-        if self.sick_since.is_some_and(|since| now - since < CONFIRM.min(watch.soak() / 2)) {
-            verdict = Verdict::NotEnoughEvidence(Doubt::Confirming);
-        }
-        Finding { verdict, p_value, evidence }
+    /// `checked` is whether some of the other boats have just confirmed that they are well.
+    pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence, checked: bool) -> Finding {
+        let (verdict, p_value) = weigh(evidence.clone());
+        let looked = lasted(&mut self.began_at, true, now);
+        let sick = lasted(&mut self.sick_since, verdict == Verdict::Sick, now);
+        let short_handed = lasted(&mut self.short_handed_since, is_short_handed(&evidence), now);
+        let confirm = if checked { CONFIRM.min(watch.soak() / 2) } else { SHOUTED };
+        // After a restart, the boats that have not been heard again may be just the sick ones.
+        let gathering = evidence.staged.boats < evidence.included && evidence.outside > 0;
+        let doubt = match verdict {
+            Verdict::Sick if sick < confirm => Some(Doubt::Confirming),
+            Verdict::Healthy | Verdict::NotEnoughEvidence(Doubt::Inconclusive)
+                if gathering && looked < watch.soak().min(SHOUTED) =>
+            {
+                Some(Doubt::Soaking)
+            }
+            Verdict::NotEnoughEvidence(Doubt::Soaking) if short_handed >= SHOUTED => {
+                Some(Doubt::Inconclusive)
+            }
+            _ => None,
+        };
+        Finding { verdict: doubt.map_or(verdict, Verdict::NotEnoughEvidence), p_value, evidence }
     }
+}
+
+/// How long something has held at every look.
+fn lasted(since: &mut Option<Time>, holds: bool, now: Time) -> Duration {
+    *since = holds.then(|| since.unwrap_or(now));
+    since.map_or(Duration::ZERO, |since| now - since)
+}
+
+/// Most of a handful of newcomers have soaked and are well. The rest may be captured, and never speak.
+fn is_short_handed(&Evidence { newcomers, soaked, staged, .. }: &Evidence) -> bool {
+    soaked * 2 > newcomers
+        && newcomers - soaked <= LIARS
+        && Tally(staged.down, staged.boats).believed().0 == 0
 }
 
 /// How many are down, of how many.
@@ -94,10 +126,10 @@ struct Tally(usize, usize);
 
 fn weigh(mut evidence: Evidence) -> (Verdict, f64) {
     // Liars can drop the reports of the other canaries, so silence must not take away the margin against them.
-    if evidence.newcomers >= FEWEST_CANARIES {
+    if evidence.included >= FEWEST_CANARIES {
         evidence.staged.boats = evidence.staged.boats.max(FEWEST_CANARIES);
     }
-    let Evidence { staged, others, newcomers, soaked, .. } = evidence;
+    let Evidence { staged, others, newcomers, soaked, down_already, .. } = evidence;
     let excused = if newcomers >= FEWEST_CANARIES { LIARS.max(newcomers / SILENT) } else { 0 };
     let soak_over = soaked + excused >= newcomers;
     let level = if soak_over { AFTER_SOAK } else { DURING_SOAK };
@@ -111,7 +143,8 @@ fn weigh(mut evidence: Evidence) -> (Verdict, f64) {
     let island =
         soak_over && boats * LAST_WORD >= boats + others.1 && others.0 == 0 && down * ISLAND >= boats.max(1);
     let sick = if alone { !soak_over && is_sick_in_last_soak(&evidence, usual) } else { worse || island };
-    let suspect = down * others.1 > others.0 * boats;
+    // Boats that are down on any version fall into a stage by chance, and must not hold it up for good.
+    let suspect = down.saturating_sub(down_already) * others.1 > others.0 * boats;
     let verdict = match () {
         () if sick => Verdict::Sick,
         () if worse => Verdict::NotEnoughEvidence(Doubt::FleetWideDrop),

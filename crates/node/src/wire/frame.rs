@@ -91,9 +91,14 @@ impl Body {
 
 /// Whether these messages can share one frame.
 pub fn fits(messages: &[Message]) -> bool {
+    size(messages) <= MAX_DATAGRAM
+}
+
+/// Of their frame, at most.
+pub fn size(messages: &[Message]) -> usize {
     let size =
         |message| postcard::experimental::serialized_size(message).map_or(MAX_DATAGRAM, |size| size + 2);
-    HEADER_SIZE + 1 + messages.iter().map(size).sum::<usize>() + TAG_SIZE <= MAX_DATAGRAM
+    HEADER_SIZE + 1 + messages.iter().map(size).sum::<usize>() + TAG_SIZE
 }
 
 /// Makes one station's frames.

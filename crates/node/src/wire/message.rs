@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId};
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Batch, Bearing};
+use super::{Ballot, Batch, Bearing, Shout};
 
 /// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -124,6 +124,9 @@ pub enum Message {
     Voucher(Bytes),
     /// The models that somebody is searching for.
     Search(Vec<Lead>),
+    /// A signed [`Muster`](driftnet_release::Muster).
+    Muster(Bytes),
+    Shout(Shout),
 }
 
 /// What the sender knows of the way to one model.

@@ -7,9 +7,9 @@ mod message;
 mod reports;
 
 pub use beat::{Ballot, Beat, Claim, Lesson, Needs, Tempo};
-pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM, Sealer, fits};
+pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM, Sealer, fits, size};
 pub use keyring::Keyring;
 pub use message::{
     Advert, ChunkId, Digest, Lead, Message, Offer, PIECE_SIZE, Piece, Receipt, RecordTag, StreamId,
 };
-pub use reports::{Batch, Bearing, Haste, Letter, UNREACHABLE};
+pub use reports::{Batch, Bearing, Haste, Letter, Shout, UNREACHABLE};

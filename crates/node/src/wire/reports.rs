@@ -11,9 +11,9 @@ pub const UNREACHABLE: u8 = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bearing {
     pub hops: u8,
-    /// Drawn at each start of the shore station, which then needs to hear from everyone again.
+    /// Stands for the latest muster that it holds, so that a neighbour with another can offer that.
     #[serde(with = "postcard::fixint::le")]
-    pub shore_boot: u16,
+    pub muster: u16,
 }
 
 /// Reports for `to` to take on, if it is fewer than `hops` from shore. When it is sent again, it may have
@@ -43,6 +43,21 @@ impl Letter {
     /// On the air, at most.
     pub(crate) fn size(&self) -> usize {
         self.report.len() + 3
+    }
+}
+
+/// A report that shore seems not to have heard, for every boat to check and pass on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shout {
+    /// The boat's signed [`Licence`](driftnet_release::Licence).
+    pub licence: Bytes,
+    pub report: Bytes,
+}
+
+impl Shout {
+    /// On the air, at most.
+    pub(crate) fn size(&self) -> usize {
+        self.licence.len() + self.report.len() + 7
     }
 }
 

@@ -4,6 +4,8 @@ use driftnet_release::*;
 
 use crate::{delta, expect_vectors};
 
+const STAMP: Stamp = Stamp { number: 200, shore_boot: 0x1234_5678 };
+
 fn member(number: u8, name: &str) -> Member {
     Member {
         id: BoatId(number.into()),
@@ -32,6 +34,7 @@ fn report() -> Report {
         health: Health { score, trial: Some(Version(2)), baseline, watched_s: 200, fell_at_s: Some(20) },
         hops: 5,
         neighbours: vec![BoatId(2), BoatId(900)],
+        stamp: STAMP,
     }
 }
 
@@ -52,6 +55,8 @@ fn every_kind_of_signed_statement() {
     let licence = Licence { station: BoatId(1), key: auk.public() }.sign(&fleet.root, &fleet.trust);
     let symbol = Symbol { number: 5, blend: Blend::NONE, bytes: "symbol".into() };
     let voucher = Voucher { licence: licence.clone(), symbols: vec![Fingerprint::of(1, 2, &symbol)] };
+    let (down, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
+    let muster = Muster { stamp: STAMP, down, awaited, polled: vec![BoatId(900)] };
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
         ("roster", roster().sign(&fleet.root, &fleet.trust)),
@@ -61,6 +66,7 @@ fn every_kind_of_signed_statement() {
         ("report", report().sign(&auk, &fleet.trust)),
         ("licence", licence),
         ("voucher", voucher.sign(&auk, fleet.trust.fleet())),
+        ("muster", muster.sign(&fleet.rollout_key, &fleet.trust)),
     ];
 
     expect_vectors("statements.txt", vectors);

@@ -54,13 +54,15 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("timing", Message::Timing { to: TO, frame_time: 6000, delivery: 204 }),
         ("ballot", Message::Ballot(Box::new(ballot()))),
         ("backlog", Message::Backlog { sender: TO, slot: 400, slots: 3 }),
-        ("bearing", Message::Bearing(Bearing { hops: 4, shore_boot: 0x1234 })),
+        ("bearing", Message::Bearing(Bearing { hops: 4, muster: 0x1234 })),
         ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, letters })),
         ("taken", Message::Taken { from: TO, number: 8, count: 1 }),
         ("chain", Message::Chain { first: 2, tags: vec![TAG] }),
         ("wary", Message::Wary),
         ("voucher", Message::Voucher("voucher".into())),
         ("search", Message::Search(vec![lead])),
+        ("muster", Message::Muster("muster".into())),
+        ("shout", Message::Shout(Shout { licence: "licence".into(), report: "report".into() })),
     ]
 }
 

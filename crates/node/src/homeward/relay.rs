@@ -1,0 +1,212 @@
+//! The cheap way home: downhill to shore, one hop at a time. It takes each neighbour at its word.
+//!
+//! - A boat keeps a report until a nearer boat has said that it has it. With no way to shore, it just keeps it.
+//! - One batch is in the air at a time, so reports can never fill the radio's queue.
+//! - While a release is moving nearby, only urgent reports travel, in small frames.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_release::BoatId;
+
+use super::{BUSY, FREE, Pace, bag::Bag, is_busy, slope::Slope};
+use crate::{
+    Time,
+    io::Io,
+    time::{millis, seconds},
+    wire::{Batch, Haste, Letter, Message, UNREACHABLE},
+};
+
+/// Longer than any release should take. After it the air counts as free, or a greedy boat could silence all.
+const PATIENCE: Duration = seconds(1800);
+/// The wait for a receipt is at least this, times the tries so far: two trips over a usual radio.
+const RECEIPT: Duration = millis(80);
+/// A bag that holds this many fills a frame, and need not wait for more.
+const FULL_FRAME: usize = 14;
+/// Batches that we remember taking, in case our receipt is lost.
+const REMEMBERED: usize = 64;
+
+pub(super) struct Relay {
+    pub slope: Slope,
+    bag: Bag,
+    flight: Option<Flight>,
+    number: u16,
+    /// Newest first.
+    taken: VecDeque<Receipt>,
+    free_at: Time,
+    /// When to speak, once there is something to say.
+    speak_at: Time,
+    /// Whether the last time was without waiting for a silence.
+    barged: bool,
+    /// Under a cap, only an alarm goes before this.
+    rested_at: Time,
+}
+
+struct Flight {
+    batch: Batch,
+    tries: u8,
+    retry_at: Time,
+}
+
+struct Receipt {
+    from: BoatId,
+    number: u16,
+    count: u8,
+    /// It is still to be sent.
+    owed: bool,
+    is_alarm: bool,
+}
+
+impl Relay {
+    pub fn new(io: &mut Io) -> Self {
+        Self {
+            slope: Slope::new(io.id),
+            bag: Bag::default(),
+            flight: None,
+            number: io.rng.u16(..),
+            taken: VecDeque::new(),
+            free_at: io.now,
+            speak_at: Time::NEVER,
+            barged: false,
+            rested_at: io.now,
+        }
+    }
+
+    /// Whether a report of this haste could set out now.
+    pub fn has_way(&self, io: &Io, haste: Haste) -> bool {
+        self.slope.hops() < UNREACHABLE && haste <= self.pace(io).least
+    }
+
+    pub fn post(&mut self, io: &mut Io, letter: Letter) {
+        self.bag.add(io.now, letter);
+        self.plan(io);
+    }
+
+    /// At shore, returns the reports that have arrived.
+    pub fn handle<'a>(&mut self, io: &mut Io, sender: BoatId, message: &'a Message) -> &'a [Letter] {
+        let mut arrived = &[][..];
+        match message {
+            Message::Reports(batch) if batch.to == io.id && batch.hops > self.slope.hops() => {
+                arrived = self.accept(io, sender, batch);
+                self.plan(io);
+            }
+            &Message::Taken { from, number, count } if from == io.id => {
+                let answered =
+                    |flight: &mut Flight| (flight.batch.to, flight.batch.number) == (sender, number);
+                let letters =
+                    self.flight.take_if(answered).into_iter().flat_map(|flight| flight.batch.letters);
+                letters.skip(count.into()).for_each(|letter| self.bag.add(io.now, letter));
+                self.plan(io);
+            }
+            _ => {}
+        }
+        arrived
+    }
+
+    /// Call about once a second.
+    pub fn review(&mut self, io: &mut Io) {
+        if !is_busy(io) {
+            self.free_at = io.now;
+            // Only now, since hellos are scarce while a release moves.
+            self.slope.forget_the_silent(io.now);
+        }
+        self.plan(io);
+    }
+
+    pub fn deadline(&self) -> Time {
+        match &self.flight {
+            Some(flight) if self.speak_at == Time::NEVER => flight.retry_at,
+            _ => self.speak_at,
+        }
+    }
+
+    pub fn poll(&mut self, io: &mut Io) {
+        self.plan(io);
+        if io.now < self.speak_at {
+            return;
+        }
+        self.speak_at = Time::NEVER;
+        for Receipt { from, number, count, owed, .. } in &mut self.taken {
+            if std::mem::take(owed) {
+                io.send(Some(*from), &[Message::Taken { from: *from, number: *number, count: *count }]);
+            }
+        }
+        if self.has_batch(io) {
+            self.send_batch(io);
+        }
+    }
+
+    fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
+        let earlier =
+            self.taken.iter().position(|taken| (taken.from, taken.number) == (sender, batch.number));
+        let had = earlier.and_then(|at| self.taken.remove(at)).map_or(0, |taken| taken.count);
+        let count = had.max(batch.letters.len() as u8);
+        self.taken.push_front(Receipt {
+            from: sender,
+            number: batch.number,
+            count,
+            owed: true,
+            is_alarm: batch.is_alarm(),
+        });
+        self.taken.truncate(REMEMBERED);
+        let new = batch.letters.get(had.into()..count.into()).unwrap_or_default();
+        if io.id == BoatId::SHORE {
+            return new;
+        }
+        new.iter().for_each(|letter| self.bag.add(io.now, letter.clone()));
+        &[]
+    }
+
+    fn plan(&mut self, io: &mut Io) {
+        let owed = self.taken.front().filter(|newest| newest.owed);
+        if self.speak_at != Time::NEVER || owed.is_none() && !self.has_batch(io) {
+            return;
+        }
+        // At once gets through unless a hidden sender is jamming, and then only a silence does: try each in turn.
+        let repeats_alarm = self.flight.as_ref().is_some_and(|flight| flight.batch.is_alarm());
+        let new_alarm = self.flight.is_none() && self.bag.leave_at(Haste::Alarm) <= io.now;
+        self.barged = new_alarm || !self.barged && (repeats_alarm || owed.is_some_and(|owed| owed.is_alarm));
+        self.speak_at = if self.barged { io.now } else { io.next_silence() };
+    }
+
+    fn has_batch(&self, io: &Io) -> bool {
+        if let Some(flight) = &self.flight {
+            return io.now >= flight.retry_at;
+        }
+        let least = if io.now < self.rested_at { Haste::Alarm } else { self.pace(io).least };
+        let full = least == FREE.least && self.bag.len() >= FULL_FRAME;
+        self.slope.hops() < UNREACHABLE && (full || io.now >= self.bag.leave_at(least))
+    }
+
+    fn send_batch(&mut self, io: &mut Io) {
+        let pace = self.pace(io);
+        let size = |batch: &Batch| batch.letters.iter().map(Letter::size).sum::<usize>();
+        let (mut batch, tries) = match self.flight.take() {
+            Some(Flight { batch, tries, .. }) if tries < pace.tries && size(&batch) <= pace.room => {
+                (batch, tries)
+            }
+            Some(Flight { batch, tries, .. }) => {
+                if tries >= pace.tries {
+                    self.slope.forget(batch.to);
+                }
+                batch.letters.into_iter().for_each(|letter| self.bag.add(io.now, letter));
+                return self.plan(io);
+            }
+            None => {
+                let Some(to) = self.slope.next_hop(io) else { return };
+                self.number = self.number.wrapping_add(1);
+                (Batch { to, number: self.number, hops: self.slope.hops(), letters: Vec::new() }, 0)
+            }
+        };
+        batch.letters.extend(self.bag.take(pace.least, pace.room - size(&batch)));
+        io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
+        // On a slow radio, the frame's own time in the air counts.
+        let rest = if batch.is_alarm() { Duration::ZERO } else { io.crowd_gap() };
+        let wait = rest.max(RECEIPT * u32::from(tries + 1) + (io.air_free_at() - io.now));
+        self.rested_at = io.now + rest;
+        self.flight = Some(Flight { batch, tries: tries + 1, retry_at: io.between(wait, wait * 2) });
+    }
+
+    fn pace(&self, io: &Io) -> &'static Pace {
+        if is_busy(io) && io.now - self.free_at < PATIENCE { &BUSY } else { &FREE }
+    }
+}

@@ -1,0 +1,74 @@
+//! What shore's musters say, and when it signs one.
+
+use std::time::Duration;
+
+use driftnet_release::{BoatId, MUSTERED, Muster, Report, Roster, Stage, Stamp};
+
+use super::{Heard, Helm, Logbook, Pilot};
+use crate::{Time, health::HEARTBEAT, time::seconds};
+
+/// Between musters, however fast the news comes. One costs a neighbourhood about 40 ms of air.
+const SOONEST: Duration = seconds(10);
+/// A boat shouts once for each muster, so shore signs one even with no news: after this, then ever more rarely.
+const FIRST_REPEAT: Duration = seconds(60);
+
+pub(super) struct Caller {
+    /// The last that was signed since the start.
+    last: Option<Muster>,
+    called_at: Time,
+    repeat: Duration,
+}
+
+impl Caller {
+    pub fn new(now: Time) -> Self {
+        Self { last: None, called_at: now, repeat: FIRST_REPEAT }
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.last.as_ref().map(|muster| muster.stamp).unwrap_or_default()
+    }
+}
+
+impl Pilot {
+    /// Signs a muster if one is due.
+    pub(super) fn call_muster(&mut self, Helm { io, ledger, courier, .. }: &mut Helm) {
+        let Ok(key) = self.shore.key(ledger) else { return };
+        let caller = &mut self.caller;
+        // After a start, the boats hold a muster of an earlier boot, and heed only a higher number.
+        let at_sea = courier.stamp(ledger.trust());
+        let standing = caller.last.as_ref().filter(|last| last.stamp == at_sea);
+        let waited = io.now - caller.called_at;
+        if standing.is_some() && waited < SOONEST {
+            return;
+        }
+        let stage = ledger.on_trial().map(|(_, stage)| stage);
+        let mut muster = draw_up(&self.shore.roster(ledger), stage, &self.logbook, io.now);
+        muster.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.logbook)).collect();
+        muster.stamp = at_sea;
+        caller.repeat = match standing {
+            Some(last) if *last == muster && waited < caller.repeat => return,
+            Some(last) if *last == muster => HEARTBEAT.min(caller.repeat * 2),
+            _ => FIRST_REPEAT,
+        };
+        muster.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.logbook.boot() };
+        courier.handle_muster(io, ledger.trust(), &muster.sign(key, ledger.trust()));
+        (caller.last, caller.called_at) = (Some(muster), io.now);
+    }
+}
+
+fn draw_up(roster: &Roster, stage: Option<&Stage>, logbook: &Logbook, now: Time) -> Muster {
+    let boats = || roster.boats.iter().map(|member| member.id).filter(|&boat| boat < MUSTERED);
+    let is_down =
+        |report: &Report| report.is_down() && report.health.trial == stage.map(|stage| stage.version);
+    let is_awaited = |&boat: &BoatId| {
+        let Some(report) = logbook.word(boat) else { return true };
+        logbook.heard(boat, now) != Heard::Lately
+            || stage
+                .is_some_and(|stage| stage.includes(boat) && !stage.is_soaked(&report.state, &report.health))
+    };
+    Muster {
+        down: boats().filter(|&boat| logbook.word(boat).is_some_and(is_down)).map(|boat| boat.0).collect(),
+        awaited: boats().filter(is_awaited).map(|boat| boat.0).collect(),
+        ..Muster::default()
+    }
+}

@@ -1,0 +1,43 @@
+//! A check on the boats that shore believes to be well, before it calls a version sick.
+//!
+//! A boat with no news says nothing. So a relay that passed on the staged boats' alarms in a storm, and dropped
+//! the others', would make the weather look like the version. So would a restart, until all have reported.
+
+use driftnet_release::{BoatId, MUSTERED, Stamp};
+
+use super::{Logbook, Place, Witness};
+
+/// Three in four must say that they are well, which leaves room for a few that are captured or dead.
+const ASKED: usize = 12;
+
+pub(super) struct Poll {
+    boats: Vec<BoatId>,
+    /// A report that names a later muster was written after the poll began.
+    after: Stamp,
+}
+
+impl Poll {
+    pub fn begin(witnesses: &[Witness], logbook: &Logbook, after: Stamp, rng: &mut fastrand::Rng) -> Self {
+        let seems_well = |witness: &&Witness| {
+            let is_down = logbook.word(witness.boat).is_some_and(|report| report.is_down());
+            witness.place == Place::Outside && witness.boat < MUSTERED && !is_down
+        };
+        let mut others: Vec<_> = witnesses.iter().filter(seems_well).collect();
+        rng.shuffle(&mut others);
+        others.sort_by_key(|witness| witness.heard);
+        Self { boats: others.iter().take(ASKED).map(|witness| witness.boat).collect(), after }
+    }
+
+    pub fn unanswered(&self, logbook: &Logbook) -> impl Iterator<Item = BoatId> {
+        self.boats.iter().copied().filter(|&boat| self.is_well(boat, logbook).is_none())
+    }
+
+    pub fn has_passed(&self, logbook: &Logbook) -> bool {
+        let well = self.boats.iter().filter(|&&boat| self.is_well(boat, logbook) == Some(true));
+        well.count() * 4 >= self.boats.len() * 3
+    }
+
+    fn is_well(&self, boat: BoatId, logbook: &Logbook) -> Option<bool> {
+        logbook.word(boat).filter(|report| report.stamp > self.after).map(|report| !report.is_down())
+    }
+}

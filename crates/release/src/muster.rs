@@ -1,0 +1,65 @@
+//! Shore's signed word on what it has heard. A relay can say that it has taken a report and then drop it, so
+//! this is the only receipt that a boat can believe.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BitSet, BoatId, Report, Secret, Trust, Verified, VerifyError, role,
+    signed::{self, Statement, kind},
+};
+
+/// A muster must fit in one frame, so it speaks only of boats with numbers below this.
+pub const MUSTERED: BoatId = BoatId(5000);
+
+/// Names one muster. Of two, the greater is the later. The default comes before all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    /// One more than the highest that shore has signed or heard of. It is never saved: the boats remind it.
+    pub number: u32,
+    /// Drawn at each start of shore, which has then forgotten every report.
+    #[serde(with = "postcard::fixint::le")]
+    pub shore_boot: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Muster {
+    pub stamp: Stamp,
+    /// The boats that shore believes to be down.
+    pub down: BitSet,
+    /// The boats that it has not heard lately, or whose whole soak it has not heard of.
+    pub awaited: BitSet,
+    /// A few boats that are to report at once, whether or not they have news.
+    pub polled: Vec<BoatId>,
+}
+
+impl Statement for Muster {
+    const KIND: u8 = kind::MUSTER;
+    type Signer = role::Rollout;
+}
+
+impl Muster {
+    /// Whether shore is without word from this boat, or believes it to be other than it is.
+    pub fn misses(&self, boat: BoatId, down: bool) -> bool {
+        let wanted = self.awaited.contains(boat.0) || self.polled.contains(&boat);
+        boat < MUSTERED && (wanted || down != self.down.contains(boat.0))
+    }
+
+    pub fn would_learn_from(&self, report: &Report) -> bool {
+        report.stamp.shore_boot == self.stamp.shore_boot && self.misses(report.boat, report.is_down())
+    }
+
+    pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
+        signed::sign(self, key, trust.fleet())
+    }
+
+    /// What the bytes say, true or not. It spares checking a signature twice.
+    pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
+        signed::peek(bytes)
+    }
+
+    /// Only the key in force will do.
+    pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {
+        Ok(Verified(signed::verify(bytes, &trust.keys().rollout, trust.fleet())?.0))
+    }
+}
