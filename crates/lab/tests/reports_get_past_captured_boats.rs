@@ -5,8 +5,7 @@ mod simulated;
 use driftnet_lab::history::Happening;
 use simulated::{RADIOS, Run, event};
 
-/// The middle of the second column plays shore to the two columns behind it, which hear no boat that is nearer.
-/// The stages leave it no say: it is one boat among at least nine.
+/// The middle of the second column plays shore, and draws in the reports of the two columns behind it.
 fn rollout(keys: &str) -> Vec<String> {
     vec![
         event("at = '0s'", "hostile", "boats = 'boat5'\ntactic = 'lure'"),

@@ -213,6 +213,17 @@ fn after_a_restart_shore_waits_for_the_last_few_who_may_be_the_sick_ones() {
 }
 
 #[test]
+fn a_fall_in_the_last_soak_counts_though_shore_was_down_until_its_end() {
+    let mut shore = rolling_out(Plan::default());
+    (0..2).for_each(|_| shore.hear(1..=BOATS, well));
+    let old_hands = shore.cohorts[1].1.clone();
+    shore.restart();
+    shore.hear(1..=BOATS, sick(|boat| !old_hands.contains(&BoatId(boat))));
+    shore.wait(20);
+    assert!(shore.is_rolled_back());
+}
+
+#[test]
 fn scores_with_nothing_to_compare_them_to_never_promote() {
     let mut shore = rolling_out(Plan::default());
     let canaries = canaries(&shore);

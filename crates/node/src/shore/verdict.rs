@@ -84,10 +84,10 @@ pub struct Judge {
 impl Judge {
     /// `checked` is whether some of the other boats have just confirmed that they are well.
     pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence, checked: bool) -> Finding {
-        let (verdict, p_value) = weigh(evidence.clone());
+        let short_handed = lasted(&mut self.short_handed_since, is_short_handed(&evidence), now) >= SHOUTED;
+        let (verdict, p_value) = weigh(evidence.clone(), short_handed);
         let looked = lasted(&mut self.began_at, true, now);
         let sick = lasted(&mut self.sick_since, verdict == Verdict::Sick, now);
-        let short_handed = lasted(&mut self.short_handed_since, is_short_handed(&evidence), now);
         let confirm = if checked { CONFIRM.min(watch.soak() / 2) } else { SHOUTED };
         // After a restart, the boats that have not been heard again may be just the sick ones.
         let gathering = evidence.staged.boats < evidence.included && evidence.outside > 0;
@@ -97,9 +97,6 @@ impl Judge {
                 if gathering && looked < watch.soak().min(SHOUTED) =>
             {
                 Some(Doubt::Soaking)
-            }
-            Verdict::NotEnoughEvidence(Doubt::Soaking) if short_handed >= SHOUTED => {
-                Some(Doubt::Inconclusive)
             }
             _ => None,
         };
@@ -113,25 +110,24 @@ fn lasted(since: &mut Option<Time>, holds: bool, now: Time) -> Duration {
     since.map_or(Duration::ZERO, |since| now - since)
 }
 
-/// Most of a handful of newcomers have soaked and are well. The rest may be captured, and never speak.
-fn is_short_handed(&Evidence { newcomers, soaked, staged, .. }: &Evidence) -> bool {
-    soaked * 2 > newcomers
-        && newcomers - soaked <= LIARS
-        && Tally(staged.down, staged.boats).believed().0 == 0
+/// Most of a handful of newcomers have soaked. The rest may be captured, and never speak.
+fn is_short_handed(&Evidence { newcomers, soaked, .. }: &Evidence) -> bool {
+    newcomers < FEWEST_CANARIES && soaked * 2 > newcomers && (1..=LIARS).contains(&(newcomers - soaked))
 }
 
 /// How many are down, of how many.
 #[derive(Clone, Copy)]
 struct Tally(usize, usize);
 
-fn weigh(mut evidence: Evidence) -> (Verdict, f64) {
+/// `short_handed` ends the soak without its last reports, and so never as healthy.
+fn weigh(mut evidence: Evidence, short_handed: bool) -> (Verdict, f64) {
     // Liars can drop the reports of the other canaries, so silence must not take away the margin against them.
     if evidence.included >= FEWEST_CANARIES {
         evidence.staged.boats = evidence.staged.boats.max(FEWEST_CANARIES);
     }
     let Evidence { staged, others, newcomers, soaked, down_already, .. } = evidence;
     let excused = if newcomers >= FEWEST_CANARIES { LIARS.max(newcomers / SILENT) } else { 0 };
-    let soak_over = soaked + excused >= newcomers;
+    let soak_over = soaked + excused >= newcomers || short_handed;
     let level = if soak_over { AFTER_SOAK } else { DURING_SOAK };
 
     let alone = others.boats < FEWEST_CANARIES && others.boats * 2 <= staged.boats;
@@ -142,7 +138,7 @@ fn weigh(mut evidence: Evidence) -> (Verdict, f64) {
     let Tally(down, boats) = staged.believed();
     let island =
         soak_over && boats * LAST_WORD >= boats + others.1 && others.0 == 0 && down * ISLAND >= boats.max(1);
-    let sick = if alone { !soak_over && is_sick_in_last_soak(&evidence, usual) } else { worse || island };
+    let sick = if alone { is_sick_in_last_soak(&evidence, usual, soak_over) } else { worse || island };
     // Boats that are down on any version fall into a stage by chance, and must not hold it up for good.
     let suspect = down.saturating_sub(down_already) * others.1 > others.0 * boats;
     let verdict = match () {
@@ -151,7 +147,7 @@ fn weigh(mut evidence: Evidence) -> (Verdict, f64) {
         () if down * STORM > boats && others.0 * 2 * STORM > others.1 => {
             Verdict::NotEnoughEvidence(Doubt::Weather)
         }
-        () if suspect && soak_over => Verdict::NotEnoughEvidence(Doubt::Inconclusive),
+        () if suspect && soak_over || short_handed => Verdict::NotEnoughEvidence(Doubt::Inconclusive),
         () if suspect => Verdict::NotEnoughEvidence(Doubt::Suspect),
         () if !soak_over => Verdict::NotEnoughEvidence(Doubt::Soaking),
         () => Verdict::Healthy,
@@ -160,8 +156,9 @@ fn weigh(mut evidence: Evidence) -> (Verdict, f64) {
 }
 
 /// No boat is left on an old version, but some have run the new one much longer than the rest. Weather fells
-/// both kinds alike, so it is the version if either kind is worse off.
-fn is_sick_in_last_soak(evidence: &Evidence, usual: Tally) -> bool {
+/// both kinds alike, so it is the version if either kind is worse off. A fall during a boat's soak counts however
+/// late shore hears of it.
+fn is_sick_in_last_soak(evidence: &Evidence, usual: Tally, soak_over: bool) -> bool {
     let Evidence { staged, down_in_soak, down_before, proven, proven_down, .. } = *evidence;
     let many_fell = Tally(down_in_soak, staged.boats).is_worse(usual, DURING_SOAK);
     if proven < FEWEST_CANARIES {
@@ -169,7 +166,7 @@ fn is_sick_in_last_soak(evidence: &Evidence, usual: Tally) -> bool {
     }
     let (old_hands, rest) =
         (Tally(proven_down, proven), Tally(staged.down + down_before - proven_down, staged.boats - proven));
-    old_hands.is_worse(rest, DURING_SOAK) || many_fell && rest.is_worse(old_hands, DURING_SOAK)
+    !soak_over && old_hands.is_worse(rest, DURING_SOAK) || many_fell && rest.is_worse(old_hands, DURING_SOAK)
 }
 
 impl Tally {
@@ -179,8 +176,9 @@ impl Tally {
     }
 
     fn is_worse(self, others: Self, level: f64) -> bool {
-        // A handful of boats can never reach the level. Then all of them down, and no other, has to do.
-        let plainest = || fisher(Self(self.1, self.1).believed(), Self(0, others.1));
+        // A handful of boats can never reach the level. Then all of them down but the liars, and no other, has to do.
+        let honest = Self(self.1, self.1).believed();
+        let plainest = || fisher(honest.believed(), Self(0, others.1));
         self.believed().0 > 0 && others.1 > 0 && fisher(self.believed(), others) <= level.max(plainest())
     }
 }
