@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Races real daemons against libtorrent over several hops, and against uftp over one.
 
-Every program gets the same bytes and network (peers/network.py). Writes race.csv and prints a table.
+Every program gets the same bytes and network (peers/shaped.py). Writes race.csv and prints a table.
 """
 
 import argparse
@@ -9,15 +9,18 @@ import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from statistics import median
 
 import figures
 import fleets
 import programs
+from peers.contestants import Driftnet, Libtorrent, Uftp
 from peers.heat import Heat
+from peers.shaped import Shaped
 
 PACKAGES = "iproute2 nftables procps python3-libtorrent uftp util-linux"
-LAYOUTS = {"cove": fleets.neighbours(fleets.read(fleets.OWN / "cove.csv")), "one-hop": [[1], [0]]}
+LAYOUTS = {"cove": fleets.read(fleets.OWN / "cove.csv"), "one-hop": fleets.shore() * 2}
 
 
 def check_tools():
@@ -29,15 +32,18 @@ def check_tools():
 
 
 def entries(daemons):
-    """(layout, name, contestant, its arguments). The kernel's shaping has no collisions, so it is no channel
-    beyond one hop."""
-    yield "cove", "libtorrent", "Libtorrent", []
-    for name, program in daemons.items():
-        yield "cove", f"{name}, links", "Driftnet", [str(program), "links"]
-    yield "one-hop", "uftp", "Uftp", []
-    for radio in ("links", "channel"):
+    """(layout, name, contestant). The kernel's shaping has no collisions, so it is no channel beyond one hop."""
+
+    def driftnets(layout, radio):
         for name, program in daemons.items():
-            yield "one-hop", f"{name}, {radio}", "Driftnet", [str(program), radio]
+            contestant = partial(Driftnet, program=program, radio=radio, lists_neighbours=radio == "links")
+            yield layout, f"{name}, {radio}", contestant
+
+    yield "cove", "libtorrent", Libtorrent
+    yield from driftnets("cove", "links")
+    yield "one-hop", "uftp", Uftp
+    yield from driftnets("one-hop", "links")
+    yield from driftnets("one-hop", "channel")
 
 
 def main():
@@ -51,15 +57,15 @@ def main():
     args = parser.parse_args()
     check_tools()
     heats = {
-        (layout, name): Heat(contestant, arguments, LAYOUTS[layout], int(args.megabytes * 1e6), args.limit)
-        for layout, name, contestant, arguments in entries(programs.both(args, "driftnet"))
+        (layout, name): Heat(LAYOUTS[layout], Shaped, contestant, int(args.megabytes * 1e6), args.limit)
+        for layout, name, contestant in entries(programs.both(args, "driftnet"))
         if layout in args.layouts
     }
     # In turn, so that whatever else the machine is doing falls on every program alike.
     order = list(heats) * args.runs
     times = {entry: [] for entry in heats}
     with ThreadPoolExecutor(args.jobs) as pool:
-        for entry, took in zip(order, pool.map(lambda entry: heats[entry].run(), order)):
+        for entry, took in zip(order, pool.map(lambda entry: heats[entry].run()["last_s"], order)):
             print(*entry, figures.shown(took, 1), file=sys.stderr)
             times[entry].append(took)
 

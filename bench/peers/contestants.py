@@ -23,17 +23,19 @@ def logged(station, words):
 
 
 class Driftnet:
-    def __init__(self, neighbours, program, radio):
+    FACTORY_MODEL = b"version 1"
+
+    def __init__(self, neighbours, program, radio, lists_neighbours=False):
         self.program = program
         Path("factory").mkdir()
-        Path("factory", DATA.name).write_text("version 1")
+        Path("factory", DATA.name).write_bytes(self.FACTORY_MODEL)
         self.run("new-fleet fleet --model factory")
         self.run(f"enrol --fleet fleet --out . {' '.join(map(str, range(1, len(neighbours))))}")
         self.run("new-shore --fleet fleet --out 0")
         for station, near in enumerate(neighbours):
             # With `neighbours`, a broadcast on links costs a frame for each of them, as in the lab.
             addresses = [f"{network.address(other)}:7474" for other in near]
-            reach = f"neighbours = {addresses}" if radio == "links" else "interface = 'radio'"
+            reach = f"neighbours = {addresses}" if lists_neighbours else "interface = 'radio'"
             config = Path(f"{station}/driftnet.toml")
             config.write_text(f"[radio]\nkind = '{radio}'\nrate = '2Mbps'\n{reach}\n[log]\nformat = 'json'\n")
             start(station, [program, "boat" if station else "shore", "--config", config])
@@ -42,20 +44,29 @@ class Driftnet:
         done = subprocess.run([self.program, *command.split()], capture_output=True, text=True)
         assert done.returncode == 0, f"driftnet {command}: {done.stderr}"
 
+    def at_shore(self, command):
+        self.run(f"{command} --config 0/driftnet.toml")
+
     def is_ready(self, station):
         return logged(station, '"event":"started"')
 
-    def pack(self):
-        self.run(
-            f"publish {DATA.parent} --version 2 --key fleet/release.key --config 0/driftnet.toml --out parcel"
+    def pack(self, version=2):
+        self.at_shore(
+            f"publish {DATA.parent} --version {version} --base 1 --key fleet/release.key --out v{version}"
         )
 
-    def hand_over(self):
-        self.run("import parcel --config 0/driftnet.toml")
-        self.run("stage 2 --percent 100 --config 0/driftnet.toml")
+    def hand_over(self, version=2):
+        self.at_shore(f"import v{version}")
+        self.at_shore(f"stage {version} --percent 100")
 
-    def holds(self, station):
-        return logged(station, '"event":"delivered"')
+    def holds(self, station, version=2):
+        return logged(station, f'"event":"delivered","version":{version}')
+
+    def roll_back(self):
+        self.at_shore("rollback 2")
+
+    def heard_rollback(self, station):
+        return logged(station, '"event":"heard_rollback"')
 
     def copy(self, station):
         return Path(f"{station}/data/current", DATA.name)

@@ -1,17 +1,22 @@
 """One timed run of one program, in namespaces that take every process and interface with them at the end."""
 
+import contextlib
 import json
 import math
 import os
+import pickle
 import random
 import subprocess
 import sys
 import tempfile
 import time
-from dataclasses import asdict, dataclass
+from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
 
-from . import contestants, network
+import fleets
+
+from .contestants import DATA
 
 UNSHARE = "unshare --map-root-user --net --mount --pid --mount-proc --kill-child"
 SET_UP_S = 120  # Allowed for starting, and again for checking the copies.
@@ -21,40 +26,79 @@ POLL_S = 0.05
 
 @dataclass
 class Heat:
-    contestant: str  # A class in `contestants`.
-    arguments: list[str]
-    neighbours: list[list[int]]
+    fleet: list[fleets.Place]
+    network: Callable  # Takes the fleet, and joins its stations.
+    contestant: Callable  # One of `contestants`. Takes each station's neighbours.
     size: int
     limit_s: float
 
-    def run(self):
-        """Seconds until the last station held the data, or infinity."""
-        with tempfile.TemporaryDirectory(prefix="driftnet-race-") as folder:
-            command = [*UNSHARE.split(), sys.executable, "-m", __name__, folder, json.dumps(asdict(self))]
-            return float(subprocess.check_output(command, cwd=Path(__file__).parent.parent))
+    def run(self, keep=None):
+        """Returns the figures of `play` and of the network. Its files stay only in a folder to `keep`."""
+        with (
+            contextlib.nullcontext(keep)
+            if keep
+            else tempfile.TemporaryDirectory(prefix="driftnet-") as folder
+        ):
+            command = [*UNSHARE.split(), sys.executable, "-m", __name__, folder]
+            bench = Path(__file__).parent.parent
+            return json.loads(subprocess.check_output(command, input=pickle.dumps(self), cwd=bench))
 
-    def play(self):
-        data = random.Random(1).randbytes(self.size)
-        contestants.DATA.parent.mkdir()
-        contestants.DATA.write_bytes(data)
-        network.build(self.neighbours)
-        contestant = getattr(contestants, self.contestant)(self.neighbours, *self.arguments)
-        stations = range(len(self.neighbours))
-        assert wait(contestant.is_ready, stations, SET_UP_S), f"{self.contestant} did not start"
+    @property
+    def boats(self):
+        return range(1, len(self.fleet))
+
+    def play(self, contestant):
+        """`last_s` is the time until the last station held the data, or infinity."""
+        data = write_data(self.size, seed=1)
+        assert wait(contestant.is_ready, [0, *self.boats], SET_UP_S), "a station did not start"
         contestant.pack()
         time.sleep(WARM_UP_S)
+        took = self.timed(contestant.hand_over, contestant.holds)
+        if math.isfinite(took):
+            self.check_copies(contestant, data)
+        return {"last_s": took}
 
+    def timed(self, deed, condition):
         start = time.monotonic()
-        contestant.hand_over()
-        if not wait(contestant.holds, stations[1:], self.limit_s):
-            return math.inf
-        took = time.monotonic() - start
+        deed()
+        return time.monotonic() - start if wait(condition, self.boats, self.limit_s) else math.inf
 
+    def check_copies(self, contestant, data):
         def is_right(station):
             return contestant.copy(station).read_bytes() == data
 
-        assert wait(is_right, stations[1:], SET_UP_S), f"{self.contestant} delivered the wrong bytes"
-        return took
+        assert wait(is_right, self.boats, SET_UP_S), "a station has the wrong bytes"
+
+
+@dataclass
+class RollbackHeat(Heat):
+    """Driftnet only. Once every boat runs a small release, it is rolled back in the middle of the next one."""
+
+    first_size: int
+    after_s: float
+
+    def play(self, driftnet):
+        Heat(self.fleet, self.network, self.contestant, self.first_size, self.limit_s).play(driftnet)
+        data = write_data(self.size, seed=2)
+        driftnet.pack(version=3)
+        start = time.monotonic()
+        driftnet.hand_over(version=3)
+        time.sleep(self.after_s)
+        assert not all(driftnet.holds(boat, version=3) for boat in self.boats), "there was no load"
+        heard_s = self.timed(driftnet.roll_back, driftnet.heard_rollback)
+        self.check_copies(driftnet, driftnet.FACTORY_MODEL)
+        if not wait(lambda boat: driftnet.holds(boat, version=3), self.boats, self.limit_s):
+            return {"last_heard_s": heard_s, "last_s": math.inf}
+        took = time.monotonic() - start
+        self.check_copies(driftnet, data)
+        return {"last_heard_s": heard_s, "last_s": took}
+
+
+def write_data(size, seed):
+    data = random.Random(seed).randbytes(size)
+    DATA.parent.mkdir(exist_ok=True)
+    DATA.write_bytes(data)
+    return data
 
 
 def wait(condition, stations, limit_s):
@@ -69,5 +113,8 @@ def wait(condition, stations, limit_s):
 
 
 if __name__ == "__main__":
+    heat = pickle.load(sys.stdin.buffer)
+    os.makedirs(sys.argv[1], exist_ok=True)
     os.chdir(sys.argv[1])
-    print(Heat(**json.loads(sys.argv[2])).play())
+    network = heat.network(heat.fleet)
+    print(json.dumps(heat.play(heat.contestant(fleets.neighbours(heat.fleet))) | network.figures()))
