@@ -183,3 +183,9 @@ by hand on fresh seeds 205 and 206. Still loose: the check does not demand that 
 both a good and a sick rollout.
 
 **Open, from reading:** a model is not hashed again after the detector's `check`, which may take five minutes. Rot in that time would reach the detector.
+
+## On ns-3
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A delta that changes every byte is a few bytes longer than its model, so boats asked for the model's blocks too | On `channel` the two raced, and when blocks won no beat began for half a minute: 133 s for 80 on a line. No scenario had so large a delta | Blocks come first only if the chain is twice the model | `found/delta-as-large-as-its-model.toml` |
