@@ -167,6 +167,8 @@ impl Rounds {
             if self.turn.take_if(|_| lot(sender) > lot(io.id)).is_some() {
                 self.promised = Some(sender);
             }
+            // That explains any backlog. If the one that goes on gave way to a rival too, nobody would send.
+            self.rival = None;
         }
     }
 
