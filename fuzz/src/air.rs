@@ -51,6 +51,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let talk = [
         Message::Hello(Digest(1)),
         Message::Bearing(Bearing { hops: 1, muster: 1 }),
+        Message::Following(Following { share: 400, importance: 50 }),
         Message::Inventory(vec![rollback.id.into()]),
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),

@@ -166,8 +166,8 @@ impl Gossip {
             .min(self.replies.deadline())
     }
 
-    /// `bearing` shares the regular hello's frame.
-    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger, bearing: Message) {
+    /// `greetings` share the regular hello's frame.
+    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger, greetings: impl Iterator<Item = Message>) {
         let hello = Message::Hello(ledger.digest());
         if self.trickle.poll(io) {
             self.news.retain(|&(_, until)| io.now < until);
@@ -181,9 +181,9 @@ impl Gossip {
         }
         if io.now >= self.hello_at {
             self.neighbours.forget_the_silent(io);
-            // After a revocation a bearing hides its frame from boats that slept, so half the hellos go bare.
+            // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
             let bare = io.sealer.keyring.generation() > Generation::FOUNDING && io.rng.bool();
-            io.piggyback(&[hello, bearing][..if bare { 1 } else { 2 }]);
+            io.piggyback(&[hello].into_iter().chain(greetings.filter(|_| !bare)).collect::<Vec<_>>());
             let period = (io.radio.airtime(HELLO_SIZE) * io.degree).div_f64(HELLO_SHARE).max(HELLO_PERIOD);
             self.hello_at = io.between(period * 3 / 4, period * 5 / 4);
         }

@@ -159,7 +159,8 @@ impl Node {
     pub fn handle_timeout(&mut self, now: Time) {
         self.io.now = now;
         if now >= self.gossip.deadline() {
-            self.gossip.poll(&mut self.io, &self.ledger, self.courier.bearing());
+            let greetings = [self.courier.bearing()].into_iter().chain(self.transfer.greeting());
+            self.gossip.poll(&mut self.io, &self.ledger, greetings);
         }
         if now >= self.courier.deadline() {
             self.courier.poll(&mut self.io);

@@ -23,6 +23,11 @@ pub(crate) trait Transfer: Send {
     /// What the cargo holds or wants may have changed. `poll` follows.
     fn handle_change(&mut self, io: &mut Io, cargo: &Cargo);
 
+    /// What it has to say with each regular hello.
+    fn greeting(&self) -> Option<Message> {
+        None
+    }
+
     fn deadline(&self) -> Time;
 
     /// Called at the deadline, and whenever symbols have become ready.

@@ -36,6 +36,19 @@ impl Ballot {
     }
 }
 
+/// The boats that are fed through the sender, itself included. Both figures are in sixteenths.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Following {
+    /// How many of them fall to each of its neighbours that is nearer to shore.
+    pub share: u16,
+    /// How much its needs count for their sake.
+    pub importance: u8,
+}
+
+impl Following {
+    pub const ONE: u8 = 16;
+}
+
 /// How much two senders' neighbours may overlap, out of 255, and how many rounds ago a sender found that out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lesson {

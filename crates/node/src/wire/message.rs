@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId};
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Batch, Bearing, Shout};
+use super::{Ballot, Batch, Bearing, Following, Shout};
 
 /// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -127,6 +127,8 @@ pub enum Message {
     /// A signed [`Muster`](driftnet_release::Muster).
     Muster(Bytes),
     Shout(Shout),
+    /// On a channel: with every `Bearing`.
+    Following(Following),
 }
 
 /// What the sender knows of the way to one model.

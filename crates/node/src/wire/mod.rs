@@ -6,7 +6,7 @@ mod keyring;
 mod message;
 mod reports;
 
-pub use beat::{Ballot, Beat, Claim, Lesson, Needs, Tempo};
+pub use beat::{Ballot, Beat, Claim, Following, Lesson, Needs, Tempo};
 pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM, Sealer, fits, size};
 pub use keyring::Keyring;
 pub use message::{

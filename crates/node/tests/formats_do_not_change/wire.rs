@@ -63,6 +63,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("search", Message::Search(vec![lead])),
         ("muster", Message::Muster("muster".into())),
         ("shout", Message::Shout(Shout { licence: "licence".into(), report: "report".into() })),
+        ("following", Message::Following(Following { share: 400, importance: 50 })),
     ]
 }
 

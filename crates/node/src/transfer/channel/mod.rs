@@ -59,6 +59,10 @@ impl Transfer for Channel {
         self.beat.review(io);
     }
 
+    fn greeting(&self) -> Option<Message> {
+        self.beat.following().map(Message::Following)
+    }
+
     fn deadline(&self) -> Time {
         self.pull.deadline().min(self.beat.deadline())
     }

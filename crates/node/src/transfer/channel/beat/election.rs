@@ -9,16 +9,16 @@ use std::cmp::Reverse;
 
 use driftnet_release::{BitSet, BoatId};
 
-use super::{blending, neighbour::Scale, neighbourhood::Neighbourhood, plan::Plan};
+use super::{blending, neighbour::Scale, neighbourhood::Neighbourhood, plan::Plan, reserve::Reserve};
 use crate::wire::Claim;
 
 /// A score is this many times a logarithm.
 const SCALE: f64 = 32.0;
 /// How much a score favours a sender that suits all of its neighbours, since it silences them all.
-const TIDINESS: f64 = 1.0;
+const TIDINESS: f64 = 2.0;
 /// A claim must bring this many times the good that it spoils, and this share of the good it could do alone.
-const HARM: f64 = 3.0;
-const LEAST_SHARE: f64 = 0.3;
+const HARM: f64 = 2.0;
+const LEAST_SHARE: f64 = 0.2;
 /// By how much, for each step gone, a newcomer must outscore a claim to ignore it. Late changes go unheard.
 const STICKINESS: u16 = 4;
 /// A smaller change of score is not worth telling.
@@ -56,6 +56,7 @@ struct Known {
 /// A sender out of our range that shares some of our neighbours.
 #[derive(Clone, Copy)]
 pub(super) struct Rival {
+    pub boat: BoatId,
     pub overlap: f64,
     pub is_stronger: bool,
 }
@@ -87,22 +88,25 @@ impl Election {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
     }
 
-    pub fn nearest_rival(&self, around: &Neighbourhood) -> Option<Rival> {
+    /// The likeliest to slow us.
+    pub fn nearest_rival(&self, around: &Neighbourhood, reserve: &Reserve) -> Option<Rival> {
         let rivals =
             self.known.iter().filter(|known| known.stands && !known.is_neighbour).map(|known| Rival {
+                boat: known.boat,
                 overlap: around.overlap(known.boat),
                 is_stronger: (known.claim.score, known.boat) > self.rank(),
             });
-        rivals.filter(|rival| rival.overlap > 0.0).max_by(|a, b| a.overlap.total_cmp(&b.overlap))
+        let suspicion = |rival: &Rival| rival.overlap + f64::from(!reserve.is_clear_of(rival.boat));
+        rivals.filter(|rival| rival.overlap > 0.0).max_by(|a, b| suspicion(a).total_cmp(&suspicion(b)))
     }
 
-    /// Bids, claims or withdraws, by what is known now. `reserve` is the most overlap allowed with a stronger sender.
+    /// Bids, claims or withdraws, by what is known now.
     pub fn decide(
         &mut self,
         around: &Neighbourhood,
         plan: &Plan,
         scale: &Scale,
-        reserve: f64,
+        reserve: &Reserve,
         may_claim: bool,
     ) {
         self.settle(around);
@@ -116,7 +120,7 @@ impl Election {
             |known: &&Known| (known.claim.score.saturating_add(handicap), known.boat) > self.rank();
         let stronger: Vec<_> = self.known.iter().filter(|known| known.stands).filter(stronger).collect();
         let claims = (claimed || may_claim && self.is_our_turn(around, &stronger))
-            && !stronger.iter().any(|known| known.is_neighbour || around.overlap(known.boat) > reserve)
+            && !stronger.iter().any(|known| known.is_neighbour || reserve.forbids(known.boat, around))
             && is_worth_it(around, plan, scale, &stronger);
         if claims != claimed || claims && self.own != before {
             self.own.revision = before.revision.saturating_add(if claims == claimed { 2 } else { 1 });

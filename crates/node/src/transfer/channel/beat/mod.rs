@@ -4,10 +4,12 @@
 //! [`conductor`]. Boats join it by ear ([`pulse`]), and leave when nothing moves near them. In each of its
 //! [`rounds`], the winners take their [`turn`], while everyone holds the next [`election`] in the silences of
 //! the [`schedule`]: each boat tells its [`outlook`], makes a [`plan`] for its [`neighbourhood`], and bids.
+//! A neighbour counts for more the further it lags, and the larger its [`following`].
 
 mod blending;
 mod conductor;
 mod election;
+mod following;
 mod gauge;
 mod hearsay;
 mod neighbour;
@@ -38,7 +40,7 @@ use crate::{
     cargo::Cargo,
     io::Io,
     time::{millis, seconds},
-    wire::{Ballot, ChunkId, MAX_DATAGRAM, Message, StreamId},
+    wire::{Ballot, ChunkId, Following, MAX_DATAGRAM, Message, StreamId},
 };
 
 /// How long to leave the air to a neighbour's sounding after each sign of it: two of its batches.
@@ -152,6 +154,10 @@ impl Keeper {
                 rounds.watch(io, sender, number, code.length());
             }
         }
+    }
+
+    pub fn following(&self) -> Option<Following> {
+        following::count(self.around.boats())
     }
 
     /// Call every second or so.

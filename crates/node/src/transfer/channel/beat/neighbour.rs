@@ -2,6 +2,7 @@
 
 use driftnet_release::{BitSet, BoatId, Layout};
 
+use super::following::Standing;
 use crate::{
     Time,
     wire::{Ballot, Needs, Tempo},
@@ -12,7 +13,7 @@ pub(super) const MAX_PARTIAL: usize = 6;
 
 /// A boat that lacks `n` chunks weighs `e^(LAG × n) × (1 + n)^FINISH`: the last boat is the one that counts.
 const LAG: f64 = 0.9;
-const FINISH: f64 = 1.5;
+const FINISH: f64 = 1.0;
 /// A boat is deaf if it hears, or gains, less than this share of the usual. It may be lying. Either way its
 /// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
 const DEAF_BELOW: f64 = 0.45;
@@ -66,6 +67,7 @@ pub(super) struct Neighbour {
     pub id: BoatId,
     pub hears: BitSet,
     pub heard_at: Time,
+    pub standing: Standing,
     /// At the end of this round: as it last said, less what it has been sent since.
     pub needs: Needs,
     pub weight: f64,
@@ -91,6 +93,7 @@ impl Neighbour {
             id,
             hears,
             heard_at,
+            standing: Standing::default(),
             needs,
             weight: 0.0,
             bid: 0,
@@ -129,7 +132,8 @@ impl Neighbour {
 
     /// Forgets any earlier beat. Until it speaks, and not for long, it is taken to lack these.
     pub fn presume(&mut self, lacks: &BitSet, scale: &Scale) {
-        *self = Self::new(self.id, std::mem::take(&mut self.hears), self.heard_at);
+        let hears = std::mem::take(&mut self.hears);
+        *self = Self { standing: self.standing, ..Self::new(self.id, hears, self.heard_at) };
         (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
         self.weigh(scale);
     }
@@ -191,11 +195,11 @@ impl Neighbour {
     }
 
     fn weigh(&mut self, scale: &Scale) {
-        let lacks = self.lacks(scale);
+        let (lacks, importance) = (self.lacks(scale), self.standing.importance());
         self.weight = match self.is_deaf() {
             _ if self.wasted > WASTE_LIMIT => 0.0,
-            true => DEAF_WEIGHT * scale.weight(lacks.min(scale.own_lack + 1.0)),
-            false => scale.weight(lacks),
+            true => DEAF_WEIGHT * importance.min(1.0) * scale.weight(lacks.min(scale.own_lack + 1.0)),
+            false => importance * scale.weight(lacks),
         };
     }
 }

@@ -96,11 +96,16 @@ impl Neighbourhood {
                 at
             }
         };
-        self.boats[at].heard_at = io.now;
-        if let Message::Neighbours(gaps) = message {
-            let ids =
-                gaps.iter().scan(0, |id: &mut u16, gap| id.checked_add(*gap).inspect(|next| *id = *next));
-            self.boats[at].hears = ids.collect();
+        let boat = &mut self.boats[at];
+        boat.heard_at = io.now;
+        match message {
+            Message::Neighbours(gaps) => {
+                let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
+                boat.hears = gaps.iter().scan(0, next).collect();
+            }
+            Message::Bearing(bearing) => boat.standing.hops = bearing.hops,
+            Message::Following(following) => boat.standing.following = *following,
+            _ => {}
         }
     }
 

@@ -2,14 +2,18 @@
 //! each other get half a round each. A boat is not told how far that is, and learns it from being slowed.
 //!
 //! The measure of nearness is overlap: the share of our neighbours that hear the other sender too. A boat sends
-//! too rarely to learn alone, so what a sender has just learnt, its neighbours adopt.
+//! too rarely to learn alone, so what a sender has just learnt, its neighbours adopt. But overlap is a poor ruler,
+//! and most turns go to the same few relays, so it serves only for a pair that has not been tried.
 
+use driftnet_release::{BitSet, BoatId};
+
+use super::{election::Rival, neighbourhood::Neighbourhood};
 use crate::wire::Lesson;
 
 /// The overlap at one range is about this, so a higher limit is none.
 const FIRST_LIMIT: f64 = 0.4;
 /// After a turn that was slowed the limit falls to this share, or further, to the rival's overlap, but by no
-/// more than half. After one that was not, it rises by `EASE`.
+/// more than half. After each new rival that did not slow us, it rises by `EASE`.
 const TIGHTEN: f64 = 0.8;
 const EASE: f64 = 0.01;
 /// A lesson this many rounds old gives way to one heard at second hand.
@@ -18,18 +22,25 @@ const STALE: u8 = 3;
 pub(super) struct Reserve {
     limit: f64,
     age: u8,
+    /// Rivals that we have sent beside, by whether they slowed us the last time.
+    near: BitSet,
+    clear: BitSet,
 }
 
 impl Default for Reserve {
     fn default() -> Self {
-        Self { limit: 1.0, age: u8::MAX }
+        Self { limit: 1.0, age: u8::MAX, near: BitSet::default(), clear: BitSet::default() }
     }
 }
 
 impl Reserve {
-    /// The most overlap to allow with a stronger sender.
-    pub fn limit(&self) -> f64 {
-        self.limit
+    /// Whether to leave the round to this stronger sender.
+    pub fn forbids(&self, boat: BoatId, around: &Neighbourhood) -> bool {
+        self.near.contains(boat.0) || !self.is_clear_of(boat) && around.overlap(boat) > self.limit
+    }
+
+    pub fn is_clear_of(&self, boat: BoatId) -> bool {
+        self.clear.contains(boat.0)
     }
 
     pub fn lesson(&self) -> Option<Lesson> {
@@ -42,15 +53,18 @@ impl Reserve {
         }
     }
 
-    pub fn slowed_by(&mut self, overlap: f64) {
+    pub fn slowed_by(&mut self, &Rival { boat, overlap, .. }: &Rival) {
+        self.near.insert(boat.0);
+        self.clear.remove(boat.0);
         (self.limit, self.age) =
             ((self.limit.min(FIRST_LIMIT) * TIGHTEN).min(overlap.max(self.limit / 2.0)), 0);
     }
 
-    /// `unhindered` is whether this boat had a turn with a rival in sight, and was not slowed.
-    pub fn end_round(&mut self, unhindered: bool) {
+    /// `unhindered` is the rival that was in sight, if this boat had a turn and was not slowed.
+    pub fn end_round(&mut self, unhindered: Option<Rival>) {
         self.age = self.age.saturating_add(1);
-        if unhindered && self.limit < 1.0 {
+        let Some(Rival { boat, .. }) = unhindered else { return };
+        if self.clear.insert(boat.0) && self.limit < 1.0 {
             (self.limit, self.age) = (self.limit + EASE, 0);
         }
     }

@@ -224,8 +224,8 @@ impl Rounds {
         let winners: Vec<_> = self.election.winners().collect();
         self.hold_to_promise(around, gauge, if wins { &[] } else { &winners });
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
-        self.reserve.end_round(self.rival.is_some());
-        self.rival = self.election.nearest_rival(around).filter(|_| wins);
+        self.reserve.end_round(self.rival);
+        self.rival = self.election.nearest_rival(around, &self.reserve).filter(|_| wins);
         // A cap holds because all senders fire their volleys together, and a timed batch would not.
         let timed = self.pulse.conductor.is_some() && !io.radio.is_capped();
         self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, timed));
@@ -301,7 +301,7 @@ impl Rounds {
         self.needs_changed |= outlook.needs.chunks != self.outlook.needs.chunks;
         self.plan = Plan::new(around.boats(), &outlook.have, self.pulse.schedule.slots, &self.scale);
         self.outlook = outlook;
-        self.election.decide(around, &self.plan, &self.scale, self.reserve.limit(), may_claim);
+        self.election.decide(around, &self.plan, &self.scale, &self.reserve, may_claim);
         for (boat, _) in around.boats().iter().zip(&self.plan.good).filter(|&(_, &good)| good > 0.0) {
             self.since.giving[0] = 0;
             self.since.serving *= u8::from(boat.is_deaf());
@@ -363,7 +363,7 @@ impl Rounds {
         if !self.turn.as_mut().is_some_and(|turn| turn.back_off(slot, late)) {
             return;
         }
-        let rival = self.rival.take().inspect(|rival| self.reserve.slowed_by(rival.overlap));
+        let rival = self.rival.take().inspect(|rival| self.reserve.slowed_by(rival));
         self.turn.take_if(|_| rival.is_some_and(|rival| rival.is_stronger));
     }
 
