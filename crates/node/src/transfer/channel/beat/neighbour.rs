@@ -195,11 +195,12 @@ impl Neighbour {
     }
 
     fn weigh(&mut self, scale: &Scale) {
-        let (lacks, importance) = (self.lacks(scale), self.standing.importance());
-        self.weight = match self.is_deaf() {
+        let lacks = self.lacks(scale);
+        let weight = match self.is_deaf() {
             _ if self.wasted > WASTE_LIMIT => 0.0,
-            true => DEAF_WEIGHT * importance.min(1.0) * scale.weight(lacks.min(scale.own_lack + 1.0)),
-            false => importance * scale.weight(lacks),
+            true => DEAF_WEIGHT * scale.weight(lacks.min(scale.own_lack + 1.0)),
+            false => scale.weight(lacks),
         };
+        self.weight = weight * self.standing.importance();
     }
 }

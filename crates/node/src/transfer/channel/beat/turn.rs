@@ -84,7 +84,7 @@ impl Turn {
     /// Returns whether the turn goes on.
     pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, schedule: &Schedule, now: u64) -> bool {
         let frame = u64::from(schedule.tempo.frame_time);
-        self.skip_to(schedule.slot_at(now), schedule);
+        self.skip_to(schedule.slot_at(now));
         while self.slot < self.shares.last().map_or(0, |share| share.1).min(schedule.slots) {
             let (due, run_begins) = schedule.slot(self.slot);
             let queue_at = match self.slot {
@@ -120,13 +120,12 @@ impl Turn {
         false
     }
 
-    /// Slots that were missed are made up for at the end, if the round has room. Or else a disk that is a little
-    /// late would miss a short turn altogether, in every round.
-    fn skip_to(&mut self, slot: u32, schedule: &Schedule) {
-        let spare = schedule.slots.saturating_sub(self.shares.last().map_or(0, |share| share.1));
+    /// Slots that were missed put off all that is left, and the round's end may cut that short. Or else a disk that is
+    /// a little late would miss a short share altogether, in every round.
+    fn skip_to(&mut self, slot: u32) {
         let missed = slot.saturating_sub(self.slot);
         for share in self.shares.iter_mut().filter(|share| share.1 > self.slot) {
-            share.1 += missed.min(spare);
+            share.1 += missed;
         }
         self.slot += missed;
     }
