@@ -188,4 +188,4 @@ both a good and a sick rollout.
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
-| A delta that changes every byte is a few bytes longer than its model, so boats asked for the model's blocks too | On `channel` the two raced, and when blocks won no beat began for half a minute: 133 s for 80 on a line. No scenario had so large a delta | Blocks come first only if the chain is twice the model | `found/delta-as-large-as-its-model.toml` |
+| A delta that changes every byte is a few bytes longer than its model, so boats asked for the model's blocks too | On `channel` the two raced, and when blocks won no beat began for half a minute: 133 s for 80 on a line. No scenario had so large a delta | Blocks come first only if they save 3%. (Asking them to save half made `found/107179.toml` miss its limit) | `found/delta-as-large-as-its-model.toml` |

@@ -1,7 +1,7 @@
 //! The ways from what is on the shelf to a version that should be.
 //!
 //! The usual route is a chain of deltas from a version that is already built. The other is the blocks of a
-//! model, from a neighbour that has built it: for when the chain is far longer than the model, or its older deltas
+//! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
 //! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
 
 use driftnet_release::Release;
@@ -9,9 +9,9 @@ use driftnet_release::Release;
 use super::Shelf;
 use crate::{Ledger, cargo::Cargo};
 
-/// A byte of a model's blocks costs this many of a delta's. On a channel blocks are pulled, at half a beat's pace, and
-/// the deltas in demand must still be fetched afterwards.
-const BLOCK_COST: u64 = 2;
+/// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
+/// save nothing then, and on a channel they would keep its beat waiting.
+const FRAMING: u64 = 32;
 
 #[derive(Default)]
 pub(super) struct Route<'a> {
@@ -47,7 +47,7 @@ impl<'a> Route<'a> {
         let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
         let shortcut = for_all.or_else(|| live.next());
         let cost = || chain.iter().map(|(release, _)| cargo.bytes_lacking(release)).sum::<u64>();
-        let by_blocks = gone.is_some() || cost() / BLOCK_COST > goal.model.len;
+        let by_blocks = gone.is_some() || cost() > goal.model.len + goal.model.len / FRAMING;
         Self { chain: if gone.is_some() { Vec::new() } else { chain }, by_blocks, shortcut }
     }
 }
