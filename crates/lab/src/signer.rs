@@ -37,6 +37,7 @@ impl Signer {
         let (seed, chart, factory) = (scenario.seed, &scenario.chart, factory.as_file());
         let root = epoch_key(seed, Epoch::FIRST);
         let charter = Charter {
+            history: Charter::HISTORY,
             root: root.public(),
             release: epoch_key(seed, Epoch::FIRST).public(),
             rollout: epoch_key(seed, Epoch::FIRST).public(),

@@ -140,8 +140,9 @@ fn records_that_rot_in_both_copies_are_mended_before_a_restart_can_forget_them()
 
 /// Small releases, of which stations keep two deltas. Those up to `staged` go to every boat.
 fn many_releases(last: u32, staged: u32) -> Vec<String> {
-    let publish =
-        |version| event("after = '15s'", "publish", &format!("version = {version}\ndelta = '20kB'"));
+    // All must fit well within the run's twenty minutes.
+    let gap = format!("after = '{}s'", (720 / last).min(15));
+    let publish = |version| event(&gap, "publish", &format!("version = {version}\ndelta = '20kB'"));
     let stage = |version| event("after = '0s'", "stage", &format!("version = {version}\npercent = 100"));
     let releases = (2..=last)
         .map(|version| publish(version) + &if version <= staged { stage(version) } else { String::new() });
@@ -156,6 +157,40 @@ fn a_wiped_boat_catches_up_though_old_deltas_are_gone() {
                 .concat();
         let run = Run::passing(radio, &events, "running = 30\nsettled_within = '90s'");
         assert_eq!(run.times(Some("boat12"), |event| *event == Happening::Delivered { version: 2 }).len(), 1);
+    }
+}
+
+#[test]
+fn an_island_that_missed_a_hundred_releases_reverts_at_once_and_catches_up() {
+    for radio in RADIOS {
+        let mut events = many_releases(102, 102);
+        events[1] += &(on_east("after = '1m'", "cut") + &event("after = '0s'", "rollback", "version = 2"));
+        events.push(event("after = '1m'", "heal", ""));
+        let run = Run::passing(radio, &events, "running = 102\nsettled_within = '5m'");
+        let healed = run.times(None, |event| *event == Happening::Heal)[0];
+        let heard = run.times(None, |event| *event == Happening::HeardRollback { version: 2 });
+        assert!(heard.last().is_some_and(|at| (healed..healed + 15.0).contains(at)), "{radio}: {heard:?}");
+    }
+}
+
+#[test]
+fn a_version_staged_long_ago_reaches_a_wiped_boat_and_can_be_rolled_back() {
+    for radio in RADIOS {
+        let mut events = many_releases(80, 3);
+        events.push(event("after = '1m'", "wipe", "boats = 'boat12'"));
+        events.push(event("after = '3m'", "rollback", "version = 3"));
+        let run = Run::passing(radio, &events, "running = 2\nrolled_back = [3]");
+        assert_eq!(run.times(Some("boat12"), |event| *event == Happening::Activated { version: 3 }).len(), 2);
+    }
+}
+
+#[test]
+fn a_wiped_canary_finds_its_way_though_the_first_manifests_are_forgotten() {
+    for radio in RADIOS {
+        let mut events = many_releases(80, 79);
+        events.push(event("after = '1m'", "stage", "version = 80\npercent = 25"));
+        events.push(event("after = '1m'", "wipe", "boats = 'canaries'"));
+        assert_eq!(Run::passing(radio, &events, "settled_within = '150s'").report.running[&80], 3);
     }
 }
 

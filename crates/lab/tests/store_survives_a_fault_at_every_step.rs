@@ -1,4 +1,4 @@
-//! Takes a boat through two upgrades and a rollback, with a fault at each disk operation in turn.
+//! Takes a boat through two upgrades, a rollback and the clearing up, with a fault at each disk operation in turn.
 
 #[path = "../../store/tests/common/mod.rs"]
 mod common;
@@ -27,8 +27,9 @@ static MATH: LazyLock<Arc<SharedMath>> = LazyLock::new(Arc::default);
 
 static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let (second, third) = (&SECOND.release, &THIRD.release);
+    let forgotten = vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)];
     let rest = vec![
-        Job::SaveRecords(vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)]),
+        Job::SaveRecords(forgotten.clone()),
         Job::SaveDelta(third.clone(), THIRD.chunks.clone()),
         build(&THIRD, Some(&SECOND)),
         Job::Swap(third.clone()),
@@ -38,6 +39,8 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
         Job::Swap(second.clone()),
         Job::RemoveVersion(third.clone()),
         Job::RemoveDelta(third.clone()),
+        Job::Forget(Past { records: forgotten.clone(), before: Version(4), kept: vec![second.clone()] }),
+        Job::SaveNote("after".into()),
     ];
     [upgrade(&SECOND, &FLEET.factory), rest].concat()
 });
@@ -111,11 +114,16 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents) -> bool {
     let removing =
         |release| begun.iter().any(|job| matches!(job, Job::RemoveVersion(gone) if gone == release));
     let dropping = |release| begun.iter().any(|job| matches!(job, Job::RemoveDelta(gone) if gone == release));
+    let forgetting =
+        |record| begun.iter().any(|job| matches!(job, Job::Forget(past) if past.records.contains(record)));
     let held = |release| {
         contents.deltas.iter().find(|(of, _)| of == release).map(|(_, held)| held.clone()).unwrap_or_default()
     };
     match job {
-        Job::SaveRecords(records) => records.iter().all(|record| contents.records.contains(record)),
+        Job::SaveRecords(records) => {
+            records.iter().all(|record| forgetting(record) || contents.records.contains(record))
+        }
+        Job::Forget(past) => past.records.iter().all(|record| !contents.records.contains(record)),
         Job::SaveNote(note) => contents.notes.contains(note),
         Job::Assemble(chunk, _) => held(&chunk.release).contains(chunk.number),
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
@@ -255,7 +263,7 @@ fn power_cut_while_provisioning() {
 #[test]
 fn a_rollback_needs_no_space() {
     let disk = Arc::new(provisioned());
-    let (filling, reverting) = LIFE.split_at(LIFE.len() - 6);
+    let (filling, reverting) = LIFE.split_at(LIFE.len() - 8);
     run_all(&open(disk.clone()).unwrap().0, filling.iter().cloned());
     disk.set_full(true);
     let (store, _) = open(disk.clone()).unwrap();
@@ -263,9 +271,10 @@ fn a_rollback_needs_no_space() {
         &store,
         (1..=500).map(|n| Job::SaveRecords(vec![FLEET.stage(&THIRD.release, f64::from(n) / 5.0)])),
     );
-    run_all(&store, reverting.iter().cloned());
+    // Only shortening the log can wait for space.
+    run_all(&store, reverting.iter().filter(|job| !matches!(job, Job::Forget(_))).cloned());
     assert!(matches!(outcome(store.run(receive(&THIRD, Part::Delta, 0))), Err(JobError::Disk(_))));
-    check(disk.synced(NOW), LIFE.len());
+    check(disk.synced(NOW), LIFE.len() - 2);
 }
 
 #[test]

@@ -12,8 +12,13 @@ fn only_the_true_symbol_passes() {
     let factory = Index::of(&MemoryModel::single("model.bin", vec![block.clone()]), &Direct).unwrap().model();
     let (root, release, rollout) =
         (Secret::from_seed([1; 32]), Secret::from_seed([2; 32]), Secret::from_seed([3; 32]));
-    let charter =
-        Charter { root: root.public(), release: release.public(), rollout: rollout.public(), factory };
+    let charter = Charter {
+        root: root.public(),
+        release: release.public(),
+        rollout: rollout.public(),
+        factory,
+        history: Charter::HISTORY,
+    };
     let release = charter.sign(&root).unwrap().factory().clone();
     let mut codewords = Codewords::default();
     codewords.add(&release, Part::Model, [block.clone()]);

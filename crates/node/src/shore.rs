@@ -63,6 +63,8 @@ pub enum Refusal {
     RetiredKey(String),
     #[error("version {0} is not in the records, or an earlier rotation kept it; roll it back instead")]
     CannotWithdraw(Version),
+    #[error("version {0} is so old that boats have forgotten it; publish its model again")]
+    Forgotten(Version),
     #[error("stages must rise, as in 3,25,100")]
     StagesDoNotRise,
     #[error("version {newer} is staged already, so version {version} has no more boats to go to")]
@@ -124,6 +126,9 @@ impl Shore {
         now: Time,
     ) -> Result<Verified<Record>, Refusal> {
         let release = live(ledger, published(ledger, version)?)?;
+        if !ledger.is_recent(version) {
+            return Err(Refusal::Forgotten(version));
+        }
         if ledger.live().any(|other| other.version == version && other != release) {
             return Err(Refusal::Twins(version));
         }

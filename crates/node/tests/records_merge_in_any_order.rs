@@ -6,7 +6,7 @@ mod office;
 use bench::FLEET;
 use bytes::Bytes;
 use driftnet_node::Ledger;
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Charter};
 use office::Office;
 use proptest::{prelude::*, sample::Index};
 
@@ -58,6 +58,20 @@ fn state(ledger: &Ledger) -> impl PartialEq + std::fmt::Debug + use<> {
 }
 
 proptest! {
+    #[test]
+    fn what_is_out_of_the_window_has_no_bearing_on_the_digest(
+        steps in prop::collection::vec(any::<(u8, Index, Index)>().prop_map(|(a, b, c)| (a % 6, b, c)), 0..80),
+        forgotten in prop::collection::vec(any::<bool>(), 81),
+    ) {
+        let trust = Charter { history: 2, ..*FLEET.trust.charter() }.sign(&FLEET.root).unwrap();
+        let records = history(&steps).into_iter().map(|bytes| trust.verify(bytes).unwrap());
+        let whole = Ledger::with_records(trust.clone(), records);
+        let compared: Vec<_> = whole.compared().collect();
+        let kept = whole.records().zip(forgotten).filter(|(record, gone)| !gone || compared.contains(record));
+        let part = Ledger::with_records(trust, kept.map(|(record, _)| record.clone()));
+        prop_assert_eq!(part.digest(), whole.digest());
+    }
+
     #[test]
     fn any_order_and_any_repeats_give_one_state_and_a_restart_gives_it_too(
         steps in prop::collection::vec(any::<(u8, Index, Index)>().prop_map(|(a, b, c)| (a % 8, b, c)), 0..20),

@@ -33,6 +33,8 @@ pub struct Charter {
     pub release: Public<role::Release>,
     pub rollout: Public<role::Rollout>,
     pub factory: Model,
+    /// How many of the newest releases stations compare records of. They must all agree on it, so it is here.
+    pub history: u16,
 }
 
 impl Statement for Charter {
@@ -41,6 +43,9 @@ impl Statement for Charter {
 }
 
 impl Charter {
+    /// Over a year of weekly releases. A wiped boat fetches that many in about half a minute.
+    pub const HISTORY: u16 = 64;
+
     pub fn fleet(&self) -> FleetId {
         FleetId(Hash::of(self.root.as_bytes()))
     }

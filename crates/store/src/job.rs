@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Blend, Chunk, Part, Record, Release, Symbol, Verified};
 
-use crate::Mark;
+use crate::{Mark, Past};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -48,6 +48,8 @@ pub enum Job {
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
     RemoveDelta(Release),
+    /// Shortens the log. The marks of a release go with its manifest.
+    Forget(Past),
     Scrub(Scrub),
 }
 
@@ -78,7 +80,9 @@ impl Lane {
 impl Job {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::SaveRecords(_) | Self::SaveNote(_) | Self::Scrub(Scrub::Records) => Lane::Records,
+            Self::SaveRecords(_) | Self::SaveNote(_) | Self::Forget(_) | Self::Scrub(Scrub::Records) => {
+                Lane::Records
+            }
             Self::Verify(_)
             | Self::VerifyFactory
             | Self::Swap(_)
@@ -108,6 +112,7 @@ pub enum Done {
     Mark(Release, Mark, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
+    Forget(Result<(), JobError>),
     Scrub(Scrub, Result<(), JobError>),
 }
 

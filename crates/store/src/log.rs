@@ -1,10 +1,12 @@
-//! An append-only set of entries, kept in two files.
+//! A set of entries, kept in two files.
 //!
 //! Invariants:
 //! - An append never touches a sector that holds an earlier entry, and one copy is synced before the other
 //!   is touched. So a torn append loses nothing that was confirmed.
 //! - Each entry has its own checksum and starts a sector, so rot costs only the entries that it hits.
-//! - Each copy is sent whatever it lacks, whether from rot or a failed write. Nothing is ever rewritten.
+//! - Each copy is sent whatever it lacks, whether from rot or a failed write.
+//! - Entries are dropped only by renaming a whole new copy into place, one copy after the other. If that is cut
+//!   short, the other copy brings them back.
 //! - Zeros are written ahead of the last entry, so an append needs no new space.
 
 use std::{collections::BTreeSet, io, path::Path, sync::Arc};
@@ -14,7 +16,7 @@ use driftnet_release::Hash;
 
 use crate::{
     Disk,
-    durable::{file_len, or_later, parent},
+    durable::{Drafts, file_len, or_later, parent},
     paths::RECORDS,
 };
 
@@ -42,6 +44,10 @@ struct LogFile {
     /// Where the next entry goes.
     end: u64,
     lacks: Vec<Bytes>,
+    /// It could not be read at the start, so it may hold entries that nothing else does.
+    unread: bool,
+    /// A new copy has taken the name, and the folder is not yet synced.
+    renamed: bool,
 }
 
 impl Log {
@@ -75,6 +81,14 @@ impl Log {
         first.and(second)
     }
 
+    /// Drops the other entries. A copy that cannot be rewritten now sheds them the next time.
+    pub fn retain(&mut self, drafts: &Drafts, keep: impl FnMut(&Bytes) -> bool) -> io::Result<()> {
+        self.entries.retain(keep);
+        let [first, second] =
+            self.copies.each_mut().map(|copy| copy.rewrite(&*self.disk, drafts, &self.entries));
+        first.and(second)
+    }
+
     /// Reads both copies back, and appends to each whatever it has lost.
     pub fn scrub(&mut self) -> io::Result<()> {
         let [first, second] = self.copies.each_mut().map(|copy| -> io::Result<()> {
@@ -90,8 +104,10 @@ impl LogFile {
         let size = len.unwrap_or(0);
         // A copy that cannot be read today may be readable tomorrow, so new entries go after all of it.
         let unreadable = |_| (Vec::new(), size.next_multiple_of(SECTOR as u64));
-        let (entries, end) = disk.read(path, 0..size).map_or_else(unreadable, |bytes| scan(&bytes));
-        (Self { path, len, end, lacks: Vec::new() }, entries)
+        let read = disk.read(path, 0..size);
+        let unread = len.is_some() && read.is_err();
+        let (entries, end) = read.map_or_else(unreadable, |bytes| scan(&bytes));
+        (Self { path, len, end, lacks: Vec::new(), unread, renamed: false }, entries)
     }
 
     /// The file may have been cut short or removed.
@@ -110,12 +126,33 @@ impl LogFile {
             disk.sync(parent(self.path))?;
             self.len = Some(0);
         }
+        if self.renamed {
+            disk.sync(parent(self.path))?;
+            self.renamed = false;
+        }
         let framed: Bytes = self.lacks.iter().flat_map(|entry| frame(entry)).collect();
         disk.write(self.path, self.end, &framed)?;
         disk.sync(self.path)?;
         self.end += framed.len() as u64;
         self.lacks.clear();
         Ok(())
+    }
+
+    fn rewrite(&mut self, disk: &dyn Disk, drafts: &Drafts, entries: &[Bytes]) -> io::Result<()> {
+        if self.unread {
+            return Err(io::Error::other(format!("{} could not be read at the start", self.path.display())));
+        }
+        let framed: Bytes = entries.iter().flat_map(|entry| frame(entry)).collect();
+        let end = framed.len() as u64;
+        drafts.with(disk, self.path, |draft| {
+            disk.create(draft)?;
+            disk.write(draft, 0, &framed)?;
+            disk.write(draft, end, &vec![0; 2 * RESERVE as usize].into())?;
+            disk.sync(draft)?;
+            disk.rename(draft, self.path)
+        })?;
+        *self = Self { len: Some(end + 2 * RESERVE), end, lacks: Vec::new(), renamed: true, ..*self };
+        self.catch_up(disk)
     }
 
     fn reserve(&mut self, disk: &dyn Disk) -> io::Result<()> {

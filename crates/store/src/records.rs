@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftnet_release::{Record, ReleaseId, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Mark, log::Log};
+use crate::{Disk, Mark, durable::Drafts, log::Log};
 
 /// New kinds go at the end. An entry that this program does not know is kept, and otherwise ignored.
 #[derive(Serialize, Deserialize)]
@@ -60,6 +60,24 @@ impl Records {
 
     pub fn save_note(&mut self, note: Bytes) -> io::Result<()> {
         self.append([Entry::Note(note)].into_iter())
+    }
+
+    /// Drops these records, their releases' marks, and every mark that a newer one has replaced.
+    pub fn forget(&mut self, records: &[Verified<Record>], drafts: &Drafts) -> io::Result<()> {
+        let spent: BTreeSet<_> = records.iter().map(|record| &record.bytes).collect();
+        let gone: BTreeSet<_> =
+            records.iter().filter_map(|record| Some(record.content.release()?.id())).collect();
+        self.log.retain(drafts, |entry| match postcard::from_bytes(entry) {
+            Ok(Entry::Record(bytes)) => !spent.contains(&bytes),
+            Ok(Entry::Mark { serial, release, .. }) => {
+                !gone.contains(&release)
+                    && self.marks.get(&release).is_some_and(|(newest, _)| *newest == serial)
+            }
+            Ok(Entry::Note(_)) | Err(_) => true,
+        })?;
+        // Not before, or a copy that still has the old marks could outrank a new one.
+        self.marks.retain(|release, _| !gone.contains(release));
+        Ok(())
     }
 
     pub fn scrub(&mut self) -> io::Result<()> {

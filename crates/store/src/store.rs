@@ -114,6 +114,7 @@ impl Store {
                 let result = self.remove_chunks(&release, &[Part::Delta]);
                 Done::RemoveDelta(release, result.map_err(Into::into))
             }
+            Job::Forget(past) => Done::Forget(self.forget(&past).map_err(Into::into)),
             Job::Scrub(scrub) => Done::Scrub(scrub.clone(), self.scrub(&scrub)),
         }
     }

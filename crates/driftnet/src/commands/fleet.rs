@@ -34,6 +34,9 @@ pub struct NewFleet {
     /// Version 1, which every boat keeps for good: a file or a folder
     #[arg(long, value_name = "PATH")]
     model: PathBuf,
+    /// How many of the newest releases boats keep and compare the records of. Rollbacks are kept for good
+    #[arg(long, value_name = "RELEASES", default_value_t = Charter::HISTORY, value_parser = clap::value_parser!(u16).range(16..))]
+    history: u16,
 }
 
 impl NewFleet {
@@ -43,8 +46,13 @@ impl NewFleet {
         let [root, release, rollout, frame] = [(); 4].map(|()| random_seed());
         let (root, release, rollout) =
             (Secret::from_seed(root), Secret::from_seed(release), Secret::from_seed(rollout));
-        let charter =
-            Charter { root: root.public(), release: release.public(), rollout: rollout.public(), factory };
+        let charter = Charter {
+            root: root.public(),
+            release: release.public(),
+            rollout: rollout.public(),
+            factory,
+            history: self.history,
+        };
         let trust = charter.sign(&root)?;
 
         let folder = DraftFolder::new(&self.fleet)?;

@@ -6,6 +6,7 @@ use std::{
 };
 
 use driftnet_node::shore::{Deed, Doubt, Verdict};
+use driftnet_release::Charter;
 
 use crate::{
     history::{Happening, Life, Memory},
@@ -157,6 +158,11 @@ impl Knowledge {
                 state.holds.retain(|held| !old.contains(held) || on_disk.contains(held));
             }
         }
+    }
+
+    /// Whether so few releases have followed it that stations must still pass on its stages.
+    pub fn is_recent(&self, version: Version) -> bool {
+        self.releases.range(version + 1..).count() < Charter::HISTORY.into()
     }
 
     /// A station says again at every start all that it still knows and holds.

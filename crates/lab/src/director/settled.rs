@@ -109,7 +109,8 @@ fn is_settled(
     let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
     let mut newer = live.take_while(|&version| version > running);
 
-    let mut stages = island.stages.iter().filter(|(version, _)| is_live(version));
+    let mut stages =
+        island.stages.iter().filter(|(version, _)| is_live(version) && knowledge.is_recent(**version));
     stages.all(|(version, widest)| state.stages.get(version) == Some(widest))
         && state.rollbacks == island.rollbacks
         && is_live(&running)

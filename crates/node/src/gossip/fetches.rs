@@ -52,6 +52,10 @@ impl Fetches {
         self.open.remove(&record);
     }
 
+    pub fn abandon(&mut self, record: RecordTag) {
+        self.open.remove(&record);
+    }
+
     pub fn offered(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) {
         if let Some(fetch) = self.entry(io, provider, record).filter(|fetch| fetch.tries > 0) {
             fetch.provider = provider;

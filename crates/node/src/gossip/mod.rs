@@ -2,23 +2,26 @@
 //!
 //! Every boat says `Hello` with a digest of its records every few seconds. A mismatch sets off inventories,
 //! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked,
-//! so a rollback crosses a hop in one frame.
+//! so a rollback crosses a hop in one frame. A boat that is far behind says what it has on its shelf, and is sent
+//! the rollbacks of those ahead of all that it lacks.
 
 mod alarm;
 mod chain;
 mod fetches;
 mod neighbours;
+mod recalls;
 mod replies;
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
-use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, replies::Replies};
+use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, recalls::Recalls, replies::Replies};
 use crate::{
     Ledger, RadioKind, Time,
     allowance::Allowance,
     io::Io,
+    rollout::Shelf,
     time::{millis, seconds},
     trickle::Trickle,
     wire::{Message, PIECE_SIZE, RecordTag},
@@ -55,6 +58,7 @@ pub(crate) struct Gossip {
     neighbours: Neighbours,
     fetches: Fetches,
     replies: Replies,
+    recalls: Recalls,
     trickle: Trickle,
     stirs: Allowance,
     listings: Allowance,
@@ -74,6 +78,7 @@ impl Gossip {
             neighbours: Neighbours::new(ledger.digest()),
             fetches: Fetches::default(),
             replies: Replies::default(),
+            recalls: Recalls::default(),
             trickle,
             stirs: Allowance::new(STIR_EVERY * STIRS),
             listings: Allowance::default(),
@@ -138,6 +143,9 @@ impl Gossip {
                     self.fetches.offered(io, sender, tag);
                 }
             }
+            Message::Shelved(versions) => {
+                self.recalls.answer(io, ledger, &mut self.replies, sender, versions)
+            }
             Message::Chain { first, tags } => {
                 chain::follow(io, ledger, &mut self.fetches, sender, *first, tags)
             }
@@ -150,7 +158,11 @@ impl Gossip {
                 self.replies.overheard(io, piece)
             }
             Message::Piece(piece) => {
-                return ledger.trust().verify(self.fetches.piece(io, sender, piece)?).ok();
+                let record = ledger.trust().verify(self.fetches.piece(io, sender, piece)?).ok()?;
+                if ledger.is_worth_having(&record) {
+                    return Some(record);
+                }
+                self.fetches.abandon(record.id.into());
             }
             _ => {}
         }
@@ -167,7 +179,13 @@ impl Gossip {
     }
 
     /// `greetings` share the regular hello's frame.
-    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger, greetings: impl Iterator<Item = Message>) {
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        shelf: &Shelf,
+        greetings: impl Iterator<Item = Message>,
+    ) {
         let hello = Message::Hello(ledger.digest());
         if self.trickle.poll(io) {
             self.news.retain(|&(_, until)| io.now < until);
@@ -175,7 +193,12 @@ impl Gossip {
                 io.send(None, &[replies::piece(record, 0), hello.clone()]);
             }
             if self.listings.take(io.now, io.crowd_gap()) {
-                let lists = [Some(hello.clone()), chain::listing(io, ledger), Some(self.inventory(ledger))];
+                let lists = [
+                    Some(hello.clone()),
+                    chain::listing(io, ledger),
+                    recalls::listing(ledger, shelf),
+                    Some(self.inventory(ledger)),
+                ];
                 io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());
             }
         }
@@ -201,7 +224,7 @@ impl Gossip {
 
     fn inventory(&mut self, ledger: &Ledger) -> Message {
         let mut records: Vec<_> =
-            ledger.records().filter(|record| record.content.version().is_some()).collect();
+            ledger.compared().filter(|record| record.content.version().is_some()).collect();
         records.sort_by_key(|record| Reverse(record.content.version()));
         let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
         let turn = older.iter().cycle().skip(self.next_listed).take(OLDER_LISTED.min(older.len()));

@@ -7,7 +7,7 @@ use driftnet_release::{Content, Release, Rotation, Version};
 use crate::{Ledger, shore::Refusal};
 
 impl Ledger {
-    /// A rotation that keeps this epoch's releases, but for those `withdrawn`, and the stages of every release
+    /// A rotation that keeps this epoch's releases, but for those `withdrawn`, and the stages of every recent release
     /// that stands. It names the keys in force: replace some, and sign it.
     pub fn closing(&self, withdrawn: &[Version]) -> Result<Rotation, Refusal> {
         let epoch = self.trust().epoch();
@@ -27,7 +27,9 @@ impl Ledger {
         for record in self.records() {
             match &record.content {
                 Content::Stage(stage)
-                    if stage.epoch == epoch && kept.iter().any(|r| r.id() == stage.release) =>
+                    if stage.epoch == epoch
+                        && self.is_recent(stage.version)
+                        && kept.iter().any(|r| r.id() == stage.release) =>
                 {
                     stages.insert(record.id);
                 }

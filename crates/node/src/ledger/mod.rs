@@ -2,9 +2,12 @@
 //!
 //! Every answer depends on the set alone, so records merge in any order and with any repeats to the same
 //! state. A rollback beats every stage. The set only grows, but for what a rotation declines to keep: that
-//! goes for good, exactly as if it had come after the rotation and been refused.
+//! goes for good, exactly as if it had come after the rotation and been refused. A boat also forgets the
+//! manifests and stages of old releases, which changes no digest. It never forgets a rollback.
 
 mod closing;
+mod past;
+mod window;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,11 +18,13 @@ use driftnet_release::{
     BoatId, Content, Record, Release, ReleaseId, Rollback, Stage, Trust, Verified, Version,
 };
 
+use self::window::Window;
 use crate::wire::{Digest, RecordTag};
 
 pub struct Ledger {
     trust: Trust,
     records: BTreeMap<RecordTag, Verified<Record>>,
+    window: Window,
     digest: Digest,
     releases: BTreeMap<ReleaseId, Release>,
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
@@ -30,6 +35,7 @@ impl Ledger {
     pub fn new(trust: Trust) -> Self {
         let factory = trust.factory().clone();
         Self {
+            window: Window::new(trust.charter().history.into()),
             trust,
             records: BTreeMap::new(),
             digest: Digest::default(),
@@ -42,12 +48,19 @@ impl Ledger {
     /// Amendments must come in order, unless `trust` has followed them already.
     pub fn with_records(trust: Trust, records: impl IntoIterator<Item = Verified<Record>>) -> Self {
         let mut ledger = Self::new(trust);
-        records.into_iter().for_each(|record| _ = ledger.insert(record));
+        records.into_iter().for_each(|record| _ = ledger.enter(record));
+        ledger.recount();
         ledger
     }
 
     /// Returns whether the record is new, and stands.
     pub fn insert(&mut self, record: Verified<Record>) -> bool {
+        let new = self.enter(record);
+        self.recount();
+        new
+    }
+
+    fn enter(&mut self, record: Verified<Record>) -> bool {
         let tag = RecordTag::from(record.id);
         if self.records.contains_key(&tag) || !self.trust.upholds(&record) {
             return false;
@@ -63,7 +76,7 @@ impl Ledger {
                 }
             }
         }
-        self.digest.0 ^= tag.0;
+        self.window.note(&record.content);
         self.records.insert(tag, record);
         true
     }

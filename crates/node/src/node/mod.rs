@@ -78,12 +78,9 @@ impl Node {
         let mut io = Io::new(&settings, now);
         let duty = Duty::new(&mut io, &settings, &contents.notes);
         let shelf = Shelf::new(&contents, settings.upkeep.versions);
-        let mut ledger = Ledger::new(contents.trust);
-        for record in contents.records {
-            // A kill may have come between the save and the saying so.
-            duty.announce(&mut io, &ledger, &record);
-            ledger.insert(record);
-        }
+        let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
+        // A kill may have come between the save and the saying so.
+        contents.records.iter().for_each(|record| duty.announce(&mut io, &ledger, record));
         let mut cargo = Cargo::new(&settings, ledger.trust());
         for (release, chunks) in &contents.deltas {
             cargo.hold(&mut io, release, chunks.iter());
@@ -160,7 +157,7 @@ impl Node {
         self.io.now = now;
         if now >= self.gossip.deadline() {
             let greetings = [self.courier.bearing()].into_iter().chain(self.transfer.greeting());
-            self.gossip.poll(&mut self.io, &self.ledger, greetings);
+            self.gossip.poll(&mut self.io, &self.ledger, &self.shelf, greetings);
         }
         if now >= self.courier.deadline() {
             self.courier.poll(&mut self.io);
@@ -203,7 +200,9 @@ impl Node {
                 result.unwrap_or_else(|error| io.disk_error(&error));
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
-            Done::Mark(_, Mark::Failed | Mark::Tried(_), result) | Done::RemoveDelta(_, result) => {
+            Done::Mark(_, Mark::Failed | Mark::Tried(_), result)
+            | Done::RemoveDelta(_, result)
+            | Done::Forget(result) => {
                 result.unwrap_or_else(|error| io.disk_error(&error));
             }
         }
@@ -283,6 +282,7 @@ impl Node {
         let publishing = self.io.id == BoatId::SHORE && !self.submissions.is_idle();
         if self.unheard.is_empty() && !publishing {
             self.review_versions();
+            self.forget_the_past();
         }
         self.transfer.poll(&mut self.io, &mut self.cargo);
         self.review_health();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_release::{BoatId, Content, Part, Record, Release, Verified, Version};
-use driftnet_store::{Job, JobError};
+use driftnet_store::{Job, JobError, Past};
 
 use super::Node;
 use crate::{Bundle, Ticket, Time, rollout::is_at_hand, submissions, time::seconds};
@@ -67,6 +67,21 @@ impl Node {
             }
             let result = result.map_err(|error| format!("could not save the record: {error}"));
             submissions::answer(&mut self.io, ticket, result);
+        }
+    }
+
+    /// Shore forgets nothing, so that it can roll back whatever a boat may still run.
+    pub(super) fn forget_the_past(&mut self) {
+        let Self { io, ledger, shelf, cargo, .. } = self;
+        if io.id == BoatId::SHORE || shelf.is_clearing() || ledger.window_start() == Version::FACTORY {
+            return;
+        }
+        let in_use: Vec<_> = shelf.all().chain(cargo.deltas()).map(Release::id).collect();
+        let records = ledger.forget(|release| in_use.contains(&release));
+        if !records.is_empty() {
+            let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();
+            shelf.forget_all_but(&kept);
+            io.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
         }
     }
 

@@ -34,9 +34,10 @@ impl<'a> Route<'a> {
         if shelf.has(goal) {
             return Self::default();
         }
-        let chain = chain(ledger, shelf, goal).unwrap_or_default();
+        let chain = chain(ledger, shelf, goal);
         let lacks = |&(release, _): &(&Release, &Release)| !cargo.lacking(release).is_empty();
         let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
+        let gone = gone.or((!is_rooted(&chain, shelf)).then_some(0));
         let gap = gone.or_else(|| chain.iter().position(lacks));
         if chain.is_empty() || shelf.is_damaged(goal) && gap.is_some() {
             return Self { chain: Vec::new(), by_blocks: true, shortcut: Some(goal) };
@@ -54,21 +55,22 @@ impl<'a> Route<'a> {
 
 /// Whether it is built, or can be with nothing more from the air.
 pub(crate) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo) -> bool {
-    chain(ledger, shelf, release)
-        .is_some_and(|chain| chain.iter().all(|(link, _)| cargo.lacking(link).is_empty()))
+    let chain = chain(ledger, shelf, release);
+    shelf.has(release)
+        || is_rooted(&chain, shelf) && chain.iter().all(|(link, _)| cargo.lacking(link).is_empty())
 }
 
-fn chain<'a>(
-    ledger: &'a Ledger,
-    shelf: &Shelf,
-    goal: &'a Release,
-) -> Option<Vec<(&'a Release, &'a Release)>> {
+/// Back to a version that is built, or as far as manifests are known.
+fn chain<'a>(ledger: &'a Ledger, shelf: &Shelf, goal: &'a Release) -> Vec<(&'a Release, &'a Release)> {
     let (mut chain, mut release) = (Vec::new(), goal);
-    while !shelf.has(release) {
-        let base = ledger.base_of(release)?;
+    while let Some(base) = ledger.base_of(release).filter(|_| !shelf.has(release)) {
         chain.push((release, base));
         release = base;
     }
     chain.reverse();
-    Some(chain)
+    chain
+}
+
+fn is_rooted(chain: &[(&Release, &Release)], shelf: &Shelf) -> bool {
+    chain.first().is_some_and(|(_, base)| shelf.has(base))
 }

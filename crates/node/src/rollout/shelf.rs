@@ -100,6 +100,11 @@ impl Shelf {
             .collect()
     }
 
+    /// Every version that is built or begun.
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = &Release> {
+        self.built.values().map(|built| &built.release).chain(&self.unfinished)
+    }
+
     /// Every version that is not known to be damaged.
     pub fn sound(&self) -> impl Iterator<Item = &Release> {
         self.built.values().filter(|built| !built.damaged).map(|built| &built.release)
@@ -181,6 +186,12 @@ impl Shelf {
         };
         self.built.retain(|_, built| keep(&built.release, built.loaded));
         self.unfinished.retain(|release| keep(release, false));
+    }
+
+    pub fn forget_all_but(&mut self, known: &[Release]) {
+        let is_known = |id: &ReleaseId| known.iter().any(|release| release.id() == *id);
+        self.failed.retain(is_known);
+        self.tried.retain(|id, _| is_known(id));
     }
 
     pub fn handle_removed(&mut self) {

@@ -86,5 +86,6 @@ fn is_gossip(message: &Message) -> bool {
             | Message::WantRecord { .. }
             | Message::Piece(..)
             | Message::Chain { .. }
+            | Message::Shelved(..)
     )
 }

@@ -3,7 +3,7 @@
 //! New kinds go at the end of [`Message`], and new fields at the end of their message.
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId};
+use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Ballot, Batch, Bearing, Following, Shout};
@@ -129,6 +129,8 @@ pub enum Message {
     Shout(Shout),
     /// On a channel: with every `Bearing`.
     Following(Following),
+    /// The versions that I run or might, and know no rollback of.
+    Shelved(Vec<Version>),
 }
 
 /// What the sender knows of the way to one model.

@@ -64,6 +64,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("muster", Message::Muster("muster".into())),
         ("shout", Message::Shout(Shout { licence: "licence".into(), report: "report".into() })),
         ("following", Message::Following(Following { share: 400, importance: 50 })),
+        ("shelved", Message::Shelved(vec![Version(2), Version(300)])),
     ]
 }
 

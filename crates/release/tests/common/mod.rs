@@ -31,6 +31,7 @@ impl Fleet {
     pub fn with_root(root: Secret<role::Root>, model: MemoryModel) -> Self {
         let (release_key, rollout_key) = (Secret::from_seed([2; 32]), Secret::from_seed([3; 32]));
         let charter = Charter {
+            history: Charter::HISTORY,
             root: root.public(),
             release: release_key.public(),
             rollout: rollout_key.public(),

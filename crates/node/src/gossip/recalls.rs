@@ -1,0 +1,58 @@
+//! A boat that has been away for hundreds of releases takes minutes to fetch every record, and has 30 s to revert.
+//! So it names the versions on its shelf, and a neighbour that knows a rollback of one sends that at once.
+
+use std::time::Duration;
+
+use driftnet_release::{BitSet, BoatId, Content, Version};
+
+use super::replies::Replies;
+use crate::{
+    Ledger,
+    allowance::Allowance,
+    io::Io,
+    rollout::Shelf,
+    time::{millis, seconds},
+    wire::Message,
+};
+
+/// More than a boat keeps built by default, and what fits in a frame beside a full inventory.
+const LISTED: usize = 8;
+/// Anyone can ask, and every neighbour answers. Together they send a rollback this often, after a burst.
+const ANSWER_EVERY: Duration = millis(100);
+const BURST: Duration = seconds(10);
+
+pub(super) struct Recalls(Allowance);
+
+impl Default for Recalls {
+    fn default() -> Self {
+        Self(Allowance::new(BURST))
+    }
+}
+
+impl Recalls {
+    pub fn answer(
+        &mut self,
+        io: &Io,
+        ledger: &Ledger,
+        replies: &mut Replies,
+        asker: BoatId,
+        versions: &[Version],
+    ) {
+        let versions = &versions[..versions.len().min(LISTED)];
+        for record in ledger.records() {
+            if matches!(&record.content, Content::Rollback(rollback) if versions.contains(&rollback.version))
+                && self.0.take(io.now, ANSWER_EVERY * io.degree.max(1))
+            {
+                replies.add(io, asker, record, &BitSet::default());
+            }
+        }
+    }
+}
+
+/// With only the factory version there is nothing to say.
+pub(super) fn listing(ledger: &Ledger, shelf: &Shelf) -> Option<Message> {
+    let live =
+        shelf.all().filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
+    let versions: Vec<_> = live.rev().take(LISTED).map(|release| release.version).collect();
+    (!versions.is_empty()).then_some(Message::Shelved(versions))
+}

@@ -1,0 +1,48 @@
+//! What falls out of the window: it is no longer compared, and a boat forgets it.
+
+use driftnet_release::{Content, Record, ReleaseId, Verified, Version};
+
+use crate::{Ledger, wire::RecordTag};
+
+impl Ledger {
+    /// The records that the digest stands for.
+    pub fn compared(&self) -> impl Iterator<Item = &Verified<Record>> {
+        self.records().filter(|record| self.window.covers(&record.content))
+    }
+
+    /// Whether stations still pass on the manifest and stages of this version.
+    pub fn is_recent(&self, version: Version) -> bool {
+        self.window.has(version)
+    }
+
+    /// Whether the record would be compared, if it were inserted.
+    pub(crate) fn is_worth_having(&self, record: &Record) -> bool {
+        let mut window = self.window.clone();
+        window.note(&record.content);
+        window.covers(&record.content)
+    }
+
+    pub(crate) fn window_start(&self) -> Version {
+        self.window.start()
+    }
+
+    /// Takes out what is no longer compared, unless it is about a release that is still `in_use`.
+    pub(crate) fn forget(&mut self, in_use: impl Fn(ReleaseId) -> bool) -> Vec<Verified<Record>> {
+        let is_spent = |record: &Verified<Record>| match &record.content {
+            content if self.window.covers(content) => false,
+            Content::Release(release) => !in_use(release.id()),
+            Content::Stage(stage) => !in_use(stage.release),
+            Content::Rollback(_) | Content::Amendment(_) => unreachable!("the window covers these"),
+        };
+        let (spent, kept): (Vec<_>, Vec<_>) = self.records().partition(|record| is_spent(record));
+        let spent: Vec<_> = spent.into_iter().cloned().collect();
+        if !spent.is_empty() {
+            *self = Self::with_records(self.trust.clone(), kept.into_iter().cloned());
+        }
+        spent
+    }
+
+    pub(super) fn recount(&mut self) {
+        self.digest.0 = self.compared().fold(0, |digest, record| digest ^ RecordTag::from(record.id).0);
+    }
+}

@@ -1,0 +1,149 @@
+//! A long history of Kestrel's releases: 45 chunks and three stages each, and one in ten rolled back. Set `RELEASES`
+//! for a longer one, and pass `--nocapture` to see the figures.
+
+mod bench;
+
+use std::{env, fs, ops::Range, sync::LazyLock};
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{Frame, wire::*};
+use driftnet_release::*;
+use driftnet_store::{Lane, RECORDS};
+use fastrand::Rng;
+
+static RELEASES: LazyLock<u32> = LazyLock::new(|| env::var("RELEASES").map_or(300, |n| n.parse().unwrap()));
+
+fn records_of(number: u32) -> Vec<Verified<Record>> {
+    let (cut, chunks) =
+        (Cut { chunk_size: 1_000_000, expansion: 2 }, vec![Hash::of(&number.to_le_bytes()); 45]);
+    let delta = Some(Delta { base: FLEET.factory.release.id(), len: 45_000_000, cut, chunks });
+    let (release, manifest) = FLEET.sign(&Manifest {
+        version: Version(number),
+        delta,
+        model: Model { index: Hash::of(b""), ..FLEET.factory.release.model },
+        ..(*FLEET.factory.release).clone()
+    });
+    let stages = [3.0, 25.0, 100.0].map(|percent| FLEET.stage(&release, percent));
+    [manifest]
+        .into_iter()
+        .chain(stages)
+        .chain(number.is_multiple_of(10).then(|| FLEET.rollback(&release)))
+        .collect()
+}
+
+fn live_through(bench: &mut Bench, numbers: Range<u32>) {
+    for number in numbers {
+        records_of(number).iter().for_each(|record| bench.hear(record));
+        bench.pass(1);
+    }
+    bench.pass(600);
+    (bench.sent, bench.events) = Default::default();
+}
+
+fn running_second() -> (Bench, Published) {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    bench.pass(30);
+    (bench, second)
+}
+
+/// Two boats meet, at 20% loss, until `done`. Returns the seconds that took, and the bytes spent on records.
+fn meet(pair: [&mut Bench; 2], done: impl Fn(&Bench, &Bench, f64) -> bool) -> (f64, usize) {
+    const TICK: f64 = 0.02;
+    let (mut pair, mut dice, mut seconds, mut bytes) = (pair, Rng::with_seed(1), 0.0, 0);
+    while !done(pair[0], pair[1], seconds) && seconds < 3600.0 {
+        for _ in 0..2 {
+            pair.reverse();
+            pair[0].wait(TICK);
+            pair[0].work(&[Lane::Records]);
+            for datagram in std::mem::take(&mut pair[0].sent) {
+                let Body::Messages(mut messages) =
+                    Frame::open(pair[0].node.keyring(), &datagram).unwrap().body
+                else {
+                    continue;
+                };
+                messages.retain_mut(is_gossip);
+                bytes += if messages.is_empty() { 0 } else { datagram.len() };
+                if dice.f64() >= 0.2 {
+                    pair[1].receive(BoatId(2), Body::Messages(messages));
+                }
+            }
+        }
+        seconds += TICK;
+    }
+    (seconds, bytes)
+}
+
+/// Each bench is boat 1, and takes the other for boat 2.
+fn is_gossip(message: &mut Message) -> bool {
+    if let Message::WantRecord { from, .. } = message {
+        *from = BoatId(1);
+    }
+    matches!(
+        message,
+        Message::Hello(_)
+            | Message::Shelved(_)
+            | Message::Inventory(_)
+            | Message::WantRecord { .. }
+            | Message::Piece(_)
+    )
+}
+
+fn agree(a: &Bench, b: &Bench, _: f64) -> bool {
+    a.node.ledger().digest() == b.node.ledger().digest()
+}
+
+/// It ran version 2 before that was rolled back, and has heard of every release since.
+fn veteran() -> (Bench, Published) {
+    let (mut bench, second) = running_second();
+    bench.hear(&FLEET.rollback(&second.release));
+    live_through(&mut bench, 3..*RELEASES + 3);
+    (bench.restart(), second)
+}
+
+#[test]
+fn only_rollbacks_add_up_and_none_is_forgotten() {
+    let (mut bench, second) = veteran();
+    let (records, rollbacks) = (bench.node.status().records, *RELEASES as usize / 10 + 1);
+    let log = fs::metadata(bench.path(RECORDS[0])).unwrap().len() as usize;
+    println!("{records} records, and {log} bytes in each copy of the log");
+    assert_eq!(records, 4 * usize::from(Charter::HISTORY) + rollbacks);
+    assert!(log < 1_300_000 + 512 * rollbacks);
+
+    bench.deliver(&second);
+    bench.pass(60);
+    assert!(bench.runs(&FLEET.factory) && bench.node.status().records == records);
+}
+
+#[test]
+fn a_fallback_keeps_its_manifest_however_old_it_is() {
+    let (mut bench, second) = running_second();
+    live_through(&mut bench, 3..100);
+    let mut bench = bench.restart();
+    bench.pass(1);
+    assert!(bench.runs(&second));
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.pass(2);
+    assert!(bench.runs(&FLEET.factory) && bench.restart().node.ledger().release(Version(2)).is_none());
+}
+
+#[test]
+fn comparing_costs_what_is_lacking_of_the_window() {
+    let ((mut veteran, _), mut boat) = (veteran(), Bench::new());
+    let wiped = meet([&mut veteran, &mut boat], agree);
+    let level = meet([&mut veteran, &mut boat], |_, _, seconds| seconds > 600.0);
+    live_through(&mut veteran, *RELEASES + 3..*RELEASES + 5);
+    let behind = meet([&mut veteran, &mut boat], agree);
+    println!("seconds and bytes: wiped {wiped:.1?}, level {level:.1?}, two releases behind {behind:.1?}");
+    assert!(wiped.1 < 400_000 + 100 * *RELEASES as usize && level.1 < 40_000 && behind.1 < 40_000);
+}
+
+#[test]
+fn a_boat_that_missed_it_all_hears_its_own_rollback_first() {
+    let ((mut veteran, second), (mut stale, _)) = (veteran(), running_second());
+    let heard =
+        meet([&mut veteran, &mut stale], |_, stale, _| stale.node.ledger().is_rolled_back(&second.release));
+    println!("seconds and bytes: {heard:.1?}");
+    assert!(heard.0 < 10.0);
+    assert!(meet([&mut veteran, &mut stale], agree).0 < 300.0);
+}

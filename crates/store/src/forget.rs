@@ -1,0 +1,35 @@
+//! Clears away the past: old records, and files whose manifest is no longer known.
+
+use std::{io, path::Path};
+
+use driftnet_release::{Record, Release, Verified, Version};
+
+use crate::{CHUNKS, Store, VERSIONS, paths};
+
+/// What a boat has no more use for.
+#[derive(Clone, Debug)]
+pub struct Past {
+    /// Manifests and stages, never rollbacks.
+    pub records: Vec<Verified<Record>>,
+    /// Files of versions older than this go too, but for those of the releases that are `kept`. There are such files
+    /// if a removal failed, an import was abandoned, or a manifest rotted.
+    pub before: Version,
+    pub kept: Vec<Release>,
+}
+
+impl Store {
+    /// Whatever fails or is cut short here, the next call does again.
+    pub(crate) fn forget(&self, past: &Past) -> io::Result<()> {
+        let kept: Vec<_> = past.kept.iter().chain([&self.factory]).map(paths::name).collect();
+        let is_stray = |name: &&String| {
+            let version = name.split_once('-').and_then(|(version, _)| version.parse().ok());
+            version.is_some_and(|version| Version(version) < past.before)
+                && !kept.iter().any(|kept| name.starts_with(kept))
+        };
+        let swept = [CHUNKS, VERSIONS].map(Path::new).into_iter().try_for_each(|folder| {
+            let names = self.disk.list(folder)?;
+            names.iter().filter(is_stray).try_for_each(|name| self.disk.remove(&folder.join(name)))
+        });
+        self.records().forget(&past.records, &self.drafts).and(swept)
+    }
+}
