@@ -14,8 +14,9 @@ use crate::{
 
 /// For this many steps of the election, a change of tempo or a newcomer makes the beat worth describing.
 const NEWS_FOR: u8 = 4;
-/// A change of tempo is announced one round ahead, and more as the beat spreads: by a hop a round, while
-/// news goes some four.
+/// A change of tempo is announced this many rounds ahead, and more as the beat spreads: by a hop a round, while
+/// news goes some four. With less, the boats that had just joined carried the old tempo on to whole islands.
+const SHORTEST_NOTICE: u64 = 3;
 const LONGEST_NOTICE: u64 = 10;
 const ROUNDS_FOR_MORE_NOTICE: u64 = 4;
 /// A ballot this much later than usual, in microseconds, is taken for a replay.
@@ -114,7 +115,8 @@ impl Pulse {
         if let Some(conductor) = &mut self.conductor {
             conductor.end_round();
             let Range { start, end } = self.schedule.span;
-            let notice = (start / (end - start) / ROUNDS_FOR_MORE_NOTICE + 1).min(LONGEST_NOTICE);
+            let notice =
+                (start / (end - start) / ROUNDS_FOR_MORE_NOTICE + SHORTEST_NOTICE).min(LONGEST_NOTICE);
             if self.beat.next.is_none()
                 && let Some(next) = conductor.revise(&self.beat.tempo, end + notice * (end - start))
             {
