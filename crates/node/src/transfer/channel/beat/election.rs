@@ -53,7 +53,7 @@ struct Known {
     stands: bool,
 }
 
-/// A sender out of our range that shares some of our neighbours.
+/// A sender out of our range that our radio may yet defer to.
 #[derive(Clone, Copy)]
 pub(super) struct Rival {
     pub boat: BoatId,
@@ -88,7 +88,7 @@ impl Election {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
     }
 
-    /// The likeliest to slow us.
+    /// The likeliest to slow us: the nearest that has not been cleared, even if we share no neighbour.
     pub fn nearest_rival(&self, around: &Neighbourhood, reserve: &Reserve) -> Option<Rival> {
         let rivals =
             self.known.iter().filter(|known| known.stands && !known.is_neighbour).map(|known| Rival {
@@ -97,7 +97,7 @@ impl Election {
                 is_stronger: (known.claim.score, known.boat) > self.rank(),
             });
         let suspicion = |rival: &Rival| rival.overlap + f64::from(!reserve.is_clear_of(rival.boat));
-        rivals.filter(|rival| rival.overlap > 0.0).max_by(|a, b| suspicion(a).total_cmp(&suspicion(b)))
+        rivals.filter(|rival| suspicion(rival) > 0.0).max_by(|a, b| suspicion(a).total_cmp(&suspicion(b)))
     }
 
     /// Bids, claims or withdraws, by what is known now.

@@ -56,15 +56,17 @@ impl Reserve {
     pub fn slowed_by(&mut self, &Rival { boat, overlap, .. }: &Rival) {
         self.near.insert(boat.0);
         self.clear.remove(boat.0);
-        (self.limit, self.age) =
-            ((self.limit.min(FIRST_LIMIT) * TIGHTEN).min(overlap.max(self.limit / 2.0)), 0);
+        if overlap > 0.0 {
+            (self.limit, self.age) =
+                ((self.limit.min(FIRST_LIMIT) * TIGHTEN).min(overlap.max(self.limit / 2.0)), 0);
+        }
     }
 
     /// `unhindered` is the rival that was in sight, if this boat had a turn and was not slowed.
     pub fn end_round(&mut self, unhindered: Option<Rival>) {
         self.age = self.age.saturating_add(1);
-        let Some(Rival { boat, .. }) = unhindered else { return };
-        if self.clear.insert(boat.0) && self.limit < 1.0 {
+        let Some(Rival { boat, overlap, .. }) = unhindered else { return };
+        if self.clear.insert(boat.0) && overlap > 0.0 && self.limit < 1.0 {
             (self.limit, self.age) = (self.limit + EASE, 0);
         }
     }
