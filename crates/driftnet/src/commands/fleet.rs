@@ -35,7 +35,8 @@ pub struct NewFleet {
     #[arg(long, value_name = "PATH")]
     model: PathBuf,
     /// How many of the newest releases boats keep and compare the records of. Rollbacks are kept for good
-    #[arg(long, value_name = "RELEASES", default_value_t = Charter::HISTORY, value_parser = clap::value_parser!(u16).range(16..))]
+    #[arg(long, value_name = "RELEASES", default_value_t = Charter::HISTORY)]
+    #[arg(value_parser = clap::value_parser!(u16).range(16..))]
     history: u16,
 }
 
