@@ -64,6 +64,14 @@ fn hidden_senders_collide_unless_they_sense_each_other() {
 }
 
 #[test]
+fn interference_from_out_of_range_spoils_only_faint_frames() {
+    let (faint, loud) = ([[-0.95, 0.0], [1.1, 0.0]], [[-0.8, 0.0], [1.1, 0.0]]);
+    assert!(kbits_at_shore(&faint, NS3) > 1700.0);
+    assert!(kbits_at_shore(&faint, &format!("{NS3}\ninterference = 1.26")) <= 18.0);
+    assert!(kbits_at_shore(&loud, &format!("{NS3}\ninterference = 1.26")) > 1700.0);
+}
+
+#[test]
 fn a_station_on_the_channel_is_deaf_while_it_sends() {
     let mut radio = radio(&[[0.5, 0.0]], &format!("{IDEAL}\nwindow = 1"));
     radio.send(0, None, FULL, ());

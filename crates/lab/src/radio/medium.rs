@@ -20,6 +20,8 @@ pub struct Medium {
     pub(super) hearers: Vec<Vec<Station>>,
     /// For each station, those within carrier-sense distance.
     pub(super) sensers: Vec<Vec<Station>>,
+    /// For each station, those out of range that may still spoil a faint frame.
+    pub(super) fringe: Vec<Vec<Station>>,
     /// In step with `hearers`.
     links: Vec<Vec<Link>>,
     /// Links whose ends have parted, kept for their byte counts and in case they meet again.
@@ -53,6 +55,7 @@ impl Medium {
             sea: Sea::new(scenario.chart.points(), scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
             hearers: vec![Vec::new(); stations],
             sensers: Vec::new(),
+            fringe: Vec::new(),
             links: vec![Vec::new(); stations],
             parted: BTreeMap::new(),
             loss: vec![scenario.radio.loss.0; stations],
@@ -198,6 +201,11 @@ impl Medium {
         }
     }
 
+    /// Whether `other`, on the fringe of `to`, spoils a frame there that comes `from` this station.
+    pub(super) fn drowns(&self, other: Station, from: Station, to: Station) -> bool {
+        self.sea.are_within(self.settings.interference * self.sea.distance(from, to), other, to)
+    }
+
     fn relink(&mut self) {
         let hearers = self.sea.within(1.0);
         for (from, now) in hearers.iter().enumerate().filter(|&(from, now)| *now != self.hearers[from]) {
@@ -213,6 +221,10 @@ impl Medium {
         }
         if self.settings.kind == RadioKind::Channel {
             self.sensers = self.sea.within(self.settings.sense);
+            self.fringe = self.sea.within(self.settings.interference);
+            for (fringe, hearers) in self.fringe.iter_mut().zip(&hearers) {
+                fringe.retain(|station| hearers.binary_search(station).is_err());
+            }
         }
         self.hearers = hearers;
         self.stale_at = self.sea.stale_at();

@@ -114,6 +114,11 @@ impl Sea {
         self.points = points.collect();
     }
 
+    pub fn distance(&self, a: Station, b: Station) -> f64 {
+        let [east, north] = shifted(self.points[a], self.points[b], -1.0);
+        (east * east + north * north).sqrt()
+    }
+
     /// Whether two different stations are at most `range` apart and not cut off from each other.
     pub fn are_within(&self, range: f64, a: Station, b: Station) -> bool {
         let [east, north] = shifted(self.points[a], self.points[b], -1.0);

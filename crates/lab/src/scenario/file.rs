@@ -40,9 +40,12 @@ impl Scenario {
         ] {
             ensure!(value > 0, "{key} must be above zero");
         }
-        for (key, value) in
-            [("fleet.clock_ppm", fleet.clock_ppm), ("fleet.drift", fleet.drift), ("radio.sense", radio.sense)]
-        {
+        for (key, value) in [
+            ("fleet.clock_ppm", fleet.clock_ppm),
+            ("fleet.drift", fleet.drift),
+            ("radio.sense", radio.sense),
+            ("radio.interference", radio.interference),
+        ] {
             ensure!((0.0..1e6).contains(&value), "{key} must be at least zero and under a million");
         }
         ensure!(radio.as_told().share >= LEAST_SHARE, "radio.share must be {LEAST_SHARE} or more");
