@@ -62,6 +62,11 @@ def sparse(dice):
     return shore() + disc(dice, 150, 4.6, "sea")
 
 
+def scatter(dice):
+    """Thin like `sparse`, and small enough for ns-3 to keep up with."""
+    return shore() + disc(dice, 40, 2.4, "sea")
+
+
 def isles(dice):
     """Each island is joined to an earlier one, so the last is a dead end."""
     fleet, centres = shore() + disc(dice, 18, 1, "harbour"), [(0, 0)]
@@ -138,7 +143,7 @@ def main():
     parser.add_argument("--out", type=Path, default=OWN)
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
-    for draw in (anchorage, straits, edge, sparse, isles, cove):
+    for draw in (anchorage, straits, edge, sparse, isles, cove, scatter):
         fleet = connected(draw, args.seed)
         write(fleet, args.out / f"{draw.__name__}.csv")
         print(f"{draw.__name__}: {describe(fleet)}")

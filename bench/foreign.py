@@ -23,7 +23,7 @@ from peers.heat import Heat, RollbackHeat
 from peers.shaped import Shaped
 
 PACKAGES = "g++ iproute2 libns3-dev nftables ns3 procps util-linux"
-# A beat allows 1.6 ms for late timers. If ns-3 is often later than a few frames, it is the machine that was measured.
+# If ns-3 is later than this one time in a hundred, it is the machine that was measured. The rig has the same limit.
 LAG_LIMIT_MS = 5
 # As in cove-rollback.toml.
 FIRST_SIZE, ROLL_BACK_AFTER_S = 300_000, 45
@@ -39,9 +39,10 @@ class Network:
 
 WIFI = ("radio.preamble=386us", "radio.window=32")
 ETHERNET = ("radio.preamble=56us",)  # The kernel counts its 14 bytes of header.
+# Far over water, power falls with the fourth power of distance. ns-3 needs 4 dB to lock on, which is then 1.26 times as far.
 NETWORKS = {
     "ns-3": Network("channel", WIFI),
-    "ns-3-path-loss": Network("channel", WIFI, exponent=4),  # As over water, beyond a few hundred metres.
+    "ns-3-path-loss": Network("channel", (*WIFI, "radio.interference=1.26"), exponent=4),
     "kernel": Network("links", ETHERNET),
     "kernel-listed": Network("links", ETHERNET, lists_neighbours=True),
 }
