@@ -93,7 +93,8 @@ Not fuzzed: the hold's note (plain `serde_json`), the daemon's replies as comman
 ## What a thief could sign
 
 Found by reading, and asking of each field of a record what happens if no command chose it. Fuzzing had missed them: the first needs one
-exact value under a good signature, and the next two a clash of hashes. All are fixed, each with a test that failed first.
+exact value under a good signature, and the next two a clash of hashes. All are fixed and have tests. The first three
+were reproduced before the fix (the third only as far as two versions with one folder name); the fourth was not.
 
 | With | The bug | Now |
 |---|---|---|
