@@ -36,6 +36,9 @@ fn over_hundreds_of_releases_and_no_fallback_is_cleared_away() {
             bench.hear(&FLEET.stage(&version.release, 100.0));
             good.push(version.clone());
         }
+        // A base that was rolled back has been cleared away, and is wanted again as an ingredient.
+        bench.pass(1);
+        bench.hear_part(&base, Part::Delta);
         for part in [Part::Delta, Part::Index, Part::Model] {
             bench.pass(1);
             bench.hear_part(&version, part);
