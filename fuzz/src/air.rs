@@ -47,7 +47,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let rollback = FLEET.rollback(&MOVING.0);
     let letter = Letter { haste: Haste::Urgent, report: vec![17; 80].into() };
     let model = StreamId::new(MOVING.0.id(), Part::Model);
-    let lead = Lead { model, lasts_s: 600, hops: Some(1), guide: Some(us), asks: true };
+    let lead = Lead { model, lasts_s: 600, hops: Some(1), guide: Some(us), asks: true, is_asked: false };
     let talk = [
         Message::Hello(Digest(1)),
         Message::Bearing(Bearing { hops: 1, muster: 1 }),

@@ -16,8 +16,6 @@ pub struct Fleet {
     /// In kB.
     pub deltas: Range<u64>,
     pub loss: f64,
-    /// Ranges an hour. Boats that drift may end out of reach.
-    pub drift: f64,
     /// The rest of `[fleet]`, and `[radio]`.
     pub settings: String,
     pub positions: String,
@@ -33,7 +31,8 @@ impl Fleet {
         let kind = pick(dice, &["channel", "links"]);
         let pirates = pick(dice, &[0, 0, 0, 1, 1, 2]);
         let loss = pick(dice, &[0.0, 0.1, 0.2, 0.2, 0.3, 0.4]);
-        let drift = pick(dice, &[0.0, 0.0, 0.0, 0.0, 0.5, 5.0]);
+        // Drift cannot be healed, so boats that drift start close enough to stay in reach for a hundred minutes.
+        let (drift, gap) = pick(dice, &[(0.0, 0.95), (0.0, 0.95), (0.0, 0.95), (0.0, 0.95), (0.15, 0.5)]);
         let settings = [
             format!("model = '{model}kB'"),
             // The slowest takes as long over the largest model as a real disk over a real one.
@@ -59,21 +58,20 @@ impl Fleet {
             pirates,
             deltas,
             loss,
-            drift,
             settings: settings.join("\n") + "\n",
-            positions: positions(boats, pirates, dice),
+            positions: positions(boats, pirates, gap, dice),
         }
     }
 }
 
-/// Each boat is in range of one of the few before it, so the fleet is connected: a line, a crowd, or in between.
+/// Each boat is within `gap` of one of the few before it, so the fleet is connected: a line, a crowd, or in between.
 /// The later half are the group `far`.
-fn positions(boats: usize, pirates: usize, dice: &mut Dice) -> String {
+fn positions(boats: usize, pirates: usize, gap: f64, dice: &mut Dice) -> String {
     let (mut points, mut rows) = (vec![(0.0, 0.0)], "name,x,y,group\nshore,0,0,shore\n".to_owned());
     let (reach, turn) = (pick(dice, &[1, 3, boats]), pick(dice, &[TAU / 4.0, TAU]));
     for boat in 1..=boats {
         let (x, y): (f64, f64) = pick(dice, &points[boat.saturating_sub(reach)..]);
-        let (distance, bearing) = (dice.random_range(0.2..0.95), dice.random_range(0.0..turn));
+        let (distance, bearing) = (dice.random_range(0.2..gap), dice.random_range(0.0..turn));
         let (x, y) = (x + distance * bearing.cos(), y + distance * bearing.sin());
         points.push((x, y));
         rows += &format!("boat{boat},{x:.3},{y:.3},{}\n", if boat > boats / 2 { "far" } else { "near" });

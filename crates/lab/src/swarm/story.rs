@@ -63,17 +63,16 @@ pub fn tell(fleet: &Fleet, dice: Dice) -> String {
             _ => story.end_a_fault(),
         }
     }
-    story.heal();
-    let all_in_reach = fleet.drift == 0.0;
-    let running = if all_in_reach && story.dice.random() {
-        format!("running = {}, ", story.last_word())
-    } else {
-        String::new()
-    };
+    // Attackers that stay are allowed to double the time that delivery takes.
+    let pirates_stay = fleet.pirates > 0 && story.dice.random();
+    let minutes = if pirates_stay { 2 * SETTLE_MINUTES } else { SETTLE_MINUTES };
+    story.heal(pirates_stay);
+    let running =
+        if story.dice.random() { format!("running = {}, ", story.last_word()) } else { String::new() };
     format!(
         "warm_up = '10s'\nlimit = '{}m'\nsettled_for = '150s'\nevent = [\n{}]\n\
-         expect = {{ {running}settled_within = '{SETTLE_MINUTES}m' }}",
-        story.clock.div_ceil(60_000) + SETTLE_MINUTES,
+         expect = {{ {running}settled_within = '{minutes}m' }}",
+        story.clock.div_ceil(60_000) + minutes,
         story.events,
     )
 }
@@ -155,15 +154,14 @@ impl Story<'_> {
         }
     }
 
-    fn heal(&mut self) {
+    fn heal(&mut self, pirates_stay: bool) {
         if self.dice.random() {
             self.then("'heal'");
         }
         while !self.endings.is_empty() {
             self.end_a_fault();
         }
-        // Or else the fleet must settle with them still at work.
-        if self.fleet.pirates > 0 && self.dice.random() {
+        if self.fleet.pirates > 0 && !pirates_stay {
             self.then("'kill', boats = 'group:pirates'");
         }
         self.then(&format!("'radio', loss = {}, boats = ['all', 'shore']", self.fleet.loss));

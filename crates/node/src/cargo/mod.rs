@@ -16,7 +16,13 @@ use driftnet_release::{
 };
 use driftnet_store::{ChunkRef, Job};
 
-use self::{agenda::Agenda, inbox::Inbox, supply::Supply, vouching::Vouching, wariness::Wariness};
+use self::{
+    agenda::{Agenda, Item},
+    inbox::Inbox,
+    supply::Supply,
+    vouching::Vouching,
+    wariness::Wariness,
+};
 use crate::{
     Event, Settings, Time,
     io::Io,
@@ -40,6 +46,8 @@ pub(crate) struct Want {
     /// Of a model: the blocks that have come so far. They are passed on at once, or each hop would have to
     /// wait for the whole model.
     pub fetched: BitSet,
+    /// Whether it is wanted only in case some other boat needs it.
+    pub can_wait: bool,
 }
 
 pub(crate) struct Cargo {
@@ -119,6 +127,7 @@ impl Cargo {
         symbol: &Verified<Symbol>,
     ) -> u32 {
         let vouched = self.vouching.precede(io, &self.supply, to, chunk, symbol);
+        self.agenda.given(io.now, chunk.stream);
         io.send_symbol(to, chunk, symbol);
         1 + u32::from(vouched)
     }
@@ -161,9 +170,10 @@ impl Cargo {
         self.held(release, Part::Delta).map_or_else(|| all.clone(), |have| all.without(have).collect())
     }
 
-    pub fn bytes_lacking(&self, release: &Release) -> u64 {
-        let layout = release.layout(Part::Delta);
-        self.lacking(release).iter().map(|number| layout.code(number).chunk_len() as u64).sum()
+    pub fn bytes_lacking(&self, release: &Release, part: Part) -> u64 {
+        let (layout, held) =
+            (release.layout(part), self.held(release, part).into_iter().flat_map(BitSet::iter));
+        layout.len - held.map(|number| layout.code(number).chunk_len() as u64).sum::<u64>()
     }
 
     /// These chunks of the delta are on disk.
@@ -211,7 +221,7 @@ impl Cargo {
             self.offer_whole(release, part);
         }
         let mut wanted = Vec::new();
-        for Want { release, part, chunks, fetched } in wants {
+        for Want { release, part, chunks, fetched, can_wait } in wants {
             let id = StreamId::new(release.id(), part);
             if part == Part::Model {
                 self.offer_whole(&release, Part::Index);
@@ -219,11 +229,11 @@ impl Cargo {
             let Some(stream) = self.open(&release, part) else { continue };
             stream.want = chunks;
             stream.have.add(&fetched);
-            if !self.streams[&id].want.is_empty() && !wanted.contains(&id) {
-                wanted.push(id);
+            if wanted.iter().all(|item: &Item| item.stream != id) {
+                wanted.push(Item { stream: id, lacking: !stream.want.is_empty(), can_wait });
             }
         }
-        self.agenda.set(io, if io.now < self.rest_until { Vec::new() } else { wanted });
+        self.agenda.set(io, if io.now < self.rest_until { &[] } else { &wanted });
         let streams = &self.streams;
         self.inbox.retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.want.contains(chunk.number)));
         if self.wanted().next().is_some() {

@@ -290,11 +290,17 @@ impl Node {
 
     fn review_versions(&mut self) {
         let Self { io, ledger, gossip, cargo, shelf, builder, search, activator, upkeep, .. } = self;
-        let stock = Stock { ledger, cargo, search, in_demand: &ledger.in_demand(upkeep.deltas) };
+        let stock = Stock {
+            ledger,
+            cargo,
+            search,
+            in_demand: &ledger.in_demand(upkeep.deltas),
+            radio: io.radio.kind,
+        };
         let goals = if io.id == BoatId::SHORE {
             Goals::of_shore(ledger, shelf, upkeep.versions)
         } else {
-            let goals = Goals::of(io.id, shelf, &stock, builder.starvations());
+            let goals = Goals::of(io.id, shelf, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
             activator.poll(io, ledger, shelf, next, gossip.in_doubt(io.now));
             goals

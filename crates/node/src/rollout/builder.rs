@@ -1,13 +1,13 @@
 //! Builds each version that should be on the shelf, along its route, and says which chunks that needs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BitSet, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{Goals, Search, Shelf, route::Route};
 use crate::{
-    Event, Ledger, Time,
+    Event, Ledger, RadioKind, Time,
     cargo::{Cargo, Want},
     io::Io,
     time::seconds,
@@ -17,6 +17,8 @@ use crate::{
 const STARVED_AFTER: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
 const LOOK_AGAIN: Duration = seconds(180);
+/// After each chunk of a delta, so that nobody's asking can slow a release that is moving.
+const FAVOURS_WAIT: Duration = seconds(30);
 /// After the disk fails a build.
 const RETRY: Duration = seconds(30);
 
@@ -26,10 +28,9 @@ pub(crate) struct Builder {
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
     fed_at: Time,
-    /// Favours wait until then, so that nobody's asking can slow a release that is moving.
     favours_at: Time,
-    /// How often it has starved since a chunk of a delta last arrived.
-    starvations: usize,
+    /// Whether it has waited in vain since a chunk of a delta last arrived.
+    starving: bool,
     retry_at: Time,
 }
 
@@ -48,7 +49,7 @@ pub(crate) struct Plan {
     pub wants: Vec<Want>,
     /// Versions that must stay on the shelf.
     pub ingredients: Vec<Release>,
-    /// Models that this station starves for.
+    /// Models that this station needs, and may not get without a search.
     pub sought: Vec<Release>,
 }
 
@@ -58,6 +59,7 @@ pub(crate) struct Stock<'a> {
     pub cargo: &'a Cargo,
     pub search: &'a Search,
     pub in_demand: &'a [&'a Release],
+    pub radio: RadioKind,
 }
 
 impl Builder {
@@ -67,48 +69,44 @@ impl Builder {
             lacks: BTreeMap::new(),
             fed_at: now,
             favours_at: now,
-            starvations: 0,
+            starving: false,
             retry_at: now,
         }
     }
 
-    pub fn starvations(&self) -> usize {
-        self.starvations
+    pub fn is_starving(&self) -> bool {
+        self.starving
     }
 
     /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
     pub fn plan(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, goals: Goals) -> Plan {
         let Stock { cargo, search, in_demand, .. } = *stock;
         if goals.to_build.iter().all(|goal| shelf.has(goal)) {
-            (self.fed_at, self.starvations) = (io.now, 0);
+            (self.fed_at, self.starving) = (io.now, false);
         } else if io.now - self.fed_at >= STARVED_AFTER {
-            (self.fed_at, self.starvations) = (io.now, self.starvations + 1);
+            self.starving = true;
         }
         let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
-        let mut last_resort = Vec::new();
+        let (mut backlog, mut last_resort) = (Vec::new(), Vec::new());
         for goal in &goals.to_build {
-            let route = self.follow_deltas(io, shelf, stock, goal, &mut plan);
-            let Some(shortcut) = route.shortcut else { continue };
-            plan.ingredients.push(shortcut.clone());
-            if self.starvations > 0 {
+            let route = Route::to(goal, shelf, stock);
+            self.build_from_delta(io, shelf, cargo, &route, &mut plan);
+            if let Some(shortcut) = route.shortcut.filter(|_| route.by_blocks || self.starving) {
                 plan.sought.extend([goal.clone(), shortcut.clone()]);
-            }
-            if route.by_blocks || self.starvations > 0 {
                 let model = self.choose(search, goal, shortcut);
                 let wants = if route.by_blocks { &mut plan.wants } else { &mut last_resort };
                 wants.extend(self.fetch_blocks(io, shelf, model));
             }
+            plan.ingredients.extend(route.shortcut.cloned());
+            let deltas = if route.by_blocks { &mut backlog } else { &mut plan.wants };
+            deltas.extend(route.chain.iter().map(|(release, _)| delta(cargo, release)));
         }
         // Bytes go to every boat, since the boats that are to run them need relays.
-        plan.wants.extend(in_demand.iter().map(|release| delta(cargo, release)));
-        plan.wants.extend(last_resort);
-        if let Some(favour) = search.favour(io.now) {
-            plan.ingredients.push(favour.clone());
-            let route = self.follow_deltas(io, shelf, stock, favour, &mut plan);
-            if route.shortcut.is_some() && io.now >= self.favours_at {
-                plan.wants.extend(self.fetch_blocks(io, shelf, favour));
-            }
-        }
+        let mut deltas = in_demand.iter().map(|release| delta(cargo, release));
+        plan.wants.extend(deltas.next());
+        backlog.extend(deltas);
+        self.do_favours(io, shelf, stock, &mut plan);
+        plan.wants.extend(backlog.into_iter().map(|want| Want { can_wait: true, ..want }).chain(last_resort));
         plan.ingredients
             .extend(self.building.iter().flat_map(|(release, base)| base.iter().chain([release])).cloned());
         // The shelf clears away the loose blocks of any other.
@@ -116,32 +114,44 @@ impl Builder {
         plan
     }
 
-    /// Takes the next step along the chain of deltas, if that leads to the goal.
-    fn follow_deltas<'a>(
+    /// One at a time. The other is kept, for a neighbour that has nearly all of it.
+    fn do_favours(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, plan: &mut Plan) {
+        let favours: Vec<_> = stock.search.favours(io.now).collect();
+        plan.ingredients.extend(favours.iter().copied().cloned());
+        let Some(favour) = favours.into_iter().find(|favour| !shelf.has(favour)) else { return };
+        let route = Route::to(favour, shelf, stock);
+        self.build_from_delta(io, shelf, stock.cargo, &route, plan);
+        if route.shortcut.is_some() && io.now >= self.favours_at {
+            plan.wants.extend(self.fetch_blocks(io, shelf, favour));
+        }
+        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.cargo, release)));
+    }
+
+    /// Takes the route's first step, if its delta is here.
+    fn build_from_delta(
         &mut self,
         io: &mut Io,
         shelf: &mut Shelf,
-        &Stock { ledger, cargo, in_demand, .. }: &Stock<'a>,
-        goal: &'a Release,
+        cargo: &Cargo,
+        route: &Route,
         plan: &mut Plan,
-    ) -> Route<'a> {
-        let route = Route::to(goal, ledger, shelf, cargo, in_demand);
-        if let Some(&(first, base)) = route.chain.first() {
-            plan.ingredients.extend([first.clone(), base.clone()]);
-            if cargo.lacking(first).is_empty() {
-                self.build(io, shelf, first, Some(base));
-                plan.wants.extend(self.want(first));
-            }
+    ) {
+        let Some(&(first, base)) = route.chain.first() else { return };
+        plan.ingredients.extend([first.clone(), base.clone()]);
+        if cargo.lacking(first).is_empty() {
+            self.build(io, shelf, first, Some(base));
+            plan.wants.extend(self.want(first));
         }
-        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(cargo, release)));
-        route
     }
 
-    /// The shortcut is only a guess, so a goal that has been found is better, unless the guess has proved right.
+    /// Whose blocks to ask for. Of those that have been found: the one that has begun to arrive, or else the nearer,
+    /// or else the shortcut, which boats with other goals may share.
     fn choose<'a>(&self, search: &Search, goal: &'a Release, shortcut: &'a Release) -> &'a Release {
         let fetched = |model: &Release| self.lacks.get(&model.id()).map_or(0, |lacks| lacks.fetched.len());
-        let promise = |model| search.has_found(model).then(|| fetched(model));
-        if search.has_found(goal) && promise(goal) >= promise(shortcut) { goal } else { shortcut }
+        let found = [shortcut, goal].into_iter().filter_map(|model| Some((model, search.hops_to(model)?)));
+        found
+            .min_by_key(|&(model, hops)| (Reverse(fetched(model)), hops))
+            .map_or(shortcut, |(model, _)| model)
     }
 
     fn fetch_blocks(&mut self, io: &mut Io, shelf: &mut Shelf, model: &Release) -> Option<Want> {
@@ -152,7 +162,7 @@ impl Builder {
     pub fn handle_fetched(&mut self, now: Time, chunk: &ChunkRef) {
         self.fed_at = now;
         if chunk.part == Part::Delta {
-            (self.starvations, self.favours_at) = (0, now + STARVED_AFTER);
+            (self.starving, self.favours_at) = (false, now + FAVOURS_WAIT);
         } else if let Some(lacks) = self.lacks.get_mut(&chunk.release.id()).filter(|l| l.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
             if chunk.part == Part::Model {
@@ -178,7 +188,9 @@ impl Builder {
         let (part, chunks) = match result {
             Ok(()) => {
                 shelf.add(&release, io.now);
-                self.lacks.clear();
+                self.lacks.remove(&release.id());
+                // It may have blocks that others lack.
+                self.lacks.values_mut().for_each(|lacks| lacks.stale_at = io.now);
                 return io.event(Event::Built { version: release.version });
             }
             Err(JobError::Lacks(Lacks::Delta(chunks))) => {
@@ -214,7 +226,13 @@ impl Builder {
 
     fn want(&self, release: &Release) -> Option<Want> {
         let Shortfall { part, chunks, fetched, .. } = self.lacks.get(&release.id())?;
-        Some(Want { release: release.clone(), part: *part, chunks: chunks.clone(), fetched: fetched.clone() })
+        Some(Want {
+            release: release.clone(),
+            part: *part,
+            chunks: chunks.clone(),
+            fetched: fetched.clone(),
+            can_wait: false,
+        })
     }
 }
 
@@ -224,5 +242,6 @@ fn delta(cargo: &Cargo, release: &Release) -> Want {
         part: Part::Delta,
         chunks: cargo.lacking(release),
         fetched: BitSet::default(),
+        can_wait: false,
     }
 }

@@ -23,22 +23,21 @@ impl Goals {
         Self { to_build: shelf.damaged(ledger).into_iter().chain(newest).collect(), ..Self::default() }
     }
 
-    /// `starvations` is the builder's count of long spells in which nothing arrived.
     pub fn of(
         boat: BoatId,
         shelf: &Shelf,
-        &Stock { ledger, cargo, search, in_demand }: &Stock,
-        starvations: usize,
+        &Stock { ledger, cargo, search, in_demand, .. }: &Stock,
+        starving: bool,
     ) -> Self {
         let mut targets = shelf.targets(ledger, boat);
         let target = targets.next();
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and
-        // searches for the better ones. Each that is found has a turn, since the finding may be a lie.
-        let mut older: Vec<_> = targets.filter(|_| starvations > 0).collect();
+        // searches for the better ones.
+        let mut older: Vec<_> = targets.filter(|_| starving).collect();
         let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, shelf, cargo));
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
-        let found: Vec<_> = target.iter().chain(&older).filter(|release| search.has_found(release)).collect();
-        let asked = starvations.saturating_sub(1).checked_rem(found.len()).map(|turn| *found[turn]);
+        let found =
+            target.into_iter().chain(older.iter().copied()).find(|model| search.hops_to(model).is_some());
 
         // The rest is for the sake of neighbours, who may be canaries with no other way to shore.
         let heads = [in_demand.first().copied(), ledger.on_trial().map(|(release, _)| release)];
@@ -46,7 +45,7 @@ impl Goals {
         let anchors = anchors.filter(|anchor| target.is_none_or(|target| target.version < anchor.version));
 
         let mut to_build = shelf.damaged(ledger);
-        for goal in target.into_iter().chain(stopgap).chain(asked).chain(anchors) {
+        for goal in target.into_iter().chain(stopgap).chain(found).chain(anchors) {
             if !to_build.contains(goal) {
                 to_build.push(goal.clone());
             }

@@ -4,14 +4,16 @@
 //! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
 //! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
 
-use driftnet_release::Release;
+use driftnet_release::{Part, Release};
 
-use super::Shelf;
-use crate::{Ledger, cargo::Cargo};
+use super::{Shelf, Stock};
+use crate::{Ledger, RadioKind, cargo::Cargo};
 
 /// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
-/// save nothing then, and on a channel they would keep its beat waiting.
+/// save nothing then.
 const FRAMING: u64 = 32;
+/// On a channel blocks come by plain pull, which takes this many times as long as a delta's beat.
+const PULL_COST: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Route<'a> {
@@ -26,10 +28,8 @@ pub(super) struct Route<'a> {
 impl<'a> Route<'a> {
     pub fn to(
         goal: &'a Release,
-        ledger: &'a Ledger,
         shelf: &Shelf,
-        cargo: &Cargo,
-        in_demand: &[&Release],
+        &Stock { ledger, cargo, in_demand, radio, .. }: &Stock<'a>,
     ) -> Self {
         if shelf.has(goal) {
             return Self::default();
@@ -47,10 +47,19 @@ impl<'a> Route<'a> {
         // Neighbours run the newest version that is staged for all, or else they keep their anchor.
         let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
         let shortcut = for_all.or_else(|| live.next());
-        let cost = || chain.iter().map(|(release, _)| cargo.bytes_lacking(release)).sum::<u64>();
-        let by_blocks = gone.is_some() || cost() > goal.model.len + goal.model.len / FRAMING;
+        let by_blocks =
+            gone.is_some() || shortcut.is_some_and(|model| is_cheaper(model, &chain, cargo, radio));
         Self { chain: if gone.is_some() { Vec::new() } else { chain }, by_blocks, shortcut }
     }
+}
+
+/// Whether what is left of the model costs less than what is left of the deltas that lead to it.
+fn is_cheaper(model: &Release, chain: &[(&Release, &Release)], cargo: &Cargo, radio: RadioKind) -> bool {
+    let deltas = chain.iter().map(|&(release, _)| release).filter(|release| release.version <= model.version);
+    let deltas: u64 = deltas.map(|release| cargo.bytes_lacking(release, Part::Delta)).sum();
+    let blocks =
+        cargo.bytes_lacking(model, Part::Model) * if radio == RadioKind::Channel { PULL_COST } else { 1 };
+    deltas > blocks + blocks / FRAMING
 }
 
 /// Whether it is built, or can be with nothing more from the air.

@@ -1,13 +1,13 @@
 //! Brings a model across boats that have no use for it.
 //!
-//! Deltas go to every boat, but a model only to those that are to run it. So a boat that starves for one starts a
+//! Deltas go to every boat, but a model only to those that are to run it. So a boat whose deltas are gone starts a
 //! search, which spreads until it meets stations that have the model or can build it. Their distance spreads back.
 //! The boat asks the neighbour that is nearest to one, its guide, which fetches the model as a favour, and so asks
 //! its own guide. Only the boats along that one way ever do.
 //!
 //! Invariants:
 //! - Only a station that needs the model for itself keeps a search alive, so boats cannot sustain one in a loop.
-//! - Whatever it is told, a station does one favour at a time, and only for a live release.
+//! - Whatever it is told, a station keeps two models for others at most, and only of live releases.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,14 +24,18 @@ use crate::{
 
 const SHORTEST_GAP: Duration = seconds(2);
 const LONGEST_GAP: Duration = seconds(16);
-/// A neighbour's word holds for a dozen gaps. A favour that lapsed would lose the blocks fetched for it.
+/// A neighbour's word holds for a dozen of the longest gaps.
 const WORD_HOLDS: Duration = seconds(150);
 /// Each hop takes a gap or two to pass on that a search is still alive, so this carries it some thirty.
 const LASTS: Duration = seconds(600);
 /// Boats that have lost their way to a model guide each other in a circle, counting up to this.
 const MAX_HOPS: u8 = 64;
-/// A guide that brings nothing for this long may be lying. It is longer than a favour waits for deltas to stop.
-const PATIENCE: Duration = seconds(240);
+/// A guide that does not say for this long that it is being asked may not hear us. Any other is then preferred, for a
+/// while. Slowness is no such sign: a guide may be waiting for its own, or doing a newer favour.
+const PATIENCE: Duration = seconds(90);
+const DOUBT_LASTS: Duration = seconds(240);
+/// Each takes a model's room on the disk.
+const MAX_FAVOURS: usize = 2;
 /// In one message: under 1,000 bytes.
 const MAX_LEADS: usize = 64;
 
@@ -46,10 +50,10 @@ struct Trail {
     ends_at: Time,
     at_hand: bool,
     guide: Option<Guide>,
-    /// The last guide that brought nothing. Any other is preferred.
-    doubted: Option<BoatId>,
-    /// While we ask for it: how many blocks are lacking, and since when.
-    asking: Option<(usize, Time)>,
+    /// A guide that did not seem to hear us, and until when.
+    doubted: Option<(BoatId, Time)>,
+    /// While we ask for it: when the guide last showed that it knows.
+    asking: Option<Time>,
     /// A neighbour asks it of us.
     asked_until: Time,
 }
@@ -68,14 +72,15 @@ impl Default for Search {
 }
 
 impl Search {
-    /// Whether some neighbour says that it knows a way to the model.
-    pub fn has_found(&self, release: &Release) -> bool {
-        self.trails.get(&key(release)).is_some_and(|trail| trail.guide.is_some())
+    /// How far away the model is said to be, if it has been found.
+    pub fn hops_to(&self, release: &Release) -> Option<u8> {
+        Some(self.trails.get(&key(release))?.guide?.hops + 1)
     }
 
-    /// The model to get for a neighbour. All take the newest, so two favours never wait for each other.
-    pub fn favour(&self, now: Time) -> Option<&Release> {
-        self.trails.values().rfind(|trail| now < trail.asked_until).map(|trail| &trail.release)
+    /// The models to get for neighbours, newest first. All go by that order, so two favours never wait for each other.
+    pub fn favours(&self, now: Time) -> impl Iterator<Item = &Release> {
+        let asked = self.trails.values().rev().filter(move |trail| now < trail.asked_until);
+        asked.take(MAX_FAVOURS).map(|trail| &trail.release)
     }
 
     pub fn handle(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, message: &Message) {
@@ -96,9 +101,9 @@ impl Search {
         plan.sought.iter().for_each(|release| self.prolong(io, release, LASTS));
         self.trails.retain(|_, trail| io.now < trail.ends_at && !ledger.is_rolled_back(&trail.release));
         for trail in self.trails.values_mut() {
-            let want =
-                plan.wants.iter().find(|want| want.part != Part::Delta && want.release == trail.release);
-            if trail.review(io.now, at_hand(&trail.release), want.map(|want| want.chunks.len())) {
+            let wanted =
+                plan.wants.iter().any(|want| want.part != Part::Delta && want.release == trail.release);
+            if trail.review(io.now, at_hand(&trail.release), wanted) {
                 self.trickle.disagree(io);
             }
         }
@@ -134,27 +139,31 @@ impl Trail {
         let offer = lead.hops.filter(|&hops| hops < MAX_HOPS && !through_us);
         let offer = offer.map(|hops| Guide { boat: sender, hops, heard_at: io.now });
         let others = self.guide.filter(|guide| guide.boat != sender);
-        let rank = |guide: &Guide| (Some(guide.boat) == self.doubted, guide.hops);
+        let rank = |guide: &Guide| (self.doubted.is_some_and(|(boat, _)| boat == guide.boat), guide.hops);
         self.guide = others.into_iter().chain(offer).min_by_key(rank);
-        self.news() != before
-    }
-
-    /// The same. `lacking` counts the blocks that are being fetched, if any are.
-    fn review(&mut self, now: Time, at_hand: bool, lacking: Option<usize>) -> bool {
-        let before = self.news();
-        self.at_hand = at_hand;
-        self.guide.take_if(|guide| now - guide.heard_at > WORD_HOLDS);
-        let stuck = |lacking| self.asking.filter(|&(lacked, _)| lacked == lacking);
-        self.asking = self.guide.and(lacking).map(|lacking| stuck(lacking).unwrap_or((lacking, now)));
-        if self.asking.take_if(|(_, since)| now - *since > PATIENCE).is_some() {
-            self.doubted = self.guide.map(|guide| guide.boat);
+        if lead.is_asked && self.guide.is_some_and(|guide| guide.boat == sender) {
+            self.asking = self.asking.and(Some(io.now));
         }
         self.news() != before
     }
 
-    /// What our lead says, but for the time.
+    /// Returns the same.
+    fn review(&mut self, now: Time, at_hand: bool, wanted: bool) -> bool {
+        let before = self.news();
+        self.at_hand = at_hand;
+        self.guide.take_if(|guide| now - guide.heard_at > WORD_HOLDS);
+        self.doubted.take_if(|(_, until)| now >= *until);
+        self.asking = (wanted && self.guide.is_some()).then(|| self.asking.unwrap_or(now));
+        if self.asking.take_if(|heeded_at| now - *heeded_at > PATIENCE).is_some() {
+            self.doubted = self.guide.map(|guide| (guide.boat, now + DOUBT_LASTS));
+        }
+        // The blocks themselves drown most frames, and a favour that lapsed would lose those fetched for it.
+        self.news() != before || self.asking.is_some() || now < self.asked_until
+    }
+
+    /// What our lead says, but for what depends on the time.
     fn news(&self) -> Lead {
-        self.lead(self.ends_at)
+        self.lead(Time::NEVER)
     }
 
     /// A station that has the model at hand carries the search no further.
@@ -166,6 +175,7 @@ impl Trail {
             hops: if self.at_hand { Some(0) } else { guide.map(|guide| guide.hops + 1) },
             guide: guide.map(|guide| guide.boat),
             asks: self.asking.is_some(),
+            is_asked: now < self.asked_until,
         }
     }
 }

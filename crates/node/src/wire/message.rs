@@ -145,6 +145,8 @@ pub struct Lead {
     pub guide: Option<BoatId>,
     /// Whether the guide should get it for the sender.
     pub asks: bool,
+    /// Whether a neighbour asks that of the sender.
+    pub is_asked: bool,
 }
 
 /// On links: I have time to send you one of these, and would rather it were the first.

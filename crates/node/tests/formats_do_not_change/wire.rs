@@ -34,7 +34,8 @@ fn ballot() -> Ballot {
 
 fn messages() -> Vec<(&'static str, Message)> {
     let receipt = Receipt { chunk: CHUNK, next: 20, missing: 5 };
-    let lead = Lead { model: STREAM, lasts_s: 600, hops: Some(3), guide: Some(TO), asks: true };
+    let lead =
+        Lead { model: STREAM, lasts_s: 600, hops: Some(3), guide: Some(TO), asks: true, is_asked: false };
     let letters = vec![Letter { haste: Haste::Soon, report: "report".into() }];
     vec![
         ("hello", Message::Hello(Digest(TAG.0))),

@@ -26,7 +26,7 @@ mod turn;
 mod voice;
 mod volley;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use driftnet_release::BoatId;
 
@@ -49,6 +49,9 @@ const SOUNDING_LASTS: Duration = millis(600);
 const SOUNDINGS: Duration = seconds(60);
 const PULL_SHARE: f64 = 0.1;
 
+/// After a sounding fails. Holders that sound at once fill each other's queues, and so would all fail for ever.
+const SOUND_AGAIN: Range<Duration> = seconds(10)..seconds(60);
+
 /// Starts, joins and leaves beats. A boat keeps one at a time.
 pub(super) struct Keeper {
     around: Neighbourhood,
@@ -56,6 +59,7 @@ pub(super) struct Keeper {
     sounding: Option<Sounding>,
     rounds: Option<Rounds>,
     quiet_until: Time,
+    sound_at: Time,
     hearsay: Hearsay,
     soundings: Allowance,
     pulls: Allowance,
@@ -69,6 +73,7 @@ impl Default for Keeper {
             sounding: None,
             rounds: None,
             quiet_until: Time::default(),
+            sound_at: Time::default(),
             hearsay: Hearsay::default(),
             soundings: Allowance::new(SOUNDINGS),
             pulls: Allowance::default(),
@@ -102,7 +107,10 @@ impl Keeper {
 
     /// Answers an ask by starting a beat, if that is worth it. The asker lacks `more` chunks.
     pub fn try_to_start(&mut self, io: &Io, cargo: &Cargo, asker: BoatId, chunk: ChunkId, more: u16) -> bool {
-        if !self.carries(chunk.stream) && !self.is_engaged() && sounding::is_worth_a_beat(cargo, chunk, more)
+        if io.now >= self.sound_at
+            && !self.carries(chunk.stream)
+            && !self.is_engaged()
+            && sounding::is_worth_a_beat(cargo, chunk, more)
         {
             self.sounding = Some(Sounding::new(io, cargo, asker, chunk));
         }
@@ -172,10 +180,11 @@ impl Keeper {
 
     /// Returns a chunk to pull and from whom, if the beat is leaving this boat hungry.
     pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, may_send: bool) -> Option<(BoatId, ChunkId)> {
-        if let Some(sounding) = self.sounding.take_if(|sounding| !sounding.poll(io, cargo))
-            && let Some(pulse) = sounding.finish(io)
-        {
-            self.keep(io, cargo, pulse);
+        if let Some(sounding) = self.sounding.take_if(|sounding| !sounding.poll(io, cargo)) {
+            match sounding.finish(io) {
+                Some(pulse) => _ = self.keep(io, cargo, pulse),
+                None => self.sound_at = io.between(SOUND_AGAIN.start, SOUND_AGAIN.end),
+            }
         }
         let rounds = self.rounds.as_mut()?;
         let mut wish = None;
