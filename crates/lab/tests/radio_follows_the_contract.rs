@@ -63,12 +63,13 @@ fn hidden_senders_collide_unless_they_sense_each_other() {
     assert!(kbits_at_shore(&hidden, &format!("{NS3}\nsense = 2.0")) > 1700.0);
 }
 
+/// Each case was measured in ns-3, with path loss. Only the first boat is in shore's range.
 #[test]
-fn interference_from_out_of_range_spoils_only_faint_frames() {
-    let (faint, loud) = ([[-0.95, 0.0], [1.1, 0.0]], [[-0.8, 0.0], [1.1, 0.0]]);
-    assert!(kbits_at_shore(&faint, NS3) > 1700.0);
-    assert!(kbits_at_shore(&faint, &format!("{NS3}\ninterference = 1.26")) <= 18.0);
-    assert!(kbits_at_shore(&loud, &format!("{NS3}\ninterference = 1.26")) > 1700.0);
+fn senders_out_of_range_drown_faint_frames_as_in_ns3() {
+    let is_heard = |boats: &[Point]| kbits_at_shore(boats, &format!("{NS3}\ninterference = 1.3")) > 900.0;
+    assert!(!is_heard(&[[-0.98, 0.0], [1.25, 0.0]]) && is_heard(&[[-0.98, 0.0], [1.3, 0.0]]));
+    assert!(!is_heard(&[[-0.85, 0.0], [1.02, 0.0]]) && is_heard(&[[-0.85, 0.0], [1.2, 0.0]]));
+    assert!(!is_heard(&[[-0.98, 0.0], [1.5, 0.0], [0.0, 1.5]]));
 }
 
 #[test]

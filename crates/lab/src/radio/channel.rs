@@ -39,8 +39,8 @@ struct Antenna {
     busy_until: Micros,
     /// The end of the last frame in range, its own included.
     noisy_until: Micros,
-    /// The sender and serial number of the frame that it has heard alone so far.
-    locked_on: Option<(Station, u64)>,
+    /// The serial number of the frame that it has heard alone so far.
+    locked_on: Option<u64>,
     backoff: Option<Backoff>,
 }
 
@@ -69,8 +69,8 @@ impl Antenna {
         backoff.counts_from = self.busy_until;
     }
 
-    fn hear(&mut self, now: Micros, until: Micros, frame: Option<(Station, u64)>) {
-        self.locked_on = frame.filter(|_| self.noisy_until <= now);
+    fn hear(&mut self, now: Micros, until: Micros, serial: Option<u64>) {
+        self.locked_on = serial.filter(|_| self.noisy_until <= now);
         self.noisy_until = self.noisy_until.max(until);
     }
 }
@@ -126,13 +126,7 @@ impl<F> Channel<F> {
         self.antennas[from].backoff = None;
         self.antennas[from].hear(now, until, None);
         for &station in &medium.hearers[from] {
-            let drowns =
-                |&other: &Station| self.on_air[other].is_some() && medium.drowns(other, from, station);
-            let is_clear = !medium.fringe[station].iter().any(drowns);
-            self.antennas[station].hear(now, until, is_clear.then_some((from, self.frames_sent)));
-        }
-        for &station in &medium.fringe[from] {
-            self.antennas[station].locked_on.take_if(|(sender, _)| medium.drowns(from, *sender, station));
+            self.antennas[station].hear(now, until, Some(self.frames_sent));
         }
         for &station in &medium.sensers[from] {
             self.antennas[station].sense(now, until);
@@ -143,12 +137,24 @@ impl<F> Channel<F> {
         }
         self.on_air[from] = Some((self.frames_sent, frame));
         self.agenda.push(Reverse((until, Change::End, from)));
+        if medium.has_interference() {
+            self.drown_faint_frames(medium);
+        }
+    }
+
+    fn drown_faint_frames(&mut self, medium: &Medium) {
+        let senders = Vec::from_iter((0..self.on_air.len()).filter(|&from| self.on_air[from].is_some()));
+        for &from in &senders {
+            for &to in &medium.hearers[from] {
+                self.antennas[to].locked_on.take_if(|_| medium.is_drowned(from, to, &senders));
+            }
+        }
     }
 
     fn end(&mut self, medium: &mut Medium, from: Station, arrive: &mut impl FnMut(Arrival<'_, F>)) {
         let (serial, frame) = self.on_air[from].take().expect("only a frame on the air ends");
         let everyone = 0..medium.hearers[from].len();
-        medium.carry(from, everyone, frame, |to| self.antennas[to].locked_on == Some((from, serial)), arrive);
+        medium.carry(from, everyone, frame, |to| self.antennas[to].locked_on == Some(serial), arrive);
         self.contend(medium, from);
     }
 }

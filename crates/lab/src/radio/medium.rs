@@ -20,8 +20,6 @@ pub struct Medium {
     pub(super) hearers: Vec<Vec<Station>>,
     /// For each station, those within carrier-sense distance.
     pub(super) sensers: Vec<Vec<Station>>,
-    /// For each station, those out of range that may still spoil a faint frame.
-    pub(super) fringe: Vec<Vec<Station>>,
     /// In step with `hearers`.
     links: Vec<Vec<Link>>,
     /// Links whose ends have parted, kept for their byte counts and in case they meet again.
@@ -55,7 +53,6 @@ impl Medium {
             sea: Sea::new(scenario.chart.points(), scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
             hearers: vec![Vec::new(); stations],
             sensers: Vec::new(),
-            fringe: Vec::new(),
             links: vec![Vec::new(); stations],
             parted: BTreeMap::new(),
             loss: vec![scenario.radio.loss.0; stations],
@@ -201,9 +198,16 @@ impl Medium {
         }
     }
 
-    /// Whether `other`, on the fringe of `to`, spoils a frame there that comes `from` this station.
-    pub(super) fn drowns(&self, other: Station, from: Station, to: Station) -> bool {
-        self.sea.are_within(self.settings.interference * self.sea.distance(from, to), other, to)
+    pub(super) fn has_interference(&self) -> bool {
+        self.settings.interference > 0.0
+    }
+
+    /// Whether the other `senders` together drown a frame `from` one of them. Power falls with the fourth power of
+    /// distance, as it does far over water.
+    pub(super) fn is_drowned(&self, from: Station, to: Station, senders: &[Station]) -> bool {
+        let reach = self.settings.interference.powi(2) * self.sea.square_distance(from, to);
+        let others = senders.iter().filter(|&&other| other != from);
+        others.map(|&other| (reach / self.sea.square_distance(other, to)).powi(2)).sum::<f64>() > 1.0
     }
 
     fn relink(&mut self) {
@@ -221,10 +225,6 @@ impl Medium {
         }
         if self.settings.kind == RadioKind::Channel {
             self.sensers = self.sea.within(self.settings.sense);
-            self.fringe = self.sea.within(self.settings.interference);
-            for (fringe, hearers) in self.fringe.iter_mut().zip(&hearers) {
-                fringe.retain(|station| hearers.binary_search(station).is_err());
-            }
         }
         self.hearers = hearers;
         self.stale_at = self.sea.stale_at();

@@ -114,15 +114,15 @@ impl Sea {
         self.points = points.collect();
     }
 
-    pub fn distance(&self, a: Station, b: Station) -> f64 {
-        let [east, north] = shifted(self.points[a], self.points[b], -1.0);
-        (east * east + north * north).sqrt()
-    }
-
     /// Whether two different stations are at most `range` apart and not cut off from each other.
     pub fn are_within(&self, range: f64, a: Station, b: Station) -> bool {
+        self.square_distance(a, b) <= (range + ROUNDING).powi(2) && a != b
+    }
+
+    /// Infinite across a cut.
+    pub fn square_distance(&self, a: Station, b: Station) -> f64 {
         let [east, north] = shifted(self.points[a], self.points[b], -1.0);
-        east * east + north * north <= (range + ROUNDING).powi(2) && self.sides[a] == self.sides[b] && a != b
+        if self.sides[a] == self.sides[b] { east * east + north * north } else { f64::INFINITY }
     }
 
     /// For each station, in rising order, the others that it is within `range` of.

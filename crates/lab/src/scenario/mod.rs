@@ -140,7 +140,7 @@ pub struct RadioSettings {
     pub jitter: Span,
     pub corrupt: Share,
     pub sense: f64,
-    /// A sender out of range spoils a frame if it is less than this many times as far off as the frame's own.
+    /// A lone sender out of range spoils a frame if it is less than this many times as far off as the frame's own.
     pub interference: f64,
     pub preamble: Span,
     pub window: u64,
@@ -173,7 +173,7 @@ impl Default for RadioSettings {
             jitter: Span(10 * MILLISECOND),
             corrupt: Share(0.0),
             sense: 1.0,
-            interference: 1.0,
+            interference: 0.0,
             preamble: Span(100),
             window: 16,
         }
