@@ -1,6 +1,5 @@
 """One timed run of one program, in namespaces that take every process and interface with them at the end."""
 
-import contextlib
 import json
 import math
 import os
@@ -34,12 +33,8 @@ class Heat:
 
     def run(self, keep=None):
         """Returns the figures of `play` and of the network. Its files stay only in a folder to `keep`."""
-        with (
-            contextlib.nullcontext(keep)
-            if keep
-            else tempfile.TemporaryDirectory(prefix="driftnet-") as folder
-        ):
-            command = [*UNSHARE.split(), sys.executable, "-m", __name__, folder]
+        with tempfile.TemporaryDirectory(prefix="driftnet-heat-") as scratch:
+            command = [*UNSHARE.split(), sys.executable, "-m", __name__, keep or scratch]
             bench = Path(__file__).parent.parent
             return json.loads(subprocess.check_output(command, input=pickle.dumps(self), cwd=bench))
 
@@ -47,16 +42,23 @@ class Heat:
     def boats(self):
         return range(1, len(self.fleet))
 
-    def play(self, contestant):
+    def play(self):
         """`last_s` is the time until the last station held the data, or infinity."""
         data = write_data(self.size, seed=1)
+        return {"last_s": self.deliver(self.start(), data)}
+
+    def start(self):
+        contestant = self.contestant(fleets.neighbours(self.fleet))
         assert wait(contestant.is_ready, [0, *self.boats], SET_UP_S), "a station did not start"
+        return contestant
+
+    def deliver(self, contestant, data):
         contestant.pack()
         time.sleep(WARM_UP_S)
         took = self.timed(contestant.hand_over, contestant.holds)
         if math.isfinite(took):
             self.check_copies(contestant, data)
-        return {"last_s": took}
+        return took
 
     def timed(self, deed, condition):
         start = time.monotonic()
@@ -77,8 +79,10 @@ class RollbackHeat(Heat):
     first_size: int
     after_s: float
 
-    def play(self, driftnet):
-        Heat(self.fleet, self.network, self.contestant, self.first_size, self.limit_s).play(driftnet)
+    def play(self):
+        driftnet = self.start()
+        first_s = self.deliver(driftnet, write_data(self.first_size, seed=1))
+        assert math.isfinite(first_s), "the first release was not delivered"
         data = write_data(self.size, seed=2)
         driftnet.pack(version=3)
         start = time.monotonic()
@@ -117,4 +121,4 @@ if __name__ == "__main__":
     os.makedirs(sys.argv[1], exist_ok=True)
     os.chdir(sys.argv[1])
     network = heat.network(heat.fleet)
-    print(json.dumps(heat.play(heat.contestant(fleets.neighbours(heat.fleet))) | network.figures()))
+    print(json.dumps(heat.play() | network.figures()))
