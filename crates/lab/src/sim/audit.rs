@@ -43,11 +43,7 @@ impl Audit {
                 match ledger.release(version).map(|release| self.disk.gaps(now, release)) {
                     Some(gaps) if gaps.is_empty() => None,
                     // The boat does not know yet. That is no lie, and no delivery either.
-                    Some(gaps)
-                        if gaps
-                            .iter()
-                            .all(|file| self.rotted.contains(file) || self.disk.is_rotten(file)) =>
-                    {
+                    Some(gaps) if gaps.iter().all(|file| self.rotted.contains(file)) => {
                         return [None, None];
                     }
                     _ => Some(Happening::FalseDelivery { version: version.0 }),

@@ -1,7 +1,7 @@
 //! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     path::PathBuf,
@@ -62,7 +62,8 @@ pub(super) struct Boat {
     now: Micros,
     clock: Clock,
     pub disk: Arc<MemoryDisk>,
-    snapshot: Option<MemoryDisk>,
+    /// With the files that were rotten in it.
+    snapshot: Option<(MemoryDisk, BTreeSet<PathBuf>)>,
     rot_due: Vec<(PathBuf, u64)>,
     audit: Audit,
     daemon: Option<Box<Daemon>>,
@@ -130,9 +131,16 @@ impl Boat {
         }
         match tamper {
             Tamper::CutPower => self.disk.power_cut(now, self.seeds.random()),
-            Tamper::Snapshot => self.snapshot = Some(self.disk.snapshot(now)),
-            Tamper::Restore => self.disk.restore(self.snapshot.as_ref().expect("the director saw one taken")),
-            Tamper::Wipe => self.disk.restore(provisioned),
+            Tamper::Snapshot => self.snapshot = Some((self.disk.snapshot(now), self.audit.rotted.clone())),
+            Tamper::Restore => {
+                let (disk, rotted) = self.snapshot.as_ref().expect("the director saw one taken");
+                self.disk.restore(disk);
+                self.audit.rotted = rotted.clone();
+            }
+            Tamper::Wipe => {
+                self.disk.restore(provisioned);
+                self.audit.rotted.clear();
+            }
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
             // No program can see rot that falls between its last read and the detector's opening, so that waits.
             Tamper::Rot(Rot::Running, places)
