@@ -23,4 +23,4 @@ After 200 releases, a wiped boat two hops from shore had all 400 records and ran
 `channel` (1 MB model, one run each).
 
 **Not done.** Records are never pruned, so the log, memory and a start's time grow by a manifest and its stages for each release.
-A partial stage of a version that is outside the window, and not the newest staged, reaches only boats next to one that built it.
+The guessing in 2 and 3 has since given way to [a search](33-strictly-settled.md).

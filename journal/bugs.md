@@ -155,9 +155,20 @@ Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, a
 | Seed | What happened | Now |
 |---|---|---|
 | 101716, 103460, 103800 | Never settled | Fixed: see [the swarm](#the-swarm) |
-| 106478, 107044, 107179, 107812 | Never settled, or not on the right version; all on `channel` | **Open**, and not diagnosed. Any change moves a seed's history, so one that passes now proves nothing |
-| 109420 | A boat whose only model, the factory's, was rotted again and again had still not mended it after 35 minutes, and ran nothing. It fetched deltas meanwhile | **Open.** We suspect that a beat for a delta keeps a boat from pulling the blocks that it needs far more |
-| unknown | The simulator span at one instant, in a job to encode a model's block | From the stack and the code: a block that could not be read stayed on offer while a record was being saved, so it was tried again at once. It is now withdrawn. The seed was not recovered, so this has no test |
+| 107044, 107179 | Never settled, or not on the right version | A beat for a needless delta kept every other stream off the air. Fixed: `beat-starves-a-newer-release`, `beat-never-falls-silent` |
+| 109420 | A boat whose only model, the factory's, was rotted again and again ran nothing for 35 minutes: promise 3 | The same cause. Fixed: `beat-starves-mending` |
+| 106478, 107812 | Never settled | A slow disk missed every short turn of the beat. Fixed: `slow-disk-misses-short-turns` |
+| unknown | The simulator span at one instant, in a job to encode a model's block | A block that could not be read stayed on offer while a record was being saved, so it was tried again at once. Fixed: `a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved` |
+
+[Settled, strictly](33-strictly-settled.md) tells of those, and of these, which a stricter lab then found.
+
+| Bug | Fix | Test |
+|---|---|---|
+| A model whose deltas were gone did not cross boats that had no use for it (222, 306) | A search | `model-crosses-boats-that-never-run-it` |
+| A search gave up slow guides for ones that led back to it (595) | Only one that does not hear is given up | `a_nearer_guide_is_given_up_if_it_does_not_hear_and_not_if_it_is_only_slow` |
+| Holders that all sounded at once all failed, and at once began again (11286) | A random wait after a failure | 11286, a weak guard |
+| A model that had nearly arrived was given up for its deltas (10113) | What is left of each is compared | `a_model_that_has_nearly_arrived_is_not_given_up_for_its_deltas` |
+| The lab, in narrowing its excuse for rot, forgot that a restored disk brings rot back | It keeps that with the snapshot | 20197 |
 
 An independent reading agrees: the replacement alone was less strict. The two together are as strict, and the restored test of a
 rollback that travels in to shore adds to them.

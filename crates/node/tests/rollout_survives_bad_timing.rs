@@ -4,7 +4,12 @@ mod bench;
 
 use std::fs;
 
-use bench::{Bench, FLEET, publish};
+use bench::{
+    Bench, FLEET,
+    fleet::{noise, one_file},
+    publish,
+};
+use driftnet_release::Part;
 use driftnet_store::{CURRENT, Lane, version_folder};
 
 #[test]
@@ -60,4 +65,24 @@ fn a_rollback_forbids_every_release_with_that_number() {
     bench.hear(&FLEET.rollback(&twins[1].release));
     bench.pass(1);
     assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn a_model_that_has_nearly_arrived_is_not_given_up_for_its_deltas() {
+    let second = FLEET.publish(&FLEET.factory, one_file(&noise(2, 3_000_000)));
+    let third = FLEET.publish(&second, one_file(&noise(3, 3_000_000)));
+    let mut most = third.clone();
+    most.model.blocks.pop();
+    let mut bench = Bench::new();
+    for record in [&second.records[0], &third.records[0], &FLEET.stage(&third.release, 100.0)] {
+        bench.hear(record);
+    }
+    for (version, part) in
+        [(&third, Part::Index), (&most, Part::Model), (&second, Part::Delta), (&third, Part::Model)]
+    {
+        bench.pass(1);
+        bench.hear_part(version, part);
+    }
+    bench.pass(30);
+    assert_eq!(bench.node.status().running, Some(third.release.version));
 }

@@ -7,6 +7,9 @@ use crate::{hostile::Tactic, scenario::Version, seed::Dice};
 
 /// From the end of the faults. It leaves room for a few rounds of the scrub, and of every retry.
 const SETTLE_MINUTES: u64 = 30;
+/// If the attackers stay. They may double a delivery, but after an hour shore forgets their reports, and may then
+/// rightly sign something new.
+const SETTLE_MINUTES_UNDER_ATTACK: u64 = 45;
 
 /// Each with the event that ends it. A story has a few of these kinds, and often: mixing all of them every
 /// time would hide the bugs that need one thing to happen many times.
@@ -63,9 +66,8 @@ pub fn tell(fleet: &Fleet, dice: Dice) -> String {
             _ => story.end_a_fault(),
         }
     }
-    // Attackers that stay are allowed to double the time that delivery takes.
     let pirates_stay = fleet.pirates > 0 && story.dice.random();
-    let minutes = if pirates_stay { 2 * SETTLE_MINUTES } else { SETTLE_MINUTES };
+    let minutes = if pirates_stay { SETTLE_MINUTES_UNDER_ATTACK } else { SETTLE_MINUTES };
     story.heal(pirates_stay);
     let running =
         if story.dice.random() { format!("running = {}, ", story.last_word()) } else { String::new() };

@@ -1,0 +1,89 @@
+//! What a neighbour's search can make a boat do, and for how long.
+
+mod bench;
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{Frame, wire::*};
+use driftnet_release::{BoatId, Part};
+use driftnet_store::{Lane, version_folder};
+
+const US: BoatId = BoatId(1);
+const SEEKER: BoatId = BoatId(2);
+
+fn lead(version: &Published) -> Lead {
+    let model = StreamId::new(version.release.id(), Part::Model);
+    Lead { model, lasts_s: 600, hops: None, guide: None, asks: false, is_asked: false }
+}
+
+fn ask(version: &Published) -> Lead {
+    Lead { hops: Some(9), guide: Some(US), asks: true, ..lead(version) }
+}
+
+fn tell(bench: &mut Bench, sender: BoatId, leads: Vec<Lead>) {
+    bench.receive(sender, Body::Messages(vec![Message::Search(leads)]));
+}
+
+/// The last lead that the boat has sent since this was last called.
+fn last_said(bench: &mut Bench) -> Option<Lead> {
+    let sent = std::mem::take(&mut bench.sent);
+    sent.iter().rev().find_map(|sent| match Frame::open(bench.node.keyring(), sent).unwrap().body {
+        Body::Messages(messages) => messages.into_iter().find_map(|message| match message {
+            Message::Search(leads) => Some(leads[0]),
+            _ => None,
+        }),
+        Body::Symbol(..) => None,
+    })
+}
+
+/// A boat that knows of a release, and has neither its delta nor any use for it.
+fn bystander() -> (Bench, Published) {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.hear(&second.records[0]);
+    bench.pass(30);
+    (bench, second)
+}
+
+#[test]
+fn a_search_dies_out_though_it_is_echoed() {
+    let (mut bench, second) = bystander();
+    tell(&mut bench, SEEKER, vec![Lead { lasts_s: u16::MAX, ..lead(&second) }]);
+    for _ in 0..600 {
+        bench.pass(1);
+        let echo = last_said(&mut bench).into_iter().collect();
+        tell(&mut bench, SEEKER, echo);
+    }
+    bench.pass(60);
+    assert_eq!(last_said(&mut bench), None);
+}
+
+#[test]
+fn a_boat_builds_the_two_newest_of_all_that_it_is_asked_for_and_only_while_it_is() {
+    let mut bench = Bench::new();
+    let versions = [2, 3, 4, 5].map(|version| publish(version, &FLEET.factory));
+    for version in &versions {
+        bench.hear(&version.records[0]);
+        bench.work(&Lane::ALL);
+        bench.hear_part(version, Part::Delta);
+    }
+    let built = |bench: &Bench| versions.each_ref().map(|v| bench.holds(version_folder(&v.release), v));
+    tell(&mut bench, SEEKER, versions.iter().map(ask).collect());
+    bench.pass(30);
+    assert_eq!(built(&bench), [false, false, true, true]);
+    bench.pass(150);
+    assert_eq!(built(&bench), [false; 4]);
+}
+
+#[test]
+fn a_nearer_guide_is_given_up_if_it_does_not_hear_and_not_if_it_is_only_slow() {
+    let (near, far) = (BoatId(3), BoatId(4));
+    for (is_asked, guide) in [(true, near), (false, far)] {
+        let (mut bench, second) = bystander();
+        for _ in 0..30 {
+            tell(&mut bench, SEEKER, vec![ask(&second)]);
+            tell(&mut bench, near, vec![Lead { hops: Some(1), is_asked, ..lead(&second) }]);
+            tell(&mut bench, far, vec![Lead { hops: Some(5), is_asked: true, ..lead(&second) }]);
+            bench.pass(10);
+        }
+        assert_eq!(last_said(&mut bench).map(|lead| (lead.guide, lead.asks)), Some((Some(guide), true)));
+    }
+}
