@@ -56,6 +56,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),
         Message::Search(vec![lead]),
+        Message::Shelved(vec![MOVING.0.version]),
         Message::Wary,
         voucher(stream),
         Message::Neighbours(vec![1, 2]),

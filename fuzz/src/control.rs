@@ -6,7 +6,6 @@ use driftnet::Request;
 use driftnet_node::{
     RadioKind,
     shore::{Order, Picks, Plan, Staging},
-    wire::{Body, Message},
 };
 use driftnet_release::{BoatId, Version, Watch};
 
@@ -15,8 +14,7 @@ use crate::{joined, parts, station::Station};
 pub fn run(input: &[u8]) {
     let mut shore = Station::new(BoatId::SHORE, RadioKind::Links);
     for request in parts(input).filter_map(|part| postcard::from_bytes(part).ok()) {
-        // Shore signs nothing until it has met a boat.
-        shore.hear(BoatId(1), Body::Messages(vec![Message::Hello(shore.node.ledger().digest())]));
+        shore.meet_a_boat();
         match request {
             Request::Order(order) => _ = shore.node.order(shore.now, order),
             Request::Hold(lease) => _ = shore.node.hold(shore.now, lease),
@@ -26,17 +24,20 @@ pub fn run(input: &[u8]) {
     }
 }
 
-pub fn seeds() -> Vec<Vec<u8>> {
+pub(crate) fn orders() -> [Order; 5] {
     let (version, picks) = (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()] });
-    let orders = [
+    [
         Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks }),
         Order::Begin(version, Plan::default()),
         Order::Pause(version),
         Order::Promote(version),
         Order::Abort(version),
-    ];
+    ]
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
     let requests =
-        orders.into_iter().map(Request::Order).chain([Request::Status, Request::Hold(Duration::MAX)]);
+        orders().into_iter().map(Request::Order).chain([Request::Status, Request::Hold(Duration::MAX)]);
     let requests: Vec<_> = requests.map(|request| postcard::to_stdvec(&request).unwrap()).collect();
     (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
 }

@@ -4,8 +4,8 @@
 use std::{fs, sync::Arc};
 
 use driftnet_node::RadioKind;
-use driftnet_release::{BoatId, Direct, Hash};
-use driftnet_store::{Job, RECORDS, RealDisk, Store, version_folder};
+use driftnet_release::{BoatId, Direct, Hash, Version};
+use driftnet_store::{Job, Past, RECORDS, RealDisk, Store, version_folder};
 
 use crate::{FLEET, SECOND, joined, parts, station::Station};
 
@@ -27,6 +27,7 @@ pub fn run(input: &[u8]) {
     let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
     let _ = store.recover(&contents);
     store.run(Job::Build { release: FLEET.factory.release.clone(), base: None });
+    store.run(Job::Forget(Past { records: contents.records.clone(), before: Version(9), kept: Vec::new() }));
     let station = Station::start(BoatId((file >> 7).into()), RadioKind::Links, contents);
     station.node.fleet(station.now);
 }

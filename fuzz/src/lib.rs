@@ -10,9 +10,12 @@ pub mod disk;
 mod fleet;
 pub mod parcel;
 pub mod probe;
+pub mod reply;
 pub mod statements;
 mod station;
+pub mod tensors;
 pub mod text;
+pub mod web;
 
 use std::{fs, path::Path, sync::LazyLock};
 

@@ -64,7 +64,7 @@ impl Station {
             key: KEYS[usize::from(id.0)].clone(),
             licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
-            radio: Radio { kind, bits_per_second: 2_000_000 },
+            radio: Radio { kind, bits_per_second: 2_000_000, share: 1.0 },
             role: match id {
                 BoatId::SHORE => driftnet_node::Role::Shore { shore: SHORE.clone(), unix_s: 0 },
                 _ => driftnet_node::Role::Boat { sample_every: None },
@@ -80,6 +80,12 @@ impl Station {
     pub fn hear(&mut self, sender: BoatId, body: Body) {
         self.node.handle_frame(self.now, &Frame { sender, generation: Generation::FOUNDING, body });
         self.carry_out();
+    }
+
+    /// Shore signs nothing until it has.
+    pub fn meet_a_boat(&mut self) {
+        self.hear(BoatId(1), Body::Messages(vec![Message::Hello(self.node.ledger().digest())]));
+        self.wait(Duration::from_secs(1));
     }
 
     /// Its timers fire late, as after a stall, and then on time for a while.

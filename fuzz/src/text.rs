@@ -1,8 +1,8 @@
-//! The files that people edit or carry: keys and the config.
+//! The files that people edit or carry: keys, the config and the nameplate. And the daemon's note of a hold.
 
-use std::io::Write;
+use std::{fs, time::Duration};
 
-use driftnet::Config;
+use driftnet::{Config, Nameplate, hold_remaining};
 use driftnet_release::{FrameKey, Secret, role};
 
 use crate::FLEET;
@@ -10,9 +10,14 @@ use crate::FLEET;
 pub fn run(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
     let _ = (Secret::<role::Root>::from_text(&text), FrameKey::from_text(&text));
-    let mut file = tempfile::NamedTempFile::new().unwrap();
-    file.write_all(input).unwrap();
-    if let Ok(config) = Config::load(file.path()) {
+    let folder = tempfile::tempdir().unwrap();
+    let [file, ..] = ["driftnet.toml", "boat.toml", "hold"].map(|name| {
+        fs::write(folder.path().join(name), input).unwrap();
+        folder.path().join(name)
+    });
+    let _ = Nameplate::read(folder.path());
+    assert!(hold_remaining(folder.path()) <= Duration::from_secs(12 * 3600));
+    if let Ok(config) = Config::load(&file) {
         config.radio.nominal().airtime(1472);
     }
 }
@@ -20,5 +25,10 @@ pub fn run(input: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let config = "[radio]\nkind = 'links'\nrate = '2Mbps'\nbind = '0.0.0.0:7474'\ninterface = 'wlan0'\n\
         neighbours = ['10.0.0.2:7474']\n[detector]\ncheck = ['a', 'b']\nactivate = 'c'\ncheck_limit = '5m'\n";
-    [FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into()].map(String::into_bytes).into()
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
+    let hold = serde_json::json!({ "boot": boot, "until": Duration::MAX }).to_string();
+    let nameplate = "number = 1\nname = 'auk'".into();
+    [FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), hold, nameplate]
+        .map(String::into_bytes)
+        .into()
 }

@@ -22,7 +22,10 @@ mod web;
 
 pub use commands::Cli;
 pub use config::Config;
-pub use control::Request;
+pub use control::{Reply, Request};
+pub use daemon::lease::remaining as hold_remaining;
+pub use identity::Nameplate;
 pub use parcel::{ParcelReader, ParcelWriter};
 pub use probe::{Listener, Probe, ProbeKey};
 pub use process_group::Group;
+pub use web::{Snapshots, Token};

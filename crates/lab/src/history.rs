@@ -145,6 +145,10 @@ pub enum Happening {
     SentBad {
         version: Version,
     },
+    /// In `sim`: it sent a symbol of a version that some station knows to be rolled back. At most one line a second.
+    SentRecalled {
+        version: Version,
+    },
     NoFallback,
     /// The boat said `delivered`, but the whole delta is not synced on its disk.
     FalseDelivery {

@@ -58,6 +58,12 @@ impl Codewords {
         self.streams.insert(StreamId::new(release.id(), part), (release.version.0, codewords));
     }
 
+    /// The version that the frame carries a symbol of.
+    pub fn version_of(&self, frame: &Frame) -> Option<Version> {
+        let Body::Symbol(chunk, _) = &frame.body else { return None };
+        self.streams.get(&chunk.stream).map(|(version, _)| *version)
+    }
+
     /// `sent_bad`, if the frame carries a symbol that is not the true one. A symbol of nothing that was
     /// ever published counts as version 0.
     ///

@@ -144,5 +144,35 @@ fn a_stale_island_spreads_nothing_when_it_rejoins() {
         let since = history.iter().skip_while(|line| line.event != Happening::Wipe);
         let mut delivered = since.filter(|line| line.event == Happening::Delivered { version: 2 });
         assert!(delivered.all(|line| island.contains(&&line.boat)));
+
+        let healed = history.iter().find(|line| line.event == Happening::Heal).unwrap().t;
+        let mut sent = history.iter().filter(|line| line.event == Happening::SentRecalled { version: 2 });
+        assert!(sent.all(|line| island.contains(&&line.boat) && line.t < healed + 10.0));
+    }
+}
+
+/// The island is busy refilling its own wiped boats when it rejoins, and the boats that it meets know nothing yet.
+#[test]
+fn the_bytes_of_a_rolled_back_version_stop_at_the_first_contact() {
+    for radio in RADIOS {
+        let events = [
+            release("at = '0s'", 2, ""),
+            event("at = '4m'", "cut", "boats = 'group:east'"),
+            event("at = '5m'", "rollback", "version = 2"),
+            event("at = '15m'", "wipe", "boats = ['boat10', 'boat11', 'boat12']"),
+            event("after = '6s'", "heal", ""),
+            event("after = '0s'", "wipe", "boats = ['boat4', 'boat5', 'boat6']"),
+        ];
+        let run = Run::passing(radio, &events, "running = 1\nsettled_within = '30s'");
+        let sent = run.times(None, |event| *event == Happening::SentRecalled { version: 2 });
+        assert!(sent.iter().any(|&at| at < 906.0), "{radio}: no bytes were moving");
+        for boat in (1..=12).map(|number| format!("boat{number}")) {
+            let heard = run.times(Some(&boat), |event| *event == Happening::HeardRollback { version: 2 });
+            let sent = run.times(Some(&boat), |event| *event == Happening::SentRecalled { version: 2 });
+            assert!(
+                sent.last() < heard.last() && sent.last() < Some(&916.0),
+                "{radio}, {boat}: {sent:?}, {heard:?}"
+            );
+        }
     }
 }

@@ -10,7 +10,7 @@
 
 mod detector;
 mod inbox;
-mod lease;
+pub mod lease;
 mod log;
 mod memory;
 mod operator;

@@ -30,7 +30,8 @@ use bytes::Bytes;
 use driftnet_node::{Radio, shore::Order};
 use tokio::{sync::watch, task};
 
-use self::{delivery::Delivery, guard::Token, metrics::Metrics, picture::Picture};
+pub use self::guard::Token;
+use self::{delivery::Delivery, metrics::Metrics, picture::Picture};
 use crate::{config::Config, control::Client, files};
 
 /// In the data folder: the dashboard's address, with the token of this start.
@@ -73,20 +74,21 @@ pub fn start(config: &Config, address: SocketAddr, dashboard: bool) -> Result<()
         .with_context(|| format!("cannot listen on {address}; change `listen` under [web]"))?;
     listener.set_nonblocking(true)?;
     let address = listener.local_addr()?;
-    let (snapshots, latest) = watch::channel(None);
-    let mut routes = Router::new().route("/metrics", get(serve_metrics));
-    if dashboard {
-        let token = Token::random();
+    let (mut snapshots, token) = (Snapshots::new(config), dashboard.then(Token::random));
+    if let Some(token) = token {
         let link = format!("http://{address}/#{token}\n");
         files::replace_secret(&config.data.join(LINK_FILE), link.as_bytes())?;
-        routes = routes.merge(dashboard_routes(token));
     }
-    let routes = routes.with_state(Site { data: Arc::new(config.data.clone()), latest });
+    let routes = snapshots.routes(token);
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-    let (data, radio) = (config.data.clone(), config.radio.nominal());
-    runtime.spawn_blocking(move || take_snapshots(&Client::at(&data), radio, &snapshots));
+    runtime.spawn_blocking(move || {
+        loop {
+            snapshots.refresh();
+            thread::sleep(REFRESH);
+        }
+    });
     let serve = move || runtime.block_on(axum::serve(listener, routes).into_future());
     thread::Builder::new().name("web".into()).spawn(serve)?;
     tracing::info!(event = "serving", address = %address);
@@ -101,12 +103,32 @@ fn dashboard_routes(token: Token) -> Router<Site> {
     PAGE.into_iter().fold(routes, add).layer(middleware::from_fn_with_state(token, guard::guard))
 }
 
-fn take_snapshots(station: &Client, radio: Radio, snapshots: &watch::Sender<Option<Snapshot>>) {
-    let (start, mut delivery) = (Instant::now(), None);
-    loop {
-        snapshots.send_replace(station.status().ok().map(|report| {
+/// What takes the snapshots, for the routes that serve them.
+pub struct Snapshots {
+    data: Arc<PathBuf>,
+    radio: Radio,
+    start: Instant,
+    delivery: Option<Delivery>,
+    latest: watch::Sender<Option<Snapshot>>,
+}
+
+impl Snapshots {
+    pub fn new(config: &Config) -> Self {
+        let (data, radio) = (Arc::new(config.data.clone()), config.radio.nominal());
+        Self { data, radio, start: Instant::now(), delivery: None, latest: watch::Sender::new(None) }
+    }
+
+    /// With no token there is no dashboard.
+    pub fn routes(&self, token: Option<Token>) -> Router {
+        let routes = token.map(dashboard_routes).unwrap_or_default().route("/metrics", get(serve_metrics));
+        routes.with_state(Site { data: self.data.clone(), latest: self.latest.subscribe() })
+    }
+
+    pub fn refresh(&mut self) {
+        let Self { data, radio, start, delivery, latest } = self;
+        latest.send_replace(Client::at(data).status().ok().map(|report| {
             let picture = report.fleet.as_ref().map(|fleet| {
-                Delivery::follow(&mut delivery, start.elapsed().as_secs(), &report.status, fleet, radio);
+                Delivery::follow(delivery, start.elapsed().as_secs(), &report.status, fleet, *radio);
                 let picture = Picture::new(&report.status, fleet, delivery.as_ref());
                 serde_json::to_vec(&picture).expect("a picture is plain data")
             });
@@ -115,7 +137,6 @@ fn take_snapshots(station: &Client, radio: Radio, snapshots: &watch::Sender<Opti
                 picture: picture.unwrap_or_default().into(),
             }
         }));
-        thread::sleep(REFRESH);
     }
 }
 

@@ -18,16 +18,32 @@ pub(super) struct Audit {
     /// Whether its records have rotted since it last started.
     may_forget: bool,
     sent_bad: bool,
+    /// The last second in which it sent a symbol of a rolled-back version.
+    sent_recalled: Option<u64>,
 }
 
 impl Audit {
     pub fn new(disk: Arc<MemoryDisk>) -> Self {
-        Self { disk, activated: BTreeSet::new(), rotted: BTreeSet::new(), may_forget: false, sent_bad: false }
+        Self {
+            disk,
+            activated: BTreeSet::new(),
+            rotted: BTreeSet::new(),
+            may_forget: false,
+            sent_bad: false,
+            sent_recalled: None,
+        }
     }
 
     /// A finding for its first wrong symbol only, since one fault can spoil millions.
     pub fn frame(&mut self, frame: &mut Frame, world: &World) -> Option<Happening> {
         world.codewords.check(frame, &*world.math).filter(|_| !std::mem::replace(&mut self.sent_bad, true))
+    }
+
+    pub fn recalled(&mut self, now: Duration, frame: &Frame, world: &World) -> Option<Happening> {
+        let version = world.recalled.first().and_then(|_| world.codewords.version_of(frame))?;
+        let second = now.as_secs();
+        (world.recalled.contains(&version) && self.sent_recalled.replace(second) != Some(second))
+            .then_some(Happening::SentRecalled { version })
     }
 
     /// The history's line for an event, and a finding if the disk does not bear it out.

@@ -329,8 +329,9 @@ impl Boat {
 
     fn send(&mut self, to: Option<BoatId>, datagram: Bytes, daemon: &Daemon, world: &World) {
         let mut frame = Frame::open(daemon.node.keyring(), &datagram).expect("a node sends sound frames");
-        let finding = self.audit.frame(&mut frame, world);
-        self.note(finding);
+        let findings =
+            [self.audit.frame(&mut frame, world), self.audit.recalled(self.disk_time(), &frame, world)];
+        self.note(findings.into_iter().flatten());
         let (to, length) = (to.map(|to| to.0.into()), datagram.len());
         let packet = Arc::new(Packet { frame: Some(frame), datagram: world.corrupts.then_some(datagram) });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });

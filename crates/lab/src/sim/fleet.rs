@@ -105,7 +105,12 @@ impl SimFleet {
         });
         for ((boat, _), _) in busy {
             self.sent.append(&mut boat.sent);
-            boat.lines.drain(..).for_each(|(at, event)| record(at, boat.station, event));
+            for (at, event) in boat.lines.drain(..) {
+                if let Happening::HeardRollback { version } = event {
+                    self.world.recalled.insert(version);
+                }
+                record(at, boat.station, event);
+            }
         }
     }
 

@@ -35,6 +35,8 @@ pub(super) struct World {
     pub load_time: Micros,
     /// The versions that the detector fails to load.
     pub duds: BTreeSet<Version>,
+    /// The versions that some station has heard a rollback of.
+    pub recalled: BTreeSet<u32>,
     pub sicknesses: BTreeMap<Version, Sickness>,
     /// For the names of boats.
     pub chart: Chart,
@@ -56,6 +58,7 @@ impl World {
             math: Arc::default(),
             load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,
             duds: BTreeSet::new(),
+            recalled: BTreeSet::new(),
             sicknesses: BTreeMap::new(),
             chart: scenario.chart.clone(),
             codewords: Codewords::default(),

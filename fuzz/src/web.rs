@@ -1,0 +1,41 @@
+//! One connection to the dashboard, from the first byte of HTTP. The word `TOKEN` stands for the true one.
+
+use std::sync::LazyLock;
+
+use axum::Router;
+use driftnet::{Snapshots, Token};
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::reply::{CONFIG, answer_with, shore_status};
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread().build().unwrap());
+static SITE: LazyLock<(Router, String)> = LazyLock::new(|| {
+    let (mut snapshots, token) = (Snapshots::new(&CONFIG), Token::random());
+    answer_with(shore_status());
+    snapshots.refresh();
+    (snapshots.routes(Some(token)), token.to_string())
+});
+
+pub fn run(input: &[u8]) {
+    let (routes, token) = &*SITE;
+    let request = match input.windows(5).position(|word| word == b"TOKEN") {
+        Some(at) => [&input[..at], token.as_bytes(), &input[at + 5..]].concat(),
+        None => input.to_vec(),
+    };
+    let wire = TokioIo::new(tokio::io::join(&request[..], tokio::io::sink()));
+    let service = TowerToHyperService::new(routes.clone());
+    let _ = RUNTIME.block_on(http1::Builder::new().half_close(true).serve_connection(wire, service));
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let host = "HTTP/1.1\r\nHost: 127.0.0.1:7474\r\nOrigin: http://127.0.0.1:7474\r\n";
+    let post = |order: String| {
+        let headers = "Authorization: Bearer TOKEN\r\nContent-Type: application/json\r\nContent-Length:";
+        format!("POST /order {host}{headers} {}\r\n\r\n{order}", order.len())
+    };
+    let orders = crate::control::orders().map(|order| post(serde_json::to_string(&order).unwrap()));
+    let pages = ["/", "/fleet", "/metrics", "/main.js"].map(|path| format!("GET {path} {host}\r\n"));
+    pages.into_iter().chain(orders).map(String::into_bytes).collect()
+}
