@@ -22,7 +22,7 @@ const COMMANDS: [&str; 7] = [
     "status --boats",
     "status --audit",
     "hold 1m",
-    "stage 2 50",
+    "stage 2 --percent 50",
     "export --records-only /nowhere/export",
 ];
 

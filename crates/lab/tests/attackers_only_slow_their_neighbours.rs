@@ -2,7 +2,7 @@ mod common;
 #[allow(dead_code, reason = "each test file uses its own share")]
 mod simulated;
 
-use driftnet_lab::{history::Happening, hostile::Tactic};
+use driftnet_lab::{history::Happening, hostile::Tactic, sim};
 use simulated::{RADIOS, Run, event, release};
 
 /// The middle of the second column, in range of eight honest boats.
@@ -50,6 +50,36 @@ fn a_polluter_is_banned_and_the_boats_whose_names_it_uses_are_not_for_long() {
         bans.max().unwrap_or(0)
     };
     assert!(longest(true) > 0 && longest(false) <= 3, "{} s and {} s", longest(true), longest(false));
+}
+
+/// Boat 2 hears only boat 1 and the polluter, so shunning the honest one would leave it with nothing.
+#[test]
+fn a_polluter_cannot_cut_a_boat_off_from_its_only_provider() {
+    for radio in RADIOS {
+        let mut events = vec![event("at = '0s'", "hostile", "boats = 'boat3'\ntactic = 'pollute'")];
+        events.extend([2, 3, 4].map(|version| release("after = '3m'", version, "")));
+        let text = format!("[radio]\n{radio}\n{}[expect]\nrunning = 4", events.concat());
+        let run =
+            sim::run(&common::scenario(&[[0.9, 0.0], [1.8, 0.0], [1.6, 0.3]], &text), Default::default())
+                .unwrap();
+        let banned = |name| {
+            let bans = run.history.iter().filter_map(|line| match &line.event {
+                Happening::Banned { whom, seconds } if whom == name => Some(*seconds),
+                _ => None,
+            });
+            bans.sum::<u64>()
+        };
+        println!("{radio} {} {} {:?}", banned("boat3"), banned("boat1"), run.report.releases);
+        assert!(
+            run.report.passed() && run.report.releases.iter().all(|release| release.last_s < Some(120.0))
+        );
+        assert!(
+            banned("boat3") > 4 * banned("boat1"),
+            "{radio}: {} s and {} s",
+            banned("boat3"),
+            banned("boat1")
+        );
+    }
 }
 
 #[test]

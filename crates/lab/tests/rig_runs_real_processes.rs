@@ -10,6 +10,7 @@ use std::{
 
 use driftnet_lab::{
     history::{self, Happening},
+    hostile::Tactic,
     report::Report,
 };
 use nix::{
@@ -300,4 +301,64 @@ fn a_rollback_outlasts_a_power_cut_on_a_full_disk() {
         return eprintln!("skipped: {}", report.unmet[0]);
     }
     assert!(only_lag(&report), "{report:#?}");
+}
+
+/// The attacker is the simulator's. A ban shows that here too it hears, is heard, and has the boat's own keys.
+#[test]
+fn a_captured_boat_plays_every_tactic() {
+    let turns = Tactic::ALL.map(|tactic| {
+        format!("{{ after = '2s', do = 'hostile', boats = 'far', tactic = {} }},", serde_json::json!(tactic))
+    });
+    let events = format!(
+        "event = [
+            {{ at = '0s', do = 'hostile', boats = 'far', tactic = 'pollute' }},
+            {{ at = '0s', do = 'publish', version = 2, delta = '2MB' }},
+            {{ when = {{ version = 2, boats = 'middle', hold = 1.0 }}, do = 'publish', version = 3, delta = '2MB' }},
+            {{ after = '0s', do = 'stage', version = 3, percent = 100 }},
+            {}
+        ]
+        expect = {{ running = 3, rolled_back = [] }}",
+        turns.concat()
+    );
+    for mut rig in ["links", "channel"].map(|kind| Rig::start(kind, "2MB", &events)) {
+        let report = rig.report();
+        assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
+        assert!(!rig.read("stderr").contains("panicked"), "{}", rig.read("stderr"));
+        let history = history::read(&rig.read("history.jsonl")).unwrap();
+        assert!(
+            history.iter().any(|line| matches!(&line.event, Happening::Banned { whom, .. } if whom == "far"))
+        );
+    }
+}
+
+#[test]
+fn a_boat_that_sails_off_goes_deaf_or_is_cut_off_hears_nothing_until_that_ends() {
+    let spells = [
+        ["do = 'move', by = [0, 5], over = '0s'", "do = 'move', by = [0, -5], over = '1s'"],
+        ["do = 'radio', loss = 1.0", "do = 'radio', loss = 0.2"],
+        ["do = 'cut'", "do = 'heal'"],
+    ];
+    let start = |[begin, end]: [&str; 2]| {
+        let events = format!(
+            "event = [
+                {{ at = '0s', {begin}, boats = 'far' }},
+                {{ at = '0s', do = 'publish', version = 2, delta = '50kB' }},
+                {{ when = {{ version = 2, boats = 'middle', hold = 1.0 }}, do = 'stage', version = 2, percent = 100 }},
+                {{ after = '8s', {end}, boats = 'far' }},
+            ]
+            expect.running = 2"
+        );
+        Rig::start("links", "1MB", &events)
+    };
+    for mut rig in spells.map(start) {
+        let report = rig.report();
+        assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
+        let history = history::read(&rig.read("history.jsonl")).unwrap();
+        let last = |is: fn(&Happening) -> bool| {
+            history.iter().rposition(|line| line.boat == "far" && is(&line.event)).unwrap()
+        };
+        let ended =
+            last(|event| matches!(event, Happening::Move { .. } | Happening::Radio { .. } | Happening::Heal));
+        assert!(ended < last(|event| matches!(event, Happening::Delivered { .. })));
+    }
 }

@@ -8,8 +8,8 @@ use driftnet_release::{BitSet, Blend, BoatId, Part, SYMBOL_SIZE, Symbol};
 use driftnet_store::Lane;
 use fastrand::Rng;
 
-/// Half an hour of a 2 Mbps radio: 400 MB.
-const FRAMES: usize = 300_000;
+/// An hour of a 2 Mbps radio.
+const FRAMES: usize = 600_000;
 /// Half of what the daemon is allowed.
 const LIMIT_KB: u64 = 16_000;
 
@@ -39,7 +39,8 @@ fn the_largest_of_everything_under_every_name_fills_no_memory() {
 fn largest(dice: &mut Rng, stream: StreamId) -> Body {
     let (chunk, bytes) = (ChunkId { stream, number: 0 }, vec![7; SYMBOL_SIZE].into());
     let letter = || Letter { haste: Haste::Urgent, report: vec![7; 200].into() };
-    let message = match dice.u8(..10) {
+    let message = match dice.u8(..20) {
+        10.. => any_kind(dice, stream),
         0 => return Body::Symbol(chunk, Symbol { number: dice.u16(..32), blend: Blend::NONE, bytes }),
         1 => Message::Hello(Digest(dice.u64(..))),
         2 => Message::Inventory((0..170).map(|_| RecordTag(dice.u64(..))).collect()),
@@ -60,6 +61,19 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
         }
     };
     Body::Messages(vec![message])
+}
+
+/// One of the protocol's test vectors, so that no kind of message is left out, with some bytes changed.
+fn any_kind(dice: &mut Rng, stream: StreamId) -> Message {
+    let vectors =
+        include_str!("../../../vectors/messages.txt").lines().filter_map(|line| line.split_once(" = "));
+    let (_, vector) = dice.choice(vectors.collect::<Vec<_>>()).unwrap();
+    let mut bytes = hex::decode(vector.replace("000c0b0a", &hex::encode(stream.0.to_le_bytes()))).unwrap();
+    for _ in 0..dice.u8(..4) {
+        let at = dice.usize(..bytes.len());
+        bytes[at] = dice.u8(..);
+    }
+    postcard::from_bytes(&bytes).unwrap_or_else(|_| any_kind(dice, stream))
 }
 
 fn peak_kb() -> u64 {

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 
 use crate::harbour::Harbour;
 
-const MESSAGES: u8 = 1;
+pub const MESSAGES: u8 = 1;
 const PIECE: u8 = 3;
 const ROLLBACK: u8 = 5;
 const UNKNOWN: u8 = 99;
@@ -19,13 +19,13 @@ fn secret(harbour: &Harbour, role: &str) -> [u8; 32] {
     hex::FromHex::from_hex(text.split_whitespace().last().unwrap()).unwrap()
 }
 
-fn frame(harbour: &Harbour, sequence: u8, body: &[u8]) -> Vec<u8> {
+pub fn frame(harbour: &Harbour, sequence: u8, body: &[u8]) -> Vec<u8> {
     let nonce = [1, 77, 0, sequence, 0, 0, 0, 0, 0, 0, 0, 0];
     let cipher = Aes256GcmSiv::new(&secret(harbour, "frame").into());
     [&nonce[..7], &cipher.encrypt(&nonce.into(), body).unwrap()].concat()
 }
 
-fn with_length(bytes: &[u8]) -> Vec<u8> {
+pub fn with_length(bytes: &[u8]) -> Vec<u8> {
     postcard::to_stdvec(bytes).unwrap()
 }
 

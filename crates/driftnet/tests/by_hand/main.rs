@@ -3,6 +3,7 @@
 mod harbour;
 
 mod a_hold_delays_activation;
+mod a_replay_diverts_no_frames;
 mod bad_input_loses_nothing;
 mod detector_takes_part;
 mod doctor_finds_what_is_wrong;
