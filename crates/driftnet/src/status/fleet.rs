@@ -12,6 +12,9 @@ use humantime_serde::re::humantime::format_rfc3339_seconds;
 
 use super::words::{self, grounds, or_dash, stages, state, verdict};
 
+/// The end of the year 9999. A clock that was set later than that cannot be printed.
+const LAST_DATE_S: u64 = 253_402_300_799;
+
 /// The rollout, its verdict, and how many boats are in each state.
 pub struct Summary<'a>(pub &'a FleetView);
 pub struct Boats<'a>(pub &'a FleetView);
@@ -72,7 +75,7 @@ impl Display for AuditLog<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:20}  VERSION  ENTRY", "TIME")?;
         for Entry { unix_s, version, deed, .. } in &self.0.audit {
-            let time = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*unix_s));
+            let time = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(LAST_DATE_S.min(*unix_s)));
             write!(f, "\n{time}  {:7}  {}", version.0, words::deed(deed))?;
         }
         Ok(())

@@ -63,7 +63,7 @@ fn delta_columns(release: &ReleaseStatus) -> [String; 4] {
     [
         release.base.map_or("?".into(), |base| base.to_string()),
         Size(release.delta_bytes).to_string(),
-        format!("{}%", release.held_bytes * 100 / release.delta_bytes),
+        format!("{}%", release.held_bytes.saturating_mul(100) / release.delta_bytes.max(1)),
         format!("{}%", release.staged_percent),
     ]
 }
