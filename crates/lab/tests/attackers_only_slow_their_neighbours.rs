@@ -7,6 +7,8 @@ use simulated::{RADIOS, Run, event, release};
 
 /// The middle of the second column, in range of eight honest boats.
 const CAPTURED: &str = "boat5";
+/// Boat 2 hears only boat 1 and boat 3, which is captured. So shunning the honest one leaves it with nothing.
+const STRAIT: [[f64; 2]; 3] = [[0.9, 0.0], [1.8, 0.0], [1.6, 0.3]];
 
 fn capture(tactic: Tactic) -> String {
     event("at = '0s'", "hostile", &format!("boats = '{CAPTURED}'\ntactic = {}", serde_json::json!(tactic)))
@@ -52,16 +54,13 @@ fn a_polluter_is_banned_and_the_boats_whose_names_it_uses_are_not_for_long() {
     assert!(longest(true) > 0 && longest(false) <= 3, "{} s and {} s", longest(true), longest(false));
 }
 
-/// Boat 2 hears only boat 1 and the polluter, so shunning the honest one would leave it with nothing.
 #[test]
 fn a_polluter_cannot_cut_a_boat_off_from_its_only_provider() {
     for radio in RADIOS {
         let mut events = vec![event("at = '0s'", "hostile", "boats = 'boat3'\ntactic = 'pollute'")];
         events.extend([2, 3, 4].map(|version| release("after = '3m'", version, "")));
         let text = format!("[radio]\n{radio}\n{}[expect]\nrunning = 4", events.concat());
-        let run =
-            sim::run(&common::scenario(&[[0.9, 0.0], [1.8, 0.0], [1.6, 0.3]], &text), Default::default())
-                .unwrap();
+        let run = sim::run(&common::scenario(&STRAIT, &text), Default::default()).unwrap();
         let banned = |name| {
             let bans = run.history.iter().filter_map(|line| match &line.event {
                 Happening::Banned { whom, seconds } if whom == name => Some(*seconds),
@@ -69,10 +68,7 @@ fn a_polluter_cannot_cut_a_boat_off_from_its_only_provider() {
             });
             bans.sum::<u64>()
         };
-        println!("{radio} {} {} {:?}", banned("boat3"), banned("boat1"), run.report.releases);
-        assert!(
-            run.report.passed() && run.report.releases.iter().all(|release| release.last_s < Some(120.0))
-        );
+        assert!(run.report.passed(), "{:#?}", run.report);
         assert!(
             banned("boat3") > 4 * banned("boat1"),
             "{radio}: {} s and {} s",
@@ -80,6 +76,19 @@ fn a_polluter_cannot_cut_a_boat_off_from_its_only_provider() {
             banned("boat1")
         );
     }
+}
+
+/// It used to be shunned for 20 s whenever a voucher was lost, which made this three times as slow as in peace.
+#[test]
+fn an_honest_provider_is_not_taken_for_slow_beside_a_polluter() {
+    let last_s = |tactic| {
+        let capture = event("at = '0s'", "hostile", &format!("boats = 'boat3'\ntactic = '{tactic}'"));
+        let publish = event("at = '0s'", "publish", "version = 2\ndelta = '3MB'");
+        let scenario = common::scenario(&STRAIT, &format!("[radio]\n{}\n{capture}{publish}", RADIOS[1]));
+        sim::run(&scenario, Default::default()).unwrap().report.releases[0].last_s.unwrap()
+    };
+    let (peace, polluted) = (last_s("flatter"), last_s("pollute"));
+    assert!(polluted < 2.0 * peace, "{polluted} s, not {peace}");
 }
 
 #[test]

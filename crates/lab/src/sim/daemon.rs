@@ -54,12 +54,22 @@ impl Daemon {
     /// A job runs as it starts, and the disk dates each of its effects, so that a kill can undo the later ones.
     pub fn queue(&mut self, awake: Micros, job: Job) {
         let lane = job.lane();
-        if self.under_way.iter().any(|(_, work)| matches!(work, Work::Job(busy, _) if *busy == lane)) {
+        if self.must_wait(&job) {
             return self.queued.push_back(job);
         }
         let (done, usage) = self.disk.timed(Duration::from_micros(awake), || self.store.run(job));
         let took = usage.took.as_nanos().div_ceil(1000) as Micros;
         self.under_way.push((awake + took, Work::Job(lane, done)));
+    }
+
+    /// Besides its lane, a mark waits for the store's lock while the log is being replaced.
+    fn must_wait(&self, job: &Job) -> bool {
+        let marks = matches!(job, Job::Mark(..) | Job::RemoveVersion(_));
+        let is_ahead = |(_, work): &(_, Work)| match work {
+            Work::Job(lane, done) => *lane == job.lane() || marks && matches!(done, Done::Forget(_)),
+            Work::Detector { .. } => false,
+        };
+        self.under_way.iter().any(is_ahead) || self.queued.iter().any(|other| other.lane() == job.lane())
     }
 
     /// The stand-in for the detector has no `check`. To activate, it opens `current` and hashes what it finds.
@@ -98,16 +108,11 @@ impl Daemon {
         self.under_way.iter().map(|&(ends, _)| ends).min()
     }
 
-    /// Takes a piece of work that has ended, and starts the next job of its lane.
+    /// Takes a piece of work that has ended, and starts the jobs that were waiting for it.
     pub fn finish(&mut self, awake: Micros) -> Option<Work> {
         let ended = self.under_way.iter().position(|&(ends, _)| ends <= awake)?;
         let (_, work) = self.under_way.remove(ended);
-        if let Work::Job(lane, _) = work
-            && let Some(next) = self.queued.iter().position(|job| job.lane() == lane)
-        {
-            let job = self.queued.remove(next).expect("just found");
-            self.queue(awake, job);
-        }
+        std::mem::take(&mut self.queued).into_iter().for_each(|job| self.queue(awake, job));
         Some(work)
     }
 }

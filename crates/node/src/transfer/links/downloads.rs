@@ -51,6 +51,8 @@ struct Download {
     next: u16,
     /// Symbols arrived or lost since the last receipt.
     untold: u16,
+    /// Symbols still to come before the provider has done its part, whether or not they turn out to be of use.
+    owed: u16,
     receipt_at: Time,
     /// The offer that we took, until its first symbol comes.
     offer: Option<u8>,
@@ -98,6 +100,7 @@ impl Downloads {
             chunk,
             next,
             untold: 0,
+            owed: missing,
             receipt_at: io.now + REPEAT,
             offer: Some(offer.serial),
             heard_at: io.now,
@@ -131,6 +134,7 @@ impl Downloads {
         }
         let due = download.untold >= RECEIPT_EVERY || cargo.missing(chunk) == 0;
         (download.offer, download.heard_at) = (None, io.now);
+        download.owed = download.owed.saturating_sub(1);
         download.receipt_at = if due { io.now } else { io.now + PAUSE };
     }
 
@@ -156,7 +160,7 @@ impl Downloads {
     pub fn poll(&mut self, io: &mut Io, cargo: &Cargo) {
         while let Some(at) = self.active.iter().position(|download| io.now >= download.receipt_at) {
             let download = &mut self.active[at];
-            let Download { provider, chunk, next, offer, heard_at, ends_at, .. } = *download;
+            let Download { provider, chunk, next, offer, heard_at, ends_at, owed, .. } = *download;
             let patience = cargo.code(chunk).map_or(SILENCE, |code| to_read(SILENCE, code));
             let (silent, slow) = (io.now - heard_at >= patience, io.now >= ends_at);
             let missing = if silent || slow { 0 } else { cargo.missing(chunk) };
@@ -166,7 +170,12 @@ impl Downloads {
             (download.untold, download.receipt_at) = (0, io.now + REPEAT);
             if missing == 0 {
                 self.active.remove(at);
-                let shun = if slow && !silent { Some(SHUN_SLOW) } else { offer.map(|_| SHUN_SILENT) };
+                // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
+                let shun = match slow && !silent {
+                    true if owed > 0 => Some(SHUN_SLOW),
+                    true => Some(SHUN_SILENT),
+                    false => offer.map(|_| SHUN_SILENT),
+                };
                 self.end(io.now, cargo, provider, chunk, shun);
             }
         }
