@@ -53,6 +53,7 @@ time to settle, twice each. Single runs differ by a factor of two, so only the l
 | The same while *hearing* it | 1,280 s, but 2,666 s beside a boat that replays | No |
 | Falling back on the last beat's latency when a sounding fails | 1,749 and 1,684 s | No |
 | Relays fetch deltas oldest first (ten seeds) | 1,214 and 1,173 s | No |
+| Relays fetch last what is newer than every stage | 1,297 and 1,331 s (once); the seed that prompted it, 1,186 and 1,708 s | Kept |
 | Beats for models (two seeds) | No gain | No |
 
 One plain bug turned up on the way: a boat with four blocks of five gave the model up, once enough deltas had drifted in to make their chain the cheaper.

@@ -105,6 +105,9 @@ impl Builder {
         let mut deltas = in_demand.iter().map(|release| delta(cargo, release));
         plan.wants.extend(deltas.next());
         backlog.extend(deltas);
+        // No boat is waiting to run what is newer than every stage.
+        let staged = stock.ledger.on_trial().map(|(release, _)| release.version);
+        backlog.sort_by_key(|want| Some(want.release.version) > staged);
         self.do_favours(io, shelf, stock, &mut plan);
         plan.wants.extend(backlog.into_iter().map(|want| Want { can_wait: true, ..want }).chain(last_resort));
         plan.ingredients
