@@ -7,7 +7,11 @@ pub struct Size(pub u64);
 
 impl fmt::Display for Size {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (scale, unit) = if self.0 < 1_000_000 { (1e3, "kB") } else { (1e6, "MB") };
+        let (scale, unit) = match self.0 {
+            ..1_000_000 => (1e3, "kB"),
+            1_000_000..1_000_000_000 => (1e6, "MB"),
+            _ => (1e9, "GB"),
+        };
         f.pad(&format!("{:.1} {unit}", self.0 as f64 / scale))
     }
 }
