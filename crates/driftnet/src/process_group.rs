@@ -9,7 +9,7 @@ use std::{
     process::{Child, Command, Stdio},
 };
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process_group, setpgid};
 
 const GUARD: &str = "trap '' HUP INT TERM; read _; kill -s KILL 0";
 
@@ -21,7 +21,10 @@ impl Group {
     pub fn new() -> io::Result<Self> {
         let mut guard = Command::new("/bin/sh");
         guard.args(["-c", GUARD]).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
-        Ok(Self { leader: guard.process_group(0).spawn()? })
+        let leader = guard.process_group(0).spawn()?;
+        // Under an emulator `spawn` can return before the group exists. If this fails, it exists already.
+        let _ = setpgid(Some(Pid::from_child(&leader)), None);
+        Ok(Self { leader })
     }
 
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {

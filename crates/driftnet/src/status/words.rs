@@ -44,14 +44,22 @@ pub fn verdict(finding: &Finding) -> String {
 }
 
 pub fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
-    let group = |Group { boats, down, score, baseline }: Group| {
-        format!("{down} of {boats} down, score {} (was {})", or_dash(score), or_dash(baseline))
-    };
-    let (staged, others) = (group(evidence.staged), group(evidence.others));
+    let refused = (evidence.refused > 0).then(|| format!(", {} failed to load", evidence.refused));
+    let staged = group(evidence.staged) + &refused.unwrap_or_default();
+    let p = if *p_value < 0.001 { format!("{p_value:.0e}") } else { format!("{p_value:.3}") };
+    let others = (evidence.others.boats > 0).then(|| format!("{}; p = {p}", group(evidence.others)));
     format!(
-        "Staged: {staged}, {} failed to load. Others: {others}. p = {p_value:.1e}. Soaked: {} of {}.",
-        evidence.refused, evidence.soaked, evidence.newcomers
+        "Staged: {staged}. Others: {}. Soaked: {} of {}.",
+        others.as_deref().unwrap_or("none to compare with"),
+        evidence.soaked,
+        evidence.newcomers
     )
+}
+
+fn group(Group { boats, down, score, baseline }: Group) -> String {
+    let now = score.map(|score| format!(", score {score}"));
+    let before = score.and(baseline).map(|baseline| format!(" (was {baseline})"));
+    format!("{down} of {boats} down{}{}", now.unwrap_or_default(), before.unwrap_or_default())
 }
 
 pub fn state(boat: &BoatView) -> String {
