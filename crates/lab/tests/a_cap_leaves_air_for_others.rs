@@ -32,7 +32,9 @@ fn without_a_cap_a_release_takes_most_of_the_air() {
 fn capped(radio: &str, side: u8, spacing: f64, events: &[String]) -> Report {
     let place = |n: u8| [0.5 + f64::from(n / side) * spacing, f64::from(n % side) * spacing];
     let boats: Vec<_> = (0..side * side).map(place).collect();
-    let scenario = common::scenario(&boats, &format!("[radio]\n{radio}\nshare = 0.2\n{}", events.concat()));
+    let mut scenario =
+        common::scenario(&boats, &format!("[radio]\n{radio}\nshare = 0.2\n{}", events.concat()));
+    scenario.limit *= 3;
     let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
     assert!(report.passed() && report.settled_s.is_some(), "{radio}\n{report:#?}");
     report
@@ -58,6 +60,13 @@ fn a_cap_holds_while_a_crowd_passes_on_records_and_reports() {
 #[test]
 fn a_cap_holds_while_a_slow_radio_is_sounded() {
     capped("kind = 'channel'\nrate = '200kbps'", 2, 0.3, &[small_release("150kB")]);
+}
+
+/// They used to take the long wait for a lost delta, and fill the air with blocks of the model.
+#[test]
+fn far_boats_wait_for_a_capped_release() {
+    let report = capped("kind = 'channel'\nsense = 2.0\nrate = '500kbps'", 9, 0.6, &[small_release("300kB")]);
+    assert!(report.air.copies_sent_per_boat < 1.0);
 }
 
 #[test]

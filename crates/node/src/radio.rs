@@ -11,6 +11,9 @@ const DATAGRAM_OVERHEAD: u64 = 28;
 const FRAME_GAP: Duration = Duration::from_micros(100);
 const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
+/// The radio of promise 5.
+const USUAL_BITS_PER_SECOND: f64 = 2e6;
+
 /// A cap of 0.1 did not hold among 200 neighbours.
 pub const LEAST_SHARE: f64 = 0.2;
 /// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel a second, hidden sender
@@ -59,6 +62,12 @@ impl Radio {
             RadioKind::Links => LINKS_HEADROOM / self.share,
             RadioKind::Channel => CHANNEL_HEADROOM / self.share,
         }
+    }
+
+    /// A wait for chunks that suits the usual radio, made as much longer as a cap makes this one slower.
+    pub(crate) fn patience(&self, usual: Duration) -> Duration {
+        let slower = self.slowdown() * USUAL_BITS_PER_SECOND / self.bits_per_second as f64;
+        if self.is_capped() { usual.mul_f64(slower.max(1.0)) } else { usual }
     }
 
     /// How long a datagram should hold the air, with the rest that a cap demands after it.

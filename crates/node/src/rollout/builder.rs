@@ -83,7 +83,7 @@ impl Builder {
         let Stock { cargo, search, in_demand, .. } = *stock;
         if goals.to_build.iter().all(|goal| shelf.has(goal)) {
             (self.fed_at, self.starving) = (io.now, false);
-        } else if io.now - self.fed_at >= STARVED_AFTER {
+        } else if io.now - self.fed_at >= io.radio.patience(STARVED_AFTER) {
             self.starving = true;
         }
         let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
