@@ -34,7 +34,7 @@ fn capped(radio: &str, side: u8, spacing: f64, events: &[String]) -> Report {
     let boats: Vec<_> = (0..side * side).map(place).collect();
     let mut scenario =
         common::scenario(&boats, &format!("[radio]\n{radio}\nshare = 0.2\n{}", events.concat()));
-    scenario.limit *= 3;
+    scenario.limit.0 *= 3;
     let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
     assert!(report.passed() && report.settled_s.is_some(), "{radio}\n{report:#?}");
     report

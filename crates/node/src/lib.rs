@@ -31,7 +31,7 @@ mod upkeep;
 pub mod wire;
 
 pub use duty::Role;
-pub use health::Gauge;
+pub use health::{Gauge, MOST_CANARIES};
 pub use ledger::Ledger;
 pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{DetectorCall, Event, Hook, Output};

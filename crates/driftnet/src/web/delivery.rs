@@ -4,7 +4,7 @@
 //! sees the release, and again if shore restarts.
 
 use driftnet_node::{
-    Radio, Status,
+    MOST_CANARIES, Radio, Status,
     shore::{BoatView, FleetView, LATELY},
 };
 use driftnet_release::{State, Version};
@@ -97,9 +97,11 @@ impl Delivery {
         }
     }
 
-    /// When the slowest boat that has told its progress will be done, at its pace so far.
+    /// When the slowest canary will be done, at its pace so far. Others' reports may have waited minutes for free air.
     fn slowest_s(&self, fleet: &FleetView) -> Option<u64> {
-        let ends = fleet.boats.iter().filter(|boat| !is_silent(boat, Some(self))).filter_map(|boat| {
+        let staged = fleet.boats.iter().filter(|boat| boat.staged);
+        let canaries = (staged.clone().count() <= MOST_CANARIES).then_some(staged)?;
+        let ends = canaries.filter(|boat| !is_silent(boat, Some(self))).filter_map(|boat| {
             let held = self.state(boat)?.held_percent;
             let took_s = self.elapsed_s.checked_sub(boat.heard_s_ago?)?;
             (TELLING_PERCENT..100).contains(&held).then(|| took_s * 100 / u64::from(held))

@@ -35,7 +35,7 @@ const FIRST_REPEAT: Duration = seconds(60);
 /// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
 pub(crate) const HEARTBEAT: Duration = seconds(600);
 /// The boats of a stage this small may report while a release is moving.
-const FEW: usize = 64;
+pub const MOST_CANARIES: usize = 64;
 
 pub(crate) struct Reporter {
     key: Secret<role::Boat>,
@@ -118,7 +118,7 @@ impl Reporter {
         let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(io.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
         let news = News::new(state, &self.gauge.health(), stage, courier.roll_call());
-        let canary = cohort.is_some_and(|boats| boats.len() <= FEW);
+        let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
         let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&io.id));
         let haste = match () {
             _ if news.down => Haste::Alarm,
