@@ -4,6 +4,8 @@ import random
 import threading
 import time
 
+from record import flip
+
 # A log line, the moment that it announces, and the chance of a kill within 30 ms of it.
 AIMS = {
     "progress": ("download", 0.02),
@@ -15,16 +17,15 @@ AIMS = {
 }
 AUDIT_AIM = 0.2
 MEAN_GAP = 1.5
+MOST_WRECKS = 3
+BLOCK = 1 << 20
 
 
 class Faults:
     def __init__(self, fleet, seed):
-        self.fleet, self.dice, self.aim_dice = (
-            fleet,
-            random.Random(f"{seed} faults"),
-            random.Random(f"{seed} aims"),
-        )
-        self.rotted = set()
+        self.fleet = fleet
+        self.dice, self.aim_dice = random.Random(f"{seed} faults"), random.Random(f"{seed} aims")
+        self.rotted, self.recalled, self.wrecks = set(), set(), 0
 
     def run(self, until):
         """Returns with every station running and the mesh whole."""
@@ -47,9 +48,32 @@ class Faults:
         return random.Random(dice.random())
 
     def aim(self, station, line):
+        if line["what"] == "heard_rollback" and line["version"] not in self.recalled:
+            self.recalled.add(line["version"])
+            self.outrun(station, line["version"])
         moment, chance = AIMS.get(line["what"], (None, 0))
         if station.role == "boat" and self.aim_dice.random() < chance:
             self.inflict(self.crash, station, self.fork(self.aim_dice), moment)
+
+    def outrun(self, first, version):
+        """Wrecks the boat on that version which is likely to be the last to hear of its rollback."""
+        free = (boat for boat in self.fleet.boats if boat.name not in self.rotted and not boat.busy.locked())
+        boats = [boat for boat in free if boat.version() == version]
+        if boats and self.wrecks < MOST_WRECKS:
+            self.wrecks += 1
+            self.inflict(self.wreck, max(boats, key=lambda boat: abs(boat.place - first.place)))
+
+    def wreck(self, boat):
+        """Rots every block of every model but the current one: more than the parity can mend."""
+        boat.kill("wreck")
+        self.rotted.add(boat.name)
+        boat.note("wreck")
+        for file in sorted(boat.data.glob("versions/*/weights")):
+            version = int(file.parent.name.split("-")[0])
+            if "." not in file.parent.name and version != boat.version():
+                boat.note("rot", file=file.name, version=version)
+                flip(file, *range(BLOCK // 4, file.stat().st_size, BLOCK))
+        boat.start()
 
     def inflict(self, fault, station, *arguments):
         def work():
@@ -102,20 +126,11 @@ class Faults:
         name = file.parent.name if file.name == "weights" else file.name
         version = int(name.split("-")[0]) if name[0].isdigit() else None
         station.note("rot", file=file.name, version=version)
-        contents, mode = bytearray(file.read_bytes()), file.stat().st_mode
-        contents[dice.randrange(len(contents.rstrip(b"\0")) or 1)] ^= 1
-        file.chmod(0o600)
-        file.write_bytes(contents)
-        file.chmod(mode)
+        flip(file, dice.randrange(len(file.read_bytes().rstrip(b"\0")) or 1))
 
 
-class RolloutFaults(Faults):
-    """The same, and also: shore is killed as it decides, and boats get old disks. A boat's first is a blank one."""
-
-    def aim(self, station, line):
-        super().aim(station, line)
-        if line["what"] == "audit" and self.aim_dice.random() < AUDIT_AIM:
-            self.inflict(self.crash, station, self.fork(self.aim_dice), "decision")
+class OldDiskFaults(Faults):
+    """The same, and boats get old disks. A boat's first is a blank one."""
 
     def tamper(self, station, dice):
         if dice.random() < 0.3:
@@ -123,3 +138,12 @@ class RolloutFaults(Faults):
         super().tamper(station, dice)
         if dice.random() < 0.5:
             station.snapshot()
+
+
+class RolloutFaults(OldDiskFaults):
+    """The same, and shore is killed as it decides."""
+
+    def aim(self, station, line):
+        super().aim(station, line)
+        if line["what"] == "audit" and self.aim_dice.random() < AUDIT_AIM:
+            self.inflict(self.crash, station, self.fork(self.aim_dice), "decision")

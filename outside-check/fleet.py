@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from record import digest
+from work import WORK
 
 ROWS = 3
 DETECTOR = Path(__file__).resolve().with_name("detector.py")
@@ -25,17 +26,12 @@ class Fleet:
     stolen this fleet's frame key."""
 
     def __init__(self, binary, folder, record, relay, options, factory):
-        self.binary, self.folder, self.record, self.relay, self.options = (
-            binary,
-            folder,
-            record,
-            relay,
-            options,
-        )
+        self.binary, self.folder, self.record, self.relay = binary, folder, record, relay
+        self.options, self.work = options, WORK[options.work]
         self.on_line = lambda station, line: None
         names = [f"boat{number:02}" for number in range(1, options.boats + 1)]
         for arguments in (
-            ["new-fleet", "fleet", "--model", factory],
+            ["new-fleet", "fleet", "--model", factory, "--history", str(self.work.history)],
             ["enrol", "--fleet", "fleet", "--out", ".", *names],
             ["new-shore", "--fleet", "fleet", "--out", "shore"],
             ["new-fleet", "strangers", "--model", factory],
@@ -71,16 +67,20 @@ class Station:
             f"""
             [radio]
             kind = "{fleet.options.radio}"
-            rate = "10Mbps"
+            rate = "{fleet.work.mbps}Mbps"
+            share = {fleet.work.share}
             bind = "{address[0]}:{address[1]}"
             broadcast = "127.0.0.1:{fleet.relay.hub.getsockname()[1]}"
             [detector]
             check = {hook("check")}
             activate = {hook("activate")}
+            stop = {hook("stop")}
             {health}
             health_every = "1s"
             check_limit = "8s"
             activate_limit = "8s"
+            [disk]
+            deltas = {fleet.work.deltas}
             [log]
             format = "json"
             """
@@ -145,7 +145,11 @@ class Station:
             before = os.path.realpath(link)
             model = digest(before)
             if os.path.realpath(link) == before:
-                self.note(what, t=began, model=model, folder=os.path.basename(before))
+                folders = sum("." not in name for name in os.listdir(self.data / "versions"))
+                self.note(what, t=began, model=model, folder=os.path.basename(before), folders=folders)
+
+    def version(self):
+        return int(os.path.basename(os.path.realpath(self.data / "current")).split("-")[0])
 
     def snapshot(self):
         copy = self.data.with_name(f"snapshot-{len(self.snapshots)}")

@@ -30,6 +30,9 @@ class Models:
 
 
 class Operator:
+    # Its pauses are multiplied by this.
+    PACE = 1
+
     def __init__(self, fleet, models, seed):
         self.fleet, self.shore, self.models = fleet, fleet.shore, models
         self.dice = random.Random(f"{seed} operator")
@@ -40,11 +43,11 @@ class Operator:
         while time.time() < until:
             self.publish()
             for percent in self.dice.choice([[10, 50, 100], [30, 100], [100], [100], [40]]):
-                time.sleep(self.dice.uniform(0, 5))
+                time.sleep(self.dice.uniform(0, 5) * self.PACE)
                 if self.live:
                     arguments = ["stage", self.live[-1], "--percent", percent, "--json"]
                     self.shore.command("stage", arguments, version=self.live[-1], percent=percent)
-            time.sleep(self.dice.uniform(0, 8))
+            time.sleep(self.dice.uniform(0, 8) * self.PACE)
             # Not always the newest, so that fallbacks and the bases of live releases are rolled back too.
             if len(self.live) > 1 and self.dice.random() < 0.6:
                 self.roll_back(self.dice.choice(self.live[-3:]))
@@ -100,3 +103,9 @@ class Operator:
             ["stage", version + 1, "--percent", 100],
         ]
         self.shore.command("bad", self.dice.choice(bad))
+
+
+class HastyOperator(Operator):
+    """Publishes several times as many releases as boats remember."""
+
+    PACE = 0.25

@@ -23,6 +23,16 @@ class Record:
         return line
 
 
+def flip(file, *places):
+    """Flips a bit at each place, though the file is read-only."""
+    mode = file.stat().st_mode
+    file.chmod(0o600)
+    with open(file, "r+b", buffering=0) as opened:
+        for at in places:
+            os.pwrite(opened.fileno(), bytes([os.pread(opened.fileno(), 1, at)[0] ^ 1]), at)
+    file.chmod(mode)
+
+
 def digest(folder):
     """A hash of the names and bytes of a model's files. None if there is no model to read."""
     paths = sorted(os.path.join(at, name) for at, _, names in os.walk(folder) for name in names)

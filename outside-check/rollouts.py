@@ -20,8 +20,6 @@ class Rollouts:
         self.sick, self.surveys = set(), {}
 
     def run(self, until):
-        # The stranger passes for shore and swallows half the grid's reports, so it must end with the other faults.
-        threading.Timer(until - time.time(), self.fleet.stranger.kill).start()
         version, base, sick = 1, 1, self.dice.random() < 0.5
         # At least one of each kind, though the second may begin after the faults.
         while time.time() < until or (base == 1 or not self.sick) and time.time() < until + ENDING_LIMIT:

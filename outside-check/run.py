@@ -12,19 +12,15 @@ import threading
 import time
 from pathlib import Path
 
-from faults import Faults, RolloutFaults
 from fleet import Fleet
-from load import Models, Operator
+from load import Models
 from promises import breaches
-from promises import the_fleet_catches_up_and_loses_nothing as caught_up
+from promises.fleet import the_fleet_catches_up_and_loses_nothing as caught_up
 from record import Record
 from relay import Relay
-from rollouts import Rollouts
+from work import WORK
 
-# Time to move every delta of a run across the grid, several times over.
-CATCH_UP_LIMIT = 240
 SHOWN = 5
-WORK = {"by-hand": (Operator, Faults), "rollouts": (Rollouts, RolloutFaults)}
 
 
 def background(work, *arguments):
@@ -41,18 +37,23 @@ def watch(fleet):
 
 
 def settle(fleet):
-    deadline = time.time() + CATCH_UP_LIMIT
+    deadline = time.time() + fleet.work.catch_up_limit
     while True:
         time.sleep(3)
         for station in fleet.stations:
             ok, answer = station.run("status", "--json")
             station.note("status", ok=ok, answer=answer)
         if not any(breaches(list(fleet.record.lines), [caught_up]).values()) or time.time() > deadline:
-            return list(fleet.record.lines)
+            return
 
 
 def play(options, folder):
-    record, relay = Record(folder / "record.jsonl"), Relay(options.seed)
+    record, relay, work = (
+        Record(folder / "record.jsonl"),
+        Relay(options.seed, options.radio),
+        WORK[options.work],
+    )
+    record.add("sea", "work", name=options.work, share=work.share, history=work.history, deltas=work.deltas)
     models = Models(folder, record, options.seed)
     fleet = Fleet(options.binary.resolve(), folder, record, relay, options, models.make(1))
     background(relay.run)
@@ -60,7 +61,6 @@ def play(options, folder):
     everyone = [*fleet.stations, fleet.stranger]
     # A thread that died would leave a gentler run, which might pass.
     threading.excepthook = lambda failure: (sys.excepthook(*failure[:3]), os.kill(os.getpid(), 2))
-    load, weather = WORK[options.work]
     try:
         for boat in fleet.boats:
             boat.snapshot()
@@ -68,12 +68,14 @@ def play(options, folder):
             station.start()
         time.sleep(2)
         until = time.time() + options.seconds
-        faults = background(weather(fleet, options.seed).run, until)
-        load(fleet, models, options.seed).run(until)
+        faults = background(work.faults(fleet, options.seed).run, until)
+        work.load(fleet, models, options.seed).run(until)
         faults.join()
-        lines = settle(fleet)
+        settle(fleet)
+        for station in fleet.stations:
+            station.note("air", busiest=relay.most_bits_a_second(station.name) / (work.mbps * 1e6))
         print(f"The relay carried {relay.carried} datagrams and forged {relay.forged}.")
-        return lines
+        return list(record.lines)
     finally:
         for station in everyone:
             if station.process:
@@ -88,7 +90,10 @@ def judge(lines):
     counts = collections.Counter(label(line) for line in lines if line["station"] != "stranger")
     print(", ".join(f"{count} {what}" for what, count in sorted(counts.items())))
     healed = next(line["t"] for line in lines if line["what"] == "healed")
-    print(f"The record ends {lines[-1]['t'] - healed:.0f} s after healing.")
+    busiest = max(line["busiest"] for line in lines if line["what"] == "air")
+    print(
+        f"The record ends {lines[-1]['t'] - healed:.0f} s after healing. The busiest radio was {busiest:.0%} full."
+    )
     verdicts = breaches(lines)
     for promise, found in verdicts.items():
         print(f"{f'BROKEN x{len(found)}' if found else 'kept':11} {promise.replace('_', ' ')}")
@@ -102,7 +107,7 @@ def main():
     parser.add_argument("binary", type=Path, help="the driftnet program, or a record.jsonl to judge again")
     parser.add_argument("seed", type=int, nargs="?", default=1)
     parser.add_argument("--radio", choices=["links", "channel"], help="default: links if the seed is odd")
-    parser.add_argument("--work", choices=WORK, default="by-hand", help="who stages and rolls back")
+    parser.add_argument("--work", choices=WORK, default="by-hand", help="see work.py")
     parser.add_argument("--boats", type=int, default=30)
     parser.add_argument("--seconds", type=float, default=150, help="how long load and faults go on")
     parser.add_argument(

@@ -1,0 +1,232 @@
+"""What each boat promises, whatever the rest of the fleet does."""
+
+import math
+
+from .story import is_hook, only, promise, rots_model, sees_rollback
+
+REVERT_LIMIT = 30
+# "The newest three are kept built, and the factory version."
+KEPT = 3
+# Besides those: the version that it builds, the one that it builds from, an anchor and two favours.
+MOST_FOLDERS = KEPT + 1 + 5
+
+
+@promise
+def only_signed_bytes_reach_the_detector(story, lines):
+    for call in only(lines, "called"):
+        if call["model"] != story.models.get(call["version"]):
+            yield call, "the model is not the one that was published"
+        if call["hook"] == "activate" and call["current"] != call["model"]:
+            yield call, "`current` is not the model to load"
+
+
+@promise
+def nothing_forged_is_believed_or_relayed(story, lines):
+    commands = {"heard_release": "publish", "heard_stage": "stage", "heard_rollback": "rollback"}
+    for line in only(lines, *commands):
+        command, version = commands[line["what"]], line["version"]
+        by_shore = {
+            "stage": story.asked("rollout", version, line["t"]),
+            "rollback": story.found_sick(version, line["t"]),
+        }
+        if not story.asked(command, version, line["t"]) and not by_shore.get(command):
+            yield line, "neither the operator nor shore's verdict had called for this"
+    for line in only(lines, "bad_symbols"):
+        yield line, "only true symbols of this fleet's releases were sealed, so a neighbour relayed bad bytes"
+
+
+@promise
+def a_rolled_back_version_never_runs_again(story, lines):
+    banned = set()
+    for line in lines:
+        if sees_rollback(line):
+            banned.add(line["version"])
+        elif line["what"] == "called" and line["version"] in banned:
+            yield line, "the detector was given it"
+        elif line["what"] == "recovered" and story.versions.get(line["model"]) in banned:
+            yield line, "`recover` chose it"
+
+
+@promise
+def a_restart_forgets_no_rollback(story, lines):
+    """A start says again what its disk holds, before it turns to the detector."""
+    banned, said = set(), set()
+    for line in lines:
+        if line["what"] == "start":
+            said = set()
+        elif sees_rollback(line):
+            banned.add(line["version"])
+            said.add(line["version"])
+        elif line["what"] == "called" and banned - said:
+            yield line, f"it has forgotten the rollbacks of {sorted(banned - said)}"
+
+
+@promise
+def a_revert_takes_30_seconds_at_most(story, lines):
+    """The clock starts again when the boat does: one that is dead or paused can do nothing."""
+    banned, up_since, loaded = {}, math.inf, None
+    for line in lines:
+        if sees_rollback(line):
+            banned.setdefault(line["version"], line["t"])
+        elif line["what"] in ("start", "resume", "kill", "pause"):
+            up_since = line["t"] if line["what"] in ("start", "resume") else math.inf
+        elif is_hook(line, "answered", "activate") and line["ok"]:
+            loaded = line["version"]
+        elif line["what"] == "halted":
+            loaded = None
+        elif line["what"] == "current":
+            for version in {loaded, story.versions.get(line["model"])} & banned.keys():
+                if line["t"] > max(banned[version], up_since) + REVERT_LIMIT:
+                    yield line, f"version {version} is still loaded or current"
+
+
+def wrecks(lines):
+    """Each line, and whether all of the boat's fallbacks may be beyond mending from its own disk."""
+    wrecked = False
+    for line in lines:
+        mended = line["what"] in ("built", "activated") and line["version"] == 1
+        wrecked = line["what"] == "wreck" or wrecked and not mended
+        yield line, wrecked
+
+
+@promise
+def there_is_always_a_whole_model(story, lines):
+    rotted = set()
+    for line, wrecked in wrecks(lines):
+        if rots_model(line):
+            rotted.add(str(line["version"]))
+        elif line["what"] == "recovered" and line["model"] not in story.versions:
+            yield line, "`recover` chose no published model"
+        elif line["what"] == "current" and line["model"] not in story.versions:
+            if not (line["folder"].split("-")[0] in rotted if line["model"] else wrecked):
+                yield line, "`current` holds no published model"
+        elif line["what"] == "answer" and line["command"] == "recover" and not line["ok"] and not wrecked:
+            yield line, "`recover` failed"
+
+
+@promise
+def the_detector_is_stopped_only_as_a_last_resort(story, lines):
+    """That it is stopped in time is checked with every other revert."""
+    banned = set()
+    for line, wrecked in wrecks(lines):
+        if sees_rollback(line):
+            banned.add(line["version"])
+        elif line["what"] == "halted" and not (wrecked and line["version"] in banned):
+            yield line, "its version is not rolled back, or it has a fallback"
+
+
+def unlogged_rollbacks(story, lines, at):
+    """`recover` reads the disk, which may hold a rollback that a kill kept out of the log. If so, it had been called
+    for, and the next start says so at once, unless this disk never has one."""
+    said = set()
+    for line in lines[at:]:
+        if sees_rollback(line):
+            said.add(line["version"])
+        elif line["what"] in ("called", "halted"):
+            break
+    else:
+        said = story.models.keys()
+    return {version for version in said if story.called_for_rollback(version, lines[at]["t"])}
+
+
+@promise
+def a_boat_never_goes_below_its_last_known_good(story, lines):
+    """Whether it restarts, reverts, recovers or moves on. Only a rollback, or a model that rotted, excuses it."""
+    good, banned, rotted = [], set(), set()
+    for at, line in enumerate(lines):
+        if sees_rollback(line):
+            banned.add(line["version"])
+        elif rots_model(line):
+            rotted.add(line["version"])
+        elif line["what"] == "activated":
+            good = sorted({*good, line["version"]} - banned)[-KEPT:]
+        elif is_hook(line, "called", "activate") or line["what"] == "recovered":
+            unlogged = unlogged_rollbacks(story, lines, at) if line["what"] == "recovered" else set()
+            floor = max(set(good) - banned - unlogged - rotted, default=1)
+            if story.versions.get(line["model"], floor) < floor:
+                yield line, f"version {floor} loaded here and is not rolled back"
+
+
+@promise
+def only_a_stage_and_a_check_let_a_version_in(story, lines):
+    staged, checked = {1}, {1}
+    for line in lines:
+        if line["what"] == "heard_stage" and line["included"]:
+            staged.add(line["version"])
+            for stage in story.confirmed("stage"):
+                same = (stage["version"], stage["percent"]) == (line["version"], line["percent"])
+                if same and line["station"] not in stage["answer"]["boats"] and line["station"] != "shore":
+                    yield line, "shore said that this stage leaves the boat out"
+        elif is_hook(line, "answered", "check") and line["ok"]:
+            checked.add(line["version"])
+        elif line["what"] == "called" and line["version"] not in staged:
+            yield line, "no stage includes the boat"
+        elif line["what"] == "current" and story.versions.get(line["model"], 1) not in checked:
+            yield line, "`current` moved before `check` passed"
+        elif is_hook(line, "called", "activate") and line["version"] not in checked:
+            yield line, "`check` has not passed"
+
+
+@promise
+def the_detector_has_the_last_word(story, lines):
+    """What it refuses is not tried again, though a kill may come before the refusal is saved."""
+    answer, refused = None, {}
+    for line in lines:
+        if line["what"] in ("called", "answered"):
+            answer = line.get("ok") and (line["hook"], line["version"])
+        if line["what"] == "called" and line["version"] in refused:
+            yield line, "it was refused before"
+        elif line["what"] == "activated" and answer != ("activate", line["version"]):
+            yield line, "the detector did not confirm it"
+        elif line["what"] == "load_failed":
+            refused[line["version"]] = math.inf
+            if answer == (line["hook"], line["version"]):
+                yield line, "the detector accepted it"
+        elif line["what"] == "activated":
+            refused = dict.fromkeys(refused, 0)
+        elif line["what"] == "kill":
+            refused = {version: 0 for version, unsaved in refused.items() if not unsaved}
+
+
+@promise
+def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
+    """That the rot is never loaded is checked with all other bytes."""
+    spoilt = False
+    for line in only(lines, "called", "spoilt", "load_failed"):
+        if line["what"] == "load_failed" and spoilt:
+            yield line, "it was refused for bytes that were not its own"
+        spoilt = line["what"] == "spoilt"
+
+
+@promise
+def a_download_resumes(story, lines):
+    held, excused = {}, set()
+    for line in lines:
+        if line["what"] == "rot" or sees_rollback(line):
+            excused.add(line["version"])
+        elif line["what"] == "progress" and line["version"] not in excused:
+            if line["held"] < held.get(line["version"], 0):
+                yield line, "verified chunks were lost"
+            held[line["version"]] = line["held"]
+
+
+@promise
+def a_hold_keeps_a_boat_from_moving_forward(story, lines):
+    """That it delays no revert is checked with every other revert."""
+    asked_at, held_until, newest = 0, 0, 1
+    for line in lines:
+        if line["what"] == "ask" and line["command"] == "hold":
+            asked_at, held_until = line["t"], min(held_until, line["t"] + line["lease"])
+        elif line["what"] == "answer" and line["command"] == "hold" and line["ok"]:
+            held_until = asked_at + line["lease"]
+        elif is_hook(line, "called", "activate") and line["version"] > newest:
+            newest = line["version"]
+            if line["t"] < held_until:
+                yield line, "the boat is held"
+
+
+@promise
+def a_boat_keeps_few_models(story, lines):
+    for line in only(lines, "current"):
+        if line["folders"] > MOST_FOLDERS:
+            yield line, "that is more than the documents allow for"

@@ -1,0 +1,102 @@
+"""What shore promises: true answers, and rollouts that run themselves."""
+
+import math
+
+from .story import only, promise
+
+
+@promise
+def commands_answer_truly(story, lines):
+    included = {}
+    for line in only(lines, "answer"):
+        if line["command"] == "bad" and line["ok"]:
+            yield line, "it should have been refused"
+        elif line["command"] == "stage" and line["ok"]:
+            boats = set(line["answer"]["boats"])
+            if len(boats) != math.ceil(line["percent"] * (len(story.stations) - 1) / 100):
+                yield line, "that is not the share that was asked for"
+            if not boats >= included.get(line["version"], set()):
+                yield line, "it leaves out boats of a smaller stage"
+            included[line["version"]] = boats
+
+
+@promise
+def shore_recalls_the_sick_and_only_the_sick(story, lines):
+    refused = {line["version"] for line in only(story.lines, "load_failed")}
+    for line in only(lines, "model"):
+        if story.found_sick(line["version"]) and line["version"] not in story.sick | refused:
+            yield line, "it scored well and every boat loaded it, but shore found it sick"
+    for line in only(lines, "answer"):
+        if line["command"] == "rollout" and line["ok"]:
+            deeds, sick = story.deeds(line["version"]), line["version"] in story.sick
+            if ("ended", "rolled_back" if sick else "complete") not in deeds:
+                yield line, f"its rollout was not {'rolled back' if sick else 'completed'}"
+            if sick and any(kind == "staged" and it["percent"] == 100 for kind, it in deeds):
+                yield line, "it is sick, and got past the canaries"
+
+
+@promise
+def shore_never_contradicts_itself(story, lines):
+    cohorts = {}
+    for line in only(lines, "cohort"):
+        stages = cohorts.setdefault(line["version"], {})
+        boats = stages.setdefault(line["percent"], set(line["boats"]))
+        nested = all(them <= boats for percent, them in stages.items() if percent <= line["percent"])
+        exact = len(boats) == math.ceil(line["percent"] * (len(story.stations) - 1) / 100)
+        if not (nested and exact and boats == set(line["boats"])):
+            yield line, "this cohort has changed, is not its share, or leaves out boats of a smaller one"
+    for line in only(lines, "model"):
+        paused, recalled, verdict, percent = False, False, None, None
+        for kind, it in story.deeds(line["version"]):
+            if kind in ("began", "paused", "resumed"):
+                paused = kind == "paused"
+            elif kind == "rolled_back":
+                recalled = True
+                if it["by"] == "shore" and verdict != "sick":
+                    yield line, "shore rolled it back, and its last verdict was not that it is sick"
+            elif kind == "judged":
+                verdict = it["finding"]["verdict"]
+            elif kind == "staged" and it["by"] == "shore":
+                # A kill may come between the entry and its record, and then the stage is signed again.
+                widens, percent = percent not in (None, it["percent"]), it["percent"]
+                if paused or recalled or widens and verdict != "healthy":
+                    yield line, f"shore staged it to {percent}% while paused, recalled or not found healthy"
+
+
+@promise
+def silence_is_not_health(story, lines):
+    """By the boats' own logs, all but two or a sixth of a healthy stage's new boats had run it for a soak."""
+    cohorts = {(line["version"], line["percent"]): set(line["boats"]) for line in only(lines, "cohort")}
+    numbers = {line["station"]: line["number"] for line in only(story.lines, "started")}
+    for line in only(lines, "model"):
+        version = line["version"]
+        soak = min((it["watch"]["soak_s"] for kind, it in story.deeds(version) if kind == "began"), default=0)
+        loads = [load for load in only(story.lines, "activated") if load["version"] == version]
+        for t, percent in story.verdicts(version, "healthy"):
+            earlier = [boats for (of, share), boats in cohorts.items() if of == version and share < percent]
+            new = cohorts[version, percent].difference(*earlier)
+            missing = new - {numbers[load["station"]] for load in loads if load["t"] + soak <= t}
+            if len(missing) > (max(2, len(new) // 6) if len(new) >= 9 else 0):
+                yield line, f"shore found it healthy at {percent}% before {sorted(missing)} had soaked"
+
+
+@promise
+def shore_forgets_no_order_and_no_verdict(story, lines):
+    for line in only(lines, "audit"):
+        if line["entry"] not in story.audit:
+            yield line, "the audit log no longer has this"
+    for line in only(lines, "answer"):
+        deed = {"rollout": "began", "pause": "paused", "resume": "resumed"}.get(line["command"])
+        if deed and line["ok"]:
+            confirmed = sum(other["version"] == line["version"] for other in story.confirmed(line["command"]))
+            if confirmed > sum(kind == deed for kind, _ in story.deeds(line["version"])):
+                yield line, "the audit log lacks this order"
+
+
+@promise
+def a_good_and_a_sick_rollout_were_both_tried(story, lines):
+    """Or else the checks above had nothing to say."""
+    if story.work["name"] == "rollouts" and lines[0]["station"] == "shore":
+        tried = {line["version"] in story.sick for line in story.confirmed("rollout")}
+        if tried != {False, True}:
+            yield story.work, "one kind is missing"

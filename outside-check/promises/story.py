@@ -1,0 +1,95 @@
+"""What the operator and shore did, and words for reading the record.
+
+A command that failed may still have taken effect, so what was only asked for is allowed, and what was confirmed is
+required.
+"""
+
+import math
+
+PROMISES = []
+
+
+def promise(check):
+    PROMISES.append(check)
+    return check
+
+
+class Story:
+    def __init__(self, lines):
+        self.lines = sorted(
+            (line for line in lines if line["station"] != "stranger"), key=lambda line: line["t"]
+        )
+        self.models = {line["version"]: line["model"] for line in only(self.lines, "model")}
+        self.versions = {model: version for version, model in self.models.items()}
+        self.stations = sorted({line["station"] for line in only(self.lines, "start")})
+        self.work = next(only(self.lines, "work"))
+        self.commands = list(only(self.lines, "ask", "answer"))
+        self.sick = {line["version"] for line in only(self.lines, "model") if line.get("sick")}
+        statuses = [line for line in only(self.of("shore"), "status") if line["ok"]]
+        self.audit = statuses[-1]["answer"]["fleet"]["audit"] if statuses else []
+        self.logged_at = {line["entry"]["serial"]: line["t"] for line in only(self.lines, "audit")}
+
+    def of(self, station):
+        return [line for line in self.lines if line["station"] == station]
+
+    def disks(self, station):
+        """The lines of each disk that the station has had. One that is restored has its snapshot's past."""
+        lines, snapshots = [], {}
+        for line in self.of(station):
+            lines.append(line)
+            if line["what"] == "snapshot":
+                snapshots[line["number"]] = list(lines)
+            elif line["what"] == "restore":
+                yield lines
+                lines = list(snapshots[line["number"]])
+        yield lines
+
+    def deeds(self, version):
+        """Shore's audit log of a version, as (kind, details)."""
+        return [deed(entry) for entry in self.audit if entry["version"] == version]
+
+    def verdicts(self, version, verdict):
+        """When shore found the version so, and at what stage. If a kill kept that out of its log, to the second."""
+        for entry in self.audit:
+            kind, it = deed(entry)
+            if (entry["version"], kind) == (version, "judged") and it["finding"]["verdict"] == verdict:
+                yield self.logged_at.get(entry["serial"], entry["unix_s"]), it["percent"]
+
+    def found_sick(self, version, before=math.inf):
+        return any(t < before for t, _ in self.verdicts(version, "sick"))
+
+    def called_for_rollback(self, version, before):
+        return self.asked("rollback", version, before) or self.found_sick(version, before)
+
+    def asked(self, command, version, before):
+        asks = only(self.commands, "ask")
+        return any(
+            (ask["command"], ask.get("version")) == (command, version) and ask["t"] < before for ask in asks
+        )
+
+    def answers(self, command):
+        return [line for line in only(self.commands, "answer") if line["command"] == command]
+
+    def confirmed(self, command):
+        return [line for line in self.answers(command) if line["ok"]]
+
+
+def deed(entry):
+    return (entry["deed"], None) if isinstance(entry["deed"], str) else next(iter(entry["deed"].items()))
+
+
+def only(lines, *whats):
+    return (line for line in lines if line["what"] in whats)
+
+
+def sees_rollback(line):
+    handed = line["what"] == "answer" and line["command"] == "rollback" and line["ok"]
+    return handed or line["what"] == "heard_rollback"
+
+
+def rots_model(line):
+    return line["what"] == "rot" and line["file"] == "weights"
+
+
+def is_hook(line, what, hook):
+    return line["what"] == what and line["hook"] == hook
