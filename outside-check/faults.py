@@ -26,6 +26,7 @@ class Faults:
         self.fleet = fleet
         self.dice, self.aim_dice = random.Random(f"{seed} faults"), random.Random(f"{seed} aims")
         self.rotted, self.recalled, self.wrecks = set(), set(), 0
+        self.spared = set()
 
     def run(self, until):
         """Returns with every station running and the mesh whole."""
@@ -41,14 +42,16 @@ class Faults:
         self.fleet.on_line = lambda station, line: None
         self.fleet.relay.cut_off = set()
         for station in self.fleet.stations:
-            station.busy.acquire()
+            with station.busy:
+                self.spared.add(station)
         self.fleet.record.add("sea", "healed")
 
     def fork(self, dice):
         return random.Random(dice.random())
 
     def aim(self, station, line):
-        if line["what"] == "heard_rollback" and line["version"] not in self.recalled:
+        is_rollback = line["what"] == "heard_rollback" and station is not self.fleet.stranger
+        if is_rollback and line["version"] not in self.recalled:
             self.recalled.add(line["version"])
             self.outrun(station, line["version"])
         moment, chance = AIMS.get(line["what"], (None, 0))
@@ -80,7 +83,7 @@ class Faults:
             fault(station, *arguments)
             station.busy.release()
 
-        if station.busy.acquire(blocking=False):
+        if station not in self.spared and station.busy.acquire(blocking=False):
             threading.Thread(target=work, daemon=True).start()
 
     def crash(self, station, dice, moment=None):

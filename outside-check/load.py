@@ -38,6 +38,7 @@ class Operator:
         self.dice = random.Random(f"{seed} operator")
         self.version = 1
         self.live = []
+        self.keys = {role: f"fleet/{role}.key" for role in ("release", "rollout")}
 
     def run(self, until):
         while time.time() < until:
@@ -59,14 +60,8 @@ class Operator:
         if self.dice.random() < 0.25:
             base = self.dice.choice([1, *self.live[-3:]])
             choice = ["--base", base]
-        arguments = [
-            "publish",
-            self.models.make(version, base),
-            "--version",
-            version,
-            "--key",
-            "fleet/release.key",
-        ]
+        model = self.models.make(version, base)
+        arguments = ["publish", model, "--version", version, "--key", self.keys["release"]]
         if self.shore.command("publish", arguments + choice, version=version):
             self.live.append(version)
         self.meddle(version)
@@ -76,7 +71,7 @@ class Operator:
         way = self.dice.choice(["shore", "key", "parcel"])
         if way == "key":
             ok = boat.command(
-                "rollback", ["rollback", version, "--key", "fleet/rollout.key"], version=version
+                "rollback", ["rollback", version, "--key", self.keys["rollout"]], version=version
             )
         elif way == "parcel" and self.shore.run("rollback", version, "--out", parcel)[0]:
             damaged = bytearray(parcel.read_bytes())
@@ -99,7 +94,7 @@ class Operator:
         bad = [
             ["rollback", 1],
             ["publish", model, "--version", version + 1, "--key", "strangers/release.key"],
-            ["publish", model, "--version", max(self.live, default=1), "--key", "fleet/release.key"],
+            ["publish", model, "--version", max(self.live, default=1), "--key", self.keys["release"]],
             ["stage", version + 1, "--percent", 100],
         ]
         self.shore.command("bad", self.dice.choice(bad))

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from faults import Faults, OldDiskFaults, RolloutFaults
+from keys import Locksmith
 from load import HastyOperator, Operator
 from rollouts import Rollouts
 
@@ -23,6 +24,7 @@ class Work:
 WORK = {
     "by-hand": Work(Operator, Faults),
     "rollouts": Work(Rollouts, RolloutFaults),
+    "keys": Work(Locksmith, OldDiskFaults),
     # A boat may wait three minutes for a delta before it searches for a model, and may have to do so twice.
     "forgetting": Work(HastyOperator, OldDiskFaults, catch_up_limit=240 + 2 * 180, history=16, deltas=3),
     # The documents' 3 MB take 564 s under this cap at half this rate, and a model to mend with is as much again.

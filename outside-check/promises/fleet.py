@@ -48,6 +48,13 @@ def faults_of_records(story, lines, status, shore):
     due = story.models.keys() if status["name"] == "shore" else recent
     if recent == known.keys() and status["records"] != shore["records"]:
         yield "its records are not shore's"
+    keys = lambda status: [status[key] for key in ("amendments", "epoch", "shut_out")]
+    if (
+        keys(status) != keys(shore)
+        or shore["shut_out"]
+        or shore["amendments"] < len(story.confirmed("amend"))
+    ):
+        yield "it lacks a change of keys"
     for version in recent:
         facts = lambda release: [release.get(key) for key in ("id", "staged_percent", "rolled_back")]
         if facts(releases.get(version, {})) != facts(known[version]):
