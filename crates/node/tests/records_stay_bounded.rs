@@ -8,7 +8,7 @@ use std::{env, fs, ops::Range, sync::LazyLock};
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Frame, wire::*};
 use driftnet_release::*;
-use driftnet_store::{Lane, RECORDS};
+use driftnet_store::{Lane, RECORDS, version_folder};
 use fastrand::Rng;
 
 static RELEASES: LazyLock<u32> = LazyLock::new(|| env::var("RELEASES").map_or(300, |n| n.parse().unwrap()));
@@ -146,4 +146,17 @@ fn a_boat_that_missed_it_all_hears_its_own_rollback_first() {
     println!("seconds and bytes: {heard:.1?}");
     assert!(heard.0 < 10.0);
     assert!(meet([&mut veteran, &mut stale], agree).0 < 300.0);
+}
+
+#[test]
+fn a_rotten_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever() {
+    let (mut bench, second) = running_second();
+    let third = publish(3, &second);
+    bench.deliver(&third);
+    bench.pass(30);
+    live_through(&mut bench, 4..80);
+    let folder = bench.path(version_folder(&second.release));
+    fs::remove_file(folder.join("model.bin")).unwrap();
+    bench.pass(600);
+    assert!(bench.runs(&third) && !folder.exists());
 }

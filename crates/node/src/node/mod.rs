@@ -300,6 +300,9 @@ impl Node {
         let goals = if io.id == BoatId::SHORE {
             Goals::of_shore(ledger, shelf, upkeep.versions)
         } else {
+            if builder.is_starving() {
+                shelf.give_up_on_forgotten(ledger);
+            }
             let goals = Goals::of(io.id, shelf, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
             activator.poll(io, ledger, shelf, next, gossip.in_doubt(io.now));

@@ -100,6 +100,16 @@ impl Shelf {
             .collect()
     }
 
+    /// Damaged versions that the fleet has forgotten stop being fallbacks, if there is a newer one. No boat could
+    /// relay their blocks, so they would be sought for ever.
+    pub fn give_up_on_forgotten(&mut self, ledger: &Ledger) {
+        let Some(good) = self.last_known_good(ledger).map(key) else { return };
+        for (&(version, _), built) in self.built.range_mut(..good) {
+            let is_forgotten = version != Version::FACTORY && !ledger.is_recent(version);
+            built.loaded &= !(built.damaged && is_forgotten && !ledger.is_rolled_back(&built.release));
+        }
+    }
+
     /// Every version that is built or begun.
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &Release> {
         self.built.values().map(|built| &built.release).chain(&self.unfinished)
