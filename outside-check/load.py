@@ -1,6 +1,7 @@
 """The operator, who keeps releases, stages and rollbacks flowing whatever state the fleet is in."""
 
 import random
+import threading
 import time
 
 from record import digest
@@ -88,7 +89,8 @@ class Operator:
         """The stranger signs records with the same numbers, and shore is asked for what it must refuse."""
         stranger, model = self.fleet.stranger, self.models.make(version, 1, "stranger")
         stranger.run("publish", model, "--version", version, "--key", "strangers/release.key")
-        stranger.run("stage", version, "--percent", 100)
+        # No neighbour agrees with its records, so this may wait half a minute.
+        threading.Thread(target=stranger.run, args=["stage", version, "--percent", 100], daemon=True).start()
         if version % 2:
             stranger.run("rollback", version)
         bad = [
