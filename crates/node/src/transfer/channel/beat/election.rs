@@ -9,7 +9,13 @@ use std::cmp::Reverse;
 
 use driftnet_release::{BitSet, BoatId};
 
-use super::{blending, neighbour::Scale, neighbourhood::Neighbourhood, plan::Plan, reserve::Reserve};
+use super::{
+    blending,
+    neighbour::{Neighbour, Scale},
+    neighbourhood::Neighbourhood,
+    plan::Plan,
+    reserve::Reserve,
+};
 use crate::wire::Claim;
 
 /// A score is this many times a logarithm.
@@ -39,6 +45,8 @@ pub(super) struct Election {
     id: BoatId,
     pub own: Claim,
     pub step: usize,
+    /// From this boat's [`Thrift`](super::thrift::Thrift).
+    pub most_jammed: Option<f64>,
     own_changed: usize,
     /// Strongest first, once settled.
     known: Vec<Known>,
@@ -63,7 +71,7 @@ pub(super) struct Rival {
 
 impl Election {
     pub fn new(id: BoatId) -> Self {
-        Self { id, own: Claim::default(), step: 0, own_changed: 0, known: Vec::new() }
+        Self { id, own: Claim::default(), step: 0, most_jammed: None, own_changed: 0, known: Vec::new() }
     }
 
     pub fn learn(&mut self, around: &Neighbourhood, boat: BoatId, claim: Claim) {
@@ -86,6 +94,13 @@ impl Election {
     /// The other boats that will send, as far as we know.
     pub fn winners(&self) -> impl Iterator<Item = (BoatId, Claim)> {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
+    }
+
+    /// The share of the plan's good that they would jam.
+    pub fn jammed(&self, around: &Neighbourhood, plan: &Plan) -> f64 {
+        let is_jammed = |boat: &Neighbour| self.winners().any(|(winner, _)| boat.hears(winner));
+        let jammed = around.boats().iter().zip(&plan.good).filter(|(boat, _)| is_jammed(boat));
+        jammed.map(|(_, good)| good).sum::<f64>() / plan.good.iter().sum::<f64>()
     }
 
     /// The likeliest to slow us: the nearest that has not been cleared, even if we share no neighbour.
@@ -121,7 +136,8 @@ impl Election {
         let stronger: Vec<_> = self.known.iter().filter(|known| known.stands).filter(stronger).collect();
         let claims = (claimed || may_claim && self.is_our_turn(around, &stronger))
             && !stronger.iter().any(|known| known.is_neighbour || reserve.forbids(known.boat, around))
-            && is_worth_it(around, plan, scale, &stronger);
+            && is_worth_it(around, plan, scale, &stronger)
+            && self.most_jammed.is_none_or(|most| self.jammed(around, plan) <= most);
         if claims != claimed || claims && self.own != before {
             self.own.revision = before.revision.saturating_add(if claims == claimed { 2 } else { 1 });
             self.own_changed = self.step;

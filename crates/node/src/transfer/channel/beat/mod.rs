@@ -22,6 +22,7 @@ mod rounds;
 mod schedule;
 mod slew;
 mod sounding;
+mod thrift;
 mod turn;
 mod voice;
 mod volley;

@@ -12,6 +12,7 @@ use super::{
     pulse::{Hearing, Pulse},
     reserve::Reserve,
     schedule::STEPS,
+    thrift::Thrift,
     turn::{self, Turn},
     voice::{Reasons, Voice},
 };
@@ -50,6 +51,7 @@ pub(super) struct Rounds {
     plan: Plan,
     election: Election,
     reserve: Reserve,
+    thrift: Thrift,
     turn: Option<Turn>,
     empty_turns: u8,
     /// The sender that this round's turn might be slowed by, until it is.
@@ -89,6 +91,7 @@ impl Rounds {
             plan: Plan::default(),
             election: Election::new(io.id),
             reserve: Reserve::default(),
+            thrift: Thrift::default(),
             turn: None,
             empty_turns: 0,
             rival: None,
@@ -224,6 +227,14 @@ impl Rounds {
         let winners: Vec<_> = self.election.winners().collect();
         self.hold_to_promise(around, gauge, if wins { &[] } else { &winners });
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
+        if wins {
+            self.thrift.spend(
+                &self.plan,
+                self.pulse.schedule.slots,
+                self.election.jammed(around, &self.plan),
+            );
+        }
+        self.thrift.end_round();
         self.reserve.end_round(self.rival);
         self.rival = self.election.nearest_rival(around, &self.reserve).filter(|_| wins);
         // A cap holds because all senders fire their volleys together, and a timed batch would not.
@@ -260,6 +271,7 @@ impl Rounds {
 
     fn open_election(&mut self, io: &mut Io) {
         self.election = Election::new(io.id);
+        self.election.most_jammed = self.thrift.limit();
         self.voice.await_step(io, &self.pulse.schedule, self.pulse.now(io), 0);
         self.pulse.publish_silences(io);
     }
