@@ -19,7 +19,7 @@ is kept until that one says it has it. We left out sequence numbers against coun
 from further out, so on a cut island they move once for each step of the count, and otherwise lie still.
 
 **Order without a clock or a disk.** A report has a random boot number and a serial. Shore keeps the highest serial of each of
-a boat's last 16 boots. The hello also carries shore's boot number, so a restarted shore hears from everyone unasked.
+a boat's last 16 boots. The hello also carried shore's boot number, so that a restarted shore heard from everyone unasked. That is now [signed](34-musters-and-shouts.md).
 
 ## Measured
 
@@ -62,6 +62,5 @@ trouble, and its receipt, now go at once and in a silence by turns. A try that f
 | Only in silences | 8, 13, 15 s | 37, 39, 51 s |
 | **At once and in silences, by turns** | 10, 10, 14 s | **23, 15, 25 s** |
 
-**Not solved.** A captured boat that claims to be one hop from shore draws its neighbourhood's reports, and more, and can drop
-them. Silence promotes nothing, but it can delay a rollback. A hash chain from shore would stop a boat claiming to be nearer than
-its nearest neighbour, for 16 more bytes on every hello.
+**This way trusts every relay.** A captured boat that claims to be near shore draws its neighbourhood's reports, and can drop
+them. [Musters and shouts](34-musters-and-shouts.md) are the way round it.

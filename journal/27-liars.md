@@ -48,7 +48,7 @@ No promise broke in any run, and no good release was recalled.
 attackers in range of one take a third of its air, so each round falls short and each chunk needs two. Senders also took them for a
 rival turn and learnt to keep far apart. Raising that threshold gave the figures above, from 718, 626 and 505.
 
-## Reports: not solved
+## Reports: a first try
 
 A captured boat takes reports and drops them. On isles with 5% captured, five canaries of 16 had less than an even
 chance for each report, and two of those had none, since every nearer neighbour on their way was captured. Shore then waits and
@@ -56,5 +56,5 @@ says for whom, which is safe, but the rollout needs `promote`. A bad release was
 
 Canaries now repeat their report every minute. With that, one good rollout on `links` reached 100% at 764 s; the one on
 `channel` was still at 3% after 16 minutes (`slandered-*.toml`). Cutting off a neighbour that hands over one boat's
-reports too often was tried and removed: it was better in one run and worse in the other, and it can cut off an honest relay. The next thing to try is a second
-route that may go sideways.
+reports too often was tried and removed: it was better in one run and worse in the other, and it can cut off an honest relay. [Musters and shouts](34-musters-and-shouts.md)
+solved it.

@@ -201,3 +201,18 @@ both a good and a sick rollout.
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | A delta that changes every byte is a few bytes longer than its model, so boats asked for the model's blocks too | On `channel` the two raced, and when blocks won no beat began for half a minute: 133 s for 80 on a line. No scenario had so large a delta | Blocks come first only if they save 3%. (Asking them to save half made `found/107179.toml` miss its limit) | `found/delta-as-large-as-its-model.toml` |
+
+## Reports and the verdict under attack
+
+Found by reading with a captured relay in mind, except where it says otherwise. [34](34-musters-and-shouts.md) has the design.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A relay or a false shore could swallow reports for good | Rollouts stalled, and sick ones were not recalled | Musters and shouts | `a_sick_release_is_recalled_past_a_false_shore` |
+| A restarted shore believed replayed reports | Old news could widen a stage, or recall a good release | A report must name a muster of this start | `reports_from_before_a_restart_are_no_evidence` |
+| A restarted shore excused the last sixth of a stage at once | The sick boats could be just those not yet heard again | It waits for all, or 4 minutes | `after_a_restart_shore_waits_for_the_last_few_who_may_be_the_sick_ones` |
+| A fall in the last soak counted only if shore saw it during the soak | A shore that was down then only alerted | It counts whenever it is heard | `a_fall_in_the_last_soak_counts_though_shore_was_down_until_its_end` |
+| Silence of the other boats was taken for health | In a storm, a relay that dropped only their alarms recalled a good release | Shore polls a dozen first | `a_relay_that_passes_on_only_the_canaries_alarms_in_a_storm_recalls_nothing` |
+| The margin against two liars was kept only if a stage *added* nine boats | Two liars recalled a good release at a stage that added few | It goes by the whole cohort | `two_liars_gain_nothing_from_a_stage_that_adds_few_boats` |
+| With few boats to compare with, *every* staged boat had to be down. Found by the first run against a false shore | One flatterer among nine hid a sick release in a small fleet | All but two is enough | `a_sick_release_is_recalled_past_a_false_shore` |
+| Boats that always say they are down could be over their share of a stage, by chance | A good release was held at 25% for good | Those down before their stage hold nothing up | `boats_that_are_down_on_any_version_do_not_hold_a_rollout` |
