@@ -58,6 +58,7 @@ The weak rows:
 - **Small islands.** With two or fewer of its boats in the stage, an island looks exactly like the two liars that must be forgiven.
   Shore's real cohorts are spread more evenly than these ([19](19-shore-alone.md)). In whole simulations with a drop of 0.05, islands of 36 and
   84 boats among 1,000, and of 14, 14 and 34 among 100, were each rolled back by the 25% stage (one run each).
+  Over [many seeds](34-musters-and-shouts.md#small-sick-islands), an island of 14 slipped through 6% of the time.
 - **Fewer than nine canaries**, or a version sent straight to 100%, have no such margins. A storm during that soak recalls it.
 
 ## What we got wrong

@@ -30,7 +30,7 @@ const LAST_WORD: usize = 5;
 const ISLAND: usize = 25;
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
-/// Time for a report that was swallowed to be missed, shouted, and carried home. journal/34 has the measurements.
+/// Time for a report that was swallowed to be missed, shouted, and carried home. A guess; see journal/34.
 const SHOUTED: Duration = seconds(240);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
