@@ -136,11 +136,12 @@ fn weigh(mut evidence: Evidence, short_handed: bool) -> (Verdict, f64) {
     let staged = Tally(staged.down, staged.boats);
     let worse = staged.is_worse(others, level);
     let Tally(down, boats) = staged.believed();
+    // Boats that are down on any version fall into a stage by chance. Only the test allows for that.
+    let fell = down.saturating_sub(down_already);
     let island =
-        soak_over && boats * LAST_WORD >= boats + others.1 && others.0 == 0 && down * ISLAND >= boats.max(1);
+        soak_over && boats * LAST_WORD >= boats + others.1 && others.0 == 0 && fell * ISLAND >= boats.max(1);
     let sick = if alone { is_sick_in_last_soak(&evidence, usual, soak_over) } else { worse || island };
-    // Boats that are down on any version fall into a stage by chance, and must not hold it up for good.
-    let suspect = down.saturating_sub(down_already) * others.1 > others.0 * boats;
+    let suspect = fell * others.1 > others.0 * boats;
     let verdict = match () {
         () if sick => Verdict::Sick,
         () if worse => Verdict::NotEnoughEvidence(Doubt::FleetWideDrop),
