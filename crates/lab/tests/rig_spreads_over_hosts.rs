@@ -143,6 +143,21 @@ fn a_host_that_dies_or_pauses_loses_no_history() {
 }
 
 #[test]
+fn a_host_that_comes_back_with_an_empty_disk_has_wiped_its_boats() {
+    let hosts = Hosts::new("links", "");
+    let [hub, near, far] = [0, 1, 2].map(|index| hosts.start(index));
+    hosts.wait_for("2/stations/d", "started");
+    drop(far);
+    // Any sooner, and it would only seem slow to join.
+    thread::sleep(Duration::from_secs(6));
+    fs::rename(hosts.folder.path().join("2"), hosts.folder.path().join("lost")).unwrap();
+    assert_eq!(hosts.finish([hub, near, hosts.start(2)]).running, [(2, 4)].into());
+    let history = history::read(&hosts.read("history.jsonl")).unwrap();
+    let wiped = history.iter().filter(|line| line.event == Happening::Wipe).map(|line| &line.boat);
+    assert_eq!(Vec::from_iter(wiped), ["c", "d"]);
+}
+
+#[test]
 fn an_event_that_would_take_a_command_is_refused() {
     let hosts = Hosts::new("links", r#"{ at = "1s", do = "kill", boats = "b" }"#);
     for index in [0, 1] {

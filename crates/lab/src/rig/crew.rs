@@ -14,7 +14,7 @@ use super::{
     audit::{Audit, Finding, Truth},
     clock::Clock,
     daemon::Daemon,
-    log::Entry,
+    log::{Entry, Said},
     operator::{Operator, STATIONS},
     radio::Antennas,
     stand_in::StandIn,
@@ -29,6 +29,7 @@ use crate::{
 pub struct Crew<'a> {
     chart: &'a Chart,
     daemons: BTreeMap<Station, Daemon>,
+    idles_workers: bool,
     pub audit: Audit,
     /// What has been read from the logs, and not taken yet.
     logged: Vec<Finding>,
@@ -52,7 +53,11 @@ impl<'a> Crew<'a> {
         let daemons = operator.stations.clone().map(daemon).collect::<Result<_>>()?;
         let audit = Audit::start(chart.stations().map(|station| operator.data(station)).collect())?;
         audit.publish(Truth::new(operator.trust()?.factory(), Vec::new(), factory)?);
-        Ok((Self { chart, daemons, audit, logged: Vec::new(), seen: Vec::new() }, Arc::new(antennas)))
+        let idles_workers = operator.has_part_of_a_crowd();
+        Ok((
+            Self { chart, daemons, idles_workers, audit, logged: Vec::new(), seen: Vec::new() },
+            Arc::new(antennas),
+        ))
     }
 
     pub fn start(&mut self, station: Station, operator: &Operator, clock: Clock) {
@@ -68,6 +73,9 @@ impl<'a> Crew<'a> {
         // Before the log is read, so that its last words are in it.
         let exit = self[station].exited()?;
         while let Some(Entry { time_us, said }) = self[station].next_entry()? {
+            if self.idles_workers && matches!(said, Said::Started) {
+                self[station].idle_workers()?;
+            }
             self.logged
                 .extend(said.happening(self.chart).map(|event| (wall.moment(time_us), station, event)));
         }

@@ -1,8 +1,13 @@
 //! One station's `driftnet` process, through all its starts and deaths.
 
-use std::{collections::BTreeMap, io, path::Path, process::Child};
+use std::{
+    collections::BTreeMap,
+    io,
+    path::Path,
+    process::{Child, Command},
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use driftnet_node::Event;
 use nix::{
     sys::signal::{Signal, kill},
@@ -61,6 +66,20 @@ impl Daemon {
             live.paused = paused;
             live.signal(if paused { Signal::SIGSTOP } else { Signal::SIGCONT });
         }
+    }
+
+    /// Puts all but its protocol thread in the kernel's idle class. A thread that has ended is left at that.
+    pub fn idle_workers(&self) -> Result<()> {
+        let Some(Ok(threads)) = self.live.as_ref().map(|live| Process::new(live.pid())?.tasks()) else {
+            return Ok(());
+        };
+        for worker in threads.flatten().filter(|thread| thread.tid != thread.pid) {
+            let mut chrt = Command::new("chrt");
+            chrt.args(["--idle", "--pid", "0", &worker.tid.to_string()])
+                .output()
+                .context("cannot run chrt")?;
+        }
+        Ok(())
     }
 
     pub fn is_awake(&self) -> bool {

@@ -133,11 +133,17 @@ impl<'a> Operator<'a> {
         Ok(())
     }
 
+    /// Whether this machine has a few stations of a large fleet, and then as a rule few cores. They are neighbours,
+    /// and all decode a chunk just as an election is held. Their protocol threads must not queue behind that.
+    pub fn has_part_of_a_crowd(&self) -> bool {
+        self.stations.len() <= CROWD && self.chart.stations().len() > CROWD
+    }
+
     /// The daemon's log and what its detector commands print both go to `log`.
     pub fn start(&self, station: Station, log: File) -> Result<Child> {
         let role = if station == SHORE { "shore" } else { "boat" };
         let mut command = Command::new(&self.binary);
-        if self.chart.stations().len() > CROWD {
+        if self.stations.len() > CROWD {
             command = Command::new("chrt");
             command.args(["--idle", "0"]).arg(&self.binary);
         }

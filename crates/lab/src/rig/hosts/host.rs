@@ -14,7 +14,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 
 use super::{
-    HUB, Host, Port, absence::Absence, hub::PATIENCE, packet::Figures, relay::Relay, reporter::Reporter,
+    HUB, Host, Port,
+    absence::Absence,
+    hub::PATIENCE,
+    packet::{Figures, Receipt},
+    relay::Relay,
+    reporter::Reporter,
     seeded,
 };
 use crate::{
@@ -29,13 +34,15 @@ use crate::{
         room,
     },
     scenario::Scenario,
-    units::Micros,
+    units::{Micros, SECOND},
 };
 
 /// The lines carry their own times, so this only delays a `when`.
 const REPORT_EVERY: Duration = Duration::from_millis(100);
 /// The hub leaves once it has every host's figures, so the last receipt may never come. This is ten seconds.
 const LAST_TRIES: usize = 100;
+/// Hosts ask ten times a second. One that comes later than this with an empty disk has replaced another.
+const JOINED_BY: Micros = 5 * SECOND;
 /// In the data folder, once it is provisioned and synced. It holds when the run began.
 const RUN_FILE: &str = "run";
 
@@ -85,7 +92,7 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
     seeded::foresee(scenario, &operator, &factory, &crew.audit)?;
 
     let mut watch = Watch { scenario, operator, crew, reporter: Reporter::new(&port)? };
-    let began = watch.join()?;
+    let Receipt { began, now, .. } = watch.join()?;
     match &earlier {
         Some(earlier) => {
             ensure!(*earlier == began.to_string(), "{} is from another run; empty it", data.display())
@@ -96,22 +103,23 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
     let clock = (Clock::Wall, watch.reporter.offset.clone());
     let relay = Relay::start(Arc::new(port), antennas, clock, tap, drop)?;
     let absence = Absence::watch(logs)?;
+    if earlier.is_none() && now > JOINED_BY {
+        watch.log_for_all(wall_clock(), &Happening::Wipe)?;
+    }
     watch.start_boats(earlier.map(|_| absence.last_pulse))?;
     watch.follow(began, absence, &relay)?;
     watch.hand_in(relay)
 }
 
 impl Watch<'_> {
-    /// Waits for the hub, which answers once every host is ready. Returns when the run began.
-    fn join(&mut self) -> Result<Micros> {
+    /// Waits for the hub, which answers once every host is ready.
+    fn join(&mut self) -> Result<Receipt> {
         let deadline = Instant::now() + self.patience();
         let mut tries = std::iter::repeat(()).take_while(|()| Instant::now() < deadline);
         let receipt = tries.find_map(|()| self.reporter.exchange());
-        Ok(receipt
-            .context(
-                "the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts",
-            )?
-            .began)
+        receipt.context(
+            "the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts",
+        )
     }
 
     /// `last_pulse` is when the host was last known to be running, if it has run before.
