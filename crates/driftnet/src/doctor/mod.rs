@@ -6,7 +6,7 @@ mod survey;
 use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::Ledger;
+use driftnet_node::{Ledger, Radio};
 use driftnet_release::{BoatId, Direct, Generation, Index, role};
 use driftnet_store::{CURRENT, ModelFiles};
 use serde::Serialize;
@@ -23,6 +23,8 @@ use crate::{
 const STARTING: Duration = Duration::from_secs(1);
 /// A boat builds the next version while it keeps the one that it runs and the one before.
 const MODELS_OF_ROOM: u64 = 2;
+/// In bits a second: the least cap that held on every fleet that was tried. See journal/31.
+const LEAST_SURE_CAP: f64 = 400e3;
 
 #[derive(Default, Serialize)]
 pub struct Findings {
@@ -48,6 +50,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     let mut findings = Findings::default();
     let Some(config) = findings.need("config", Config::load(config_file)) else { return findings };
     findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
+    cap(config.radio.nominal(), &mut findings);
     let plate = if identity::roster_path(&config.identity).exists() {
         Ok(Nameplate::shore())
     } else {
@@ -70,6 +73,14 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
         findings.need("radio", examined);
     }
     findings
+}
+
+fn cap(Radio { share, bits_per_second, .. }: Radio, findings: &mut Findings) {
+    if share < 1.0 && share * (bits_per_second as f64) < LEAST_SURE_CAP {
+        let advice =
+            "so little air may be exceeded in a crowd; try vessel control during a release, in harbour";
+        findings.add("cap", Grade::Warning, advice);
+    }
 }
 
 fn records(config: &Config) -> Result<Ledger> {

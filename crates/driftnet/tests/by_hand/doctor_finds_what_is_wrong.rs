@@ -125,3 +125,11 @@ fn faults_on_board_are_named() {
     harbour.configure("auk", "colour = 'red'");
     assert_says(&examine(), "config", "unknown field `colour`");
 }
+
+#[test]
+fn a_cap_that_leaves_too_little_air_draws_a_warning() {
+    let harbour = Harbour::new(&["auk"]);
+    let config = harbour.read("auk/driftnet.toml").replace("'8Mbps'", "'500kbps'\nshare = 0.2");
+    fs::write(harbour.path("auk/driftnet.toml"), config).unwrap();
+    assert_says(&doctor(&harbour, "--no-radio --config auk/driftnet.toml"), "cap", "may be exceeded");
+}
