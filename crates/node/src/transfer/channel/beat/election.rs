@@ -97,7 +97,7 @@ impl Election {
     }
 
     /// The share of the plan's good that they would jam.
-    pub fn jammed(&self, around: &Neighbourhood, plan: &Plan) -> f64 {
+    fn jammed(&self, around: &Neighbourhood, plan: &Plan) -> f64 {
         let is_jammed = |boat: &Neighbour| self.winners().any(|(winner, _)| boat.hears(winner));
         let jammed = around.boats().iter().zip(&plan.good).filter(|(boat, _)| is_jammed(boat));
         jammed.map(|(_, good)| good).sum::<f64>() / plan.good.iter().sum::<f64>()

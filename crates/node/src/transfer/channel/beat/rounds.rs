@@ -227,14 +227,7 @@ impl Rounds {
         let winners: Vec<_> = self.election.winners().collect();
         self.hold_to_promise(around, gauge, if wins { &[] } else { &winners });
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
-        if wins {
-            self.thrift.spend(
-                &self.plan,
-                self.pulse.schedule.slots,
-                self.election.jammed(around, &self.plan),
-            );
-        }
-        self.thrift.end_round();
+        self.thrift.begin_round(wins);
         self.reserve.end_round(self.rival);
         self.rival = self.election.nearest_rival(around, &self.reserve).filter(|_| wins);
         // A cap holds because all senders fire their volleys together, and a timed batch would not.
@@ -271,7 +264,7 @@ impl Rounds {
 
     fn open_election(&mut self, io: &mut Io) {
         self.election = Election::new(io.id);
-        self.election.most_jammed = self.thrift.limit();
+        self.election.most_jammed = self.thrift.most_jammed();
         self.voice.await_step(io, &self.pulse.schedule, self.pulse.now(io), 0);
         self.pulse.publish_silences(io);
     }
