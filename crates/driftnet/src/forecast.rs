@@ -13,17 +13,15 @@ const PROMISED: Duration = Duration::from_secs(15 * 60);
 
 /// How long until the last of 1,000 boats, 9 hops deep and losing 20% of frames, holds a delta.
 ///
-/// That time is close to a fixed multiple of the time that the bare bytes take at the radio's rate. 45 MB at
-/// 2 Mbps is 180 s, and scenarios/kestrel-*.toml deliver it in about 840 s and 340 s. A smaller fleet is
-/// quicker. A delta of a few MB is slower than this says, since crossing the hops then takes most of the time.
+/// It is the airtime of some copies of the delta, and of some more chunks while the first ones cross the hops. Both
+/// counts are fitted to scenarios/kestrel-*.toml: see journal/28. A smaller fleet is quicker.
 pub fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
-    let multiple = match radio.kind {
-        RadioKind::Channel => 840.0 / 180.0,
-        RadioKind::Links => 340.0 / 180.0,
+    let (copies, chunks) = match radio.kind {
+        RadioKind::Channel => (3.6, 41.0),
+        RadioKind::Links => (1.7, 150.0),
     };
-    Duration::from_secs_f64(
-        multiple * radio.slowdown() * 8.0 * delta_bytes as f64 / radio.bits_per_second as f64,
-    )
+    let bytes = copies * delta_bytes as f64 + chunks * f64::from(radio.cut(delta_bytes).chunk_size);
+    Duration::from_secs_f64(radio.slowdown() * 8.0 * bytes / radio.bits_per_second as f64)
 }
 
 #[derive(Serialize)]
