@@ -8,7 +8,7 @@ than once, and sometimes from a boat that is itself out of date. Promise 2 says 
 | One signed "desired state" with a rising counter | A shore station restored from an old disk signs a higher counter without the rollback, and revives a bad model. |
 | A hash-chained log | A rollback cannot be acted on until everything before it has arrived, and one signed on an island forks the chain. |
 | Metadata that expires, as in TUF | A wrong clock or a long silence then blocks an update, or a rollback. |
-| **A set that only grows** (chosen) | It never shrinks: three records and about 2 kB a release on `channel`. |
+| **A set that only grows** (chosen) | It grows by about 2 kB a release on `channel`, until [old ones are forgotten](35-a-long-history.md). |
 
 Every question that a boat asks is a function of the set: stages add up, and a rollback beats them all. So there is no
 order to get wrong. Stages and rollbacks name a manifest's hash, and each signature covers the fleet and the kind.

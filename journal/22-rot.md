@@ -23,6 +23,24 @@ The scrub slows to a quarter while symbols are in the air. It does not stop, or 
 
 The log is scrubbed against a third copy in memory, so an entry that rots in both files is written again within a round.
 
+## Mending against the clock
+
+A revert onto a rotten factory version took 55 to 86 s. It read the model to find it damaged, waited for any build, made five more
+passes to write a new folder, and read that once more. Each pass is 6 s, and so is the detector's loading.
+
+| Option | Seconds, by arithmetic |
+|---|---|
+| Write only the rotten blocks, in the build's lane | 30, and up to 24 more behind a build |
+| A second copy of the factory version | 18, for 600 MB more |
+| **Mend on the spot, in the pass that verifies** (chosen) | 18: one pass to find the rot, one for the parity, and the loading |
+
+Measured in `sim`, on a lone boat: 18.9 s. Writing in place is safe because only verified bytes go, and only over wrong ones. It
+also works on a full disk. If the rot is beyond the parity, no time is short enough, since the blocks must come from a neighbour. So
+the detector gained a `stop` command: the boat then runs nothing, rather than the version that was recalled.
+
+A model is also verified again after the detector's `check`, which costs every activation one more pass. We thought of skipping that
+after a quick `check`, but then the promise would depend on a threshold.
+
 ## In the lab
 
 `rig` cuts the power of a real ext4. The usual way is an ioctl, which needs `unsafe`. Copying the image under a live file system is
@@ -31,8 +49,7 @@ unsynced one did not. The store's test then cuts the power before each of the 22
 
 ## Not done
 
-- Rot between the daemon's check and the detector's opening cannot be seen. Only the detector could close that gap.
+- Rot between the daemon's last read and the detector's opening cannot be seen. Only the detector could close that gap.
 - The scrub reads through the page cache.
-- Mending rewrites the whole version, so it needs that much space and five passes over the model. If the factory version has
-  rotted and is the only one left, a revert waits for that, and misses its 30 s.
+- Three faults together can still pass 30 s: a new model that is loading, and rot in both the fallback and the factory version.
 - A manifest that rots in both copies while the daemon is down comes back from a neighbour, but its delta is then fetched again.

@@ -22,5 +22,6 @@ Over 300 releases one boat never held more than 5 versions and 12 deltas, and al
 After 200 releases, a wiped boat two hops from shore had all 400 records and ran the newest version in 17 s on `links` and 20 s on
 `channel` (1 MB model, one run each).
 
-**Not done.** Records are never pruned, so the log, memory and a start's time grow by a manifest and its stages for each release.
-The guessing in 2 and 3 has since given way to [a search](33-strictly-settled.md).
+Records were bounded later: see [35](35-a-long-history.md).
+
+**Not done.** The guessing in 2 and 3 has since given way to [a search](33-strictly-settled.md).

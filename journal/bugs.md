@@ -70,7 +70,7 @@ Other failures were the lab's own. Each change below makes it demand less, so ea
 
 The lab's eight tactics broke no promise, but on `channel` four of them stopped delivery altogether:
 [26](26-wrong-symbols.md) and [27](27-liars.md). Two points that the first check had left open are
-now bounded: made-up tags filling the places for records, and replayed frames moving an address (which has no test of its own).
+now bounded: made-up tags filling the places for records, and replayed frames moving an address (`an_address_moves_only_once_its_boat_has_fallen_silent`).
 
 ## Fuzzing
 
@@ -89,6 +89,19 @@ now bounded: made-up tags filling the places for records, and replayed frames mo
 `air`'s ten clean minutes came before the defences. With them it found the first bug above in six minutes, and ran five more after the fix.
 
 Not fuzzed: the hold's note (plain `serde_json`), the daemon's replies as commands read them, and the dashboard's HTTP.
+
+## Disks, a second time
+
+| Bug | How it was found | Fix | Test |
+|---|---|---|---|
+| Rot during the detector's `check` was activated (promise 1), or had a good release marked as failed | Reading | It is verified again before the answer is believed | `a_model_that_rots_during_its_check_is_neither_activated_nor_condemned` |
+| A revert onto a rotten factory version took up to 86 s (promise 2) | The swarm, which had been excusing it | [Mended on the spot](22-rot.md), or the detector is stopped. The swarm now excuses only a boat that stopped in time | `a_rotten_fallback_does_not_delay_a_revert` |
+| A boat that had missed 1,000 releases heard its own rollback after ten minutes | Measuring the cost of records | [It is sent first](35-a-long-history.md) | `a_boat_that_missed_it_all_hears_its_own_rollback_first` |
+| One failed read, while verifying or serving a model, made a boat step back (promise 4) | Reading | Every such read is tried twice | `one_failed_read_condemns_no_model` |
+| A lost `chunks/`, or one copy of the records that could not be examined, stopped every start | Reading | They are made again | `a_lost_folder_or_a_broken_copy_of_the_records_does_not_stop_a_start` |
+| On `links`, beside a polluter, each lost voucher had the honest provider shunned for 20 s: 400 s for what takes 128 in peace | A new test, in which that provider is the only one | A provider that sent all that it owed is not slow. Now 159 s | `an_honest_provider_is_not_taken_for_slow_beside_a_polluter` |
+
+The first form of the second fix also mended a model that was *running*, and never had the detector load it again. The swarm found that in its first 300 seeds.
 
 ## What a thief could sign
 
@@ -193,8 +206,6 @@ Someone who had not made them read the changes to the outside check. Two of them
 With both put back, and after the last change to the code, all 16 checks were kept in four runs: rollouts on seeds 1 and 2, which had failed, and
 by hand on fresh seeds 205 and 206. Still loose: the check does not demand that shore's verdict comes *before* its rollback, nor that a run had
 both a good and a sick rollout.
-
-**Open, from reading:** a model is not hashed again after the detector's `check`, which may take five minutes. Rot in that time would reach the detector.
 
 ## On ns-3
 
