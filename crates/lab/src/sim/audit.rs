@@ -56,7 +56,7 @@ impl Audit {
     ) -> [Option<Happening>; 2] {
         let finding = match *event {
             Event::Delivered { version } => {
-                match ledger.release(version).map(|release| self.disk.gaps(now, release)) {
+                match world.releases.get(&version).map(|release| self.disk.gaps(now, release)) {
                     Some(gaps) if gaps.is_empty() => None,
                     // The boat does not know yet. That is no lie, and no delivery either.
                     Some(gaps) if gaps.iter().all(|file| self.rotted.contains(file)) => {

@@ -40,6 +40,7 @@ pub(super) struct World {
     pub sicknesses: BTreeMap<Version, Sickness>,
     /// For the names of boats.
     pub chart: Chart,
+    pub releases: BTreeMap<Version, Release>,
     pub codewords: Codewords,
     /// Each published model's hash as the history gives it, by the hash of its index. Both cover every
     /// byte, but the index is made of block hashes, which are remembered across boats.
@@ -61,6 +62,7 @@ impl World {
             recalled: BTreeSet::new(),
             sicknesses: BTreeMap::new(),
             chart: scenario.chart.clone(),
+            releases: BTreeMap::new(),
             codewords: Codewords::default(),
             hashes: BTreeMap::new(),
         }
@@ -69,6 +71,7 @@ impl World {
     /// Learns a model's true bytes, to hold the boats to.
     pub fn add_model(&mut self, release: &Release, model: &MemoryModel, hash: &str) -> Result<()> {
         let index = Index::of(model, &*self.math)?;
+        self.releases.insert(release.version, release.clone());
         self.hashes.insert(index.model().index, hash.to_owned());
         self.codewords.add(release, Part::Index, [index.bytes().clone()]);
         self.codewords.add(release, Part::Model, model.blocks.iter().cloned());
