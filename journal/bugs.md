@@ -227,3 +227,12 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | The margin against two liars was kept only if a stage *added* nine boats | Two liars recalled a good release at a stage that added few | It goes by the whole cohort | `two_liars_gain_nothing_from_a_stage_that_adds_few_boats` |
 | With few boats to compare with, *every* staged boat had to be down. Found by the first run against a false shore | One flatterer among nine hid a sick release in a small fleet | All but two is enough | `a_sick_release_is_recalled_past_a_false_shore` |
 | Boats that always say they are down could be over their share of a stage, by chance | A good release was held at 25% for good. If all of them were in it, it was recalled as for a sick island: the first fix missed that, and its test showed it when a change of formats drew another cohort | Those down before their stage count only in Fisher's test | `boats_that_are_down_on_any_version_do_not_hold_a_rollout` |
+
+## In traces of the beat
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| Two neighbours that both won a round both stopped | A round lost, and a false lesson about carrier sense | A neighbour's turn explains the backlog | None of its own |
+| The beat's front outran a change of tempo | Islands out of step for several rounds | Three rounds' notice | None of its own |
+| A slow disk missed a full turn's top-ups in every round | A relay was taken for deaf | Missed slots come off the last share | `slow-disk-misses-short-turns` |
+| On thin fleets one relay could send every chunk twice | 2.8 copies on a link | [Thrift](39-followings.md) | `a-relay-sends-every-chunk-twice` |
