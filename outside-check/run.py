@@ -92,7 +92,7 @@ def judge(lines):
     healed = next(line["t"] for line in lines if line["what"] == "healed")
     busiest = max(line["busiest"] for line in lines if line["what"] == "air")
     print(
-        f"The record ends {lines[-1]['t'] - healed:.0f} s after healing. The busiest radio was {busiest:.0%} full."
+        f"The record ends {lines[-1]['t'] - healed:.0f} s after healing. The busiest radio was offered {busiest:.0%} of its rate."
     )
     verdicts = breaches(lines)
     for promise, found in verdicts.items():
