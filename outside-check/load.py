@@ -106,3 +106,9 @@ class HastyOperator(Operator):
     """Publishes several times as many releases as boats remember."""
 
     PACE = 0.25
+
+
+class PatientOperator(Operator):
+    """Publishes so few releases that no boat needs a whole model from afar."""
+
+    PACE = 2.5

@@ -4,28 +4,20 @@ Each station has a stand-in socket here. What it sends reaches its neighbours fr
 that socket reaches it. What is sent to the hub reaches everyone in range.
 """
 
-import collections
 import random
 import selectors
 import socket
-import time
 
 LOSS = 0.2
 RANGE = 1.5
 # The share of datagrams that are followed by a bad one.
 NOISE = 0.02
 KEPT_FOR_REPLAY = 4096
-# Of IP and UDP.
-HEADERS = 28
-# A cap holds for "any ten seconds".
-WINDOW = 10
 
 
 class Relay:
-    def __init__(self, seed, radio):
-        self.dice, self.radio = random.Random(f"{seed} relay"), radio
-        # For each station and second, the bytes that it sent, and those that took its air from others.
-        self.sent, self.met = collections.Counter(), collections.Counter()
+    def __init__(self, seed, air):
+        self.dice, self.air = random.Random(f"{seed} relay"), air
         self.selector = selectors.DefaultSelector()
         self.hub = self.listen(None)
         self.stand_ins, self.names, self.addresses, self.places = {}, {}, {}, {}
@@ -56,28 +48,16 @@ class Relay:
                     self.carry(self.names[source], key.data, datagram)
 
     def carry(self, sender, to, datagram):
-        second, size = int(time.monotonic()), len(datagram) + HEADERS
-        copies = len(self.in_range[sender]) if self.radio == "links" and to is None else 1
-        self.sent[sender, second] += copies * size
-        for name in self.in_range[sender]:
-            same_side = (name in self.cut_off) == (sender in self.cut_off)
-            if to not in (None, name) or not same_side:
-                continue
-            self.met[name, second] += size
+        same_side = lambda name: (name in self.cut_off) == (sender in self.cut_off)
+        listeners = [name for name in self.in_range[sender] if to in (None, name) and same_side(name)]
+        self.air.send(sender, listeners, datagram)
+        for name in listeners:
             if self.dice.random() >= LOSS:
                 self.stand_ins[sender].sendto(datagram, self.addresses[name])
                 self.carried += 1
                 if self.dice.random() < NOISE:
                     self.stand_ins[sender].sendto(self.forge(datagram), self.addresses[name])
                     self.forged += 1
-
-    def most_bits_a_second(self, name):
-        """On a channel the two ways add up. On links each has the whole rate."""
-        seconds = [second for sender, second in list(self.sent) if sender == name]
-        total = lambda way, start: sum(way[name, start + second] for second in range(WINDOW))
-        both = sum if self.radio == "channel" else max
-        starts = range(min(seconds), max(seconds))
-        return max(both(total(way, start) for way in (self.sent, self.met)) for start in starts) * 8 / WINDOW
 
     def forge(self, datagram):
         """Noise, a damaged copy, or a true frame from another time and place."""

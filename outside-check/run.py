@@ -12,6 +12,7 @@ import threading
 import time
 from pathlib import Path
 
+from air import Air
 from fleet import Fleet
 from load import Models
 from promises import breaches
@@ -48,11 +49,8 @@ def settle(fleet):
 
 
 def play(options, folder):
-    record, relay, work = (
-        Record(folder / "record.jsonl"),
-        Relay(options.seed, options.radio),
-        WORK[options.work],
-    )
+    record, work = Record(folder / "record.jsonl"), WORK[options.work]
+    relay = Relay(options.seed, Air(options.radio, work.mbps))
     record.add("sea", "work", name=options.work, share=work.share, history=work.history, deltas=work.deltas)
     models = Models(folder, record, options.seed)
     fleet = Fleet(options.binary.resolve(), folder, record, relay, options, models.make(1))
@@ -73,7 +71,7 @@ def play(options, folder):
         faults.join()
         settle(fleet)
         for station in fleet.stations:
-            station.note("air", busiest=relay.most_bits_a_second(station.name) / (work.mbps * 1e6))
+            station.note("air", busiest=relay.air.busiest(station.name))
         print(f"The relay carried {relay.carried} datagrams and forged {relay.forged}.")
         return list(record.lines)
     finally:

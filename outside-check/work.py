@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 from faults import Faults, OldDiskFaults, RolloutFaults
 from keys import Locksmith
-from load import HastyOperator, Operator
+from load import HastyOperator, Operator, PatientOperator
 from rollouts import Rollouts
 
 
@@ -27,6 +27,6 @@ WORK = {
     "keys": Work(Locksmith, OldDiskFaults),
     # A boat may wait three minutes for a delta before it searches for a model, and may have to do so twice.
     "forgetting": Work(HastyOperator, OldDiskFaults, catch_up_limit=240 + 2 * 180, history=16, deltas=3),
-    # The documents' 3 MB take 564 s under this cap at half this rate, and a model to mend with is as much again.
-    "capped": Work(Operator, Faults, catch_up_limit=900, mbps=4, share=0.3),
+    # Under this cap a channel moves a megabyte in about 170 s: time for the deltas, and for a model to mend with.
+    "capped": Work(PatientOperator, Faults, catch_up_limit=900, mbps=4, share=0.3),
 }

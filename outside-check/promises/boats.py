@@ -200,10 +200,14 @@ def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
 
 @promise
 def a_download_resumes(story, lines):
-    held, excused = {}, set()
+    """Unless its delta has rotted, or is being cleared away."""
+    held, excused, known = {}, set(), set()
     for line in lines:
         if line["what"] == "rot" or sees_rollback(line):
             excused.add(line["version"])
+        elif line["what"] == "heard_release":
+            known.add(line["version"])
+            excused.update(sorted(known)[: -story.work["deltas"]])
         elif line["what"] == "progress" and line["version"] not in excused:
             if line["held"] < held.get(line["version"], 0):
                 yield line, "verified chunks were lost"

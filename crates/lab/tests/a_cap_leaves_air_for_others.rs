@@ -30,11 +30,15 @@ fn without_a_cap_a_release_takes_most_of_the_air() {
 
 /// A square of boats, `side` by `side`, under the least cap.
 fn capped(radio: &str, side: u8, spacing: f64, events: &[String]) -> Report {
+    capped_for_longer(1, radio, side, spacing, events)
+}
+
+fn capped_for_longer(times: u64, radio: &str, side: u8, spacing: f64, events: &[String]) -> Report {
     let place = |n: u8| [0.5 + f64::from(n / side) * spacing, f64::from(n % side) * spacing];
     let boats: Vec<_> = (0..side * side).map(place).collect();
     let mut scenario =
         common::scenario(&boats, &format!("[radio]\n{radio}\nshare = 0.2\n{}", events.concat()));
-    scenario.limit.0 *= 3;
+    scenario.limit.0 *= times;
     let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
     assert!(report.passed() && report.settled_s.is_some(), "{radio}\n{report:#?}");
     report
@@ -65,7 +69,13 @@ fn a_cap_holds_while_a_slow_radio_is_sounded() {
 /// They used to take the long wait for a lost delta, and fill the air with blocks of the model.
 #[test]
 fn far_boats_wait_for_a_capped_release() {
-    let report = capped("kind = 'channel'\nsense = 2.0\nrate = '500kbps'", 9, 0.6, &[small_release("300kB")]);
+    let report = capped_for_longer(
+        3,
+        "kind = 'channel'\nsense = 2.0\nrate = '500kbps'",
+        9,
+        0.6,
+        &[small_release("300kB")],
+    );
     assert!(report.air.copies_sent_per_boat < 1.0);
 }
 
