@@ -51,7 +51,7 @@ fn a_polluter_is_banned_and_the_boats_whose_names_it_uses_are_not_for_long() {
         });
         bans.max().unwrap_or(0)
     };
-    assert!(longest(true) > 0 && longest(false) <= 3, "{} s and {} s", longest(true), longest(false));
+    assert!(longest(true) >= 3600 && longest(false) <= 3, "{} s and {} s", longest(true), longest(false));
 }
 
 #[test]

@@ -59,6 +59,12 @@ fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
 }
 
 #[test]
+fn bad_weather_far_from_the_conductor_costs_little_more_than_its_loss() {
+    let took = last(&play("", "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.33\nboats = 'group:east'\n"), "");
+    assert!(took < 1.4 * 0.8 / 0.67, "{took}");
+}
+
+#[test]
 fn the_beat_outlives_a_relay_and_a_pause_of_its_conductor() {
     let events = "[[event]]\nat = '40s'\ndo = 'kill'\nboats = 'boat5'\n\
                   [[event]]\nat = '50s'\ndo = 'pause'\nboats = 'shore'\n\

@@ -28,8 +28,9 @@ pub(crate) struct Io {
     pub outputs: VecDeque<Output>,
     pub sealer: Sealer,
     air_free_at: Time,
-    /// While this boat keeps a beat: when it is safe to speak, and what waits for its next ballot.
+    /// While this boat keeps a beat: when it is safe to speak, when that is for ballots, and what waits for its next ballot.
     silences: Option<Vec<Range<Time>>>,
+    election: Range<Time>,
     riders: Vec<Message>,
     hushed_until: Time,
 }
@@ -48,6 +49,7 @@ impl Io {
             rng,
             air_free_at: now,
             silences: None,
+            election: now..now,
             riders: Vec::new(),
             hushed_until: now,
         }
@@ -84,7 +86,17 @@ impl Io {
 
     /// A moment at which a frame can get past hidden senders: in the beat's next silence, or now if there is none.
     pub fn next_silence(&mut self) -> Time {
-        let next = self.silences.iter().flatten().find(|silence| silence.start > self.now);
+        self.next_silence_outside(self.now..self.now)
+    }
+
+    /// The same for a frame that can wait, and must not drown out an election.
+    pub fn next_pause(&mut self) -> Time {
+        self.next_silence_outside(self.election.clone())
+    }
+
+    fn next_silence_outside(&mut self, avoided: Range<Time>) -> Time {
+        let mut silences = self.silences.iter().flatten();
+        let next = silences.find(|silence| silence.start > self.now && !avoided.contains(&silence.start));
         next.map_or(self.now, |silence| Time(self.rng.u64(silence.start.0..=silence.end.0)))
     }
 
@@ -96,8 +108,12 @@ impl Io {
         silence.map_or(self.now, |silence| silence.end + frame / 4).max(self.hushed_until)
     }
 
-    pub fn keep_silences(&mut self, silences: Option<Vec<Range<Time>>>) {
-        self.silences = silences;
+    pub fn keep_silences(&mut self, silences: Vec<Range<Time>>, election: Range<Time>) {
+        (self.silences, self.election) = (Some(silences), election);
+    }
+
+    pub fn leave_the_beat(&mut self) {
+        self.silences = None;
     }
 
     /// Leaves a shared channel to a rollback for a while: no symbols are sent on it.

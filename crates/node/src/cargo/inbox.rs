@@ -27,6 +27,8 @@ struct Partial {
     blends: Vec<Blend>,
     /// Each with whoever vouched for it.
     symbols: Vec<(Option<BoatId>, Symbol)>,
+    /// Whose symbols were dropped when it last failed.
+    suspect: Option<BoatId>,
 }
 
 impl Inbox {
@@ -73,14 +75,35 @@ impl Inbox {
         shares
     }
 
-    /// Drops one signer's symbols of the chunk, and keeps the rest.
+    /// Whether a different symbol has come for the same place, so that one of the two is wrong.
+    pub fn contradicts(&self, chunk: ChunkId, symbol: &Symbol) -> bool {
+        let partial = self.partials.get(&chunk).filter(|partial| partial.seen.contains(symbol.number));
+        let differs = |(_, held): &(_, Symbol)| {
+            (held.number, held.blend) == (symbol.number, symbol.blend) && held.bytes != symbol.bytes
+        };
+        partial.is_some_and(|partial| partial.symbols.iter().any(differs))
+    }
+
+    /// Drops one signer's symbols of a chunk that has failed, and keeps the rest.
     pub fn remove_share(&mut self, chunk: ChunkId, signer: Option<BoatId>) {
         let Some(partial) = self.partials.get_mut(&chunk) else { return };
-        for (_, symbol) in partial.symbols.extract_if(.., |(other, _)| *other == signer) {
-            partial.seen.remove(symbol.number);
-            self.total -= 1;
+        partial.suspect = signer;
+        self.total -= partial.remove_share(signer);
+    }
+
+    /// If the chunk has now decoded, the symbols that were kept were right. So this signer's were wrong.
+    pub fn suspect(&self, chunk: ChunkId) -> Option<BoatId> {
+        self.partials.get(&chunk)?.suspect
+    }
+
+    /// Drops one signer's symbols of every chunk that is not being decoded.
+    pub fn purge(&mut self, signer: Option<BoatId>) {
+        for partial in self.partials.values_mut().filter(|partial| !partial.is_full()) {
+            let removed = partial.remove_share(signer);
+            // The wrong ones may have been among these.
+            partial.suspect.take_if(|_| removed > 0);
+            self.total -= removed;
         }
-        partial.blends.retain(|&blend| partial.symbols.iter().any(|(_, symbol)| symbol.blend == blend));
     }
 
     pub fn remove(&mut self, chunk: ChunkId) {
@@ -106,6 +129,7 @@ impl Partial {
             seen: BitSet::default(),
             blends: Vec::new(),
             symbols: Vec::new(),
+            suspect: None,
         }
     }
 
@@ -114,6 +138,14 @@ impl Partial {
             self.blends.push(blend);
         }
         blend.is_empty() || self.blends.contains(&blend)
+    }
+
+    /// Returns how many symbols that was.
+    fn remove_share(&mut self, signer: Option<BoatId>) -> usize {
+        let share = self.symbols.extract_if(.., |(other, _)| *other == signer);
+        let removed = share.map(|(_, symbol)| self.seen.remove(symbol.number)).count();
+        self.blends.retain(|&blend| self.symbols.iter().any(|(_, symbol)| symbol.blend == blend));
+        removed
     }
 
     fn is_full(&self) -> bool {

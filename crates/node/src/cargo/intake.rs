@@ -25,6 +25,9 @@ impl Cargo {
         chunk: ChunkId,
         symbol: &Symbol,
     ) -> Option<ChunkId> {
+        if self.inbox.contradicts(chunk, symbol) {
+            self.grow_wary(io);
+        }
         if !self.is_wary(io) {
             self.take(io, chunk, symbol, None)
         } else if self.wariness.clears(io.now, sender, chunk, symbol) {
@@ -43,6 +46,13 @@ impl Cargo {
                 cleared.iter().for_each(|(chunk, symbol)| _ = self.take(io, *chunk, symbol, Some(signer)));
             }
             _ => {}
+        }
+    }
+
+    /// What was taken on trust before is probably spoilt too.
+    fn grow_wary(&mut self, io: &mut Io) {
+        if self.wariness.raise(io) {
+            self.inbox.purge(None);
         }
     }
 
@@ -92,12 +102,25 @@ impl Cargo {
     pub fn handle_assembled(&mut self, io: &mut Io, chunk: &ChunkRef, result: &Result<(), JobError>) {
         let id = id_of(chunk);
         let shares = self.inbox.shares(id);
-        match result {
-            Err(JobError::Damaged) => self.inbox.remove_share(id, self.wariness.blame(io, &shares)),
-            _ => self.inbox.remove(id),
-        }
+        let guilty = match result {
+            Err(JobError::Damaged) => {
+                self.grow_wary(io);
+                let suspect = self.wariness.blame(io, &shares);
+                self.inbox.remove_share(id, suspect);
+                suspect.filter(|_| shares.len() == 1)
+            }
+            _ => {
+                let guilty = self.inbox.suspect(id).filter(|_| result.is_ok());
+                self.inbox.remove(id);
+                guilty
+            }
+        };
         if result.is_ok() {
             self.wariness.acquit(shares.into_keys().flatten());
+        }
+        if let Some(boat) = guilty {
+            self.wariness.convict(io, boat);
+            self.inbox.purge(guilty);
         }
         match result {
             Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {

@@ -20,6 +20,8 @@ const LASTS: Duration = seconds(60);
 /// four vouchers, and at 20% loss one in 600 is in none that arrives.
 const REACH: u16 = 72;
 const EVERY: u16 = REACH / 2;
+/// A short broadcast would otherwise hang on one voucher, sent just as other senders start too.
+const FIRST_GAP: u16 = 12;
 /// More than any transfer has going at once.
 const MAX_RUNS: usize = 16;
 
@@ -28,8 +30,8 @@ pub(super) struct Vouching {
     licence: Bytes,
     fleet: FleetId,
     until: Time,
-    /// Newest first, each with the symbol at which it was last vouched for.
-    runs: VecDeque<(Run, u16)>,
+    /// Newest first, each with the symbol at which it was last vouched for, and the gap to the next time.
+    runs: VecDeque<(Run, u16, u16)>,
 }
 
 type Run = (Option<BoatId>, ChunkId, Blend);
@@ -54,14 +56,18 @@ impl Vouching {
         symbol: &Symbol,
     ) -> bool {
         let (run, number) = ((to, chunk, symbol.blend), symbol.number);
-        if io.now >= self.until
-            || self.runs.iter().any(|&(r, at)| r == run && number.wrapping_sub(at) < EVERY)
-        {
+        if io.now >= self.until {
             return false;
         }
-        self.runs.retain(|&(other, _)| other != run);
+        let last = self.runs.iter().find(|last| last.0 == run && number.wrapping_sub(last.1) < REACH);
+        let gap = match last {
+            Some(&(_, at, gap)) if number.wrapping_sub(at) < gap => return false,
+            None if to.is_none() => FIRST_GAP,
+            _ => EVERY,
+        };
+        self.runs.retain(|last| last.0 != run);
         self.runs.truncate(MAX_RUNS - 1);
-        self.runs.push_front((run, number));
+        self.runs.push_front((run, number, gap));
         let near = (number.saturating_sub(REACH)..number + REACH)
             .filter_map(|n| supply.ready(chunk, symbol.blend, n));
         let symbols = near.map(|symbol| Fingerprint::of(chunk.stream.0, chunk.number, symbol)).collect();

@@ -1,11 +1,11 @@
 //! The listener's side of the defence against wrong symbols. One spoils a whole chunk, and its name proves nothing.
-//! So after a chunk fails its hash, a boat asks its neighbours to [vouch](super::vouching) for what they send,
+//! So once a chunk fails its hash, or two symbols claim one place, a boat asks its neighbours to [vouch](super::vouching) for what they send,
 //! and takes nothing else.
 //!
 //! Invariants:
 //! - Only a signer is ever blamed, and only for a chunk that holds symbols that it vouched for.
 //! - An honest signer can share such a chunk with a polluter and be taken for it. So every ban ends, and one
-//!   sound chunk clears a signer's record.
+//!   sound chunk clears a signer's record. Only a signer whose symbols were certainly wrong is banned for long.
 
 use std::{
     cmp::Reverse,
@@ -31,6 +31,11 @@ const MAX_WAITING: usize = 128;
 /// Each ban is four times the last.
 const FIRST_BAN: Duration = seconds(3);
 const LONGEST_BAN: Duration = seconds(600);
+/// A stranger that gave less than one symbol in so many is not missed, and stays out until the chunk is whole.
+const MINOR: usize = 4;
+const STRANGERS_BAN: Duration = seconds(45);
+/// For proven guilt. It ends, since failing memory could do the same.
+const SENTENCE: Duration = seconds(3600);
 
 #[derive(Default)]
 pub(super) struct Wariness {
@@ -40,11 +45,13 @@ pub(super) struct Wariness {
     vouchers: VecDeque<(BoatId, Verified<Voucher>)>,
     waiting: VecDeque<(Fingerprint, ChunkId, Symbol)>,
     /// Only licensed stations can be here.
-    suspects: BTreeMap<BoatId, Suspect>,
+    signers: BTreeMap<BoatId, Signer>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Suspect {
+struct Signer {
+    /// It has had a part in a sound chunk.
+    is_proven: bool,
     /// Spoilt chunks that it had a part in.
     spoilt: u32,
     bans: u32,
@@ -57,7 +64,7 @@ impl Wariness {
     }
 
     pub fn bans(&self, now: Time, boat: BoatId) -> bool {
-        self.suspects.get(&boat).is_some_and(|suspect| now < suspect.banned_until)
+        self.signers.get(&boat).is_some_and(|signer| now < signer.banned_until)
     }
 
     /// Call now and then, while anything is wanted.
@@ -103,29 +110,51 @@ impl Wariness {
         Some((signer, cleared))
     }
 
+    /// A symbol was wrong. Returns whether this boat was trusting until now.
+    pub fn raise(&mut self, io: &mut Io) -> bool {
+        let was_trusting = !self.is_on(io.now);
+        if was_trusting {
+            io.send(None, &[Message::Wary]);
+        }
+        self.until = io.now + LASTS;
+        was_trusting
+    }
+
     pub fn acquit(&mut self, signers: impl Iterator<Item = BoatId>) {
-        signers.for_each(|signer| _ = self.suspects.remove(&signer));
+        let sound = Signer { is_proven: true, ..Signer::default() };
+        signers.for_each(|signer| _ = self.signers.insert(signer, sound));
+    }
+
+    /// It has signed for a wrong symbol, beyond doubt.
+    pub fn convict(&mut self, io: &mut Io, boat: BoatId) {
+        self.ban(io, boat, SENTENCE);
     }
 
     /// A chunk has failed, with so many symbols from each signer. Returns whose to drop: `None` is the symbols
     /// that nobody vouched for, which are always the first suspects.
     pub fn blame(&mut self, io: &mut Io, shares: &BTreeMap<Option<BoatId>, usize>) -> Option<BoatId> {
-        if !self.is_on(io.now) {
-            io.send(None, &[Message::Wary]);
-        }
-        self.until = io.now + LASTS;
         let signers: Vec<_> =
             shares.iter().map(|(signer, &count)| Some(((*signer)?, count))).collect::<Option<_>>()?;
-        signers.iter().for_each(|&(signer, _)| self.suspects.entry(signer).or_default().spoilt += 1);
-        // Of equal suspects, one not yet tried; then the one whose symbols cost least to fetch again.
-        let rank = |&(signer, count): &(BoatId, usize)| {
-            (self.suspects[&signer].spoilt, Reverse(self.suspects[&signer].bans), Reverse(count))
+        signers.iter().for_each(|&(signer, _)| self.signers.entry(signer).or_default().spoilt += 1);
+        let total: usize = shares.values().sum();
+        let is_minor_stranger = |boat: BoatId, count| count * MINOR < total && !self.signers[&boat].is_proven;
+        // Of equal suspects, a minor stranger; then one not yet tried; then the one that costs least to fetch again.
+        let rank = |&(boat, count): &(BoatId, usize)| {
+            let Signer { spoilt, bans, .. } = self.signers[&boat];
+            (spoilt, is_minor_stranger(boat, count), Reverse(bans), Reverse(count))
         };
-        let (boat, _) = signers.into_iter().max_by_key(rank)?;
-        let suspect = self.suspects.get_mut(&boat)?;
-        let ban = FIRST_BAN.saturating_mul(4u32.saturating_pow(suspect.bans)).min(LONGEST_BAN);
-        (suspect.bans, suspect.banned_until) = (suspect.bans + 1, io.now + ban);
-        io.event(Event::Banned { boat, seconds: ban.as_secs() });
+        let (boat, count) = signers.into_iter().max_by_key(rank)?;
+        let first = if is_minor_stranger(boat, count) { STRANGERS_BAN } else { FIRST_BAN };
+        let signer = self.signers.get_mut(&boat)?;
+        let ban = first.saturating_mul(4u32.saturating_pow(signer.bans)).min(LONGEST_BAN);
+        signer.bans += 1;
+        self.ban(io, boat, ban);
         Some(boat)
+    }
+
+    fn ban(&mut self, io: &mut Io, boat: BoatId, span: Duration) {
+        let signer = self.signers.entry(boat).or_default();
+        signer.banned_until = signer.banned_until.max(io.now + span);
+        io.event(Event::Banned { boat, seconds: span.as_secs() });
     }
 }

@@ -31,6 +31,8 @@ const FREE_WANTS: u32 = 32;
 #[derive(Default)]
 pub(super) struct Fetches {
     open: BTreeMap<RecordTag, Fetch>,
+    /// No later than any fetch's own.
+    ask_at: Option<Time>,
     asked: u32,
     wants: Allowance,
 }
@@ -56,16 +58,20 @@ impl Fetches {
         self.open.remove(&record);
     }
 
-    pub fn offered(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) {
-        if let Some(fetch) = self.entry(io, provider, record).filter(|fetch| fetch.tries > 0) {
+    /// Returns whether there was a place for it.
+    pub fn offered(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) -> bool {
+        let Some(fetch) = self.entry(io, provider, record) else { return false };
+        if fetch.tries > 0 {
             fetch.provider = provider;
         }
+        true
     }
 
     /// Someone else asked, and the answer may reach us too.
     pub fn overheard_want(&mut self, io: &mut Io, record: RecordTag) {
         if let Some(fetch) = self.open.get_mut(&record) {
             fetch.ask_at = io.between(SPREAD, PATIENCE);
+            self.ask_at = self.ask_at.min(Some(fetch.ask_at));
         }
     }
 
@@ -88,7 +94,7 @@ impl Fetches {
     }
 
     pub fn deadline(&self) -> Time {
-        self.open.values().map(|fetch| fetch.ask_at).min().unwrap_or(Time::NEVER)
+        self.ask_at.unwrap_or(Time::NEVER)
     }
 
     pub fn poll(&mut self, io: &mut Io) {
@@ -107,10 +113,11 @@ impl Fetches {
                 let have = fetch.pieces.keys().map(|&number| number.into()).collect();
                 io.send(Some(fetch.provider), &[Message::WantRecord { from: fetch.provider, record, have }]);
             }
-            fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD + io.crowd_gap());
+            fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD + io.crowd_gap()).max(io.next_pause());
             fetch.tries += 1;
         }
         self.open.retain(|_, fetch| fetch.tries <= TRIES);
+        self.ask_at = self.open.values().map(|fetch| fetch.ask_at).min();
     }
 
     fn places_of(&self, provider: BoatId) -> usize {
@@ -128,10 +135,11 @@ impl Fetches {
             }
             self.open.remove(&tag);
         }
+        self.ask_at = Some(io.now);
         Some(self.open.entry(record).or_insert_with(|| Fetch {
             provider,
             pieces: BTreeMap::new(),
-            ask_at: io.between(Duration::ZERO, SPREAD),
+            ask_at: io.between(Duration::ZERO, SPREAD).max(io.next_pause()),
             tries: 0,
         }))
     }

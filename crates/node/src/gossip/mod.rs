@@ -41,6 +41,8 @@ const ENOUGH: u32 = 2;
 /// times, and then this often.
 const STIRS: u32 = 32;
 const STIR_EVERY: Duration = seconds(8);
+/// On a channel one inventory serves all, so a hello stirs only about this many of those who hear it.
+const STIRRED: u32 = 8;
 
 /// How long a record is pushed unasked, and how many are at once.
 const NEWS_FOR: Duration = seconds(3);
@@ -128,9 +130,12 @@ impl Gossip {
         match message {
             Message::Hello(digest) => {
                 self.neighbours.heard(io, sender, *digest);
+                let one_in =
+                    if io.radio.kind == RadioKind::Channel { io.degree.div_ceil(STIRRED).max(1) } else { 1 };
                 if *digest != ledger.digest()
                     && self.trickle.has_slowed()
-                    && self.stirs.take(io.now, STIR_EVERY)
+                    && io.rng.u32(..one_in) == 0
+                    && self.stirs.take(io.now, STIR_EVERY * one_in)
                 {
                     self.trickle.disagree(io);
                 }
@@ -140,7 +145,9 @@ impl Gossip {
                     self.trickle.agree();
                 }
                 for &tag in tags.iter().filter(|&&tag| ledger.record(tag).is_none()) {
-                    self.fetches.offered(io, sender, tag);
+                    if !self.fetches.offered(io, sender, tag) {
+                        break;
+                    }
                 }
             }
             Message::Shelved(versions) => {

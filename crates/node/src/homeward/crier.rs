@@ -96,7 +96,7 @@ impl Crier {
 
     pub fn poll(&mut self, io: &mut Io) {
         let now = io.now;
-        if now < self.deadline() || now < *self.speak_at.get_or_insert_with(|| io.next_silence()) {
+        if now < self.deadline() || now < *self.speak_at.get_or_insert_with(|| io.next_pause()) {
             return;
         }
         let messages = match &self.held {

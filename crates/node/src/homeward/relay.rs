@@ -11,6 +11,7 @@ use driftnet_release::BoatId;
 use super::{BUSY, FREE, Pace, bag::Bag, is_busy, slope::Slope};
 use crate::{
     Time,
+    allowance::Allowance,
     io::Io,
     time::{millis, seconds},
     wire::{Batch, Haste, Letter, Message, UNREACHABLE},
@@ -22,6 +23,12 @@ const PATIENCE: Duration = seconds(1800);
 const RECEIPT: Duration = millis(80);
 /// A bag that holds this many fills a frame, and need not wait for more.
 const FULL_FRAME: usize = 14;
+/// While a release moves, a boat that hears reports take more of the air than this, for this long, takes few. Or it
+/// would carry a slanderer's flood all the way to shore. True reports that are refused get there as shouts.
+const BUSY_SHARE: f64 = 0.003;
+const BUSY_SAVINGS: Duration = seconds(60);
+/// How long at most before a batch that found no room is tried again.
+const CROWDED_OUT: Duration = seconds(8);
 /// Batches that we remember taking, in case our receipt is lost.
 const REMEMBERED: usize = 64;
 
@@ -39,6 +46,8 @@ pub(super) struct Relay {
     barged: bool,
     /// Under a cap, only an alarm goes before this.
     rested_at: Time,
+    /// For other batches, and for alarms.
+    air: [Allowance; 2],
 }
 
 struct Flight {
@@ -68,6 +77,7 @@ impl Relay {
             speak_at: Time::NEVER,
             barged: false,
             rested_at: io.now,
+            air: [(); 2].map(|()| Allowance::new(BUSY_SAVINGS)),
         }
     }
 
@@ -85,9 +95,12 @@ impl Relay {
     pub fn handle<'a>(&mut self, io: &mut Io, sender: BoatId, message: &'a Message) -> &'a [Letter] {
         let mut arrived = &[][..];
         match message {
-            Message::Reports(batch) if batch.to == io.id && batch.hops > self.slope.hops() => {
-                arrived = self.accept(io, sender, batch);
-                self.plan(io);
+            Message::Reports(batch) => {
+                let has_room = self.has_room_for(io, batch);
+                if has_room && batch.to == io.id && batch.hops > self.slope.hops() {
+                    arrived = self.accept(io, sender, batch);
+                    self.plan(io);
+                }
             }
             &Message::Taken { from, number, count } if from == io.id => {
                 let answered =
@@ -135,6 +148,15 @@ impl Relay {
         }
     }
 
+    /// Counts a batch against the air, whoever it is for.
+    fn has_room_for(&mut self, io: &Io, batch: &Batch) -> bool {
+        if io.id == BoatId::SHORE || self.pace(io).least == FREE.least {
+            return true;
+        }
+        let airtime = io.radio.airtime(batch.letters.iter().map(Letter::size).sum());
+        self.air[usize::from(batch.is_alarm())].take(io.now, airtime.div_f64(BUSY_SHARE))
+    }
+
     fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
         let earlier =
             self.taken.iter().position(|taken| (taken.from, taken.number) == (sender, batch.number));
@@ -164,8 +186,13 @@ impl Relay {
         // At once gets through unless a hidden sender is jamming, and then only a silence does: try each in turn.
         let repeats_alarm = self.flight.as_ref().is_some_and(|flight| flight.batch.is_alarm());
         let new_alarm = self.flight.is_none() && self.bag.leave_at(Haste::Alarm) <= io.now;
-        self.barged = new_alarm || !self.barged && (repeats_alarm || owed.is_some_and(|owed| owed.is_alarm));
-        self.speak_at = if self.barged { io.now } else { io.next_silence() };
+        let alarm = repeats_alarm || owed.is_some_and(|owed| owed.is_alarm);
+        self.barged = new_alarm || !self.barged && alarm;
+        self.speak_at = match self.barged {
+            true => io.now,
+            false if alarm => io.next_silence(),
+            false => io.next_pause(),
+        };
     }
 
     fn has_batch(&self, io: &Io) -> bool {
@@ -198,6 +225,10 @@ impl Relay {
             }
         };
         batch.letters.extend(self.bag.take(pace.least, pace.room - size(&batch)));
+        if !self.has_room_for(io, &batch) {
+            self.flight = Some(Flight { batch, tries, retry_at: io.between(CROWDED_OUT / 4, CROWDED_OUT) });
+            return;
+        }
         io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
         // On a slow radio, the frame's own time in the air counts.
         let rest = if batch.is_alarm() { Duration::ZERO } else { io.crowd_gap() };

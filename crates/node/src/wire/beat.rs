@@ -16,6 +16,8 @@ pub struct Ballot {
     pub warmth: u8,
     /// The share of the last round's symbols that arrived, out of 255. Zero if there is no clear figure.
     pub delivery: u8,
+    /// The same in the worst place that the sender knows of.
+    pub weather: u8,
     /// What the sender expects to lack when this round ends.
     pub needs: Needs,
     pub own: Claim,

@@ -63,6 +63,14 @@ impl Frame {
 }
 
 impl Body {
+    /// About how long the datagram was.
+    pub fn datagram_size(&self) -> usize {
+        match self {
+            Self::Symbol(..) => MAX_DATAGRAM,
+            Self::Messages(messages) => size(messages),
+        }
+    }
+
     pub fn parse(mut bytes: Bytes) -> Option<Self> {
         match bytes.try_get_u8().ok()? {
             SYMBOL => {

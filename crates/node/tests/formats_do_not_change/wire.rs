@@ -23,6 +23,7 @@ fn ballot() -> Ballot {
         clock: 70_000,
         warmth: 2,
         delivery: 200,
+        weather: 170,
         needs: Needs { chunks: set(), partial: vec![(3, 150)] },
         own: claim,
         echoes: vec![(TO, claim)],

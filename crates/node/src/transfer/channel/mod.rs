@@ -16,7 +16,7 @@ use crate::{
     Time,
     cargo::Cargo,
     io::Io,
-    wire::{ChunkId, Message},
+    wire::{Body, ChunkId, Message},
 };
 
 #[derive(Default)]
@@ -47,6 +47,10 @@ impl Transfer for Channel {
         {
             self.pull.answer(io, cargo, chunk, missing);
         }
+    }
+
+    fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
+        self.beat.overhear(io, sender, body);
     }
 
     fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16) {

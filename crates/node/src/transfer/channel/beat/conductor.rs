@@ -26,6 +26,13 @@ const MOST_OVERHEAD: Duration = Duration::from_micros(400);
 /// The share of ballots that should arrive before the election's next step.
 const IN_TIME: f64 = 0.85;
 
+/// Rounds are lengthened for [weather](super::weather) elsewhere that leaves less than the first share of the
+/// delivery here. Any boat can make that up, so never for less than the second.
+const BAD_WEATHER: f64 = 0.92;
+const WORST_WEATHER: f64 = 0.7;
+/// The worst of many figures is unlucky by about this much.
+const CHANCE: f64 = 1.03;
+
 /// Of each kind of measurement; and of the timings that were taken before the beat.
 const KEPT: usize = 128;
 const SOUNDINGS_KEPT: usize = 16;
@@ -34,6 +41,8 @@ const SOUNDINGS_KEPT: usize = 16;
 const FRAME_TIME_STEP: f64 = 0.002;
 const FRAMES_STEP: f64 = 0.17;
 const DELAY_STEP: f64 = 0.25;
+/// For frames in bad weather, where the figures are rough and a change may not reach everyone.
+const WEATHER_STEP: f64 = 0.06;
 
 pub(super) struct Conductor {
     /// K.
@@ -43,6 +52,8 @@ pub(super) struct Conductor {
     delays: VecDeque<f64>,
     /// Newest first, with whoever gave the figure while it may yet be improved on.
     deliveries: VecDeque<(Option<BoatId>, f64)>,
+    /// The worst delivery that has been told of.
+    weather: f64,
 }
 
 impl Conductor {
@@ -53,6 +64,7 @@ impl Conductor {
             frame_times: VecDeque::new(),
             delays: VecDeque::new(),
             deliveries: VecDeque::new(),
+            weather: 1.0,
         }
     }
 
@@ -67,6 +79,10 @@ impl Conductor {
         self.deliveries.retain(|&(from, _)| from != Some(listener));
         self.deliveries.push_front((Some(listener), (f64::from(delivery) + 0.5) / 255.0));
         self.deliveries.truncate(KEPT);
+    }
+
+    pub fn told_of_weather(&mut self, worst: u8) {
+        self.weather = f64::from(worst) / 255.0;
     }
 
     pub fn end_round(&mut self) {
@@ -97,7 +113,7 @@ impl Conductor {
     }
 
     pub fn frames_for_a_chunk(&self) -> u16 {
-        (self.needed / self.delivery() / (1.0 - self.margin()).max(0.6)) as u16 + 1
+        (self.needed / self.worst_delivery() / (1.0 - self.margin()).max(0.6)) as u16 + 1
     }
 
     /// The share of a round that is spare.
@@ -117,7 +133,7 @@ impl Conductor {
             from,
             frame_time: self.frame_time().as_micros() as u32,
             delay,
-            delivery: (self.delivery() * 255.0).round() as u8,
+            delivery: (self.worst_delivery() * 255.0).round() as u8,
             frames: self.frames_for_a_chunk(),
             overhead: (self.frame_time().saturating_sub(self.nominal + NOISE)).min(MOST_OVERHEAD).as_micros()
                 as u16,
@@ -128,11 +144,22 @@ impl Conductor {
     pub fn revise(&self, old: &Tempo, from: u64) -> Option<Tempo> {
         let differs = |new: f64, old: f64, step: f64| (new / old - 1.0).abs() > step;
         let delay = quantile(self.delays.iter().copied(), IN_TIME).filter(|_| self.delays.len() >= KEPT / 8);
+        let frames_step =
+            if self.worst_delivery() < self.delivery() { WEATHER_STEP } else { FRAMES_STEP * self.margin() };
         self.tempo(from, delay.map_or(old.delay, |delay| delay as u32)).filter(|new| {
             differs(new.delay.into(), old.delay.into(), DELAY_STEP)
                 || differs(new.frame_time.into(), old.frame_time.into(), FRAME_TIME_STEP)
-                || differs(new.frames.into(), old.frames.into(), FRAMES_STEP * self.margin())
+                || differs(new.frames.into(), old.frames.into(), frames_step)
         })
+    }
+
+    fn worst_delivery(&self) -> f64 {
+        let here = self.delivery();
+        if self.weather < here * BAD_WEATHER {
+            (self.weather * CHANCE).max(here * WORST_WEATHER)
+        } else {
+            here
+        }
     }
 
     /// The mean of the middle half, which a few deaf or jammed listeners do not move.

@@ -38,6 +38,8 @@ const NEWS_FOR: usize = 3;
 const OWN_REPEATS: f64 = 1.5;
 const ECHOES: f64 = 4.0;
 const ALARMS: f64 = 3.0;
+/// The most that a claim's revision can rise in one step.
+const REVISIONS: usize = 3;
 const MAX_ECHOED: usize = 8;
 const MAX_KNOWN: usize = 64;
 
@@ -75,7 +77,16 @@ impl Election {
     }
 
     pub fn learn(&mut self, around: &Neighbourhood, boat: BoatId, claim: Claim) {
+        if usize::from(claim.revision) > REVISIONS * (self.step + 2) {
+            return;
+        }
         if boat == self.id {
+            if claim.revision > self.own.revision
+                || claim.revision == self.own.revision && claim.is_made() && claim != self.own
+            {
+                // We never said that. A later revision takes it back.
+                self.own.revision = claim.revision + 1 + u8::from(claim.is_made() == self.own.is_made());
+            }
             if claim.revision < self.own.revision {
                 self.own_changed = self.step;
             }

@@ -5,8 +5,8 @@
 //! handed from further out, and divides the sum among its neighbours that are nearer. It is only a hint. If it is
 //! stale, or the release comes from elsewhere, lag still puts things right.
 
-use super::neighbour::Neighbour;
-use crate::wire::{Following, UNREACHABLE};
+use super::{neighbour::Neighbour, said::Said};
+use crate::wire::{Following, Message, UNREACHABLE};
 
 /// A boat counts for the root of its following, and for less in a crowd, where many others count too. One with
 /// this many neighbours and no following counts for one.
@@ -15,19 +15,34 @@ const USUAL_CROWD: f64 = 10.0;
 /// What a neighbour last said of its place in the fleet.
 #[derive(Clone, Copy)]
 pub(super) struct Standing {
-    pub hops: u8,
-    pub following: Following,
+    hops: Said<u8>,
+    share: Said<u16>,
+    importance: Said<u8>,
 }
 
 impl Default for Standing {
     fn default() -> Self {
-        Self { hops: UNREACHABLE, following: Following { share: 0, importance: Following::ONE } }
+        Self { hops: Said::new(UNREACHABLE), share: Said::new(0), importance: Said::new(Following::ONE) }
     }
 }
 
 impl Standing {
+    /// While the count is still settling, every word is taken at once. Once a beat rests on it, no one word is.
+    pub fn hear(&mut self, message: &Message, in_beat: bool) {
+        for _ in 0..if in_beat { 1 } else { 2 } {
+            match *message {
+                Message::Bearing(bearing) => self.hops.hear(bearing.hops),
+                Message::Following(Following { share, importance }) => {
+                    self.share.hear(share);
+                    self.importance.hear(importance);
+                }
+                _ => {}
+            }
+        }
+    }
+
     pub fn importance(&self) -> f64 {
-        f64::from(self.following.importance.max(1)) / f64::from(Following::ONE)
+        f64::from(self.importance.get().max(1)) / f64::from(Following::ONE)
     }
 }
 
@@ -35,11 +50,11 @@ impl Standing {
 pub(super) fn count(neighbours: &[Neighbour]) -> Option<Following> {
     let one = f64::from(Following::ONE);
     let standings = || neighbours.iter().map(|boat| boat.standing);
-    let nearest = standings().map(|standing| standing.hops).min()?;
+    let nearest = standings().map(|standing| standing.hops.get()).min()?;
     // This boat is one hop further out than its nearest neighbours.
-    let feeders = standings().filter(|standing| standing.hops == nearest).count();
-    let behind = standings().filter(|standing| standing.hops > nearest.saturating_add(1));
-    let boats = 1.0 + behind.map(|standing| f64::from(standing.following.share)).sum::<f64>() / one;
+    let feeders = standings().filter(|standing| standing.hops.get() == nearest).count();
+    let behind = standings().filter(|standing| standing.hops.get() > nearest.saturating_add(1));
+    let boats = 1.0 + behind.map(|standing| f64::from(standing.share.get())).sum::<f64>() / one;
     let importance = (boats * USUAL_CROWD / neighbours.len() as f64).sqrt();
     Some(Following {
         share: (boats / feeders as f64 * one).round() as u16,

@@ -5,6 +5,9 @@
 //! [`rounds`], the winners take their [`turn`], while everyone holds the next [`election`] in the silences of
 //! the [`schedule`]: each boat tells its [`outlook`], makes a [`plan`] for its [`neighbourhood`], and bids.
 //! A neighbour counts for more the further it lags, and the larger its [`following`].
+//!
+//! Nothing in a ballot is signed. So a name must show its [`presence`], a neighbour has a [`reputation`], and
+//! no figure that it has [`said`] is believed from one frame.
 
 mod blending;
 mod conductor;
@@ -16,9 +19,13 @@ mod neighbour;
 mod neighbourhood;
 mod outlook;
 mod plan;
+mod presence;
 mod pulse;
+mod reception;
+mod reputation;
 mod reserve;
 mod rounds;
+mod said;
 mod schedule;
 mod slew;
 mod sounding;
@@ -26,14 +33,15 @@ mod thrift;
 mod turn;
 mod voice;
 mod volley;
+mod weather;
 
 use std::{ops::Range, time::Duration};
 
 use driftnet_release::BoatId;
 
 use self::{
-    gauge::Gauge, hearsay::Hearsay, neighbourhood::Neighbourhood, pulse::Pulse, rounds::Rounds,
-    sounding::Sounding,
+    gauge::Gauge, hearsay::Hearsay, neighbourhood::Neighbourhood, presence::Dating, pulse::Pulse,
+    rounds::Rounds, sounding::Sounding,
 };
 use crate::{
     Time,
@@ -41,7 +49,7 @@ use crate::{
     cargo::Cargo,
     io::Io,
     time::{millis, seconds},
-    wire::{Ballot, ChunkId, Following, MAX_DATAGRAM, Message, StreamId},
+    wire::{Ballot, Body, ChunkId, Following, MAX_DATAGRAM, Message, StreamId},
 };
 
 /// How long to leave the air to a neighbour's sounding after each sign of it: two of its batches.
@@ -128,7 +136,7 @@ impl Keeper {
             let rest = Message::Ballot(Box::new(Ballot { beat: None, ..(**ballot).clone() }));
             return self.handle_message(io, cargo, sender, &rest);
         }
-        self.around.heard(io, sender, message);
+        self.around.handle_message(sender, message, self.rounds.is_some());
         sounding::assist(io, &self.gauge, sender, message);
         if let Some(sounding) = &mut self.sounding {
             sounding.handle(io, sender, message);
@@ -152,6 +160,16 @@ impl Keeper {
             rounds.handle_message(io, &mut self.around, sender, message);
         }
         joined
+    }
+
+    pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
+        self.rounds.iter_mut().for_each(|rounds| rounds.overhear(io, sender, body));
+        if let Body::Messages(messages) = body
+            && sender != io.id
+        {
+            let dating = self.rounds.as_ref().map_or(Dating::Unknown, |rounds| rounds.date(io, messages));
+            self.around.heard(io, sender, dating);
+        }
     }
 
     pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16) {
@@ -193,7 +211,7 @@ impl Keeper {
             wish = rounds.wish(io, &self.around);
             if !rounds.begin_next(io, cargo, &mut self.around, &mut self.gauge, may_send) {
                 self.rounds = None;
-                io.keep_silences(None);
+                io.leave_the_beat();
                 return None;
             }
         }

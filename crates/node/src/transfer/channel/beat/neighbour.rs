@@ -2,7 +2,14 @@
 
 use driftnet_release::{BitSet, BoatId, Layout};
 
-use super::following::Standing;
+use super::{
+    following::Standing,
+    presence::Presence,
+    reception::Reception,
+    reputation::Reputation,
+    said::Said,
+    weather::{CLEAR, CLEARING},
+};
 use crate::{
     Time,
     wire::{Ballot, Needs, Tempo},
@@ -14,22 +21,18 @@ pub(super) const MAX_PARTIAL: usize = 6;
 /// A boat that lacks `n` chunks weighs `e^(LAG × n) × (1 + n)^FINISH`: the last boat is the one that counts.
 const LAG: f64 = 0.9;
 const FINISH: f64 = 1.0;
-/// A boat is deaf if it hears, or gains, less than this share of the usual. It may be lying. Either way its
+/// A boat is deaf if it hears less than this share of the usual, or gains too little. It may be lying. Either way its
 /// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
 const DEAF_BELOW: f64 = 0.45;
 const DEAF_WEIGHT: f64 = 0.3;
-/// How much of a boat's record is left after each chunk that it is sent, and its credit to begin with.
-const MEMORY: f64 = 0.85;
-const CREDIT: f64 = 1.5;
-/// A boat that is sent this many chunks for each that it gains is greedy. It gets only this much more in each round.
-const WASTE_LIMIT: f64 = 8.0;
-const WASTE_A_ROUND: f64 = 0.05;
 /// After this many rounds without a ballot, a boat is taken to need nothing.
 pub(super) const GONE_AFTER: u8 = 6;
-/// A winner may have withdrawn unheard, or been jammed. After that, each round that it wastes costs it its say for
-/// this many rounds more.
-const EXCUSED: u8 = 1;
-const MUTED_FOR: u8 = 12;
+/// A boat that hears worse than usual is planned for as it is, down to this share, but not for a difference that
+/// chance explains.
+const WORST_PLANNED: f64 = 0.6;
+const CHANCE: f64 = 1.03;
+/// A list of neighbours that drops more than this share of the last may have been altered.
+const DROPPED: f64 = 0.15;
 
 /// What needs are measured against in this round.
 pub(super) struct Scale {
@@ -37,7 +40,9 @@ pub(super) struct Scale {
     pub chunks: u16,
     /// K.
     pub symbols: u16,
-    own_lack: f64,
+    /// Frames in a round.
+    pub slots: u32,
+    pub own_lack: f64,
     delivery: f64,
     /// The frames to spare for a whole chunk.
     margin: f64,
@@ -47,13 +52,21 @@ impl Scale {
     pub fn new(layout: Layout, tempo: Tempo, own_lack: usize) -> Self {
         let (symbols, delivery) = (layout.code(0).needed(), f64::from(tempo.delivery) / 255.0);
         let margin = (f64::from(tempo.frames) - f64::from(symbols) / delivery).max(0.0);
-        Self { layout, chunks: layout.chunks(), symbols, own_lack: own_lack as f64, delivery, margin }
+        Self {
+            layout,
+            chunks: layout.chunks(),
+            symbols,
+            slots: tempo.frames.into(),
+            own_lack: own_lack as f64,
+            delivery,
+            margin,
+        }
     }
 
     /// How many frames bring this many symbols. Chance grows with the root of the count, and so does the margin.
-    pub fn frames(&self, symbols: u16) -> f64 {
+    fn frames(&self, symbols: u16, delivery: f64) -> f64 {
         let symbols = f64::from(symbols);
-        symbols / self.delivery + self.margin * (symbols / f64::from(self.symbols)).sqrt()
+        symbols / delivery + self.margin * (symbols / f64::from(self.symbols)).sqrt()
     }
 
     fn weight(&self, lack: f64) -> f64 {
@@ -66,6 +79,8 @@ impl Scale {
 pub(super) struct Neighbour {
     pub id: BoatId,
     pub hears: BitSet,
+    /// The length of a list that was not believed.
+    doubted: Option<usize>,
     pub heard_at: Time,
     pub standing: Standing,
     /// At the end of this round: as it last said, less what it has been sent since.
@@ -74,42 +89,48 @@ pub(super) struct Neighbour {
     pub bid: u16,
     /// Rounds since its last ballot.
     pub silent: u8,
-    /// Rounds in a row that it won and was not heard to use, and rounds until it is believed again.
-    no_shows: u8,
-    muted: u8,
+    pub presence: Presence,
+    pub reputation: Reputation,
+    pub weather: Said<u8>,
+    pub reception: Reception,
     hears_little: bool,
-    /// In chunks: the least that it has said it lacks, lately what it was sent and what it gained, and what it
-    /// was sent in vain.
-    lacked: f64,
-    sent: f64,
-    gained: f64,
-    wasted: f64,
+    /// Who should be sending it how many chunks in this round. `None` is this boat.
+    due: Option<(Option<BoatId>, f64)>,
 }
 
 impl Neighbour {
-    pub fn new(id: BoatId, hears: BitSet, heard_at: Time) -> Self {
-        let needs = Needs::default();
+    pub fn new(id: BoatId, heard_at: Time) -> Self {
         Self {
             id,
-            hears,
+            hears: BitSet::default(),
+            doubted: None,
             heard_at,
             standing: Standing::default(),
-            needs,
+            needs: Needs::default(),
             weight: 0.0,
             bid: 0,
             silent: 0,
-            no_shows: 0,
-            muted: 0,
+            presence: Presence::default(),
+            reputation: Reputation::default(),
+            weather: Said::new(CLEAR),
+            reception: Reception::default(),
             hears_little: false,
-            lacked: 0.0,
-            sent: 0.0,
-            gained: 0.0,
-            wasted: 0.0,
+            due: None,
         }
     }
 
     pub fn hears(&self, boat: BoatId) -> bool {
         self.hears.contains(boat.0)
+    }
+
+    /// A doubtful list must come twice.
+    pub fn listed(&mut self, list: BitSet) {
+        let dropped = self.hears.without(&list).count();
+        if dropped as f64 <= DROPPED * self.hears.len() as f64
+            || self.doubted.replace(list.len()) == Some(list.len())
+        {
+            (self.hears, self.doubted) = (list, None);
+        }
     }
 
     /// Symbols of the chunk that it lacks.
@@ -123,65 +144,69 @@ impl Neighbour {
 
     /// Frames of the chunk that it could use.
     pub fn frames(&self, chunk: u16, scale: &Scale) -> f64 {
-        scale.frames(self.missing(chunk, scale))
+        let own = self.reception.usual().map_or(1.0, |usual| usual * CHANCE);
+        let delivery = own.clamp(scale.delivery * WORST_PLANNED, scale.delivery);
+        scale.frames(self.missing(chunk, scale), delivery)
+    }
+
+    pub fn delivery_while_waiting(&self) -> Option<f64> {
+        self.reception.usual().filter(|_| !self.needs.chunks.is_empty() && !self.reputation.is_greedy())
     }
 
     pub fn is_deaf(&self) -> bool {
-        self.hears_little || self.gained + CREDIT < DEAF_BELOW * (self.sent + CREDIT)
+        self.hears_little || self.reputation.is_slow()
     }
 
     /// Forgets any earlier beat. Until it speaks, and not for long, it is taken to lack these.
     pub fn presume(&mut self, lacks: &BitSet, scale: &Scale) {
         let hears = std::mem::take(&mut self.hears);
-        *self = Self { standing: self.standing, ..Self::new(self.id, hears, self.heard_at) };
+        *self = Self {
+            hears,
+            standing: self.standing,
+            presence: self.presence,
+            ..Self::new(self.id, self.heard_at)
+        };
+        self.presence.begin_beat();
         (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
         self.weigh(scale);
     }
 
     pub fn told(&mut self, ballot: &Ballot, scale: &Scale) {
         self.hears.extend(ballot.echoes.iter().map(|(boat, _)| boat.0));
-        if ballot.delivery > 0 {
-            self.hears_little = f64::from(ballot.delivery) / 255.0 < DEAF_BELOW * scale.delivery;
-        }
+        self.reception.hear(ballot.delivery);
+        self.hears_little =
+            self.reception.latest().is_some_and(|latest| latest < DEAF_BELOW * scale.delivery);
         if self.needs != ballot.needs {
             self.needs.chunks = ballot.needs.chunks.common(&BitSet::full(scale.chunks)).collect();
             self.needs.partial = ballot.needs.partial.iter().take(MAX_PARTIAL).copied().collect();
         }
-        let lacks = self.lacks(scale);
-        if lacks < self.lacked {
-            self.gained = (self.gained + self.lacked - lacks).min(self.sent + CREDIT);
-            self.wasted = (self.wasted - (self.lacked - lacks) * WASTE_LIMIT).max(0.0);
-        }
-        if lacks < self.lacked || self.lacked == 0.0 {
-            self.lacked = lacks;
-        }
+        self.reputation.says_it_lacks(self.needs.chunks.len());
+        self.weather.hear(ballot.weather);
         self.silent = 0;
         self.weigh(scale);
     }
 
-    /// It is being sent enough of the chunk, with nobody else in its range sending.
-    pub fn is_sent(&mut self, chunk: u16, scale: &Scale) {
-        let share = f64::from(self.missing(chunk, scale)) / f64::from(scale.symbols);
-        let kept = MEMORY.powf(share);
-        (self.sent, self.gained) = (self.sent * kept + share, self.gained * kept);
-        self.wasted += share;
-        self.needs.chunks.remove(chunk);
+    /// It is being sent so many frames of the chunk, with nobody else in its range sending.
+    pub fn is_sent(&mut self, by: Option<BoatId>, chunk: u16, frames: u32, scale: &Scale) {
+        let missing = self.missing(chunk, scale);
+        let brought = missing.min((f64::from(frames) * self.reception.usual().unwrap_or(1.0)) as u16);
+        self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(scale.symbols);
+        self.needs.partial.retain(|partial| partial.0 != chunk);
+        match missing - brought {
+            0 => self.needs.chunks.remove(chunk),
+            left => self.needs.partial.push((chunk, left)),
+        }
         self.weigh(scale);
     }
 
-    /// Whether its bids and claims count.
-    pub fn has_a_say(&self) -> bool {
-        self.muted == 0
-    }
-
-    /// It was the only sender in our range for a round.
-    pub fn judge(&mut self, showed: bool) {
-        self.no_shows = if showed { 0 } else { self.no_shows.saturating_add(1) };
-        self.muted = self.no_shows.saturating_sub(EXCUSED).saturating_mul(MUTED_FOR);
-    }
-
-    pub fn end_round(&mut self) {
-        (self.muted, self.wasted) = (self.muted.saturating_sub(1), (self.wasted - WASTE_A_ROUND).max(0.0));
+    /// It is held to what it was due only if the sender `showed`, or a liar's claims would make others seem greedy.
+    pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool) {
+        if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
+            self.reputation.was_sent(chunks);
+        }
+        self.reputation.end_round();
+        self.reception.end_round();
+        self.weather = self.weather.map(|worst| worst.saturating_add(CLEARING));
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         if self.silent > GONE_AFTER {
             (self.needs, self.weight) = (Needs::default(), 0.0);
@@ -195,9 +220,9 @@ impl Neighbour {
     }
 
     fn weigh(&mut self, scale: &Scale) {
-        let lacks = self.lacks(scale);
+        let lacks = self.lacks(scale).min(self.reputation.most_lacked());
         let weight = match self.is_deaf() {
-            _ if self.wasted > WASTE_LIMIT => 0.0,
+            _ if self.reputation.is_greedy() => 0.0,
             true => DEAF_WEIGHT * scale.weight(lacks.min(scale.own_lack + 1.0)),
             false => scale.weight(lacks),
         };

@@ -1,7 +1,7 @@
 //! The boats in range, and who among them hears whom. Each boat lists its neighbours while the air is idle, so
 //! that one echo of a claim is enough to tell everyone whom that claim would reach.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BitSet, BoatId};
 
@@ -9,6 +9,7 @@ use super::{
     blending,
     neighbour::{GONE_AFTER, Neighbour, Scale},
     plan::Plan,
+    presence::Dating,
 };
 use crate::{
     Time,
@@ -36,13 +37,16 @@ const LONGEST_LIST: Duration = seconds(30);
 const REFRESH_AFTER: u8 = 16;
 /// During a beat lists share the roll call with the ballots, so they go this much more rarely.
 const LIST_THRIFT: u32 = 5;
+const CHANGED_LIST_THRIFT: u32 = 2;
+/// A sender is taken to have sent if one witness in this many says so.
+const FEW_WITNESSES: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Neighbourhood {
     /// By rising number.
     boats: Vec<Neighbour>,
-    /// Names heard just once, and when the last was. Altered frames bear names that never come again.
-    strangers: (BitSet, Time),
+    /// Names that have not shown their [presence](super::presence).
+    strangers: BTreeMap<BoatId, Neighbour>,
     changes: usize,
     /// Periods since the list last changed.
     age: u8,
@@ -69,7 +73,7 @@ impl Neighbourhood {
     }
 
     pub fn has_a_say(&self, boat: BoatId) -> bool {
-        self.get(boat).is_none_or(Neighbour::has_a_say)
+        self.get(boat).is_none_or(|boat| boat.reputation.has_a_say())
     }
 
     /// Whether two boats are known to hear each other.
@@ -83,29 +87,43 @@ impl Neighbourhood {
         self.boats.iter().filter(|boat| boat.hears(other)).count() as f64 / self.boats.len().max(1) as f64
     }
 
-    pub fn heard(&mut self, io: &Io, sender: BoatId, message: &Message) {
-        let at = match self.find(sender) {
-            Ok(at) => at,
-            Err(_) if self.boats.len() >= MAX_NEIGHBOURS => return,
-            Err(_) if self.strangers.0.insert(sender.0) || self.strangers.1 == io.now => {
-                return self.strangers.1 = io.now;
-            }
-            Err(at) => {
-                self.boats.insert(at, Neighbour::new(sender, BitSet::default(), io.now));
-                self.changes += 1;
-                at
-            }
+    /// A frame came in this name.
+    pub fn heard(&mut self, io: &Io, sender: BoatId, dating: Dating) {
+        if self.strangers.len() > MAX_NEIGHBOURS {
+            self.strangers.clear();
+        }
+        let place = self.find(sender);
+        let boat = match place {
+            Ok(at) => &mut self.boats[at],
+            Err(_) => self.strangers.entry(sender).or_insert_with(|| Neighbour::new(sender, io.now)),
         };
-        let boat = &mut self.boats[at];
         boat.heard_at = io.now;
+        boat.presence.heard(dating);
+        if let (Err(at), true) = (place, boat.presence.is_here())
+            && self.boats.len() < MAX_NEIGHBOURS
+        {
+            self.boats.insert(at, self.strangers.remove(&sender).expect("it was just heard"));
+            self.changes += 1;
+        }
+    }
+
+    /// After a round in which every boat in range should have sent a ballot.
+    pub fn count_the_absent(&mut self) {
+        self.boats.iter_mut().chain(self.strangers.values_mut()).for_each(|boat| boat.presence.end_round());
+        for boat in self.boats.extract_if(.., |boat| !boat.presence.is_here()) {
+            self.strangers.insert(boat.id, boat);
+            self.changes += 1;
+        }
+    }
+
+    pub fn handle_message(&mut self, sender: BoatId, message: &Message, in_beat: bool) {
+        let Some(boat) = self.get_mut(sender) else { return };
         match message {
             Message::Neighbours(gaps) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
-                boat.hears = gaps.iter().scan(0, next).collect();
+                boat.listed(gaps.iter().scan(0, next).collect());
             }
-            Message::Bearing(bearing) => boat.standing.hops = bearing.hops,
-            Message::Following(following) => boat.standing.following = *following,
-            _ => {}
+            _ => boat.standing.hear(message, in_beat),
         }
     }
 
@@ -116,26 +134,61 @@ impl Neighbourhood {
     /// A round begins, with `others` sending what they claimed, and perhaps this boat its `own` plan. A neighbour in
     /// range of exactly one sender will get what it sends. Counting on that saves waiting to be told.
     pub fn foresee(&mut self, others: &[(BoatId, Claim)], own: Option<&Plan>, scale: &Scale) {
-        for boat in &mut self.boats {
+        let good: f64 = own.iter().flat_map(|plan| &plan.good).sum();
+        for (at, boat) in self.boats.iter_mut().enumerate() {
             let mut heard = others.iter().filter(|&&(sender, _)| sender == boat.id || boat.hears(sender));
-            let sent = match (own, heard.next(), heard.next()) {
-                (None, Some((_, claim)), None) => Some((claim.chunk, claim.blend)),
-                (Some(plan), None, _) => {
-                    for &(chunk, frames) in &plan.top_ups {
-                        if boat.frames(chunk, scale) <= f64::from(frames + 1) {
-                            boat.is_sent(chunk, scale);
-                        }
-                    }
-                    Some((plan.main.0, plan.blend))
+            let (by, main, blend) = match (own, heard.next(), heard.next()) {
+                (None, Some(&(sender, claim)), None) => {
+                    (Some(sender), (claim.chunk, scale.slots), claim.blend)
                 }
-                _ => None,
+                (Some(plan), None, _) => {
+                    plan.top_ups.iter().for_each(|&(chunk, frames)| boat.is_sent(None, chunk, frames, scale));
+                    (None, plan.main, plan.blend)
+                }
+                (Some(plan), Some(_), _) => {
+                    // It will be jammed, but the round was for its sake.
+                    boat.reputation.was_sent(plan.good[at] / good);
+                    continue;
+                }
+                _ => continue,
             };
-            if let Some((chunk, _)) =
-                sent.and_then(|(main, blend)| blending::benefit(boat, main, blend, 0, scale))
-            {
-                boat.is_sent(chunk, scale);
+            if let Some((chunk, _)) = blending::benefit(boat, main.0, blend, 0, scale) {
+                boat.is_sent(by, chunk, main.1, scale);
             }
-            boat.end_round();
+        }
+    }
+
+    /// Whether those in range of this one of the round's `senders`, and of no other, agree that nothing came. Two
+    /// senders drown each other, so the rest cannot tell.
+    pub fn went_unheard(&self, sender: BoatId, senders: &[BoatId]) -> bool {
+        let others = || senders.iter().filter(|&&other| other != sender);
+        let witnesses = self.boats.iter().filter(|boat| {
+            boat.silent == 0
+                && boat.hears(sender)
+                && !others().any(|&other| other == boat.id || boat.hears(other))
+        });
+        let alone = others().all(|&other| self.get(other).is_none());
+        let (heard, all) = witnesses.fold((0, u32::from(alone)), |(heard, all), boat| {
+            (heard + u32::from(boat.reception.is_listening()), all + 1)
+        });
+        heard * FEW_WITNESSES < all
+    }
+
+    /// This boat has gained a chunk.
+    pub fn overtake(&mut self) {
+        self.boats
+            .iter_mut()
+            .filter(|boat| boat.silent <= GONE_AFTER)
+            .for_each(|boat| boat.reputation.was_overtaken());
+    }
+
+    /// `showed` is whether a boat was heard to use the round.
+    pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool) {
+        for boat in &mut self.boats {
+            boat.end_round(&showed);
+            if showed(boat.id) {
+                boat.reputation.used_a_round();
+            }
         }
     }
 
@@ -145,9 +198,7 @@ impl Neighbourhood {
             return;
         }
         self.changes += self.boats.extract_if(.., |boat| io.now - boat.heard_at >= FORGET_AFTER).count();
-        if self.strangers.0.len() > MAX_NEIGHBOURS {
-            self.strangers.0 = BitSet::default();
-        }
+        self.strangers.retain(|_, boat| io.now - boat.heard_at < FORGET_AFTER);
         if self.changes * CHANGE > self.boats.len() {
             (self.changes, self.age) = (0, 0);
         }
@@ -159,7 +210,8 @@ impl Neighbourhood {
         self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);
         let all_lists = io.radio.airtime(30 + self.boats.len()) * self.boats.len() as u32;
         let period = all_lists.div_f64(LIST_SHARE).clamp(SHORTEST_LIST, LONGEST_LIST);
-        let period = period * if in_beat { LIST_THRIFT } else { 1 };
+        let thrift = if self.age < LIST_REPEATS { CHANGED_LIST_THRIFT } else { LIST_THRIFT };
+        let period = period * if in_beat { thrift } else { 1 };
         self.list_at = io.between(period / 2, period * 3 / 2);
     }
 

@@ -16,7 +16,7 @@ use crate::{
 const FEWEST_HEARD: u32 = 8;
 const BURST_LOST: Duration = millis(300);
 /// With less than this arriving, a burst is being jammed, and says nothing about the weather.
-const JAMMED: f64 = 0.1;
+const JAMMED: f64 = 0.15;
 
 #[derive(Default)]
 pub(super) struct Outlook {
@@ -50,7 +50,8 @@ impl Outlook {
         needs.partial.sort_by_key(|&(_, missing)| missing);
         needs.partial.truncate(MAX_PARTIAL);
         let long = gauge.bursts().iter().filter(|burst| burst.span() > schedule.slots / 2);
-        let delivery = long.map(|burst| burst.delivery()).find(|&delivery| delivery > JAMMED).unwrap_or(0.0);
+        let delivery =
+            long.map(|burst| burst.delivery()).filter(|&delivery| delivery > JAMMED).fold(0.0, f64::max);
         Self { needs, have: have.unwrap_or_default(), delivery: (delivery * 255.0) as u8 }
     }
 }

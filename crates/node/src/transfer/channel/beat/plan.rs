@@ -20,19 +20,23 @@ pub(super) struct Plan {
 impl Plan {
     /// Gives each of the round's `slots` to the chunk that the most weight of listeners could still use.
     pub fn new(boats: &[Neighbour], have: &BitSet, slots: u32, scale: &Scale) -> Self {
-        let mut whole = vec![0.0; scale.chunks.into()];
+        let mut whole = vec![(0.0, 0.0); scale.chunks.into()];
         let mut wants = Vec::new();
         for boat in boats {
             for chunk in boat.needs.chunks.common(have) {
-                match boat.missing(chunk, scale) {
-                    symbols if symbols == scale.symbols => whole[usize::from(chunk)] += boat.weight,
-                    symbols => wants.push((chunk, symbols, boat.weight)),
+                let frames = boat.frames(chunk, scale);
+                if boat.missing(chunk, scale) == scale.symbols {
+                    let whole = &mut whole[usize::from(chunk)];
+                    *whole = (whole.0 + boat.weight * frames, whole.1 + boat.weight);
+                } else {
+                    wants.push((chunk, frames.round() as u32, boat.weight));
                 }
             }
         }
+        let whole = (0..).zip(whole).filter(|(_, (_, weight))| *weight > 0.0);
         wants
-            .extend((0..).zip(whole).filter(|want| want.1 > 0.0).map(|want| (want.0, scale.symbols, want.1)));
-        let mut shares = share_out(wants, slots, scale);
+            .extend(whole.map(|(chunk, (frames, weight))| (chunk, (frames / weight).round() as u32, weight)));
+        let mut shares = share_out(wants, slots);
         let Some((main, mut frames)) = shares.pop() else {
             return Self { good: vec![0.0; boats.len()], ..Self::default() };
         };
@@ -50,11 +54,11 @@ impl Plan {
     }
 }
 
-/// `wants` are chunk, symbols and weight. A chunk's first frames serve all who want it, its last only those
+/// `wants` are chunk, frames and weight. A chunk's first frames serve all who want it, its last only those
 /// who lack the most, so each is cut into slices of falling worth and the best slices fill the round.
-fn share_out(mut wants: Vec<(u16, u16, f64)>, mut slots: u32, scale: &Scale) -> Vec<(u16, u32)> {
-    wants.sort_by_key(|&(chunk, symbols, _)| (chunk, std::cmp::Reverse(symbols)));
-    let frames = |want: Option<&(u16, u16, f64)>| want.map_or(0, |want| scale.frames(want.1).round() as u32);
+fn share_out(mut wants: Vec<(u16, u32, f64)>, mut slots: u32) -> Vec<(u16, u32)> {
+    wants.sort_by_key(|&(chunk, frames, _)| (chunk, std::cmp::Reverse(frames)));
+    let frames = |want: Option<&(u16, u32, f64)>| want.map_or(0, |want| want.1);
     let mut slices = Vec::new();
     for wants in wants.chunk_by(|a, b| a.0 == b.0) {
         let mut worth = 0.0;

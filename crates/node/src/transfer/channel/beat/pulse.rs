@@ -5,7 +5,11 @@
 
 use std::{ops::Range, time::Duration};
 
-use super::{conductor::Conductor, schedule::Schedule, slew::Slew};
+use super::{
+    conductor::Conductor,
+    schedule::{STEPS, Schedule},
+    slew::Slew,
+};
 use crate::{
     Time,
     io::Io,
@@ -75,13 +79,17 @@ impl Pulse {
         other.conductor != self.beat.conductor && earliest_arrival(ballot, other) > self.now(io)
     }
 
+    /// False for a replay. `None` for a ballot of another beat.
+    pub fn is_in_time(&self, io: &Io, ballot: &Ballot) -> Option<bool> {
+        let stale_at = earliest_arrival(ballot, &self.beat) + STALE + u64::from(self.beat.tempo.delay);
+        (ballot.tag == self.beat.tag()).then(|| self.now(io) <= stale_at)
+    }
+
     pub fn hear(&mut self, io: &Io, ballot: &Ballot) -> Hearing {
         let name = |beat: &Beat| (beat.stream, beat.conductor);
-        let arrival = earliest_arrival(ballot, &self.beat);
-        let lead = arrival.saturating_sub(self.now(io));
-        if ballot.tag != self.beat.tag()
+        let lead = earliest_arrival(ballot, &self.beat).saturating_sub(self.now(io));
+        if self.is_in_time(io, ballot) != Some(true)
             || ballot.beat.is_some_and(|beat| name(&beat) != name(&self.beat))
-            || arrival + STALE + u64::from(self.beat.tempo.delay) < self.now(io)
             || !self.slew.allows(lead)
         {
             self.news = self.news.max(1);
@@ -139,13 +147,23 @@ impl Pulse {
         self.news = self.news.saturating_sub(1);
     }
 
+    /// Whether a frame that arrives now may have been sent in a silence.
+    pub fn may_be_from_a_silence(&self, io: &Io) -> bool {
+        let (now, latency, delay) = (self.now(io), self.beat.latency, self.schedule.tempo.delay);
+        let heard = |span: Range<u64>| span.start + u64::from(latency)..span.end + u64::from(delay) * 5 / 4;
+        now < self.schedule.span.start + u64::from(delay)
+            || self.schedule.silences().any(|span| heard(span).contains(&now))
+    }
+
     /// Tells the rest of the node when it can be heard.
     pub fn publish_silences(&self, io: &mut Io) {
         let (now, next) = (self.now(io), self.next_round());
         let silences = self.schedule.silences().chain(next.iter().flat_map(|next| next.silences().take(1)));
         let to_come = silences.filter(|span| span.end > now);
         let local = to_come.map(|span| self.local(io, span.start)..self.local(io, span.end)).collect();
-        io.keep_silences(Some(local));
+        // The last step is the least missed, and a short round has no other pause.
+        let step = |step| self.schedule.step(step).map_or(io.now, |span| self.local(io, span.start));
+        io.keep_silences(local, step(0)..step(STEPS - 1));
     }
 }
 

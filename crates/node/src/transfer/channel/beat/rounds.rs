@@ -9,18 +9,20 @@ use super::{
     neighbourhood::Neighbourhood,
     outlook::Outlook,
     plan::Plan,
+    presence::Dating,
     pulse::{Hearing, Pulse},
     reserve::Reserve,
     schedule::STEPS,
     thrift::Thrift,
     turn::{self, Turn},
     voice::{Reasons, Voice},
+    weather,
 };
 use crate::{
     Time,
     cargo::Cargo,
     io::Io,
-    wire::{Ballot, ChunkId, Claim, Message, StreamId},
+    wire::{Ballot, Body, ChunkId, Claim, Message, StreamId},
 };
 
 /// About this many ballots in a roll call describe the beat, for newcomers.
@@ -41,6 +43,8 @@ const EMPTY_TURNS: u8 = 3;
 const TURNS_LET_PASS: u8 = 8;
 /// A round that we reach this late, in microseconds, was slept through.
 const OVERSLEPT: u64 = 200_000;
+/// More symbols than a boat with a tenth of the air can save up for.
+const SHOWN: u32 = 20;
 
 pub(super) struct Rounds {
     pulse: Pulse,
@@ -48,6 +52,7 @@ pub(super) struct Rounds {
     voice: Voice,
     outlook: Outlook,
     needs_changed: bool,
+    weather: u8,
     plan: Plan,
     election: Election,
     reserve: Reserve,
@@ -56,8 +61,8 @@ pub(super) struct Rounds {
     empty_turns: u8,
     /// The sender that this round's turn might be slowed by, until it is.
     rival: Option<Rival>,
-    /// The one neighbour that is to send in this round, if we are to listen.
-    promised: Option<BoatId>,
+    /// The boats that are to send in this round, if we are to listen.
+    promised: Vec<BoatId>,
     since: Since,
     deadline: Time,
 }
@@ -88,6 +93,7 @@ impl Rounds {
             voice: Voice::default(),
             outlook: Outlook::default(),
             needs_changed: true,
+            weather: weather::CLEAR,
             plan: Plan::default(),
             election: Election::new(io.id),
             reserve: Reserve::default(),
@@ -95,7 +101,7 @@ impl Rounds {
             turn: None,
             empty_turns: 0,
             rival: None,
-            promised: None,
+            promised: Vec::new(),
             since: Since {
                 giving: [if conducting { 0 } else { u8::MAX }, u8::MAX, 0],
                 serving: 0,
@@ -155,6 +161,39 @@ impl Rounds {
         }
     }
 
+    /// Talk in a silence costs a turn nothing. Any other frame took the air from it.
+    pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
+        let Some(turn) = &mut self.turn else { return };
+        // The kernel hands our own broadcasts back. A symbol that we have yet to send is someone else's.
+        let is_ahead =
+            |number| turn.is_ahead(&self.pulse.schedule, number, self.scale.layout.code(0).length());
+        if sender == io.id && !matches!(body, Body::Symbol(_, symbol) if is_ahead(symbol.number)) {
+            return;
+        }
+        if matches!(body, Body::Symbol(..)) || !self.pulse.may_be_from_a_silence(io) {
+            let airtime = io.radio.bare_airtime(body.datagram_size()).as_micros() as f64;
+            turn.give_way(airtime / f64::from(self.pulse.schedule.tempo.frame_time));
+        }
+    }
+
+    pub fn date(&self, io: &Io, messages: &[Message]) -> Dating {
+        let in_time = match messages.first() {
+            Some(Message::Ballot(ballot)) => self.pulse.is_in_time(io, ballot),
+            _ => None,
+        };
+        match in_time {
+            Some(true) => Dating::InTime,
+            Some(false) => Dating::Replayed,
+            None if self.warmth() > 0 => Dating::Missing,
+            None => Dating::Unknown,
+        }
+    }
+
+    /// As in a ballot. Above zero, every neighbour joins the beat.
+    fn warmth(&self) -> u8 {
+        2 - self.since.giving.iter().take(2).take_while(|&&rounds| rounds > 1).count() as u8
+    }
+
     pub fn handle_symbol(&mut self, chunk: u16) {
         self.since.heard = 0;
         if self.outlook.needs.chunks.contains(chunk) {
@@ -168,7 +207,7 @@ impl Rounds {
             // Two neighbours both won. Any rule will do that they agree on, and that varies.
             let lot = |boat: BoatId| boat.0 ^ self.pulse.schedule.span.start as u16;
             if self.turn.take_if(|_| lot(sender) > lot(io.id)).is_some() {
-                self.promised = Some(sender);
+                self.promised = vec![sender];
             }
             // That explains any backlog. If the one that goes on gave way to a rival too, nobody would send.
             self.rival = None;
@@ -226,8 +265,13 @@ impl Rounds {
         self.empty_turns = self.empty_turns.saturating_add(wins.into());
         let winners: Vec<_> = self.election.winners().collect();
         self.hold_to_promise(around, gauge, if wins { &[] } else { &winners });
+        self.weather = weather::worst(around.boats());
+        self.pulse.conductor.iter_mut().for_each(|conductor| conductor.told_of_weather(self.weather));
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
         self.thrift.begin_round(wins);
+        if self.warmth() > 0 {
+            around.count_the_absent();
+        }
         self.reserve.end_round(self.rival);
         self.rival = self.election.nearest_rival(around, &self.reserve).filter(|_| wins);
         // A cap holds because all senders fire their volleys together, and a timed batch would not.
@@ -239,6 +283,9 @@ impl Rounds {
         let (Some(()), Some(stream)) = (self.pulse.advance(io), cargo.stream(self.stream())) else {
             return false;
         };
+        if (stream.want.len() as f64) < self.scale.own_lack {
+            around.overtake();
+        }
         self.scale = Scale::new(stream.layout, self.pulse.schedule.tempo, stream.want.len());
         self.open_election(io);
         self.since.giving.iter().any(|&rounds| rounds <= COLD_AFTER)
@@ -246,20 +293,18 @@ impl Rounds {
 
     /// Judges the round that is ending, and notes whom to expect of the next one's `winners`.
     fn hold_to_promise(&mut self, around: &mut Neighbourhood, gauge: &Gauge, winners: &[(BoatId, Claim)]) {
-        if let Some(boat) = self.promised.and_then(|boat| around.get_mut(boat)) {
-            let showed = gauge.of(boat.id).is_some_and(Burst::is_steady);
-            // If another boat filled the round, this one may have given way to it.
-            if showed
-                || !gauge
-                    .bursts()
-                    .iter()
-                    .any(|burst| burst.is_steady() && burst.span() > self.pulse.schedule.slots / 2)
-            {
-                boat.judge(showed);
+        let filled = gauge
+            .bursts()
+            .iter()
+            .any(|burst| burst.is_steady() && burst.span() > self.pulse.schedule.slots / 2);
+        // If another boat filled the round, the promised ones may have given way to it.
+        for &boat in self.promised.iter().filter(|_| !filled) {
+            if !gauge.of(boat).is_some_and(Burst::is_steady) && around.went_unheard(boat, &self.promised) {
+                around.get_mut(boat).into_iter().for_each(|boat| boat.reputation.wasted_a_round());
             }
         }
-        let mut near = winners.iter().map(|&(boat, _)| boat).filter(|&boat| around.get(boat).is_some());
-        self.promised = near.next().filter(|_| near.next().is_none());
+        around.end_round(|boat| gauge.of(boat).is_some_and(|burst| burst.is_steady() && burst.heard > SHOWN));
+        self.promised = winners.iter().map(|&(boat, _)| boat).collect();
     }
 
     fn open_election(&mut self, io: &mut Io) {
@@ -321,8 +366,9 @@ impl Rounds {
         let ballot = Ballot {
             tag: self.pulse.beat.tag(),
             clock: self.pulse.now(io) / Ballot::TICK,
-            warmth: 2 - self.since.giving.iter().take(2).take_while(|&&rounds| rounds > 1).count() as u8,
+            warmth: self.warmth(),
             delivery: self.outlook.delivery,
+            weather: self.weather,
             needs: self.outlook.needs.clone(),
             own: self.election.own,
             echoes,
@@ -352,7 +398,7 @@ impl Rounds {
         ballot.lesson.into_iter().for_each(|lesson| self.reserve.hear(lesson));
         let Some(boat) = around.get_mut(sender) else { return };
         boat.told(ballot, &self.scale);
-        if boat.has_a_say() && self.pulse.schedule.span.contains(&ballot.sent_at()) {
+        if boat.reputation.has_a_say() && self.pulse.schedule.span.contains(&ballot.sent_at()) {
             boat.bid = ballot.own.score;
             for &(boat, claim) in [(sender, ballot.own)].iter().chain(&ballot.echoes).chain(&ballot.rumours) {
                 if around.has_a_say(boat) {

@@ -101,4 +101,9 @@ impl Schedule {
         ((self.span.start / u64::from(self.tempo.frame_time) + u64::from(slot)) % u64::from(code_length))
             as u16
     }
+
+    pub fn slot_of(&self, symbol: u16, code_length: u16) -> u32 {
+        let length = u32::from(code_length);
+        (u32::from(symbol) + length - u32::from(self.symbol(0, code_length))) % length
+    }
 }

@@ -5,6 +5,9 @@
 const SETTLED: u64 = 3000;
 /// The clock leaps only if, in one round, more than one ballot in this many were too far ahead.
 const OUTVOTED: u32 = 3;
+/// And only to where this many of them agree, since each altered one says something else.
+const AGREEING: usize = 3;
+const LEADS_KEPT: usize = 32;
 
 pub(super) struct Slew {
     /// For each round, halving until it is settled; and what is left of this round's.
@@ -12,14 +15,15 @@ pub(super) struct Slew {
     left: u64,
     ballots: u32,
     refused: u32,
-    least_refused: u64,
+    /// The leads of the first few that were.
+    leads: Vec<u64>,
 }
 
 impl Slew {
     /// A boat that joins by ear can be behind by as much as a ballot's `delay`.
     pub fn new(delay: u64) -> Self {
         let limit = delay.max(SETTLED);
-        Self { limit, left: limit, ballots: 0, refused: 0, least_refused: u64::MAX }
+        Self { limit, left: limit, ballots: 0, refused: 0, leads: Vec::new() }
     }
 
     /// Whether to follow a ballot that is `lead` ahead of us.
@@ -28,14 +32,19 @@ impl Slew {
         let left = self.left.checked_sub(lead);
         match left {
             Some(left) => self.left = left,
-            None => (self.refused, self.least_refused) = (self.refused + 1, self.least_refused.min(lead)),
+            None => {
+                self.refused += 1;
+                self.leads.extend((self.leads.len() < LEADS_KEPT).then_some(lead));
+            }
         }
         left.is_some()
     }
 
     /// Returns how far to leap, as when an island comes back with a clock that ran faster.
     pub fn end_round(&mut self, delay: u64) -> u64 {
-        let leap = if self.refused * OUTVOTED > self.ballots { self.least_refused } else { 0 };
+        self.leads.sort_unstable();
+        let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1] - leads[0] <= delay);
+        let leap = agreed.filter(|_| self.refused * OUTVOTED > self.ballots).map_or(0, |leads| leads[0]);
         *self = Self::new(if leap > 0 { delay } else { self.limit / 2 });
         leap
     }

@@ -18,6 +18,8 @@ const TIME_EVERY: u32 = 80;
 /// A backlog that grows by more than this for each slot means that the radio is sharing the air with another
 /// turn. A few captured boats, with a tenth each, stay under it.
 const SHARING: f64 = 0.4;
+/// Frames that take the air from a sender, for each one that it hears.
+const UNHEARD: f64 = 1.3;
 
 /// A sender is told when its symbols come this many slots later than any latency explains. A radio's queue
 /// cannot explain the second figure. About this many listeners tell it for each late symbol.
@@ -35,6 +37,8 @@ pub(super) struct Turn {
     batch_end: u32,
     /// The slot since which the radio's queue should have been empty.
     resumed: u32,
+    /// The part of a slot that is still to be left empty.
+    owed: f64,
     wake_at: u64,
 }
 
@@ -45,7 +49,16 @@ impl Turn {
             *end += frames;
             Some((chunk, *end, blend))
         });
-        Self { stream, shares: ends.collect(), slot: 0, timed, batch_end: 0, resumed: 0, wake_at: 0 }
+        Self {
+            stream,
+            shares: ends.collect(),
+            slot: 0,
+            timed,
+            batch_end: 0,
+            resumed: 0,
+            owed: 0.0,
+            wake_at: 0,
+        }
     }
 
     /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
@@ -58,6 +71,18 @@ impl Turn {
         self.slot += late;
         self.resumed = self.slot;
         f64::from(late) > SHARING * f64::from(since)
+    }
+
+    /// Whether this symbol is one of the next to be sent.
+    pub fn is_ahead(&self, schedule: &Schedule, number: u16, code_length: u16) -> bool {
+        (self.slot..self.slot + MAX_BACKLOG).contains(&schedule.slot_of(number, code_length))
+    }
+
+    /// A neighbour's frame took so many slots of the air. Leaving as many empty keeps the radio's queue short.
+    pub fn give_way(&mut self, slots: f64) {
+        self.owed += slots * UNHEARD;
+        self.skip_to(self.slot + self.owed as u32);
+        self.owed = self.owed.fract();
     }
 
     /// On the beat's clock.
@@ -112,7 +137,9 @@ impl Turn {
             {
                 self.batch_end = batch_end;
             }
-            self.slot += cargo.send(io, None, chunk, &symbol);
+            let vouchers = cargo.send(io, None, chunk, &symbol) - 1;
+            self.skip_to(self.slot + vouchers);
+            self.slot += 1;
             if self.slot == self.batch_end {
                 sounding::ask_for_timing(io, symbol.number);
             }
@@ -134,10 +161,10 @@ impl Turn {
 /// A listener's check on a symbol, whose number tells its slot. Tells a sender that is falling behind, and returns
 /// whether the symbol is from a turn in this round.
 pub(super) fn watch(io: &mut Io, pulse: &Pulse, sender: BoatId, number: u16, code_length: u16) -> bool {
-    let (schedule, length) = (&pulse.schedule, u32::from(code_length));
+    let schedule = &pulse.schedule;
     let left_the_air = pulse.now(io).saturating_sub(schedule.tempo.delay.into());
     let due = schedule.slot_at(left_the_air);
-    let slot = (u32::from(number) + length - u32::from(schedule.symbol(0, code_length))) % length;
+    let slot = schedule.slot_of(number, code_length);
     let late = match io.radio.is_capped() {
         true => volley::penalty(io, schedule, slot, left_the_air),
         false => due.saturating_sub(slot + 1),

@@ -1,0 +1,23 @@
+//! How badly symbols get through in the worst place that the beat has reached.
+//!
+//! Where a round brings nine tenths of a chunk, every hop takes two, and the last boat waits on the worst place. So
+//! each ballot passes on the worst figure known, and the [conductor](super::conductor) makes rounds long enough for it.
+
+use super::neighbour::Neighbour;
+
+/// A figure is out of this. One that nobody renews improves by so much a round.
+pub(super) const CLEAR: u8 = u8::MAX;
+pub(super) const CLEARING: u8 = 1;
+/// A place is as bad as it is for this share of the boats there. One deaf boat is not weather.
+const UNLUCKY: f64 = 0.35;
+const FEWEST_BOATS: usize = 2;
+
+/// The worst delivery that this boat knows of, here or further off.
+pub(super) fn worst(boats: &[Neighbour]) -> u8 {
+    let mut here: Vec<_> = boats.iter().filter_map(Neighbour::delivery_while_waiting).collect();
+    here.sort_by(f64::total_cmp);
+    let at = ((here.len() as f64 * UNLUCKY) as usize).max(FEWEST_BOATS - 1);
+    let here = here.get(at).map(|delivery| (delivery * f64::from(CLEAR)) as u8);
+    let told = boats.iter().map(|boat| boat.weather.get());
+    told.chain(here).min().unwrap_or(CLEAR)
+}
