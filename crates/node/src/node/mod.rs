@@ -112,7 +112,7 @@ impl Node {
 
     pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
         self.io.now = now;
-        self.transfer.overhear(&self.io, frame.sender, &frame.body);
+        self.transfer.overhear(&mut self.io, frame.sender, &frame.body);
         match &frame.body {
             _ if frame.sender == self.io.id => {}
             Body::Symbol(..) if !self.keyring().is_newest(frame) => {}

@@ -18,7 +18,7 @@ pub(crate) trait Transfer: Send {
     fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message);
 
     /// Any frame of the fleet's, before what it holds is handled.
-    fn overhear(&mut self, _io: &Io, _sender: BoatId, _body: &Body) {}
+    fn overhear(&mut self, _io: &mut Io, _sender: BoatId, _body: &Body) {}
 
     /// The symbol is already in the cargo, if it was wanted.
     fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16);

@@ -49,7 +49,10 @@ impl Transfer for Channel {
         }
     }
 
-    fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
+    fn overhear(&mut self, io: &mut Io, sender: BoatId, body: &Body) {
+        if matches!(body, Body::Messages(_)) && sender != io.id && !self.beat.knows(sender) {
+            self.pull.meet(io);
+        }
         self.beat.overhear(io, sender, body);
     }
 

@@ -20,6 +20,8 @@ use crate::{
 
 const SHORTEST_ADVERT: Duration = millis(300);
 const LONGEST_ADVERT: Duration = seconds(8);
+/// New names cost nothing to make up, so they hasten the adverts only this often.
+const MEET_EVERY: Duration = seconds(30);
 /// An ask waits at random up to this long, so that one boat asks for all.
 const BACKOFF: Duration = millis(200);
 /// A burst is over when nothing of it has been heard for this long.
@@ -41,6 +43,7 @@ const HIDDEN_SENDERS: u32 = 2;
 pub(super) struct Pull {
     trickle: Trickle,
     adverts: Allowance,
+    meetings: Allowance,
     demand: Demand,
     /// How much was held and wanted when the cargo last changed.
     summary: (usize, usize),
@@ -73,6 +76,7 @@ impl Default for Pull {
         Self {
             trickle: Trickle::new(SHORTEST_ADVERT, LONGEST_ADVERT, 1),
             adverts: Allowance::default(),
+            meetings: Allowance::new(MEET_EVERY),
             demand: Demand::default(),
             summary: (0, 0),
             changed_at: Time::default(),
@@ -132,6 +136,13 @@ impl Pull {
             self.stir(io);
         }
         self.asking.take_if(|asking| cargo.missing(asking.chunk) == 0);
+    }
+
+    /// A boat that has just come into range may be passing, so it should soon hear what we want.
+    pub fn meet(&mut self, io: &mut Io) {
+        if self.meetings.take(io.now, MEET_EVERY) {
+            self.stir(io);
+        }
     }
 
     /// Something is moving nearby, so advertise soon.

@@ -162,6 +162,10 @@ impl Keeper {
         joined
     }
 
+    pub fn knows(&self, boat: BoatId) -> bool {
+        self.around.get(boat).is_some()
+    }
+
     pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
         self.rounds.iter_mut().for_each(|rounds| rounds.overhear(io, sender, body));
         if let Body::Messages(messages) = body
