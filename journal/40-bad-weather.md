@@ -18,12 +18,13 @@ Seconds to the last boat in that storm, on seeds 1 and 2:
 | Expecting a listener to fall short, instead of waiting to be told | 1,341, 1,379 |
 | And room for 18 partial chunks, not 6 | no change at all |
 | Every round 1.2 times as long, set by hand | 998, 1,028 |
-| **Ballots pass on the worst delivery known, and the conductor fits rounds to it** | **STORM** |
+| **Ballots pass on the worst delivery known, and the conductor fits rounds to it** | **1,097, 1,109** |
 
 We wanted a local cure, since a fleet-wide one hands every boat a lever on the whole fleet. We expected that buffers would build
 up and fill the rounds. They do not: the election serves laggards first, so the hop below always wins as soon as it has anything
 to send. The cure is fleet-wide after all, and costs nothing that counts, as the last boat waits on the worst place anyway.
-The lever is short: rounds grow by 43% at most. The first and the fourth change stayed; the others were scratch builds.
+The lever is short: rounds grow by 43% at most. The last row is on later code, which is 8% quicker in peace, so the storm still costs 1.4 times.
+ The first and the fourth change stayed; the others were scratch builds.
 
 **What went wrong.** The first figure was a running mean of what each listener said. Rounds in which two senders met dragged it
 down, and one peaceful run took 1,129 s for 750. A listener's figure is now the median of five rounds, and a place's is the 35th percentile
