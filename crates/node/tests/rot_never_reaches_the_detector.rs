@@ -2,7 +2,7 @@
 
 mod bench;
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook};
@@ -44,6 +44,31 @@ fn a_model_that_rots_during_its_check_is_neither_activated_nor_condemned() {
         bench.pass(5);
         assert!(bench.runs(&second));
     }
+}
+
+#[test]
+fn a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.node.hold(bench.now, Duration::from_secs(60)).unwrap();
+    bench.deliver(&second);
+    bench.pass(59);
+    bench.wait(1.0);
+    // A short hold abandons the first try, whose mark and reading are still queued when the second begins.
+    bench.node.hold(bench.now, Duration::from_secs(1)).unwrap();
+    bench.wait(1.0);
+    for _try in 0..2 {
+        bench.report_jobs();
+        assert!(bench.run_job(Lane::Swaps) && bench.run_job(Lane::Swaps));
+    }
+    rot(&bench, &second);
+    if bench.call.is_none() {
+        bench.report_jobs();
+    }
+    assert_eq!(hook(&bench), Some((Hook::Check, 2)));
+    bench.answer(true);
+    bench.work(&[Lane::Swaps]);
+    assert_eq!(hook(&bench), None);
+    assert!(bench.holds(CURRENT, &FLEET.factory));
 }
 
 #[test]

@@ -191,7 +191,11 @@ impl Node {
                 self.duty.pilot().expect("only shore saves notes").handle_note_saved(io, result);
             }
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
-            Done::Build(_, result) => builder.handle_built(io, shelf, cargo, result),
+            Done::Build(_, result) => {
+                if let Some(doubted) = builder.handle_built(io, shelf, cargo, result) {
+                    activator.verify(io, doubted);
+                }
+            }
             Done::Verify(release, result) => self.handle_verified(&release, result.is_ok()),
             Done::VerifyFactory(result) => self.handle_factory_verified(result.ok()),
             Done::Swap(_, result) => activator.handle_swapped(io, ledger, result),

@@ -9,9 +9,9 @@
 //! - A hold stops it moving forward, and nothing else.
 //! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use driftnet_release::{Release, Version};
+use driftnet_release::{Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError, Mark, version_folder};
 
 use super::Shelf;
@@ -43,6 +43,8 @@ pub(crate) struct Activator {
     setbacks: u32,
     started: Time,
     change: Option<Change>,
+    /// The releases whose verification is queued, oldest first.
+    verifying: VecDeque<ReleaseId>,
     ready_since: Option<Time>,
     /// Not before then: another try at falling back, and at moving forward.
     retry_at: Time,
@@ -85,6 +87,12 @@ enum Step {
     Stop,
 }
 
+impl Step {
+    fn verifies(self) -> bool {
+        matches!(self, Self::Verify | Self::VerifyAgain { .. })
+    }
+}
+
 impl Activator {
     pub fn new(now: Time) -> Self {
         Self {
@@ -94,6 +102,7 @@ impl Activator {
             setbacks: 0,
             started: now,
             change: None,
+            verifying: VecDeque::new(),
             ready_since: None,
             retry_at: now,
             advance_at: now,
@@ -197,9 +206,19 @@ impl Activator {
         }
     }
 
+    /// Has a version verified that someone else doubts.
+    pub fn verify(&mut self, io: &mut Io, release: Release) {
+        self.verifying.push_back(release.id());
+        io.job(Job::Verify(release));
+    }
+
     pub fn handle_verified(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, release: &Release) {
-        let verifying = |c: &mut Change| matches!(c.step, Step::Verify | Step::VerifyAgain { .. });
-        let Some(change) = self.change.take_if(|change| verifying(change) && change.release == *release)
+        self.verifying.pop_front();
+        // Only the last answer counts: an earlier one may have read the files before `check` ended.
+        if self.verifying.contains(&release.id()) {
+            return;
+        }
+        let Some(change) = self.change.take_if(|change| change.step.verifies() && change.release == *release)
         else {
             return;
         };
@@ -313,6 +332,9 @@ impl Activator {
     fn start(&mut self, io: &mut Io, change: Change) {
         let release = change.release.clone();
         let call = |hook| DetectorCall { hook, version: release.version, folder: version_folder(&release) };
+        if change.step.verifies() {
+            self.verifying.push_back(release.id());
+        }
         io.outputs.push_back(match change.step {
             Step::Verify if release.version == Version::FACTORY => Output::Job(Job::VerifyFactory),
             Step::Verify | Step::VerifyAgain { .. } => Output::Job(Job::Verify(release)),

@@ -180,13 +180,14 @@ impl Builder {
         self.lacks.remove(&release.id());
     }
 
+    /// Returns a version that should be verified, if there is cause to doubt one.
     pub fn handle_built(
         &mut self,
         io: &mut Io,
         shelf: &mut Shelf,
         cargo: &mut Cargo,
         result: Result<(), JobError>,
-    ) {
+    ) -> Option<Release> {
         let (release, base) = self.building.take().expect("a build is never abandoned");
         let (part, chunks) = match result {
             Ok(()) => {
@@ -194,16 +195,19 @@ impl Builder {
                 self.lacks.remove(&release.id());
                 // It may have blocks that others lack.
                 self.lacks.values_mut().for_each(|lacks| lacks.stale_at = io.now);
-                return io.event(Event::Built { version: release.version });
+                io.event(Event::Built { version: release.version });
+                return None;
             }
             Err(JobError::Lacks(Lacks::Delta(chunks))) => {
-                return cargo.lose(io, &release, Part::Delta, chunks.iter());
+                cargo.lose(io, &release, Part::Delta, chunks.iter());
+                return None;
             }
             Err(JobError::Lacks(Lacks::Index)) => (Part::Index, BitSet::full(1)),
             Err(JobError::Lacks(Lacks::Blocks(blocks))) => (Part::Model, blocks),
             Err(error) => {
                 self.retry_at = io.now + RETRY;
-                return io.disk_error(&error);
+                io.disk_error(&error);
+                return None;
             }
         };
         let (had_base, stale_at) = (base.is_some(), io.now + LOOK_AGAIN);
@@ -211,9 +215,7 @@ impl Builder {
         let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
         self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, had_base, stale_at });
         // A whole delta on a sound base lacks nothing, so the base has probably rotted.
-        if let Some(base) = base {
-            io.job(Job::Verify(base));
-        }
+        base
     }
 
     fn build(&mut self, io: &mut Io, shelf: &mut Shelf, release: &Release, base: Option<&Release>) {
