@@ -90,6 +90,19 @@ fn a_rotation_takes_back_what_a_thief_with_both_keys_made_a_boat_run() {
 }
 
 #[test]
+fn withdrawn_versions_do_not_crowd_honest_stages_out_of_a_rotation() {
+    let mut office = Office::new();
+    let honest = office.publish(2);
+    let stage = office.stage(&honest);
+    let forged: Vec<_> = (3..).take(Charter::HISTORY.into()).map(Version).collect();
+    for version in &forged {
+        let published = office.publish(version.0);
+        office.stage(&published);
+    }
+    assert_eq!(office.ledger().closing(&forged).unwrap().stages, [stage.id].into());
+}
+
+#[test]
 fn a_boat_killed_as_it_saves_the_rotation_does_not_restart_into_the_withdrawn_version() {
     let (mut bench, mut office) = (Bench::new(), Office::new());
     office.clone().release_to(&mut bench, 2);

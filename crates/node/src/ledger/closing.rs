@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use driftnet_release::{Content, Release, Rotation, Version};
 
+use super::window::Window;
 use crate::{Ledger, shore::Refusal};
 
 impl Ledger {
@@ -24,11 +25,12 @@ impl Ledger {
         let releases =
             kept.iter().filter(|release| open(release)).map(|release| (release.version, release.id()));
         let (mut releases, mut stages) = (releases.collect::<BTreeSet<_>>(), BTreeSet::new());
+        let window = self.window_of(&kept);
         for record in self.records() {
             match &record.content {
                 Content::Stage(stage)
                     if stage.epoch == epoch
-                        && self.is_recent(stage.version)
+                        && window.has(stage.version)
                         && kept.iter().any(|r| r.id() == stage.release) =>
                 {
                     stages.insert(record.id);
@@ -43,5 +45,19 @@ impl Ledger {
             }
         }
         Ok(Rotation { keys: self.trust().keys(), releases, stages })
+    }
+
+    /// What will be recent once only `kept` stand. Until then a thief's versions may crowd out every honest one.
+    fn window_of(&self, kept: &[&Release]) -> Window {
+        let kept: BTreeSet<_> = kept.iter().map(|release| release.id()).collect();
+        let mut window = Window::new(self.trust().charter().history.into());
+        for record in self.records() {
+            match &record.content {
+                Content::Release(release) if !kept.contains(&release.id()) => {}
+                Content::Stage(stage) if !kept.contains(&stage.release) => {}
+                content => window.note(content),
+            }
+        }
+        window
     }
 }
