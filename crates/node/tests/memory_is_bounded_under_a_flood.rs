@@ -2,7 +2,7 @@
 
 mod bench;
 
-use bench::{Bench, FLEET, publish};
+use bench::{Bench, FLEET, fleet::peak_kb, publish};
 use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::{BitSet, Blend, BoatId, Part, SYMBOL_SIZE, Symbol};
 use driftnet_store::Lane;
@@ -74,10 +74,4 @@ fn any_kind(dice: &mut Rng, stream: StreamId) -> Message {
         bytes[at] = dice.u8(..);
     }
     postcard::from_bytes(&bytes).unwrap_or_else(|_| any_kind(dice, stream))
-}
-
-fn peak_kb() -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }

@@ -16,7 +16,7 @@ pub use numbers::Hint;
 pub use pack::{Packed, pack};
 pub use patch::Patch;
 
-use crate::{Hash, ModelFile};
+use crate::{Hash, bounded::AtMost, index::FileList, manifest::MAX_CHUNKS};
 
 const FORMAT: u8 = 1;
 
@@ -29,9 +29,9 @@ const MAX_HEAD_SIZE: u32 = 3 << 20;
 #[derive(Serialize, Deserialize)]
 struct Head {
     /// `None` when they are the base's.
-    files: Option<Vec<ModelFile>>,
+    files: Option<FileList>,
     /// `None` for a block that is the base's block of the same number. That costs one byte.
-    blocks: Vec<Option<Changed>>,
+    blocks: AtMost<Option<Changed>, { MAX_CHUNKS as usize }>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 
 use crate::{
-    BLOCK_SIZE, Chunk, Hash, Math, Model, ModelError, ModelFile, ModelSource, Verified, manifest::MAX_CHUNKS,
+    BLOCK_SIZE, Chunk, Hash, Math, Model, ModelError, ModelFile, ModelSource, Verified, bounded::AtMost,
+    manifest::MAX_CHUNKS,
 };
 
 const FORMAT: u8 = 1;
@@ -16,6 +17,10 @@ const FORMAT: u8 = 1;
 /// Linux's limit on one name. Whole paths get four times that, well within its limit for those.
 const MAX_NAME: usize = 255;
 const MAX_PATH: usize = 1024;
+/// Each takes about 100 bytes in memory beside its path, and a build holds several such lists.
+const MAX_FILES: usize = 16_384;
+
+pub(crate) type FileList = AtMost<ModelFile, MAX_FILES>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Index {
@@ -34,8 +39,9 @@ impl Index {
 
     /// `None` unless `chunk` is a well-formed index of exactly this model.
     pub fn parse(chunk: &Verified<Chunk>, model: &Model) -> Option<Self> {
-        let (files, blocks) = postcard::from_bytes(chunk.bytes.strip_prefix(&[FORMAT])?).ok()?;
-        Self::checked(files, blocks, model)
+        let (files, blocks): (FileList, _) =
+            postcard::from_bytes(chunk.bytes.strip_prefix(&[FORMAT])?).ok()?;
+        Self::checked(files.0, blocks, model)
     }
 
     /// `None` unless these make the index that `model` names.
@@ -82,6 +88,9 @@ impl Index {
 
 /// How many blocks these files make, if they can be a model at all.
 pub(crate) fn block_count(files: &[ModelFile]) -> Result<u16, ModelError> {
+    if files.len() > MAX_FILES {
+        return Err(ModelError::TooLarge);
+    }
     let mut earlier = BTreeSet::new();
     for path in files.iter().map(|file| file.path.as_str()) {
         let in_order = earlier.last().is_none_or(|last| *last < path);

@@ -6,6 +6,7 @@
 mod amendment;
 mod bitset;
 mod blend;
+mod bounded;
 mod chunk;
 mod code;
 mod delta;

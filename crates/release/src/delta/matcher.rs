@@ -17,7 +17,7 @@ const ANCHOR_GAPS: (usize, usize, usize) = (512, 2048, 16384);
 
 /// A copy and the literal step after it cost up to 14 bytes, and short repeats are zstd's work.
 /// Guesses are tried this far apart, so no match that one of them would find is stepped over.
-const MIN_MATCH: usize = 32;
+pub(super) const MIN_MATCH: usize = 32;
 
 /// The base is read in pages, so that a wrong guess costs little. A guess.
 const PAGE_SIZE: u64 = 16 << 10;

@@ -5,7 +5,7 @@
 
 use std::{io, ops::Range};
 
-use super::recipe::{self, Step};
+use super::recipe::{self, MAX_STEPS, Step};
 use crate::{ModelSource, Width};
 
 /// A tensor of the new model. A wrong hint costs bytes, never a wrong model.
@@ -45,6 +45,9 @@ pub(super) fn best_recipe(
         return Ok(without);
     }
     steps.extend(excerpt(plain, covered..block.len()));
+    if steps.len() > MAX_STEPS {
+        return Ok(without);
+    }
     Ok(std::cmp::min_by_key(without, recipe::write(block, &steps, base)?, Vec::len))
 }
 

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe};
 use crate::{
     Chunk, Cut, Delta, Hash, Index, Model, ModelError, ModelSource, Release, Verified, block_range,
-    index::block_count,
+    bounded::AtMost, index::block_count,
 };
 
 /// What a manifest needs, and the chunks to hand over with it.
@@ -35,19 +35,18 @@ pub fn pack(
         return Err(ModelError::WrongBase);
     }
 
-    let files = (new.files() != base_index.files()).then(|| new.files().to_vec());
-    let mut head = Head { files, blocks: Vec::new() };
-    let (mut hashes, mut recipes) = (Vec::new(), Vec::new());
+    let files = (new.files() != base_index.files()).then(|| AtMost(new.files().to_vec()));
+    let (mut blocks, mut hashes, mut recipes) = (Vec::new(), Vec::new(), Vec::new());
     for number in 0..count {
         let range = block_range(number, new.size());
         let block = new.read(range.clone())?;
         let hash = Hash::of(&block);
         if base_index.blocks().get(usize::from(number)) == Some(&hash) {
-            head.blocks.push(None);
+            blocks.push(None);
         } else {
             let plain = matcher.steps(range.start, &block)?;
             let recipe = best_recipe(range.start, &block, &plain, hints, base_model)?;
-            head.blocks.push(Some(Changed { hash, recipe_len: recipe.len() as u32 }));
+            blocks.push(Some(Changed { hash, recipe_len: recipe.len() as u32 }));
             recipes.extend(recipe);
         }
         hashes.push(hash);
@@ -55,7 +54,7 @@ pub fn pack(
     }
     let model = Index::new(new.files().to_vec(), hashes)?.model();
 
-    let head = postcard::to_stdvec(&head).expect("a Vec always has room");
+    let head = postcard::to_stdvec(&Head { files, blocks: AtMost(blocks) }).expect("a Vec always has room");
     let bytes = Bytes::from([&[FORMAT][..], &(head.len() as u32).to_le_bytes(), &head, &recipes].concat());
     let (len, cut) = (bytes.len() as u64, cut(bytes.len() as u64));
     let chunks: Vec<_> = bytes

@@ -35,7 +35,7 @@ impl<'a> Patch<'a> {
         let head: Head = postcard::from_bytes(&chunks.read(PREFIX_SIZE..end)?).ok()?;
 
         let (mut hashes, mut recipes) = (Vec::new(), Vec::new());
-        for (number, block) in head.blocks.iter().enumerate() {
+        for (number, block) in head.blocks.0.iter().enumerate() {
             match block {
                 None => {
                     hashes.push(*base.blocks().get(number)?);
@@ -49,7 +49,7 @@ impl<'a> Patch<'a> {
                 Some(_) => return None,
             }
         }
-        let files = head.files.unwrap_or_else(|| base.files().to_vec());
+        let files = head.files.map_or_else(|| base.files().to_vec(), |files| files.0);
         Some(Self { chunks, index: Index::checked(files, hashes, &release.model)?, recipes })
     }
 

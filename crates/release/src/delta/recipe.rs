@@ -9,10 +9,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::CParameter;
 
-use crate::{BLOCK_SIZE, Math, ModelSource, Width};
+use super::matcher::MIN_MATCH;
+use crate::{BLOCK_SIZE, Math, ModelSource, Width, bounded::AtMost};
 
 /// A block of literals, with room for steps, each of which saves more than it costs.
 pub(super) const MAX_RECIPE_SIZE: u32 = BLOCK_SIZE as u32 + 1024;
+
+/// The most that the matcher can find: the shortest copies, with literals around each.
+pub(super) const MAX_STEPS: usize = 2 * (BLOCK_SIZE / MIN_MATCH) + 1;
 
 /// See journal/06-deltas.md for what other levels cost and save.
 const THOROUGH: &[CParameter] = &[CParameter::CompressionLevel(9)];
@@ -111,7 +115,7 @@ pub(super) fn follow(
     base: impl Fn(Range<u64>) -> Option<Bytes>,
     math: &dyn Math,
 ) -> Option<Bytes> {
-    let ((steps, kind), rest): ((Vec<Step>, _), _) = postcard::take_from_bytes(recipe).ok()?;
+    let ((steps, kind), rest): ((AtMost<Step, MAX_STEPS>, _), _) = postcard::take_from_bytes(recipe).ok()?;
     let mut literals = match kind {
         Literals::Raw => recipe.slice_ref(rest),
         Literals::Zstd => math.decompress(&recipe.slice_ref(rest))?,
@@ -119,7 +123,7 @@ pub(super) fn follow(
     let mut take = |len| (len <= literals.len()).then(|| literals.split_to(len));
     let copy = |from: u64, len| base(from..from.checked_add(len as u64)?).filter(|old| old.len() == len);
     let mut room = BLOCK_SIZE;
-    let pieces = steps.into_iter().map(|step| {
+    let pieces = steps.0.into_iter().map(|step| {
         let len = step.len();
         room = room.checked_sub(len)?;
         match step {

@@ -109,3 +109,10 @@ pub fn model(files: &[(&str, &[u8])]) -> MemoryModel {
 pub fn one_file(bytes: &[u8]) -> MemoryModel {
     model(&[("model.bin", bytes)])
 }
+
+/// The most memory that this process has had.
+pub fn peak_kb() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
