@@ -67,7 +67,7 @@ pub struct DraftFolder {
 impl DraftFolder {
     pub fn new(target: &Path) -> Result<Self> {
         ensure_free(target)?;
-        let draft = fs::create_dir_all(parent(target)).and_then(|()| tempfile::tempdir_in(parent(target)));
+        let draft = create_folders(parent(target)).and_then(|()| tempfile::tempdir_in(parent(target)));
         let draft = draft.with_context(|| format!("cannot make {}", target.display()))?;
         Ok(Self { draft, target: target.to_owned() })
     }
@@ -96,6 +96,14 @@ pub fn lock(folder: &Path, advice_if_missing: &str) -> Result<File> {
         }
         Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
     }
+}
+
+/// Each new folder's name is synced too, or a power cut could take it with all that it holds.
+fn create_folders(path: &Path) -> io::Result<()> {
+    let is_new = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+    let new: Vec<_> = path.ancestors().take_while(is_new).collect();
+    fs::create_dir_all(path)?;
+    new.into_iter().try_for_each(sync_parent)
 }
 
 fn sync_parent(path: &Path) -> io::Result<()> {
