@@ -236,3 +236,20 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | The beat's front outran a change of tempo | Islands out of step for several rounds | Three rounds' notice | None of its own |
 | A slow disk missed a full turn's top-ups in every round | A relay was taken for deaf | Missed slots come off the last share | `slow-disk-misses-short-turns` |
 | On thin fleets one relay could send every chunk twice | 2.8 copies on a link | [Thrift](39-followings.md) | `a-relay-sends-every-chunk-twice` |
+
+## A reader's doubts
+
+Six doubts from a reading for style. Four were bugs that are now fixed; the first three were reproduced before the fix.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A verification that was still queued from an abandoned try could pass for the one after `check` | A model that rotted in between was activated | Only the last one asked for counts | `a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it` |
+| A rotation kept the stages of versions that were recent *with* those it withdrew | A thief's 64 versions made it drop honest stages | It goes by what will stand | `withdrawn_versions_do_not_crowd_honest_stages_out_of_a_rotation` |
+| A delta's lists were bounded in bytes, and a byte could take 40 in memory | With the release key: 30 MB for a recipe's steps (measured), 120 MB for a head (worked out) | At most 8,192 blocks, 16,384 files and 65,537 steps | `a_signed_delta_fills_no_memory` |
+| The commands did not sync the parent folders that they made | A power cut could take the keys of boats just enrolled | Each new one is synced | None: the commands do not run on the simulated disk |
+
+**Not fixed:** shore's store keeps every audit note in memory, and goes through them all at each append. A calm rollout writes a dozen or so. But a
+verdict that wavers can write one or two every 5 seconds for as long as it does, and nothing ever drops them.
+
+**Not a bug:** a boat that fetches a model's blocks may turn to its deltas half way. That happens only when what is left of them has become the cheaper,
+so they were arriving. It keeps the blocks, and asks for the rest again if the deltas stop for three minutes.
