@@ -30,7 +30,23 @@ share of each weight. zstd made 9,584 kB of the first column.
 That trial's method, on the first noise that was tried (even, 0.1%), gave 0.62 of zstd: a miss. Relative noise reproduces its 0.53.
 Even noise is more like training, where the size of a step does not depend on the weight. There, the same step is many more units in the last
 place of a small weight, and the boat knows which weights were small. Ordering by that takes 5% off, and 15% in bfloat16, and costs 1% on relative noise.
-Planes of 16 or 256 bytes as the threshold changed under 0.1%. Neither zstd level won everywhere, so it stays at 9.
+Planes of 16 or 256 bytes as the threshold changed under 0.1%. Neither zstd level won everywhere. Most of what level 9 loses is
+chance matches in noise, so each block is also tried with next to no matching, and the shorter kept.
+
+## The floor
+
+The noise is Gaussian, so its entropy is known. On 9.4 MB of tensors, in kB, with these codings modelled apart from the program:
+
+| | relative 0.1% | relative 1% | even 0.1% | even 1% | bfloat16, even 0.1% | bfloat16, even 1% |
+|---|---|---|---|---|---|---|
+| level 9 alone | 4,729 | 5,847 | 5,244 | 6,252 | 690 | 1,494 |
+| **or next to no matching** | 4,729 | 5,671 | 5,223 | 6,158 | 673 | 1,398 |
+| an ideal coder of each difference's size, given the exponent | 4,646 | 5,634 | 5,044 | 6,045 | 493 | 1,297 |
+| the entropy | 4,637 | 5,626 | 5,048 | 6,036 | | |
+| that, as a share of zstd's 8,880 | 0.52 | **0.63** | 0.57 | **0.68** | | |
+
+So in 32 bits we are within 1 to 4% of the floor, and at 1% noise no coder reaches 0.6. An arithmetic coder would save a quarter on lightly tuned bfloat16,
+where Huffman's whole bits hurt. It would be a second decoder on every boat, and is not built.
 
 ## Against other tools
 
@@ -40,13 +56,13 @@ Planes of 16 or 256 bytes as the threshold changed under 0.1%. Neither zstd leve
 |---|---|---|---|---|
 | last 7% tuned, relative 0.1% | 20.9 | 39.3 | 39.7 | **0.53** |
 | all tuned, likewise | 298.3 | 559.8 | 567.3 | **0.53** |
-| 6 MB inserted | 5.23 | 5.72 | 5.73 | **0.91** |
+| 6 MB inserted | 5.14 | 5.72 | 5.73 | **0.90** |
 | the first, as safetensors | 20.9 | 39.2 | 39.7 | 0.53 |
-| last 7%, even 0.1% | 23.2 | 39.3 | 39.7 | 0.59 |
-| last 7%, relative 1% | 25.8 | 39.3 | 39.7 | 0.66 |
-| last 7%, even 1% | 27.6 | 39.3 | 39.7 | 0.70 |
-| *MB of memory to apply* | 13 to 15 | over 1,200 | 90 to 103 | |
-| *seconds to make the first, and the second* | 4, 36 | 10, 17 | 17, 259 | |
+| last 7%, even 0.1% | 23.1 | 39.3 | 39.7 | 0.59 |
+| last 7%, relative 1% | 25.1 | 39.3 | 39.7 | 0.64 |
+| last 7%, even 1% | 27.2 | 39.3 | 39.7 | 0.69 |
+| *MB of memory to apply* | 13 to 15 | over 1,200 | 89 to 103 | |
+| *seconds to make it, with 7% tuned and with all* | 4, 51 | 10, 18 | 26, 416 | |
 
 Driftnet's memory is that of a whole daemon as it builds the model. zstd at level 19 was stopped after 400 s.
 
@@ -55,5 +71,10 @@ are noise: no model was trained here, and real steps may have structure or be la
 
 ## The forecast
 
-`publish` scales the main job's time by size and rate. It says 38 s and 93 s for 5 MB on `links` and `channel`, where `sim` took 61 s and 124 s; and 8 s and
-19 s for 1 MB, against 22 s and 40 s. So it leaves out up to half a minute of crossing the hops, and is printed in whole minutes, rounded up.
+`publish` first scaled the main job's time by size and rate. That said 19 s for 1 MB on `channel`, where `sim` takes 37, since it left out crossing the hops;
+on a slow or capped radio the error was minutes. It now adds the airtime of a fixed number of chunks. These are the runs that it was fitted to, so they flatter it:
+
+| Seconds, forecast and `sim` | 1 MB | 5 MB | 45 MB |
+|---|---|---|---|
+| `channel` | 38, 37 | 131, 118 | 824, 817 to 874 |
+| `links` | 21, 21 | 62, 60 | 345, 339 to 343 |

@@ -32,9 +32,13 @@ not "the next one", which could have changed while the question was open.
 ## What running it showed
 
 - **296 boats "out of contact", of which 46 were.** Heartbeats wait while a release moves, so 15 minutes of silence meant
-  nothing then. The time in which a release seems to be moving no longer counts. That fix has a unit test, and was not run
-  again with 1,000 daemons; the screenshot is from after the release had passed.
+  nothing then. The time in which a release seems to be moving no longer counts. In a later run 604 boats had been silent that long in mid-release, and none was
+  called out of contact. The price: the 46 that were cut off are named later, by as long as the release had seemed to need.
 - The delivery curve trails the truth, for the same reason: shore knew of 30 holders when there were 230. More reports would
   slow the release itself, so the page says how far the canaries have come.
 - The time left comes from the slowest canary's pace. In that run the last boat reported at about 6.5 minutes; the page
   had said about 7 at 2 minutes, and 11 at 4.
+- That later run said "21 min left" when all had the release. Reports that had waited minutes for free air were taken for slow boats. Now only
+  canaries count, whose reports do not wait. Run again, it rose to 9 minutes with 2 to go, and fell to 1 as the last boat finished. It is a rough guess.
+- With the machine overloaded, the page's longest task in 40 minutes was 365 ms. Pause, resume, promote, roll back and search were each clicked, and
+  orders with no token, a wrong one, or another site's `Origin` or `Host` were refused. Under that load an order could take over 3 s to show.

@@ -27,12 +27,49 @@ My wrong guess was that the beat's slots would line senders up well enough for a
 price: a cap of 0.5 on a channel is 4.7 times slower, and usually uses a quarter of the air.
 [docs/radio.md](../docs/radio.md#leaving-air-for-vessel-control) has the table.
 
-At the end, under a cap of 0.2 on `channel`: archipelago 15%, open-water 14%, anchorage 12%, isles 12%, sparse 15%, straits 11%,
-cove at 50% loss 14%, and bay, with two releases over 85 minutes, 20.0%, which leaves nothing to spare. On `links`: isles 14%,
-straits 15%, cove at 50% loss 15%, and the archipelago 22% for 0.3.
+That held on the contract's radio, with nothing to spare, and leaked on others.
 
-**Where it does not hold.** With `sense = 2`, senders defer to each other and so never overlap: 28% for 0.2. Records do not
-wait for the cap, and on `links` with 200 neighbours one manifest took a radio to 25% for 0.2. With earlier margins a cap of
-0.1 failed on both radios in that crowd, so the least is 0.2. The cap has not been measured in the rig.
+## Closing the leaks
 
-With no cap, the histories and reports of bay-links and bay-channel were byte for byte the same before and after.
+We knew of two. A grid of fleets, rates and sensing distances found more, and a trace of the frames in each worst window said whose
+they were. Shares are under a cap of 0.2.
+
+| Leak | Whose frames | Change |
+|---|---|---|
+| 25% among 250 neighbours on `links`; 94% at 500 kbps | Trickle pushed a manifest and an inventory to every neighbour, every 200 ms | Only rollbacks are pushed. Inventories, adverts and repeated wants are spaced by the crowd's size, as offers were |
+| 60% in that crowd on `channel`, at 500 kbps | Reports, and their retries | The same spacing, except for alarms |
+| 26 to 46% at 250 kbps | A sounding's batch of 40 is two seconds there | Under a cap the first chunk is paced, and listeners time that pace |
+| 27 to 29% at `sense = 2`, and 33 to 37% at 3 | Senders that sense each other take turns, so their frames add up | Volleys, below |
+
+| For wide sensing | `isles`, at `sense` 2 and 3 | |
+|---|---|---|
+| A wider margin | not run | It would have to be 4.5, and every capped fleet would pay. |
+| A duty cycle on the beat's clock | not built | A radio that defers would empty its queue into the rest, so it needs feedback too. And control would wait half a second at a time. |
+| Listeners tell a sender whose symbol ends late in its slot, and it skips some | 22%, 22% | With penalties large enough it held here, and not on `sparse`. One frame is shorter than the jitter, and probably than the clocks' error over several hops. |
+| **The same, with 50 ms of symbols fired at once** | **13%, 15%** | Hidden senders overlap for certain, and lateness is plain to see. |
+
+I had expected the feedback to be the whole cure. The volleys alone took `sparse` from 15% to 9% at `sense = 1`.
+
+Then two fleets stopped finishing. Far boats had waited three minutes for a first chunk, took the delta for lost, and began to fetch the
+model itself. Those pulls keep no common time: 32% of the air, and 5,800 s for 1,500. That wait now grows with the cap.
+
+On a fresh seed, 1 MB, the busiest radio's share:
+
+| | `isles` | `sparse` | `edge` | `straits` | `anchorage` |
+|---|---|---|---|---|---|
+| `channel` | 9% | 9% | 9% | 9% | 11% |
+| `sense = 2` | 13% | 13% | 15% | 11% | 13% |
+| `sense = 3` | 15% | 17% | 19% | 13% | 13% |
+| `sense = 2`, 20 Mbps | 11% | 11% | 15% | 9% | 10% |
+| `sense = 2`, 500 kbps | 18% | **20.2%** | 17% | 14% | **21%** |
+| `links` | 14% | 15% | 14% | 15% | 12% |
+| 20 Mbps | 7% | 8% | 7% | 6% | 3% |
+| 500 kbps | 18% | 17% | 17% | 18% | **34%** |
+
+With 1,000 boats and 3 MB at `sense = 2`, the archipelago and open water both reached 15%. 9 MB on `links` in the anchorage reached 17%.
+On 30 real daemons, `links` reached 14% for 0.2, and `channel` at `sense = 2` 18% for 0.4.
+
+**Where it does not hold:** the three in bold, all with 100 kbps left to the fleet. On `links` one broadcast to 260 neighbours is then 7% of the window, and
+only sending it to a few at a time would cure that. The price of holding at `sense = 2` is time: `isles` takes 570 to 800 s, and took 450 while it leaked.
+
+None of this runs without a cap.

@@ -22,5 +22,9 @@ remarks, which stand: there is no changelog, and `prerm` calls `systemctl` itsel
 ## ARM
 
 With Debian's Rust 1.96 and cross compiler, under `qemu-aarch64`, the tests of `release`, `tensors`, `store` and `node` pass, the vectors among them.
-The ONNX example passes with eight ARM boats and an x86-64 shore. That was done once, by hand. The arm64 package builds, but has not been installed.
+The ONNX example passes with eight ARM boats and an x86-64 shore. That was done once, by hand.
+
+The arm64 package passes the whole container test, in an amd64 Debian with ARM's libraries beside its own, against an x86-64 shore. A wholly
+emulated system would have tested less: this way systemd and its sandbox are real, but for `MemoryDenyWriteExecute`, which the emulator cannot live with.
+It found one fault. Under the emulator `spawn` returns before the child has made its process group, so a command that was to join that group failed.
 Nothing has run on real ARM hardware, or on 32 bits.

@@ -10,4 +10,4 @@ One file for each decision: the problem and how we knew, the options with their 
 | **Rollouts** | [the reports' way home](17-the-way-home.md) · [the verdict](18-the-verdict.md) · [shore alone](19-shore-alone.md) · [musters and shouts](34-musters-and-shouts.md) |
 | **Trouble** | [rare chunks and stale islands](25-starvation-and-islands.md) · [wrong symbols](26-wrong-symbols.md) · [liars](27-liars.md) · [every bug, and how it was found](bugs.md) |
 | **Measuring** | [the simulator](07-the-simulator.md) · [the rig](10-the-rig.md) · [real processes](15-real-processes.md) · [peers and sweeps](16-peers-and-sweeps.md) · [the swarm](24-the-swarm.md) · [settled, strictly](33-strictly-settled.md) |
-| **Using it** | [the daemon](09-the-daemon.md) · [the dashboard](29-the-dashboard.md) · [the doctor](30-the-doctor.md) · [the cap](31-the-cap.md) · [the package](32-the-package.md) |
+| **Using it** | [the daemon](09-the-daemon.md) · [the dashboard](29-the-dashboard.md) · [the doctor](30-the-doctor.md) · [the cap](31-the-cap.md) · [the package](32-the-package.md) · [the drill](36-the-drill.md) |

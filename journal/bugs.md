@@ -253,3 +253,12 @@ verdict that wavers can write one or two every 5 seconds for as long as it does,
 
 **Not a bug:** a boat that fetches a model's blocks may turn to its deltas half way. That happens only when what is left of them has become the cheaper,
 so they were arriving. It keeps the blocks, and asks for the rest again if the deltas stop for three minutes.
+
+## From following the docs
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| Gossip, reports and soundings ignored the cap, and senders that sense each other added up | Up to 94% of a radio under a cap of 20% | [journal/31](31-the-cap.md) | `a_cap_leaves_air_for_others` |
+| Under a cap, far boats took a slow delta for a lost one | They fetched the model, broke the cap, and some fleets never finished | The wait grows with the cap | `far_boats_wait_for_a_capped_release` |
+| The dashboard's time left believed reports that had waited minutes for free air | "21 min left" when all had it, and a cut-off island was excused for as long | Only canaries count | `only_canaries_tell_the_pace` |
+| A command could try to join its process group before that existed | Under an emulator, `check` and `health` failed at random | The parent makes the group too | The arm64 package's test |

@@ -116,7 +116,7 @@ impl Delivery {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_release::BoatId;
+    use driftnet_release::{BoatId, Health, Report, Stamp};
 
     use super::*;
 
@@ -134,5 +134,33 @@ mod tests {
         assert!(!is_silent(&boat(1000), Some(&after(500))));
         assert!(is_silent(&boat(1500), Some(&after(500))), "it was silent before the release");
         assert!(is_silent(&boat(1000), Some(&after(2000))), "it was last heard after the release");
+    }
+
+    #[test]
+    fn only_canaries_tell_the_pace() {
+        let state =
+            State { running: None, newest: Version(2), held_percent: 0, waiting: None, refused: None };
+        let boat = |staged, held_percent| BoatView {
+            id: BoatId(1),
+            name: "auk".into(),
+            staged,
+            report: Some(Report {
+                boat: BoatId(1),
+                boot: 0,
+                serial: 0,
+                state: State { held_percent, ..state },
+                health: Health::default(),
+                hops: 1,
+                neighbours: Vec::new(),
+                stamp: Stamp::default(),
+            }),
+            heard_s_ago: Some(0),
+        };
+        let slowest_s = |boats| {
+            let fleet = FleetView { recovered: true, rollout: None, trial: None, boats, audit: Vec::new() };
+            Delivery { elapsed_s: 400, ..Delivery::new(Version(2), 0) }.slowest_s(&fleet)
+        };
+        assert_eq!(slowest_s(vec![boat(true, 80), boat(false, 25)]), Some(500));
+        assert_eq!(slowest_s(vec![boat(true, 25); MOST_CANARIES + 1]), None);
     }
 }

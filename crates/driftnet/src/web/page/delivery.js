@@ -3,7 +3,8 @@
 import { $, count, dot, el, fill, held, span, title } from "./common.js";
 
 const MARGIN = { left: 40, bottom: 18, top: 6 };
-const TICKS_S = [10, 30, 60, 120, 300, 600, 1800, 3600, 7200, 21600, 86400];
+/** No multiple that is shown gets rounded by `span`. */
+const TICKS_S = [10, 20, 60, 120, 300, 600, 1200, 3600, 7200, 21600, 86400];
 
 function shape(tag, attributes, text = "") {
   const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
