@@ -35,10 +35,11 @@ the end. 4 MB along the line on a 1 MB/s disk: 244 to 1,034 s before, 154 to 178
 | Every boat builds whatever the records say that any boat needs (tried before, for the version on trial only) | The records do not say which versions were lost, or failed to load. A thousand boats fetch 600 MB for one. |
 | Whoever hears a want takes it up | The same, and boats keep each other wanting for ever. |
 | Ask along the way to shore | Shore may not have it, or be there. |
-| **Flood a small search, and ask along the shortest way to whoever has it** (chosen) | A liar who claims to be nearest holds that model up. |
+| **Flood a small search, and ask along the shortest way to whoever has it** (chosen) | A liar who claims to be one hop from it, and never gets there, holds that model up. |
 
 It replaced the guessing at which model a neighbour might have. My first form gave up a guide that brought nothing for four minutes. But a guide is often rightly
-slow, and the next best is the boat behind: in seed 595 boats guided each other in circles for 400 s. A guide is now given up only if it does not seem to hear.
+slow, and the next best is the boat behind: in seed 595 boats guided each other in circles for 400 s. A guide is now given up only if it does not seem to hear, or says that it has the model and sends none of it. I first left that
+second case out as a stated limit, and the lab's own liar ran into it (140).
 
 ## Fleets that are merely slow
 

@@ -178,7 +178,8 @@ Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, a
 | Bug | Fix | Test |
 |---|---|---|
 | A model whose deltas were gone did not cross boats that had no use for it (222, 306) | A search | `model-crosses-boats-that-never-run-it` |
-| A search gave up slow guides for ones that led back to it (595) | Only one that does not hear is given up | `a_nearer_guide_is_given_up_if_it_does_not_hear_and_not_if_it_is_only_slow` |
+| A search gave up slow guides for ones that led back to it (595) | Only one that does not hear is given up | `a_nearer_guide_is_given_up_if_it_lies_or_does_not_hear_and_not_if_it_is_only_slow` |
+| A captured boat that said it had the model, and sent nothing, stayed the guide for ever (140) | That one is given up too | The same, and 140 |
 | Holders that all sounded at once all failed, and at once began again (11286) | A random wait after a failure | 11286, a weak guard |
 | A model that had nearly arrived was given up for its deltas (10113) | What is left of each is compared | `a_model_that_has_nearly_arrived_is_not_given_up_for_its_deltas` |
 | The lab, in narrowing its excuse for rot, forgot that a restored disk brings rot back | It keeps that with the snapshot | 20197 |

@@ -74,13 +74,13 @@ fn a_boat_builds_the_two_newest_of_all_that_it_is_asked_for_and_only_while_it_is
 }
 
 #[test]
-fn a_nearer_guide_is_given_up_if_it_does_not_hear_and_not_if_it_is_only_slow() {
+fn a_nearer_guide_is_given_up_if_it_lies_or_does_not_hear_and_not_if_it_is_only_slow() {
     let (near, far) = (BoatId(3), BoatId(4));
-    for (is_asked, guide) in [(true, near), (false, far)] {
+    for (hops, is_asked, guide) in [(1, true, near), (1, false, far), (0, true, far)] {
         let (mut bench, second) = bystander();
         for _ in 0..30 {
             tell(&mut bench, SEEKER, vec![ask(&second)]);
-            tell(&mut bench, near, vec![Lead { hops: Some(1), is_asked, ..lead(&second) }]);
+            tell(&mut bench, near, vec![Lead { hops: Some(hops), is_asked, ..lead(&second) }]);
             tell(&mut bench, far, vec![Lead { hops: Some(5), is_asked: true, ..lead(&second) }]);
             bench.pass(10);
         }

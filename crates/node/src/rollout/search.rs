@@ -30,10 +30,10 @@ const WORD_HOLDS: Duration = seconds(150);
 const LASTS: Duration = seconds(600);
 /// Boats that have lost their way to a model guide each other in a circle, counting up to this.
 const MAX_HOPS: u8 = 64;
-/// A guide that does not say for this long that it is being asked may not hear us. Any other is then preferred, for a
-/// while. Slowness is no such sign: a guide may be waiting for its own, or doing a newer favour.
-const PATIENCE: Duration = seconds(90);
-const DOUBT_LASTS: Duration = seconds(240);
+/// A guide is doubted if for this long it claims to have the model and no block comes, or does not say that it is
+/// being asked. One further off may rightly be slow. Any other way is then preferred, for a while.
+const PATIENCE: Duration = seconds(180);
+const DOUBT_LASTS: Duration = seconds(900);
 /// Each takes a model's room on the disk.
 const MAX_FAVOURS: usize = 2;
 /// In one message: under 1,000 bytes.
@@ -50,10 +50,10 @@ struct Trail {
     ends_at: Time,
     at_hand: bool,
     guide: Option<Guide>,
-    /// A guide that did not seem to hear us, and until when.
+    /// A guide that is doubted, and until when.
     doubted: Option<(BoatId, Time)>,
-    /// While we ask for it: when the guide last showed that it knows.
-    asking: Option<Time>,
+    /// While we ask for it: when the guide last gave a good sign, and how many blocks were lacking.
+    asking: Option<(Time, usize)>,
     /// A neighbour asks it of us.
     asked_until: Time,
 }
@@ -62,6 +62,8 @@ struct Trail {
 struct Guide {
     boat: BoatId,
     hops: u8,
+    /// Its own guide.
+    via: Option<BoatId>,
     heard_at: Time,
 }
 
@@ -101,9 +103,9 @@ impl Search {
         plan.sought.iter().for_each(|release| self.prolong(io, release, LASTS));
         self.trails.retain(|_, trail| io.now < trail.ends_at && !ledger.is_rolled_back(&trail.release));
         for trail in self.trails.values_mut() {
-            let wanted =
-                plan.wants.iter().any(|want| want.part != Part::Delta && want.release == trail.release);
-            if trail.review(io.now, at_hand(&trail.release), wanted) {
+            let want =
+                plan.wants.iter().find(|want| want.part != Part::Delta && want.release == trail.release);
+            if trail.review(io.now, at_hand(&trail.release), want.map(|want| want.chunks.len())) {
                 self.trickle.disagree(io);
             }
         }
@@ -137,24 +139,27 @@ impl Trail {
             self.asked_until = io.now + WORD_HOLDS;
         }
         let offer = lead.hops.filter(|&hops| hops < MAX_HOPS && !through_us);
-        let offer = offer.map(|hops| Guide { boat: sender, hops, heard_at: io.now });
+        let offer = offer.map(|hops| Guide { boat: sender, hops, via: lead.guide, heard_at: io.now });
         let others = self.guide.filter(|guide| guide.boat != sender);
-        let rank = |guide: &Guide| (self.doubted.is_some_and(|(boat, _)| boat == guide.boat), guide.hops);
+        let doubts = |boat| self.doubted.is_some_and(|(doubted, _)| Some(doubted) == boat);
+        let rank = |guide: &Guide| (doubts(Some(guide.boat)), doubts(guide.via), guide.hops);
         self.guide = others.into_iter().chain(offer).min_by_key(rank);
-        if lead.is_asked && self.guide.is_some_and(|guide| guide.boat == sender) {
-            self.asking = self.asking.and(Some(io.now));
+        if lead.is_asked && self.guide.is_some_and(|guide| guide.boat == sender && guide.hops > 0) {
+            self.asking = self.asking.map(|(_, lacking)| (io.now, lacking));
         }
         self.news() != before
     }
 
-    /// Returns the same.
-    fn review(&mut self, now: Time, at_hand: bool, wanted: bool) -> bool {
+    /// Returns the same. `lacking` counts the blocks that are being fetched, if any are.
+    fn review(&mut self, now: Time, at_hand: bool, lacking: Option<usize>) -> bool {
         let before = self.news();
         self.at_hand = at_hand;
         self.guide.take_if(|guide| now - guide.heard_at > WORD_HOLDS);
-        self.doubted.take_if(|(_, until)| now >= *until);
-        self.asking = (wanted && self.guide.is_some()).then(|| self.asking.unwrap_or(now));
-        if self.asking.take_if(|heeded_at| now - *heeded_at > PATIENCE).is_some() {
+        let in_a_circle = self.guide.is_some_and(|guide| guide.hops > MAX_HOPS / 2);
+        self.doubted.take_if(|(_, until)| now >= *until || in_a_circle);
+        let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
+        self.asking = self.guide.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
+        if self.asking.take_if(|(since, _)| now - *since > PATIENCE).is_some() {
             self.doubted = self.guide.map(|guide| (guide.boat, now + DOUBT_LASTS));
         }
         // The blocks themselves drown most frames, and a favour that lapsed would lose those fetched for it.
