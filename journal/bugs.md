@@ -182,6 +182,8 @@ Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, a
 | A captured boat that said it had the model, and sent nothing, stayed the guide for ever (140) | That one is given up too | The same, and 140 |
 | Holders that all sounded at once all failed, and at once began again (11286) | A random wait after a failure | 11286, a weak guard |
 | A model that had nearly arrived was given up for its deltas (10113) | What is left of each is compared | `a_model_that_has_nearly_arrived_is_not_given_up_for_its_deltas` |
+| After a restart on a slow disk, mending the factory version took the revert past 30 s, and the detector was not stopped: promise 2 | It is stopped after 20 s | 50902 |
+| The lab waited for a boat to obey a stage that shore had lost before anyone heard it | It drops that stage | 51187 |
 | The lab, in narrowing its excuse for rot, forgot that a restored disk brings rot back | It keeps that with the snapshot | 20197 |
 
 An independent reading agrees: the replacement alone was less strict. The two together are as strict, and the restored test of a

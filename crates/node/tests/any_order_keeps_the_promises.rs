@@ -5,7 +5,7 @@ mod bench;
 use std::{env, fs};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
-use driftnet_node::{Event, Hook};
+use driftnet_node::{Event, Hook, Time};
 use driftnet_release::{Part, Record, Verified};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 use fastrand::Rng;
@@ -44,6 +44,7 @@ struct Voyage {
     /// The one call that the detector fails.
     refused: (u32, Hook),
     due: Published,
+    first_rollback_at: Option<Time>,
 }
 
 impl Voyage {
@@ -66,7 +67,7 @@ impl Voyage {
         if dice.bool() {
             dice.shuffle(&mut records);
         }
-        Self { seed, dice, offered, rots, versions, records, refused, due }
+        Self { seed, dice, offered, rots, versions, records, refused, due, first_rollback_at: None }
     }
 
     fn sail(mut self) {
@@ -111,13 +112,19 @@ impl Voyage {
         }
     }
 
-    fn check(&self, bench: &Bench) {
+    fn check(&mut self, bench: &Bench) {
+        if self.first_rollback_at.is_none()
+            && bench.events.iter().any(|e| matches!(e, Event::HeardRollback { .. }))
+        {
+            self.first_rollback_at = Some(bench.now);
+        }
         let (seed, whole) = (self.seed, self.versions.iter().any(|version| bench.holds(CURRENT, version)));
         assert!(whole || self.rots, "seed {seed}: no model is current");
         let Some(call) = &bench.call else { return };
         if call.hook == Hook::Stop {
             let rolled_back = bench.events.contains(&Event::HeardRollback { version: call.version });
-            return assert!(self.rots && rolled_back, "seed {seed}: {call:?} has no cause");
+            let late = self.first_rollback_at.is_some_and(|at| (bench.now - at).as_secs() >= 20);
+            return assert!((self.rots || late) && rolled_back, "seed {seed}: {call:?} has no cause");
         }
         let version = &self.versions[call.version.0 as usize - 1];
         assert!(bench.holds(&call.folder, version), "seed {seed}: {call:?} has no model");

@@ -90,7 +90,8 @@ impl Knowledge {
                 self.releases.insert(version, Release { base, starts, stages: Vec::new() });
             }
             Happening::Stage { version, percent, ref includes } => {
-                state.hear_stage(version, percent);
+                self.drop_lost_stages(version);
+                self.stations[station].hear_stage(version, percent);
                 let boats = includes.iter().filter_map(|name| chart.find(name)).collect();
                 self.releases.entry(version).and_modify(|release| release.stages.push((percent, boats)));
             }
@@ -128,6 +129,15 @@ impl Knowledge {
         if event.stops() || !state.life.is_up() {
             state.running = None;
         }
+    }
+
+    /// A shore that lost a stage before anyone heard it draws its boats afresh, so a wider one need not include them.
+    fn drop_lost_stages(&mut self, version: Version) {
+        let widest =
+            self.stations.iter().filter_map(|state| state.stages.get(&version)).copied().fold(0.0, f64::max);
+        self.releases
+            .entry(version)
+            .and_modify(|release| release.stages.retain(|&(percent, _)| percent <= widest));
     }
 
     /// It clears away the deltas that no live release needs, so a later release that does cannot count on them.

@@ -2,7 +2,7 @@
 //!
 //! - It is only ever given a version that has just been verified and is not rolled back. `check` may take minutes,
 //!   so a version is verified again after it, and only then is the answer believed.
-//! - If it may have a version that is rolled back, and there is no sound one to give it, it is stopped.
+//! - If it may have a version that is rolled back, and there is no sound one to give it in time, it is stopped.
 //! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
 //! - Only in a revert does it fall past a version that no longer loads, since the detector may still have the
 //!   forbidden one. At any other time that would be an unsigned step back, so it keeps trying.
@@ -24,6 +24,8 @@ const FRESH: Duration = seconds(30);
 /// Once the running version is rolled back, how long the loading of its successor may go on. It leaves
 /// two thirds of the promised 30 seconds for the revert.
 const GRACE: Duration = seconds(10);
+/// A slow disk may not verify, or mend, a fallback in time. This leaves a third of the promised 30 seconds to load it.
+const STOP_AFTER: Duration = seconds(20);
 /// After the disk fails, or the detector does not take back a version that it once ran. It doubles while that lasts.
 const RETRY: Duration = seconds(5);
 const LONGEST_RETRY: Duration = seconds(120);
@@ -45,7 +47,11 @@ pub(crate) struct Activator {
     change: Option<Change>,
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
+    /// A fallback whose verifying goes on while the detector is being stopped.
+    set_aside: Option<Change>,
     ready_since: Option<Time>,
+    /// Since when the detector may have had a version that is rolled back.
+    forbidden_since: Option<Time>,
     /// Not before then: another try at falling back, and at moving forward.
     retry_at: Time,
     advance_at: Time,
@@ -103,7 +109,9 @@ impl Activator {
             started: now,
             change: None,
             verifying: VecDeque::new(),
+            set_aside: None,
             ready_since: None,
+            forbidden_since: None,
             retry_at: now,
             advance_at: now,
             held_until: now,
@@ -162,6 +170,7 @@ impl Activator {
         next: Option<&Release>,
         in_doubt: bool,
     ) {
+        self.stop_if_late(io, shelf.forbidden(ledger));
         if self.change.is_some() {
             return;
         }
@@ -185,6 +194,18 @@ impl Activator {
             }
             // While a fallback waits to be tried again, the detector may as well be offered the new version.
             _ => self.advance(io, shelf, next, in_doubt),
+        }
+    }
+
+    fn stop_if_late(&mut self, io: &mut Io, forbidden: Option<&Release>) {
+        self.forbidden_since = forbidden.map(|_| self.forbidden_since.unwrap_or(io.now));
+        if let Some((forbidden, since)) = forbidden.zip(self.forbidden_since)
+            && io.now - since >= STOP_AFTER
+            && self.standing != Standing::Stopped
+            && let Some(change) = self.change.take_if(|change| change.step == Step::Verify && !change.forward)
+        {
+            self.set_aside = Some(change);
+            self.begin(io, forbidden, false, Step::Stop);
         }
     }
 
@@ -218,6 +239,7 @@ impl Activator {
         if self.verifying.contains(&release.id()) {
             return;
         }
+        self.set_aside.take_if(|change| change.release == *release);
         let Some(change) = self.change.take_if(|change| change.step.verifies() && change.release == *release)
         else {
             return;
@@ -261,6 +283,7 @@ impl Activator {
             Hook::Stop => {
                 io.event(Event::NothingToRun { version: change.release.version });
                 (self.running, self.standing) = (None, Standing::Stopped);
+                self.change = self.set_aside.take();
             }
             _ if ok => {
                 self.ailing = false;
