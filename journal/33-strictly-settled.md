@@ -69,3 +69,18 @@ Rot in a chunk excused a false `delivered` for ever. It now does so only until t
 
 ## Runs
 
+In order, all strict. The code and the swarm changed between them, and "at least" is a run that was stopped for a newer build.
+
+| Seeds | Failed |
+|---|---|
+| 0 to 1,499 | 595: guides in circles, and four models in a row |
+| At least 1,200 from 2,000 | 2445 and 2909, each beside attackers that stayed, when those had only 30 minutes. 2909 passed on the next build, and was not traced |
+| Only the 81 big fleets on `channel` among 10,000 to 11,999 | 10113, and 11194 in one of two builds: merely slow |
+| At least 190 from 20,000 | 20197: the lab's fault |
+| At least 1,100 from 30,000, and 970 from 40,000 | None |
+| 50,000 to 51,499 | 50902: a revert past 30 s. 51187: the lab's fault |
+| 0 to 299, as CI runs them | 140: a lying guide |
+| 0 to 1,499, with those mended | None |
+
+**Not done.** The slowest fleets settle in 20 to 28 of their 30 minutes, and some of the eight went over when reseeded. So about one seed in 5,000 to 10,000
+may still fail for slowness alone; that is a guess from the tail, not a count.
