@@ -11,7 +11,6 @@
 
 mod allowance;
 mod cargo;
-mod duty;
 mod gossip;
 mod health;
 mod homeward;
@@ -30,10 +29,9 @@ mod trickle;
 mod upkeep;
 pub mod wire;
 
-pub use duty::Role;
 pub use health::{Gauge, MOST_CANARIES};
 pub use ledger::Ledger;
-pub use node::{Node, ReleaseStatus, Settings, Status};
+pub use node::{Node, ReleaseStatus, Role, Settings, Status};
 pub use output::{DetectorCall, Event, Hook, Output};
 pub use radio::{LEAST_SHARE, Radio, RadioKind};
 pub use submissions::{Bundle, Ticket};

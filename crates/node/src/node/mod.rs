@@ -1,5 +1,6 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
+mod duty;
 mod records;
 mod rot;
 mod status;
@@ -10,11 +11,14 @@ use bytes::Bytes;
 use driftnet_release::{BoatId, FrameKey, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Job, Mark};
 
-pub use self::status::{ReleaseStatus, Status};
+use self::duty::Duty;
+pub use self::{
+    duty::Role,
+    status::{ReleaseStatus, Status},
+};
 use crate::{
-    Frame, Hook, Keyring, Ledger, Output, Radio, Role, Ticket, Time, Upkeep,
+    Frame, Hook, Keyring, Ledger, Output, Radio, Ticket, Time, Upkeep,
     cargo::Cargo,
-    duty::Duty,
     gossip::Gossip,
     health,
     homeward::Courier,

@@ -1,103 +1,16 @@
-//! The shore station's mind. This file is what may be signed, given the records so far.
-//!
-//! - `logbook`, `caller`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
-//! - `evidence`, `verdict`, `poll`, `trial`: whether the newest staged version is healthy.
-//! - `orders`, `pilot`: what the operator asks for, and the steps that shore takes by itself.
-//! - `audit`, `clerk`, `view`: the record of it all, and the picture for the operator.
+//! What may be signed, given the records so far.
 
-mod audit;
-mod caller;
-mod clerk;
-mod cohort;
-mod evidence;
-mod logbook;
-mod orders;
-mod pilot;
-mod poll;
-mod trial;
-mod verdict;
-mod view;
+use driftnet_release::{Record, Release, Rollback, Roster, Secret, Stage, Verified, Version, role};
 
-use driftnet_release::{
-    Record, Release, Rollback, Roster, Secret, Stage, Verified, VerifyError, Version, role,
-};
-
-pub(crate) use self::pilot::{Helm, Pilot};
-pub use self::{
-    audit::{Author, Deed, Ending, Entry, Plan, Rollout},
-    cohort::{Picks, cohort_size},
-    evidence::{Evidence, Group, Place, Witness},
-    logbook::{Heard, LATELY},
-    orders::{Order, Staging},
-    verdict::{Doubt, FEWEST_CANARIES, Finding, Judge, Verdict},
-    view::{BoatView, FleetView, TrialView},
-};
-use self::{cohort::Draw, logbook::Logbook};
+use super::{Logbook, Refusal, Staging, cohort::Draw};
 use crate::{Ledger, Time};
-
-#[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum Refusal {
-    #[error("version {version} does not rise: the newest so far is {newest}, so publish a higher one")]
-    DoesNotRise { version: Version, newest: Version },
-    #[error("there is no version {0}; `driftnet status` lists the versions")]
-    Unknown(Version),
-    #[error("the release that this one is based on is not known here")]
-    UnknownBase,
-    #[error("version {0} is so old that shore can no longer build on it; publish again from a newer base")]
-    BaseGone(Version),
-    #[error("version {0} is rolled back, for good; publish a new version from another base")]
-    RolledBack(Version),
-    #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]
-    Twins(Version),
-    #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
-    Factory,
-    #[error("a stage is more than 0% and at most 100% of the fleet, not {0}%")]
-    BadPercent(f64),
-    #[error(
-        "version {version} is already staged to {percent}%, and stages only widen; to stop it, roll it back"
-    )]
-    Narrower { version: Version, percent: f64 },
-    #[error(
-        "the rollout key has been rotated; copy rollout-{0}.key into shore's identity folder and restart it"
-    )]
-    RetiredKey(String),
-    #[error("version {0} is not in the records, or an earlier rotation kept it; roll it back instead")]
-    CannotWithdraw(Version),
-    #[error("version {0} is so old that boats have forgotten it; publish its model again")]
-    Forgotten(Version),
-    #[error("stages must rise, as in 3,25,100")]
-    StagesDoNotRise,
-    #[error("version {newer} is staged already, so version {version} has no more boats to go to")]
-    Superseded { version: Version, newer: Version },
-    #[error("no boat is named {0:?}; `driftnet status --boats` lists them")]
-    NoSuchBoat(String),
-    #[error("{0} cannot be both pinned and excluded")]
-    PinnedAndExcluded(String),
-    #[error("the stage has room for {size} boats, but {chosen} are pinned or staged; pin fewer, or widen it")]
-    Overfull { size: usize, chosen: usize },
-    #[error("too few boats are left for a stage of {size}; exclude fewer")]
-    TooFewLeft { size: usize },
-    #[error("no rollout of version {0} is under way; `driftnet rollout {0}` begins one")]
-    NoRollout(Version),
-    #[error("the rollout of version {0} has no further stage; `driftnet stage` can widen it")]
-    LastStage(Version),
-    #[error(
-        "shore has not compared records with a boat since it started, and until then signs only rollbacks; \
-         check its radio, and try again"
-    )]
-    NotRecovered,
-    #[error("only shore can do that; name its config with --config")]
-    NotShore,
-    #[error("the record would be refused by the boats: {0}")]
-    Unsound(#[from] VerifyError),
-}
 
 /// The holder of the rollout key.
 #[derive(Clone)]
 pub struct Shore {
     /// More than one, so that shore can be given the next before the rotation and never be without.
     keys: Vec<Secret<role::Rollout>>,
-    roster: Verified<Roster>,
+    pub(super) roster: Verified<Roster>,
 }
 
 impl Shore {
@@ -117,7 +30,7 @@ impl Shore {
     }
 
     /// Includes every boat of the version's earlier stages, and of one that is `unsure` to have been saved.
-    fn stage(
+    pub(super) fn stage(
         &self,
         ledger: &Ledger,
         &Staging { version, percent, watch, ref picks }: &Staging,
@@ -190,17 +103,17 @@ pub(crate) fn check_release(
     if is_gone(base) { Err(Refusal::BaseGone(base.version)) } else { Ok(()) }
 }
 
-fn check_percent(percent: f64) -> Result<(), Refusal> {
+pub(super) fn check_percent(percent: f64) -> Result<(), Refusal> {
     if percent > 0.0 && percent <= 100.0 { Ok(()) } else { Err(Refusal::BadPercent(percent)) }
 }
 
-fn published(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
+pub(super) fn published(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
     if version == Version::FACTORY {
         return Err(Refusal::Factory);
     }
     ledger.release(version).ok_or(Refusal::Unknown(version))
 }
 
-fn live<'a>(ledger: &Ledger, release: &'a Release) -> Result<&'a Release, Refusal> {
+pub(super) fn live<'a>(ledger: &Ledger, release: &'a Release) -> Result<&'a Release, Refusal> {
     if ledger.is_rolled_back(release) { Err(Refusal::RolledBack(release.version)) } else { Ok(release) }
 }

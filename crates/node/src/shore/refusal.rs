@@ -1,0 +1,60 @@
+//! Why shore will not sign something, and what the operator should do instead.
+
+use driftnet_release::{VerifyError, Version};
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("version {version} does not rise: the newest so far is {newest}, so publish a higher one")]
+    DoesNotRise { version: Version, newest: Version },
+    #[error("there is no version {0}; `driftnet status` lists the versions")]
+    Unknown(Version),
+    #[error("the release that this one is based on is not known here")]
+    UnknownBase,
+    #[error("version {0} is so old that shore can no longer build on it; publish again from a newer base")]
+    BaseGone(Version),
+    #[error("version {0} is rolled back, for good; publish a new version from another base")]
+    RolledBack(Version),
+    #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]
+    Twins(Version),
+    #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
+    Factory,
+    #[error("a stage is more than 0% and at most 100% of the fleet, not {0}%")]
+    BadPercent(f64),
+    #[error(
+        "version {version} is already staged to {percent}%, and stages only widen; to stop it, roll it back"
+    )]
+    Narrower { version: Version, percent: f64 },
+    #[error(
+        "the rollout key has been rotated; copy rollout-{0}.key into shore's identity folder and restart it"
+    )]
+    RetiredKey(String),
+    #[error("version {0} is not in the records, or an earlier rotation kept it; roll it back instead")]
+    CannotWithdraw(Version),
+    #[error("version {0} is so old that boats have forgotten it; publish its model again")]
+    Forgotten(Version),
+    #[error("stages must rise, as in 3,25,100")]
+    StagesDoNotRise,
+    #[error("version {newer} is staged already, so version {version} has no more boats to go to")]
+    Superseded { version: Version, newer: Version },
+    #[error("no boat is named {0:?}; `driftnet status --boats` lists them")]
+    NoSuchBoat(String),
+    #[error("{0} cannot be both pinned and excluded")]
+    PinnedAndExcluded(String),
+    #[error("the stage has room for {size} boats, but {chosen} are pinned or staged; pin fewer, or widen it")]
+    Overfull { size: usize, chosen: usize },
+    #[error("too few boats are left for a stage of {size}; exclude fewer")]
+    TooFewLeft { size: usize },
+    #[error("no rollout of version {0} is under way; `driftnet rollout {0}` begins one")]
+    NoRollout(Version),
+    #[error("the rollout of version {0} has no further stage; `driftnet stage` can widen it")]
+    LastStage(Version),
+    #[error(
+        "shore has not compared records with a boat since it started, and until then signs only rollbacks; \
+         check its radio, and try again"
+    )]
+    NotRecovered,
+    #[error("only shore can do that; name its config with --config")]
+    NotShore,
+    #[error("the record would be refused by the boats: {0}")]
+    Unsound(#[from] VerifyError),
+}
