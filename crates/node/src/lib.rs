@@ -2,7 +2,7 @@
 //!
 //! - `wire`: frames and messages.
 //! - `ledger`, `gossip`: the signed records, and how neighbours come to hold the same ones.
-//! - `cargo`: which chunks this boat holds and wants, and the symbols on their way in and out.
+//! - `holdings`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `transfer`: who sends what when, for each kind of radio.
 //! - `rollout`: building, activating and reverting versions.
 //! - `scrubber`: the slow search for rot.
@@ -10,9 +10,9 @@
 //! - [`shore`]: what may be signed, and the rollout that runs itself.
 
 mod allowance;
-mod cargo;
 mod gossip;
 mod health;
+mod holdings;
 mod homeward;
 mod io;
 mod ledger;

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, num::NonZero, time::Duration};
 use driftnet_release::{BitSet, Part, Release};
 use driftnet_store::{Job, Scrub};
 
-use crate::{Time, cargo::Cargo, io::Io, rollout::Shelf, time::seconds};
+use crate::{Time, holdings::Holdings, io::Io, rollout::Shelf, time::seconds};
 
 /// So that a small disk is not read all the time. The first round waits as long, since a start checks enough.
 const SHORTEST_ROUND: Duration = seconds(60);
@@ -36,18 +36,18 @@ impl Scrubber {
         Self { bytes_per_second, round, rest, piece_at: now, round_at: now + SHORTEST_ROUND, reading: false }
     }
 
-    pub fn poll(&mut self, io: &mut Io, shelf: &Shelf, cargo: &Cargo, running: Option<&Release>) {
+    pub fn poll(&mut self, io: &mut Io, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {
         if self.reading || io.now < self.piece_at {
             return;
         }
         if self.round.is_empty() && io.now >= self.round_at {
-            self.begin_round(shelf, cargo, running);
+            self.begin_round(shelf, holdings, running);
             self.round_at = io.now + SHORTEST_ROUND;
         }
         // What has left the disk since the round began would look damaged.
         let still_here = |scrub| match scrub {
             Scrub::Chunks(release, Part::Delta, chunks) => {
-                let chunks = cargo.held(&release, Part::Delta)?.common(&chunks).collect();
+                let chunks = holdings.held(&release, Part::Delta)?.common(&chunks).collect();
                 Some(Scrub::Chunks(release, Part::Delta, chunks))
             }
             Scrub::Chunks(ref release, ..) if !shelf.has(release) => None,
@@ -65,8 +65,8 @@ impl Scrubber {
         self.reading = false;
     }
 
-    fn begin_round(&mut self, shelf: &Shelf, cargo: &Cargo, running: Option<&Release>) {
-        let mut deltas: Vec<_> = cargo.deltas().collect();
+    fn begin_round(&mut self, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {
+        let mut deltas: Vec<_> = holdings.deltas().collect();
         deltas.sort_by_key(|release| release.version);
         let newest = deltas.pop();
         if self.rest.is_empty() {

@@ -4,15 +4,21 @@ use driftnet_release::{Part, Release, State, Version, Waiting};
 
 use crate::{
     Ledger,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     rollout::{Activator, Shelf},
 };
 
-pub(crate) fn state(io: &Io, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo, activator: &Activator) -> State {
+pub(crate) fn state(
+    io: &Io,
+    ledger: &Ledger,
+    shelf: &Shelf,
+    holdings: &Holdings,
+    activator: &Activator,
+) -> State {
     let running = activator.running().map(|release| release.version);
     let newest = ledger.newest_live();
-    let held_percent = if shelf.has(newest) { 100 } else { held_percent(cargo, newest) };
+    let held_percent = if shelf.has(newest) { 100 } else { held_percent(holdings, newest) };
     let waiting = match () {
         () if running == Some(newest.version) => None,
         () if shelf.has_failed(newest) => Some(Waiting::LoadFailed),
@@ -27,7 +33,7 @@ pub(crate) fn state(io: &Io, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo, acti
     State { running, newest: newest.version, held_percent, waiting, refused }
 }
 
-fn held_percent(cargo: &Cargo, release: &Release) -> u8 {
-    let held = cargo.held(release, Part::Delta).map_or(0, |held| held.len());
+fn held_percent(holdings: &Holdings, release: &Release) -> u8 {
+    let held = holdings.held(release, Part::Delta).map_or(0, |held| held.len());
     (100 * held / usize::from(release.layout(Part::Delta).chunks().max(1))) as u8
 }

@@ -18,9 +18,9 @@ pub use self::{
 };
 use crate::{
     Frame, Hook, Keyring, Ledger, Output, Radio, Ticket, Time, Upkeep,
-    cargo::Cargo,
     gossip::Gossip,
     health,
+    holdings::Holdings,
     homeward::Courier,
     io::Io,
     rollout::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
@@ -59,7 +59,7 @@ pub struct Node {
     key: Secret<role::Boat>,
     ledger: Ledger,
     gossip: Gossip,
-    cargo: Cargo,
+    holdings: Holdings,
     transfer: Box<dyn Transfer>,
     shelf: Shelf,
     builder: Builder,
@@ -85,9 +85,9 @@ impl Node {
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| duty.announce(&mut io, &ledger, record));
-        let mut cargo = Cargo::new(&settings, ledger.trust());
+        let mut holdings = Holdings::new(&settings, ledger.trust());
         for (release, chunks) in &contents.deltas {
-            cargo.hold(&mut io, release, chunks.iter());
+            holdings.add(&mut io, release, chunks.iter());
         }
         let mut node = Self {
             gossip: Gossip::new(&mut io, &ledger),
@@ -107,7 +107,7 @@ impl Node {
             key: settings.key,
             io,
             ledger,
-            cargo,
+            holdings,
         };
         node.rekey();
         node.review();
@@ -122,10 +122,10 @@ impl Node {
             Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
             Body::Symbol(chunk, symbol) => {
                 self.io.symbol_at = Some(now);
-                if let Some(chunk) = self.cargo.handle_symbol(&mut self.io, frame.sender, *chunk, symbol) {
+                if let Some(chunk) = self.holdings.handle_symbol(&mut self.io, frame.sender, *chunk, symbol) {
                     self.transfer.handle_symbol(
                         &mut self.io,
-                        &self.cargo,
+                        &self.holdings,
                         frame.sender,
                         chunk,
                         symbol.number,
@@ -148,13 +148,13 @@ impl Node {
                         }
                     }
                     self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
-                    self.cargo.handle_message(&mut self.io, self.ledger.trust(), message);
-                    self.transfer.handle_message(&mut self.io, &self.cargo, frame.sender, message);
+                    self.holdings.handle_message(&mut self.io, self.ledger.trust(), message);
+                    self.transfer.handle_message(&mut self.io, &self.holdings, frame.sender, message);
                 }
             }
         }
         if now >= self.transfer.deadline() {
-            self.transfer.poll(&mut self.io, &mut self.cargo);
+            self.transfer.poll(&mut self.io, &mut self.holdings);
         }
     }
 
@@ -171,21 +171,21 @@ impl Node {
             self.review();
         }
         if now >= self.transfer.deadline() {
-            self.transfer.poll(&mut self.io, &mut self.cargo);
+            self.transfer.poll(&mut self.io, &mut self.holdings);
         }
     }
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
         self.io.now = now;
-        let Self { io, ledger, cargo, shelf, builder, activator, .. } = self;
+        let Self { io, ledger, holdings, shelf, builder, activator, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
-                cargo.handle_encoded(symbols);
-                return self.transfer.poll(io, cargo);
+                holdings.handle_encoded(symbols);
+                return self.transfer.poll(io, holdings);
             }
             Done::Encode(chunk, Err(error)) => self.handle_unreadable(&chunk, &error),
             Done::Assemble(chunk, result) => {
-                cargo.handle_assembled(io, &chunk, &result);
+                holdings.handle_assembled(io, &chunk, &result);
                 if result.is_ok() {
                     builder.handle_fetched(now, &chunk);
                 }
@@ -196,7 +196,7 @@ impl Node {
             }
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => {
-                if let Some(doubted) = builder.handle_built(io, shelf, cargo, result) {
+                if let Some(doubted) = builder.handle_built(io, shelf, holdings, result) {
                     activator.verify(io, doubted);
                 }
             }
@@ -293,15 +293,15 @@ impl Node {
             self.review_versions();
             self.forget_the_past();
         }
-        self.transfer.poll(&mut self.io, &mut self.cargo);
+        self.transfer.poll(&mut self.io, &mut self.holdings);
         self.review_health();
     }
 
     fn review_versions(&mut self) {
-        let Self { io, ledger, gossip, cargo, shelf, builder, search, activator, upkeep, .. } = self;
+        let Self { io, ledger, gossip, holdings, shelf, builder, search, activator, upkeep, .. } = self;
         let stock = Stock {
             ledger,
-            cargo,
+            holdings,
             search,
             in_demand: &ledger.in_demand(upkeep.deltas),
             radio: io.radio.kind,
@@ -318,18 +318,18 @@ impl Node {
             goals
         };
         let plan = builder.plan(io, shelf, &stock, goals);
-        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, cargo));
+        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, holdings));
         // In mid-change, `current` may point at a version that is about to go.
         if !activator.is_changing() {
             shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);
         }
-        cargo.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());
-        self.transfer.handle_change(io, cargo);
-        self.scrubber.poll(io, shelf, cargo, activator.running());
+        holdings.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());
+        self.transfer.handle_change(io, holdings);
+        self.scrubber.poll(io, shelf, holdings, activator.running());
     }
 
     fn review_health(&mut self) {
-        let Self { io, ledger, gossip, cargo, shelf, activator, submissions, courier, .. } = self;
+        let Self { io, ledger, gossip, holdings, shelf, activator, submissions, courier, .. } = self;
         courier.review(io);
         match &mut self.duty {
             Duty::Shore(pilot) => {
@@ -339,7 +339,12 @@ impl Node {
             Duty::Boat(reporter) => {
                 reporter.sample(io, ledger, activator);
                 if gossip.awake() {
-                    reporter.report(io, ledger, health::state(io, ledger, shelf, cargo, activator), courier);
+                    reporter.report(
+                        io,
+                        ledger,
+                        health::state(io, ledger, shelf, holdings, activator),
+                        courier,
+                    );
                 }
             }
         }

@@ -24,7 +24,7 @@ impl Node {
         let is_kept = |base: &Release| {
             base.version == Version::FACTORY
                 || self.ledger.live().take(self.upkeep.versions).any(|kept| kept == base)
-                || is_at_hand(base, &self.ledger, &self.shelf, &self.cargo)
+                || is_at_hand(base, &self.ledger, &self.shelf, &self.holdings)
         };
         self.submissions.submit(&mut self.io, &self.ledger, bundle, saved, |base| at_shore && !is_kept(base))
     }
@@ -63,7 +63,7 @@ impl Node {
         let result = result.inspect_err(|error| self.io.disk_error(error));
         if let Some((ticket, delta)) = claim {
             if let Some(release) = delta.filter(|_| result.is_ok()) {
-                self.cargo.hold(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
+                self.holdings.add(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
             }
             let result = result.map_err(|error| format!("could not save the record: {error}"));
             submissions::answer(&mut self.io, ticket, result);
@@ -72,11 +72,11 @@ impl Node {
 
     /// Shore forgets nothing, so that it can roll back whatever a boat may still run.
     pub(super) fn forget_the_past(&mut self) {
-        let Self { io, ledger, shelf, cargo, .. } = self;
+        let Self { io, ledger, shelf, holdings, .. } = self;
         if io.id == BoatId::SHORE || shelf.is_clearing() || ledger.window_start() == Version::FACTORY {
             return;
         }
-        let in_use: Vec<_> = shelf.all().chain(cargo.deltas()).map(Release::id).collect();
+        let in_use: Vec<_> = shelf.all().chain(holdings.deltas()).map(Release::id).collect();
         let records = ledger.forget(|release| in_use.contains(&release));
         if !records.is_empty() {
             let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();

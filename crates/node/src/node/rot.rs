@@ -13,14 +13,14 @@ impl Node {
         ChunkRef { release, part, number }: &ChunkRef,
         error: &JobError,
     ) {
-        let Self { io, cargo, shelf, builder, .. } = self;
-        cargo.handle_encoded(Vec::new());
+        let Self { io, holdings, shelf, builder, .. } = self;
+        holdings.handle_encoded(Vec::new());
         if let JobError::Disk(error) = error {
             io.disk_error(error);
         }
         match error {
-            JobError::Lacks(Lacks::Delta(blended)) => cargo.lose(io, release, *part, blended.iter()),
-            _ => cargo.lose(io, release, *part, [*number]),
+            JobError::Lacks(Lacks::Delta(blended)) => holdings.lose(io, release, *part, blended.iter()),
+            _ => holdings.lose(io, release, *part, [*number]),
         }
         match part {
             Part::Delta => {}
@@ -50,12 +50,12 @@ impl Node {
     }
 
     pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<(), JobError>) {
-        let Self { io, cargo, shelf, scrubber, .. } = self;
+        let Self { io, holdings, shelf, scrubber, .. } = self;
         scrubber.handle_done();
         match (scrub, result) {
             (_, Ok(())) => {}
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
-                cargo.lose(io, &release, Part::Delta, gaps.iter())
+                holdings.lose(io, &release, Part::Delta, gaps.iter())
             }
             (Scrub::Chunks(release, ..), Err(_)) => shelf.found_damaged(io, &release),
             (Scrub::Records | Scrub::Parity, Err(error)) => io.disk_error(&error),

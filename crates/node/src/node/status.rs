@@ -55,7 +55,7 @@ impl Node {
                 base: self.ledger.base_of(release).map(|base| base.version),
                 model_bytes: release.model.len,
                 delta_bytes,
-                held_bytes: delta_bytes - self.cargo.bytes_lacking(release, Part::Delta),
+                held_bytes: delta_bytes - self.holdings.bytes_lacking(release, Part::Delta),
                 staged_percent: self.ledger.staged_percent(release),
                 allowed: self.ledger.allows(release, self.io.id),
                 rolled_back: self.ledger.is_rolled_back(release),

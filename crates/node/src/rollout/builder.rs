@@ -8,7 +8,7 @@ use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 use super::{Goals, Search, Shelf, route::Route};
 use crate::{
     Event, Ledger, RadioKind, Time,
-    cargo::{Cargo, Want},
+    holdings::{Holdings, Want},
     io::Io,
     time::seconds,
 };
@@ -56,7 +56,7 @@ pub(crate) struct Plan {
 /// What a plan is made from.
 pub(crate) struct Stock<'a> {
     pub ledger: &'a Ledger,
-    pub cargo: &'a Cargo,
+    pub holdings: &'a Holdings,
     pub search: &'a Search,
     pub in_demand: &'a [&'a Release],
     pub radio: RadioKind,
@@ -80,7 +80,7 @@ impl Builder {
 
     /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
     pub fn plan(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, goals: Goals) -> Plan {
-        let Stock { cargo, search, in_demand, .. } = *stock;
+        let Stock { holdings, search, in_demand, .. } = *stock;
         if goals.to_build.iter().all(|goal| shelf.has(goal)) {
             (self.fed_at, self.starving) = (io.now, false);
         } else if io.now - self.fed_at >= io.radio.patience(STARVED_AFTER) {
@@ -90,7 +90,7 @@ impl Builder {
         let (mut backlog, mut last_resort) = (Vec::new(), Vec::new());
         for goal in &goals.to_build {
             let route = Route::to(goal, shelf, stock);
-            self.build_from_delta(io, shelf, cargo, &route, &mut plan);
+            self.build_from_delta(io, shelf, holdings, &route, &mut plan);
             if let Some(shortcut) = route.shortcut.filter(|_| route.by_blocks || self.starving) {
                 plan.sought.extend([goal.clone(), shortcut.clone()]);
                 let model = self.choose(search, goal, shortcut);
@@ -99,10 +99,10 @@ impl Builder {
             }
             plan.ingredients.extend(route.shortcut.cloned());
             let deltas = if route.by_blocks { &mut backlog } else { &mut plan.wants };
-            deltas.extend(route.chain.iter().map(|(release, _)| delta(cargo, release)));
+            deltas.extend(route.chain.iter().map(|(release, _)| delta(holdings, release)));
         }
         // Bytes go to every boat, since the boats that are to run them need relays.
-        let mut deltas = in_demand.iter().map(|release| delta(cargo, release));
+        let mut deltas = in_demand.iter().map(|release| delta(holdings, release));
         plan.wants.extend(deltas.next());
         backlog.extend(deltas);
         // No boat is waiting to run what is newer than every stage.
@@ -123,11 +123,11 @@ impl Builder {
         plan.ingredients.extend(favours.iter().copied().cloned());
         let Some(favour) = favours.into_iter().find(|favour| !shelf.has(favour)) else { return };
         let route = Route::to(favour, shelf, stock);
-        self.build_from_delta(io, shelf, stock.cargo, &route, plan);
+        self.build_from_delta(io, shelf, stock.holdings, &route, plan);
         if route.shortcut.is_some() && io.now >= self.favours_at {
             plan.wants.extend(self.fetch_blocks(io, shelf, favour));
         }
-        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.cargo, release)));
+        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
     }
 
     /// Takes the route's first step, if its delta is here.
@@ -135,13 +135,13 @@ impl Builder {
         &mut self,
         io: &mut Io,
         shelf: &mut Shelf,
-        cargo: &Cargo,
+        holdings: &Holdings,
         route: &Route,
         plan: &mut Plan,
     ) {
         let Some(&(first, base)) = route.chain.first() else { return };
         plan.ingredients.extend([first.clone(), base.clone()]);
-        if cargo.lacking(first).is_empty() {
+        if holdings.lacking(first).is_empty() {
             self.build(io, shelf, first, Some(base));
             plan.wants.extend(self.want(first));
         }
@@ -185,7 +185,7 @@ impl Builder {
         &mut self,
         io: &mut Io,
         shelf: &mut Shelf,
-        cargo: &mut Cargo,
+        holdings: &mut Holdings,
         result: Result<(), JobError>,
     ) -> Option<Release> {
         let (release, base) = self.building.take().expect("a build is never abandoned");
@@ -199,7 +199,7 @@ impl Builder {
                 return None;
             }
             Err(JobError::Lacks(Lacks::Delta(chunks))) => {
-                cargo.lose(io, &release, Part::Delta, chunks.iter());
+                holdings.lose(io, &release, Part::Delta, chunks.iter());
                 return None;
             }
             Err(JobError::Lacks(Lacks::Index)) => (Part::Index, BitSet::full(1)),
@@ -241,11 +241,11 @@ impl Builder {
     }
 }
 
-fn delta(cargo: &Cargo, release: &Release) -> Want {
+fn delta(holdings: &Holdings, release: &Release) -> Want {
     Want {
         release: release.clone(),
         part: Part::Delta,
-        chunks: cargo.lacking(release),
+        chunks: holdings.lacking(release),
         fetched: BitSet::default(),
         can_wait: false,
     }

@@ -26,7 +26,7 @@ impl Goals {
     pub fn of(
         boat: BoatId,
         shelf: &Shelf,
-        &Stock { ledger, cargo, search, in_demand, .. }: &Stock,
+        &Stock { ledger, holdings, search, in_demand, .. }: &Stock,
         starving: bool,
     ) -> Self {
         let mut targets = shelf.targets(ledger, boat);
@@ -34,7 +34,7 @@ impl Goals {
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and
         // searches for the better ones.
         let mut older: Vec<_> = targets.filter(|_| starving).collect();
-        let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, shelf, cargo));
+        let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, shelf, holdings));
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
         let found =
             target.into_iter().chain(older.iter().copied()).find(|model| search.hops_to(model).is_some());

@@ -7,7 +7,7 @@
 use driftnet_release::{Part, Release};
 
 use super::{Shelf, Stock};
-use crate::{Ledger, RadioKind, cargo::Cargo};
+use crate::{Ledger, RadioKind, holdings::Holdings};
 
 /// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
 /// save nothing then.
@@ -29,13 +29,13 @@ impl<'a> Route<'a> {
     pub fn to(
         goal: &'a Release,
         shelf: &Shelf,
-        &Stock { ledger, cargo, in_demand, radio, .. }: &Stock<'a>,
+        &Stock { ledger, holdings, in_demand, radio, .. }: &Stock<'a>,
     ) -> Self {
         if shelf.has(goal) {
             return Self::default();
         }
         let chain = chain(ledger, shelf, goal);
-        let lacks = |&(release, _): &(&Release, &Release)| !cargo.lacking(release).is_empty();
+        let lacks = |&(release, _): &(&Release, &Release)| !holdings.lacking(release).is_empty();
         let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
         let gone = gone.or((!is_rooted(&chain, shelf)).then_some(0));
         let gap = gone.or_else(|| chain.iter().position(lacks));
@@ -48,25 +48,30 @@ impl<'a> Route<'a> {
         let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
         let shortcut = for_all.or_else(|| live.next());
         let by_blocks =
-            gone.is_some() || shortcut.is_some_and(|model| is_cheaper(model, &chain, cargo, radio));
+            gone.is_some() || shortcut.is_some_and(|model| is_cheaper(model, &chain, holdings, radio));
         Self { chain: if gone.is_some() { Vec::new() } else { chain }, by_blocks, shortcut }
     }
 }
 
 /// Whether what is left of the model costs less than what is left of the deltas that lead to it.
-fn is_cheaper(model: &Release, chain: &[(&Release, &Release)], cargo: &Cargo, radio: RadioKind) -> bool {
+fn is_cheaper(
+    model: &Release,
+    chain: &[(&Release, &Release)],
+    holdings: &Holdings,
+    radio: RadioKind,
+) -> bool {
     let deltas = chain.iter().map(|&(release, _)| release).filter(|release| release.version <= model.version);
-    let deltas: u64 = deltas.map(|release| cargo.bytes_lacking(release, Part::Delta)).sum();
+    let deltas: u64 = deltas.map(|release| holdings.bytes_lacking(release, Part::Delta)).sum();
     let blocks =
-        cargo.bytes_lacking(model, Part::Model) * if radio == RadioKind::Channel { PULL_COST } else { 1 };
+        holdings.bytes_lacking(model, Part::Model) * if radio == RadioKind::Channel { PULL_COST } else { 1 };
     deltas > blocks + blocks / FRAMING
 }
 
 /// Whether it is built, or can be with nothing more from the air.
-pub(crate) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, cargo: &Cargo) -> bool {
+pub(crate) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, holdings: &Holdings) -> bool {
     let chain = chain(ledger, shelf, release);
     shelf.has(release)
-        || is_rooted(&chain, shelf) && chain.iter().all(|(link, _)| cargo.lacking(link).is_empty())
+        || is_rooted(&chain, shelf) && chain.iter().all(|(link, _)| holdings.lacking(link).is_empty())
 }
 
 /// Back to a version that is built, or as far as manifests are known.

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     time::seconds,
     wire::{Advert, StreamId},
 };
@@ -21,23 +21,23 @@ pub(super) struct Demand(BTreeMap<StreamId, Time>);
 
 impl Demand {
     /// Returns whether the demand is new.
-    pub fn note(&mut self, now: Time, cargo: &Cargo, stream: StreamId) -> bool {
-        cargo.stream(stream).is_some()
+    pub fn note(&mut self, now: Time, holdings: &Holdings, stream: StreamId) -> bool {
+        holdings.stream(stream).is_some()
             && self.0.insert(stream, now + DEMAND_LASTS).is_none_or(|until| until <= now)
     }
 
-    pub fn adverts(&mut self, now: Time, cargo: &Cargo) -> Vec<Advert> {
+    pub fn adverts(&mut self, now: Time, holdings: &Holdings) -> Vec<Advert> {
         self.0.retain(|_, until| now < *until);
-        let mut streams: Vec<_> = cargo.wanted().map(|(id, _)| id).take(MAX_WANTED).collect();
+        let mut streams: Vec<_> = holdings.wanted().map(|(id, _)| id).take(MAX_WANTED).collect();
         let wanted = streams.len();
         for &id in self.0.keys() {
-            if !streams.contains(&id) && cargo.offered(id).is_some_and(|have| !have.is_empty()) {
+            if !streams.contains(&id) && holdings.offered(id).is_some_and(|have| !have.is_empty()) {
                 streams.push(id);
             }
         }
         let advert = |(at, stream)| Advert {
             stream,
-            have: cargo.offered(stream).cloned().unwrap_or_default(),
+            have: holdings.offered(stream).cloned().unwrap_or_default(),
             wants: at < wanted,
         };
         streams.into_iter().take(MAX_ADVERTS).enumerate().map(advert).collect()

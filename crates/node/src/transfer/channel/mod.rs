@@ -14,7 +14,7 @@ use self::{askers::Askers, beat::Keeper, pull::Pull};
 use super::Transfer;
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     wire::{Body, ChunkId, Message},
 };
@@ -27,25 +27,25 @@ pub(super) struct Channel {
 }
 
 impl Transfer for Channel {
-    fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) {
+    fn handle_message(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, message: &Message) {
         if let Message::Ask { chunk, missing, more, .. } = *message
             && !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing))
-                && self.beat.has_room_for(io, cargo, chunk, missing))
+                && self.beat.has_room_for(io, holdings, chunk, missing))
         {
             return;
         }
-        if self.beat.handle_message(io, cargo, sender, message) {
+        if self.beat.handle_message(io, holdings, sender, message) {
             self.pull.stop();
         }
         let now = io.now;
-        self.pull.handle_message(io, cargo, sender, message, |stream| self.beat.displaces(now, stream));
+        self.pull.handle_message(io, holdings, sender, message, |stream| self.beat.displaces(now, stream));
         if let Message::Ask { from, chunk, missing, more } = *message
             && from == io.id
-            && cargo.offers(chunk)
+            && holdings.offers(chunk)
             && !self.beat.is_busy(now, chunk.stream)
-            && (self.pull.is_sending() || !self.beat.try_to_start(io, cargo, sender, chunk, more))
+            && (self.pull.is_sending() || !self.beat.try_to_start(io, holdings, sender, chunk, more))
         {
-            self.pull.answer(io, cargo, chunk, missing);
+            self.pull.answer(io, holdings, chunk, missing);
         }
     }
 
@@ -56,13 +56,20 @@ impl Transfer for Channel {
         self.beat.overhear(io, sender, body);
     }
 
-    fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16) {
-        self.beat.handle_symbol(io, cargo, sender, chunk, number);
-        self.pull.handle_symbol(io, cargo, chunk, self.beat.displaces(io.now, chunk.stream));
+    fn handle_symbol(
+        &mut self,
+        io: &mut Io,
+        holdings: &Holdings,
+        sender: BoatId,
+        chunk: ChunkId,
+        number: u16,
+    ) {
+        self.beat.handle_symbol(io, holdings, sender, chunk, number);
+        self.pull.handle_symbol(io, holdings, chunk, self.beat.displaces(io.now, chunk.stream));
     }
 
-    fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
-        self.pull.handle_change(io, cargo);
+    fn handle_change(&mut self, io: &mut Io, holdings: &Holdings) {
+        self.pull.handle_change(io, holdings);
         self.beat.review(io);
     }
 
@@ -74,11 +81,11 @@ impl Transfer for Channel {
         self.pull.deadline().min(self.beat.deadline())
     }
 
-    fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) {
-        if let Some((provider, chunk)) = self.beat.poll(io, cargo, !self.pull.is_sending()) {
+    fn poll(&mut self, io: &mut Io, holdings: &mut Holdings) {
+        if let Some((provider, chunk)) = self.beat.poll(io, holdings, !self.pull.is_sending()) {
             self.pull.ask_for(io, provider, chunk);
         }
         let now = io.now;
-        self.pull.poll(io, cargo, self.beat.is_engaged(), |stream| self.beat.displaces(now, stream));
+        self.pull.poll(io, holdings, self.beat.is_engaged(), |stream| self.beat.displaces(now, stream));
     }
 }

@@ -11,7 +11,7 @@ use super::adverts::Demand;
 use crate::{
     Time,
     allowance::Allowance,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::{millis, seconds},
     trickle::Trickle,
@@ -45,7 +45,7 @@ pub(super) struct Pull {
     adverts: Allowance,
     meetings: Allowance,
     demand: Demand,
-    /// How much was held and wanted when the cargo last changed.
+    /// How much was held and wanted when the holdings last changed.
     summary: (usize, usize),
     changed_at: Time,
     /// A stream that went unadvertised while it rested. The wait between adverts has grown meanwhile.
@@ -94,25 +94,25 @@ impl Pull {
     pub fn handle_message(
         &mut self,
         io: &mut Io,
-        cargo: &Cargo,
+        holdings: &Holdings,
         sender: BoatId,
         message: &Message,
         resting: impl Fn(StreamId) -> bool,
     ) {
         match *message {
             Message::Advert(ref advert) if !resting(advert.stream) => {
-                self.heard_advert(io, cargo, sender, advert)
+                self.heard_advert(io, holdings, sender, advert)
             }
             Message::Ask { chunk, .. } => {
-                self.demand.note(io.now, cargo, chunk.stream);
+                self.demand.note(io.now, holdings, chunk.stream);
                 self.stir(io);
-                self.heard_traffic(io, cargo, chunk);
+                self.heard_traffic(io, holdings, chunk);
             }
             _ => {}
         }
     }
 
-    pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId, resting: bool) {
+    pub fn handle_symbol(&mut self, io: &mut Io, holdings: &Holdings, chunk: ChunkId, resting: bool) {
         if io.radio.is_capped() && self.is_sending() {
             // Senders that hear each other share one allowance.
             io.rest(io.radio.airtime(MAX_DATAGRAM) * (HIDDEN_SENDERS + 1));
@@ -121,21 +121,22 @@ impl Pull {
             self.stir(io);
         }
         // A beat never falls silent, so a boat that wants another stream cannot wait for that.
-        if !resting || cargo.wanted().all(|(stream, _)| stream == chunk.stream) {
-            self.heard_traffic(io, cargo, chunk);
+        if !resting || holdings.wanted().all(|(stream, _)| stream == chunk.stream) {
+            self.heard_traffic(io, holdings, chunk);
         }
         if let Some(asking) = self.asking.as_mut().filter(|asking| asking.chunk == chunk) {
             asking.tries = 0;
         }
     }
 
-    pub fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
-        let summary = cargo.wanted().fold((0, 0), |sum, (_, s)| (sum.0 + s.have.len(), sum.1 + s.want.len()));
+    pub fn handle_change(&mut self, io: &mut Io, holdings: &Holdings) {
+        let summary =
+            holdings.wanted().fold((0, 0), |sum, (_, s)| (sum.0 + s.have.len(), sum.1 + s.want.len()));
         if std::mem::replace(&mut self.summary, summary) != summary {
             self.changed_at = io.now;
             self.stir(io);
         }
-        self.asking.take_if(|asking| cargo.missing(asking.chunk) == 0);
+        self.asking.take_if(|asking| holdings.missing(asking.chunk) == 0);
     }
 
     /// A boat that has just come into range may be passing, so it should soon hear what we want.
@@ -173,7 +174,7 @@ impl Pull {
     pub fn poll(
         &mut self,
         io: &mut Io,
-        cargo: &mut Cargo,
+        holdings: &mut Holdings,
         in_beat: bool,
         resting: impl Fn(StreamId) -> bool,
     ) {
@@ -182,7 +183,7 @@ impl Pull {
         }
         if self.trickle.poll(io) && self.burst.is_none() && self.adverts.take(io.now, io.crowd_gap()) {
             let (withheld, adverts): (Vec<_>, Vec<_>) =
-                self.demand.adverts(io.now, cargo).into_iter().partition(|advert| resting(advert.stream));
+                self.demand.adverts(io.now, holdings).into_iter().partition(|advert| resting(advert.stream));
             self.withheld = withheld.last().map(|advert| advert.stream).or(self.withheld);
             let adverts: Vec<_> = adverts.into_iter().map(Message::Advert).collect();
             if in_beat {
@@ -191,32 +192,32 @@ impl Pull {
                 adverts.chunks(1).for_each(|advert| io.send(None, advert));
             }
         }
-        self.ask(io, cargo);
-        self.send_symbols(io, cargo);
+        self.ask(io, holdings);
+        self.send_symbols(io, holdings);
     }
 
-    fn heard_advert(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, advert: &Advert) {
-        let Some(stream) = cargo.stream(advert.stream) else { return };
+    fn heard_advert(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, advert: &Advert) {
+        let Some(stream) = holdings.stream(advert.stream) else { return };
         if advert.wants {
-            self.demand.note(io.now, cargo, advert.stream);
+            self.demand.note(io.now, holdings, advert.stream);
         }
         let on_offer =
             stream.want.common(&advert.have).map(|number| ChunkId { stream: advert.stream, number });
-        let next = on_offer.into_iter().find(|&chunk| cargo.missing(chunk) > 0);
+        let next = on_offer.into_iter().find(|&chunk| holdings.missing(chunk) > 0);
         if next.is_some() || advert.wants && stream.have.without(&advert.have).next().is_some() {
             self.trickle.disagree(io);
         } else if advert.have == stream.have && advert.wants != stream.want.is_empty() && io.degree > FEW {
             self.trickle.agree();
         }
         let free = self.asking.is_none() && self.burst.is_none() && io.now - self.earlier_at > DEFER;
-        let due = cargo.wanted().any(|(id, _)| id == advert.stream);
-        if let Some(chunk) = next.filter(|_| free && due && !cargo.bans(io.now, sender)) {
+        let due = holdings.wanted().any(|(id, _)| id == advert.stream);
+        if let Some(chunk) = next.filter(|_| free && due && !holdings.bans(io.now, sender)) {
             self.ask_for(io, sender, chunk);
         }
     }
 
-    fn heard_traffic(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId) {
-        let Some(stream) = cargo.stream(chunk.stream) else { return };
+    fn heard_traffic(&mut self, io: &mut Io, holdings: &Holdings, chunk: ChunkId) {
+        let Some(stream) = holdings.stream(chunk.stream) else { return };
         let next = stream.want.iter().next().unwrap_or(u16::MAX);
         if chunk.number < next && io.now - self.changed_at > PATIENCE {
             return;
@@ -229,8 +230,8 @@ impl Pull {
         }
     }
 
-    pub fn answer(&mut self, io: &mut Io, cargo: &Cargo, chunk: ChunkId, missing: u16) {
-        let code = cargo.code(chunk).expect("an offered chunk has a code");
+    pub fn answer(&mut self, io: &mut Io, holdings: &Holdings, chunk: ChunkId, missing: u16) {
+        let code = holdings.code(chunk).expect("an offered chunk has a code");
         let count = (f64::from(missing.min(code.needed())) * MARGIN) as u32 + 3;
         let start = || Burst { chunk, next: io.rng.u16(..code.length()), left: 0, at: io.now };
         let burst = self.burst.get_or_insert_with(start);
@@ -239,25 +240,26 @@ impl Pull {
         }
     }
 
-    fn ask(&mut self, io: &mut Io, cargo: &Cargo) {
+    fn ask(&mut self, io: &mut Io, holdings: &Holdings) {
         let Some(asking) = self.asking.as_mut().filter(|asking| io.now >= asking.at) else { return };
         asking.at = io.between(SILENCE, SILENCE + BACKOFF);
         if io.now - self.busy_at <= SILENCE.mul_f64(io.radio.slowdown()) || self.burst.is_some() {
             return;
         }
-        let missing = cargo.missing(asking.chunk);
+        let missing = holdings.missing(asking.chunk);
         if asking.tries == TRIES || missing == 0 {
             self.asking = None;
             return;
         }
         asking.tries += 1;
-        let more = cargo.stream(asking.chunk.stream).map_or(0, |stream| stream.want.len() as u16);
+        let more = holdings.stream(asking.chunk.stream).map_or(0, |stream| stream.want.len() as u16);
         io.send(None, &[Message::Ask { from: asking.provider, chunk: asking.chunk, missing, more }]);
     }
 
-    fn send_symbols(&mut self, io: &mut Io, cargo: &mut Cargo) {
+    fn send_symbols(&mut self, io: &mut Io, holdings: &mut Holdings) {
         while let Some(burst) = &mut self.burst {
-            let Some(code) = cargo.code(burst.chunk).filter(|_| burst.left > 0 && cargo.offers(burst.chunk))
+            let Some(code) =
+                holdings.code(burst.chunk).filter(|_| burst.left > 0 && holdings.offers(burst.chunk))
             else {
                 self.burst = None;
                 return;
@@ -270,8 +272,8 @@ impl Pull {
                 return;
             }
             burst.at = Time::NEVER;
-            let Some(symbol) = cargo.symbol(io, burst.chunk, burst.next) else { return };
-            cargo.send(io, None, burst.chunk, &symbol);
+            let Some(symbol) = holdings.symbol(io, burst.chunk, burst.next) else { return };
+            holdings.send(io, None, burst.chunk, &symbol);
             burst.next = (burst.next + 1) % code.length();
             burst.left -= 1;
             if io.radio.is_capped() {

@@ -1,7 +1,7 @@
 //! The receiving end of a link: which offers to take, and the receipts that keep their symbols coming.
 //!
 //! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
-//! never shunned for long. Wrong symbols are the cargo's affair.
+//! never shunned for long. Wrong symbols are dealt with in `holdings`.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -10,7 +10,7 @@ use driftnet_release::BoatId;
 use super::{latest_end, needs::Needs, to_read};
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::{millis, seconds},
     wire::{ChunkId, Message, Offer, Receipt, StreamId},
@@ -61,8 +61,8 @@ struct Download {
 }
 
 impl Downloads {
-    pub fn needs(&self, cargo: &Cargo, stream: StreamId) -> Message {
-        let wanted = cargo.wanted().find(|&(id, _)| id == stream);
+    pub fn needs(&self, holdings: &Holdings, stream: StreamId) -> Message {
+        let wanted = holdings.wanted().find(|&(id, _)| id == stream);
         let mut chunks = wanted.map(|(_, stream)| stream.want.clone()).unwrap_or_default();
         let coming = self.active.iter().map(|d| d.chunk).chain(self.decoding.iter().copied());
         coming.filter(|chunk| chunk.stream == stream).for_each(|chunk| chunks.remove(chunk.number));
@@ -73,27 +73,27 @@ impl Downloads {
     pub fn consider(
         &mut self,
         io: &mut Io,
-        cargo: &Cargo,
+        holdings: &Holdings,
         needs: &Needs,
         provider: BoatId,
         offer: &Offer,
     ) -> Option<Receipt> {
         let stream = offer.stream;
-        if !(cargo.wanted().any(|(id, _)| id == stream)
-            && self.has_room(io, cargo)
+        if !(holdings.wanted().any(|(id, _)| id == stream)
+            && self.has_room(io, holdings)
             && self.trusts(io.now, provider)
-            && !cargo.bans(io.now, provider))
+            && !holdings.bans(io.now, provider))
         {
             return None;
         }
         let scarcity = needs.scarcity(stream);
         // Backwards, so that a tie goes to the provider's first choice.
         let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
-            .filter(|&chunk| cargo.missing(chunk) > 0 && self.active.iter().all(|d| d.chunk != chunk))
+            .filter(|&chunk| holdings.missing(chunk) > 0 && self.active.iter().all(|d| d.chunk != chunk))
             .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
 
         // A chunk begun with another provider goes on elsewhere in the code.
-        let (code, missing) = (cargo.code(chunk)?, cargo.missing(chunk));
+        let (code, missing) = (holdings.code(chunk)?, holdings.missing(chunk));
         let next = if missing == code.needed() { 0 } else { io.rng.u16(code.needed()..code.length()) };
         self.active.push(Download {
             provider,
@@ -112,12 +112,12 @@ impl Downloads {
     pub fn handle_symbol(
         &mut self,
         io: &mut Io,
-        cargo: &Cargo,
+        holdings: &Holdings,
         provider: BoatId,
         chunk: ChunkId,
         number: u16,
     ) {
-        let Some(length) = cargo.code(chunk).map(|code| code.length()) else { return };
+        let Some(length) = holdings.code(chunk).map(|code| code.length()) else { return };
         let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
         else {
             // It has not heard that we are done.
@@ -130,19 +130,19 @@ impl Downloads {
         }
         if io.now >= download.receipt_at + SILENCE {
             // Our own timer is long overdue, so it is we who were held up.
-            download.ends_at = latest_end(io, cargo.missing(chunk));
+            download.ends_at = latest_end(io, holdings.missing(chunk));
         }
-        let due = download.untold >= RECEIPT_EVERY || cargo.missing(chunk) == 0;
+        let due = download.untold >= RECEIPT_EVERY || holdings.missing(chunk) == 0;
         (download.offer, download.heard_at) = (None, io.now);
         download.owed = download.owed.saturating_sub(1);
         download.receipt_at = if due { io.now } else { io.now + PAUSE };
     }
 
-    pub fn handle_change(&mut self, cargo: &Cargo) {
+    pub fn handle_change(&mut self, holdings: &Holdings) {
         for chunk in std::mem::take(&mut self.decoding) {
-            if cargo.missing(chunk) > 0 {
+            if holdings.missing(chunk) > 0 {
                 self.let_down = true;
-            } else if cargo.stream(chunk.stream).is_some_and(|stream| stream.want.contains(chunk.number)) {
+            } else if holdings.stream(chunk.stream).is_some_and(|stream| stream.want.contains(chunk.number)) {
                 self.decoding.push(chunk);
             }
         }
@@ -157,13 +157,13 @@ impl Downloads {
         self.active.iter().map(|download| download.receipt_at).min().unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, io: &mut Io, cargo: &Cargo) {
+    pub fn poll(&mut self, io: &mut Io, holdings: &Holdings) {
         while let Some(at) = self.active.iter().position(|download| io.now >= download.receipt_at) {
             let download = &mut self.active[at];
             let Download { provider, chunk, next, offer, heard_at, ends_at, owed, .. } = *download;
-            let patience = cargo.code(chunk).map_or(SILENCE, |code| to_read(SILENCE, code));
+            let patience = holdings.code(chunk).map_or(SILENCE, |code| to_read(SILENCE, code));
             let (silent, slow) = (io.now - heard_at >= patience, io.now >= ends_at);
-            let missing = if silent || slow { 0 } else { cargo.missing(chunk) };
+            let missing = if silent || slow { 0 } else { holdings.missing(chunk) };
             let receipt = Receipt { chunk, next, missing };
             let answer = |offer| Message::Answer { offer, receipt: Some(receipt) };
             io.send(Some(provider), &[offer.map_or(Message::Receipt(receipt), answer)]);
@@ -176,13 +176,20 @@ impl Downloads {
                     true => Some(SHUN_SILENT),
                     false => offer.map(|_| SHUN_SILENT),
                 };
-                self.end(io.now, cargo, provider, chunk, shun);
+                self.end(io.now, holdings, provider, chunk, shun);
             }
         }
     }
 
-    fn end(&mut self, now: Time, cargo: &Cargo, provider: BoatId, chunk: ChunkId, shun: Option<Duration>) {
-        if cargo.missing(chunk) == 0 {
+    fn end(
+        &mut self,
+        now: Time,
+        holdings: &Holdings,
+        provider: BoatId,
+        chunk: ChunkId,
+        shun: Option<Duration>,
+    ) {
+        if holdings.missing(chunk) == 0 {
             return self.decoding.push(chunk);
         }
         self.let_down = true;
@@ -191,12 +198,12 @@ impl Downloads {
         }
     }
 
-    fn has_room(&self, io: &Io, cargo: &Cargo) -> bool {
+    fn has_room(&self, io: &Io, holdings: &Holdings) -> bool {
         if io.radio.is_capped() {
             // Each provider may use the whole cap, so two at once would break it here.
             return self.active.is_empty();
         }
-        let load = self.active.iter().filter(|download| cargo.missing(download.chunk) > TAIL).count();
+        let load = self.active.iter().filter(|download| holdings.missing(download.chunk) > TAIL).count();
         load < AT_ONCE && self.active.len() < MAX_DOWNLOADS
     }
 

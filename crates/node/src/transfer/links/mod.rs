@@ -26,7 +26,7 @@ use self::{downloads::Downloads, needs::Needs, offers::Offers, uploads::Uploads}
 use super::Transfer;
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::millis,
     wire::{ChunkId, MAX_DATAGRAM, Message, Offer},
@@ -57,19 +57,19 @@ pub(super) struct Links {
 }
 
 impl Transfer for Links {
-    fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) {
+    fn handle_message(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, message: &Message) {
         match message {
             Message::Needs { stream, chunks } => {
-                self.needs.heard(io.now, cargo, sender, *stream, chunks);
+                self.needs.heard(io.now, holdings, sender, *stream, chunks);
                 self.offers.wake(io.now);
             }
-            Message::Offer(offer) => self.answer(io, cargo, sender, offer),
+            Message::Offer(offer) => self.answer(io, holdings, sender, offer),
             &Message::Answer { offer, receipt } => {
                 if self.offers.answered(io.now, sender, offer, receipt.is_some())
                     && let Some(receipt) = receipt
                 {
                     self.needs.met(sender, receipt.chunk);
-                    self.uploads.begin(io, cargo, sender, receipt);
+                    self.uploads.begin(io, holdings, sender, receipt);
                 }
             }
             Message::Receipt(receipt) => self.uploads.acknowledge(io.now, sender, *receipt),
@@ -77,15 +77,22 @@ impl Transfer for Links {
         }
     }
 
-    fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16) {
-        self.downloads.handle_symbol(io, cargo, sender, chunk, number);
+    fn handle_symbol(
+        &mut self,
+        io: &mut Io,
+        holdings: &Holdings,
+        sender: BoatId,
+        chunk: ChunkId,
+        number: u16,
+    ) {
+        self.downloads.handle_symbol(io, holdings, sender, chunk, number);
     }
 
-    fn handle_change(&mut self, io: &mut Io, cargo: &Cargo) {
-        self.needs.tidy(io.now, cargo);
-        self.downloads.handle_change(cargo);
+    fn handle_change(&mut self, io: &mut Io, holdings: &Holdings) {
+        self.needs.tidy(io.now, holdings);
+        self.downloads.handle_change(holdings);
         self.offers.wake(io.now);
-        if self.call_at == Time::NEVER && cargo.wanted().next().is_some() {
+        if self.call_at == Time::NEVER && holdings.wanted().next().is_some() {
             self.call_at = io.now;
         }
     }
@@ -94,35 +101,35 @@ impl Transfer for Links {
         self.call_at.min(self.downloads.deadline()).min(self.offers.deadline()).min(self.uploads.deadline())
     }
 
-    fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) {
-        self.downloads.poll(io, cargo);
+    fn poll(&mut self, io: &mut Io, holdings: &mut Holdings) {
+        self.downloads.poll(io, holdings);
         if self.downloads.stranded() || io.now >= self.call_at {
-            self.call(io, cargo);
+            self.call(io, holdings);
         }
-        if let Some((to, offer)) = self.offers.poll(io, cargo, &mut self.needs, &self.uploads) {
-            io.send(Some(to), &[self.downloads.needs(cargo, offer.stream), Message::Offer(offer)]);
+        if let Some((to, offer)) = self.offers.poll(io, holdings, &mut self.needs, &self.uploads) {
+            io.send(Some(to), &[self.downloads.needs(holdings, offer.stream), Message::Offer(offer)]);
         }
-        self.uploads.poll(io, cargo, self.offers.round_trip());
+        self.uploads.poll(io, holdings, self.offers.round_trip());
     }
 }
 
 impl Links {
-    fn call(&mut self, io: &mut Io, cargo: &Cargo) {
+    fn call(&mut self, io: &mut Io, holdings: &Holdings) {
         let before = io.air_free_at().max(io.now);
-        for (stream, _) in cargo.wanted().take(MAX_CALLED) {
-            io.send(None, &[self.downloads.needs(cargo, stream)]);
+        for (stream, _) in holdings.wanted().take(MAX_CALLED) {
+            io.send(None, &[self.downloads.needs(holdings, stream)]);
         }
         let period = (io.air_free_at() - before).div_f64(CALL_SHARE).max(SHORTEST_CALL);
-        self.call_at = match cargo.wanted().next() {
+        self.call_at = match holdings.wanted().next() {
             Some(_) => io.between(period * 3 / 4, period * 5 / 4),
             None => Time::NEVER,
         };
     }
 
-    fn answer(&mut self, io: &mut Io, cargo: &Cargo, provider: BoatId, offer: &Offer) {
-        let receipt = self.downloads.consider(io, cargo, &self.needs, provider, offer);
+    fn answer(&mut self, io: &mut Io, holdings: &Holdings, provider: BoatId, offer: &Offer) {
+        let receipt = self.downloads.consider(io, holdings, &self.needs, provider, offer);
         let answer =
-            [Message::Answer { offer: offer.serial, receipt }, self.downloads.needs(cargo, offer.stream)];
+            [Message::Answer { offer: offer.serial, receipt }, self.downloads.needs(holdings, offer.stream)];
         if receipt.is_some() {
             // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
             io.send(Some(provider), &answer[..1]);

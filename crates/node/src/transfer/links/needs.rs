@@ -8,7 +8,7 @@ use driftnet_release::{BitSet, BoatId};
 
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     time::seconds,
     wire::{ChunkId, StreamId},
 };
@@ -35,8 +35,8 @@ struct Need {
 }
 
 impl Needs {
-    pub fn heard(&mut self, now: Time, cargo: &Cargo, boat: BoatId, stream: StreamId, chunks: &BitSet) {
-        let Some(layout) = cargo.stream(stream).map(|stream| stream.layout) else { return };
+    pub fn heard(&mut self, now: Time, holdings: &Holdings, boat: BoatId, stream: StreamId, chunks: &BitSet) {
+        let Some(layout) = holdings.stream(stream).map(|stream| stream.layout) else { return };
         let empty = || Crowd { boats: BTreeMap::new(), demand: vec![0; layout.chunks().into()] };
         let crowd = self.0.entry(stream).or_insert_with(empty);
         let before = crowd.boats.insert(boat, Need { chunks: chunks.clone(), heard_at: now, unanswered: 0 });
@@ -65,10 +65,10 @@ impl Needs {
         }
     }
 
-    pub fn tidy(&mut self, now: Time, cargo: &Cargo) {
+    pub fn tidy(&mut self, now: Time, holdings: &Holdings) {
         self.0.retain(|&stream, crowd| {
             crowd.forget(|need| now - need.heard_at > FORGET_AFTER);
-            !crowd.boats.is_empty() && cargo.stream(stream).is_some()
+            !crowd.boats.is_empty() && holdings.stream(stream).is_some()
         });
     }
 

@@ -10,7 +10,7 @@ use driftnet_release::BoatId;
 use super::{needs::Needs, uploads::Uploads};
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::{millis, seconds},
     wire::{Offer, StreamId},
@@ -91,7 +91,7 @@ impl Offers {
     pub fn poll(
         &mut self,
         io: &mut Io,
-        cargo: &Cargo,
+        holdings: &Holdings,
         needs: &mut Needs,
         uploads: &Uploads,
     ) -> Option<(BoatId, Offer)> {
@@ -106,7 +106,7 @@ impl Offers {
             true => uploads.load(io.now) == 0 && io.now >= self.rested_at.max(io.air_free_at()),
             false => uploads.load(io.now) as f64 + awaited as f64 * CHANCE < LOAD,
         };
-        let chosen = if has_time { self.choose(io, cargo, needs, uploads) } else { None };
+        let chosen = if has_time { self.choose(io, holdings, needs, uploads) } else { None };
         let idle = has_time && chosen.is_none() && self.open.is_empty() && uploads.is_empty();
         self.offer_at = if idle { Time::NEVER } else { io.now + OFFER_EVERY };
 
@@ -123,7 +123,7 @@ impl Offers {
     fn choose(
         &self,
         io: &mut Io,
-        cargo: &Cargo,
+        holdings: &Holdings,
         needs: &Needs,
         uploads: &Uploads,
     ) -> Option<(BoatId, StreamId, Vec<u16>)> {
@@ -133,7 +133,7 @@ impl Offers {
         let draw = || (!needy.is_empty()).then(|| needy.swap_remove(io.rng.usize(..needy.len())));
         let (boat, stream, needed, have, _) = std::iter::from_fn(draw)
             .filter_map(|(boat, stream, needed)| {
-                let have = cargo.offered(stream)?;
+                let have = holdings.offered(stream)?;
                 Some((boat, stream, needed, have, have.count_common(needed)))
             })
             .filter(|&(boat, .., useful)| useful > 0 && uploads.has_room_for(boat))

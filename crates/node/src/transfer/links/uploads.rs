@@ -10,13 +10,13 @@ use driftnet_release::{BoatId, Code};
 use super::{latest_end, to_read};
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::{millis, seconds},
     wire::{ChunkId, MAX_DATAGRAM, Receipt},
 };
 
-/// No new upload is offered beyond these, stalled or not: the cargo keeps symbols ready for no more.
+/// No new upload is offered beyond these, stalled or not: symbols are kept ready for no more.
 const MAX_UPLOADS: usize = 8;
 const MAX_SYMBOLS: usize = 1000;
 /// A lone link needs several, and as many again in their tails, or it idles while a last receipt is on its way.
@@ -81,8 +81,14 @@ impl Uploads {
         self.active.iter().filter(|upload| upload.unsent() > TAIL && now - upload.heard_at < STALLED).count()
     }
 
-    pub fn begin(&mut self, io: &Io, cargo: &Cargo, to: BoatId, Receipt { chunk, next, missing }: Receipt) {
-        let Some(code) = cargo.code(chunk) else { return };
+    pub fn begin(
+        &mut self,
+        io: &Io,
+        holdings: &Holdings,
+        to: BoatId,
+        Receipt { chunk, next, missing }: Receipt,
+    ) {
+        let Some(code) = holdings.code(chunk) else { return };
         let (next, missing) = (next % code.length(), missing.min(code.needed()));
         let (now, ends_at) = (io.now, latest_end(io, missing));
         self.active.retain(|upload| (upload.to, upload.chunk) != (to, chunk));
@@ -118,13 +124,13 @@ impl Uploads {
         self.send_at
     }
 
-    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, round_trip: Duration) {
+    pub fn poll(&mut self, io: &mut Io, holdings: &mut Holdings, round_trip: Duration) {
         let now = io.now;
-        self.active.retain(|upload| upload.goes_on(now) && cargo.offers(upload.chunk));
+        self.active.retain(|upload| upload.goes_on(now) && holdings.offers(upload.chunk));
         let airtime = io.radio.airtime(MAX_DATAGRAM);
         let pipe = round_trip.div_duration_f64(airtime);
         let window = WINDOW + pipe / self.load(now).max(1) as f64;
-        let unpaced = pipe + if cargo.wanted().next().is_some() { UNPACED } else { UNPACED_WHEN_DONE };
+        let unpaced = pipe + if holdings.wanted().next().is_some() { UNPACED } else { UNPACED_WHEN_DONE };
         let probe_at = |upload: &Upload| upload.active_at + round_trip + PROBE_AFTER;
         loop {
             if io.radio.is_capped() && now < io.air_free_at() && !self.is_empty() {
@@ -138,11 +144,11 @@ impl Uploads {
                 return;
             }
             let due = |u: &Upload| u.unsent() > 0 && f64::from(u.in_flight) < window || now >= probe_at(u);
-            let Some(at) = self.active.iter_mut().position(|u| due(u) && u.send(io, cargo)) else { break };
+            let Some(at) = self.active.iter_mut().position(|u| due(u) && u.send(io, holdings)) else { break };
             self.active[at..].rotate_left(1);
             self.paced_until = self.paced_until.clamp(now, now + LEAD) + airtime.mul_f64(PACE);
         }
-        // A probe that is overdue waits for its symbol, and the cargo will say when that is ready.
+        // A probe that is overdue waits for its symbol, and `poll` is called when that is ready.
         self.send_at = self.active.iter().map(probe_at).filter(|&at| at > now).min().unwrap_or(Time::NEVER);
     }
 }
@@ -158,9 +164,9 @@ impl Upload {
         self.missing.saturating_sub(self.in_flight)
     }
 
-    fn send(&mut self, io: &mut Io, cargo: &mut Cargo) -> bool {
-        let Some(symbol) = cargo.symbol(io, self.chunk, self.next) else { return false };
-        cargo.send(io, Some(self.to), self.chunk, &symbol);
+    fn send(&mut self, io: &mut Io, holdings: &mut Holdings) -> bool {
+        let Some(symbol) = holdings.symbol(io, self.chunk, self.next) else { return false };
+        holdings.send(io, Some(self.to), self.chunk, &symbol);
         self.next = (self.next + 1) % self.code.length();
         (self.in_flight, self.active_at) = (self.in_flight + 1, io.now);
         true

@@ -46,7 +46,7 @@ use self::{
 use crate::{
     Time,
     allowance::Allowance,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::{millis, seconds},
     wire::{Ballot, Body, ChunkId, Following, MAX_DATAGRAM, Message, StreamId},
@@ -108,33 +108,46 @@ impl Keeper {
     }
 
     /// Whether the neighbourhood can spare the air for this ask, whoever is to answer it.
-    pub fn has_room_for(&mut self, io: &Io, cargo: &Cargo, chunk: ChunkId, missing: u16) -> bool {
-        let symbols = cargo.code(chunk).map_or(0, |code| missing.min(code.needed()));
+    pub fn has_room_for(&mut self, io: &Io, holdings: &Holdings, chunk: ChunkId, missing: u16) -> bool {
+        let symbols = holdings.code(chunk).map_or(0, |code| missing.min(code.needed()));
         let cost = (io.radio.airtime(MAX_DATAGRAM) * symbols.into()).div_f64(PULL_SHARE);
         !self.is_engaged() || self.pulls.take(io.now, cost)
     }
 
     /// Answers an ask by starting a beat, if that is worth it. The asker lacks `more` chunks.
-    pub fn try_to_start(&mut self, io: &Io, cargo: &Cargo, asker: BoatId, chunk: ChunkId, more: u16) -> bool {
+    pub fn try_to_start(
+        &mut self,
+        io: &Io,
+        holdings: &Holdings,
+        asker: BoatId,
+        chunk: ChunkId,
+        more: u16,
+    ) -> bool {
         if io.now >= self.sound_at
             && !self.carries(chunk.stream)
             && !self.is_engaged()
-            && sounding::is_worth_a_beat(cargo, chunk, more)
+            && sounding::is_worth_a_beat(holdings, chunk, more)
         {
-            self.sounding = Some(Sounding::new(io, cargo, asker, chunk));
+            self.sounding = Some(Sounding::new(io, holdings, asker, chunk));
         }
         self.sounding.is_some()
     }
 
     /// Returns whether the message made this boat join a beat.
-    pub fn handle_message(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, message: &Message) -> bool {
+    pub fn handle_message(
+        &mut self,
+        io: &mut Io,
+        holdings: &Holdings,
+        sender: BoatId,
+        message: &Message,
+    ) -> bool {
         if let Message::Ballot(ballot) = message
             && let Some(beat) = ballot.beat
             && self.rounds.as_ref().is_none_or(|rounds| rounds.pulse().beat != beat)
             && !self.hearsay.confirms(io.now, beat, ballot)
         {
             let rest = Message::Ballot(Box::new(Ballot { beat: None, ..(**ballot).clone() }));
-            return self.handle_message(io, cargo, sender, &rest);
+            return self.handle_message(io, holdings, sender, &rest);
         }
         self.around.handle_message(sender, message, self.rounds.is_some());
         sounding::assist(io, &self.gauge, sender, message);
@@ -143,7 +156,7 @@ impl Keeper {
         }
         let mut joined = false;
         match message {
-            Message::Ballot(ballot) => joined = self.consider_joining(io, cargo, ballot),
+            Message::Ballot(ballot) => joined = self.consider_joining(io, holdings, ballot),
             Message::Ping { .. } | Message::TimeBatch { .. } if self.rounds.is_none() => {
                 let until = io.now + SOUNDING_LASTS.mul_f64(io.radio.slowdown());
                 let cost = (until - self.quiet_until.max(io.now)).div_f64(io.radio.slowdown()) * 2;
@@ -176,8 +189,15 @@ impl Keeper {
         }
     }
 
-    pub fn handle_symbol(&mut self, io: &mut Io, cargo: &Cargo, sender: BoatId, chunk: ChunkId, number: u16) {
-        let Some(code) = cargo.code(chunk) else { return };
+    pub fn handle_symbol(
+        &mut self,
+        io: &mut Io,
+        holdings: &Holdings,
+        sender: BoatId,
+        chunk: ChunkId,
+        number: u16,
+    ) {
+        let Some(code) = holdings.code(chunk) else { return };
         let steady = self.gauge.heard(io.now, sender, chunk, number, code.length());
         if let Some(rounds) = self.rounds.as_mut().filter(|rounds| rounds.stream() == chunk.stream) {
             rounds.handle_symbol(chunk.number);
@@ -202,10 +222,15 @@ impl Keeper {
     }
 
     /// Returns a chunk to pull and from whom, if the beat is leaving this boat hungry.
-    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, may_send: bool) -> Option<(BoatId, ChunkId)> {
-        if let Some(sounding) = self.sounding.take_if(|sounding| !sounding.poll(io, cargo)) {
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        holdings: &mut Holdings,
+        may_send: bool,
+    ) -> Option<(BoatId, ChunkId)> {
+        if let Some(sounding) = self.sounding.take_if(|sounding| !sounding.poll(io, holdings)) {
             match sounding.finish(io) {
-                Some(pulse) => _ = self.keep(io, cargo, pulse),
+                Some(pulse) => _ = self.keep(io, holdings, pulse),
                 None => self.sound_at = io.between(SOUND_AGAIN.start, SOUND_AGAIN.end),
             }
         }
@@ -213,13 +238,13 @@ impl Keeper {
         let mut wish = None;
         if rounds.is_over(io) {
             wish = rounds.wish(io, &self.around);
-            if !rounds.begin_next(io, cargo, &mut self.around, &mut self.gauge, may_send) {
+            if !rounds.begin_next(io, holdings, &mut self.around, &mut self.gauge, may_send) {
                 self.rounds = None;
                 io.leave_the_beat();
                 return None;
             }
         }
-        rounds.poll(io, cargo, &self.around, &self.gauge);
+        rounds.poll(io, holdings, &self.around, &self.gauge);
         wish
     }
 
@@ -231,20 +256,20 @@ impl Keeper {
         self.rounds.as_ref().is_some_and(|rounds| rounds.stream() == stream)
     }
 
-    fn consider_joining(&mut self, io: &mut Io, cargo: &Cargo, ballot: &Ballot) -> bool {
+    fn consider_joining(&mut self, io: &mut Io, holdings: &Holdings, ballot: &Ballot) -> bool {
         let Some(beat) = ballot.beat.filter(|_| ballot.warmth > 0) else { return false };
         let better = |rounds: &Rounds| match rounds.stream() == beat.stream {
             true => rounds.pulse().is_younger_than(io, &beat, ballot),
             false => !rounds.is_engaged(),
         };
         self.rounds.as_ref().is_none_or(better)
-            && Pulse::follow(io, beat, ballot).is_some_and(|pulse| self.keep(io, cargo, pulse))
+            && Pulse::follow(io, beat, ballot).is_some_and(|pulse| self.keep(io, holdings, pulse))
     }
 
-    fn keep(&mut self, io: &mut Io, cargo: &Cargo, pulse: Pulse) -> bool {
-        let Some(rounds) = Rounds::new(io, cargo, pulse) else { return false };
+    fn keep(&mut self, io: &mut Io, holdings: &Holdings, pulse: Pulse) -> bool {
+        let Some(rounds) = Rounds::new(io, holdings, pulse) else { return false };
         if self.rounds.as_ref().is_none_or(|old| old.stream() != rounds.stream()) {
-            rounds.presume(cargo, &mut self.around);
+            rounds.presume(holdings, &mut self.around);
         }
         (self.rounds, self.sounding, self.quiet_until) = (Some(rounds), None, io.now);
         true

@@ -6,7 +6,7 @@ use driftnet_release::BitSet;
 
 use super::{gauge::Gauge, neighbour::MAX_PARTIAL, pulse::Pulse};
 use crate::{
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::millis,
     wire::{ChunkId, Needs},
@@ -28,18 +28,19 @@ pub(super) struct Outlook {
 }
 
 impl Outlook {
-    pub fn new(io: &Io, cargo: &Cargo, gauge: &Gauge, pulse: &Pulse, symbols: u16) -> Self {
+    pub fn new(io: &Io, holdings: &Holdings, gauge: &Gauge, pulse: &Pulse, symbols: u16) -> Self {
         let (stream, schedule) = (pulse.beat.stream, &pulse.schedule);
         let arriving = schedule.slot_at(pulse.now(io).saturating_sub(pulse.beat.latency.into()));
         let lost = BURST_LOST.mul_f64(io.radio.slowdown());
         let live = || gauge.bursts().iter().filter(|b| b.heard > FEWEST_HEARD && io.now - b.heard_at < lost);
-        let (mut needs, mut have) = (Needs::default(), cargo.offered(stream).cloned());
+        let (mut needs, mut have) = (Needs::default(), holdings.offered(stream).cloned());
         let wanted =
-            cargo.wanted().filter(|&(id, _)| id == stream).flat_map(|(_, stream)| stream.want.iter());
+            holdings.wanted().filter(|&(id, _)| id == stream).flat_map(|(_, stream)| stream.want.iter());
         for chunk in wanted.map(|number| ChunkId { stream, number }) {
             let pace =
                 live().filter(|burst| burst.chunk == chunk).map(|burst| burst.delivery()).fold(0.0, f64::max);
-            match cargo.missing(chunk).saturating_sub((pace * f64::from(schedule.slots - arriving)) as u16) {
+            match holdings.missing(chunk).saturating_sub((pace * f64::from(schedule.slots - arriving)) as u16)
+            {
                 0 => have.iter_mut().for_each(|have| have.extend([chunk.number])),
                 missing => {
                     needs.chunks.insert(chunk.number);

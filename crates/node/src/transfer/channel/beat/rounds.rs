@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     wire::{Ballot, Body, ChunkId, Claim, Message, StreamId},
 };
@@ -85,8 +85,8 @@ impl Since {
 }
 
 impl Rounds {
-    pub fn new(io: &mut Io, cargo: &Cargo, pulse: Pulse) -> Option<Self> {
-        let stream = cargo.stream(pulse.beat.stream).filter(|stream| stream.part == Part::Delta)?;
+    pub fn new(io: &mut Io, holdings: &Holdings, pulse: Pulse) -> Option<Self> {
+        let stream = holdings.stream(pulse.beat.stream).filter(|stream| stream.part == Part::Delta)?;
         let (now, conducting) = (pulse.now(io), pulse.conductor.is_some());
         let mut rounds = Self {
             scale: Scale::new(stream.layout, pulse.schedule.tempo, stream.want.len()),
@@ -120,8 +120,8 @@ impl Rounds {
     }
 
     /// A boat that is only starting takes its neighbours to be starting too, so it can bid before they speak.
-    pub fn presume(&self, cargo: &Cargo, around: &mut Neighbourhood) {
-        let starting = cargo.stream(self.stream()).is_some_and(|stream| stream.have.len() < 2);
+    pub fn presume(&self, holdings: &Holdings, around: &mut Neighbourhood) {
+        let starting = holdings.stream(self.stream()).is_some_and(|stream| stream.have.len() < 2);
         around.presume(&BitSet::full(if starting { self.scale.chunks } else { 0 }), &self.scale);
     }
 
@@ -218,16 +218,16 @@ impl Rounds {
         self.deadline
     }
 
-    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, around: &Neighbourhood, gauge: &Gauge) {
+    pub fn poll(&mut self, io: &mut Io, holdings: &mut Holdings, around: &Neighbourhood, gauge: &Gauge) {
         let now = self.pulse.now(io);
         if let Some(step) = self.voice.step_due(now) {
-            self.take_step(io, cargo, around, gauge, step);
+            self.take_step(io, holdings, around, gauge, step);
         }
         if self.voice.ballot_due(now) {
             self.send_ballot(io, around);
         }
         let air_free_at = io.air_free_at();
-        self.turn.take_if(|turn| !turn.poll(io, cargo, &self.pulse.schedule, now));
+        self.turn.take_if(|turn| !turn.poll(io, holdings, &self.pulse.schedule, now));
         if io.air_free_at() != air_free_at || io.is_hushed() {
             self.empty_turns = 0;
         }
@@ -253,12 +253,12 @@ impl Rounds {
     pub fn begin_next(
         &mut self,
         io: &mut Io,
-        cargo: &Cargo,
+        holdings: &Holdings,
         around: &mut Neighbourhood,
         gauge: &mut Gauge,
         may_send: bool,
     ) -> bool {
-        self.deliberate(io, cargo, around, gauge, false);
+        self.deliberate(io, holdings, around, gauge, false);
         let awake = self.pulse.now(io) < self.pulse.schedule.span.end + OVERSLEPT;
         let able = self.empty_turns < EMPTY_TURNS || io.rng.u8(..TURNS_LET_PASS) == 0;
         let wins = self.election.own.is_made() && awake && may_send && able;
@@ -280,7 +280,7 @@ impl Rounds {
         gauge.clear();
         let Since { giving, serving, heard, fed } = &mut self.since;
         giving.iter_mut().chain([serving, heard, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));
-        let (Some(()), Some(stream)) = (self.pulse.advance(io), cargo.stream(self.stream())) else {
+        let (Some(()), Some(stream)) = (self.pulse.advance(io), holdings.stream(self.stream())) else {
             return false;
         };
         if (stream.want.len() as f64) < self.scale.own_lack {
@@ -317,7 +317,7 @@ impl Rounds {
     fn take_step(
         &mut self,
         io: &mut Io,
-        cargo: &mut Cargo,
+        holdings: &mut Holdings,
         around: &Neighbourhood,
         gauge: &Gauge,
         step: usize,
@@ -326,7 +326,7 @@ impl Rounds {
         // Boats that hear no bids would all claim, and their symbols would jam the next election too.
         let may_claim = step > 0
             && (around.was_heard() || io.rng.usize(..around.boats().len().max(1) * STEPS) < BLIND_CLAIMS);
-        self.deliberate(io, cargo, around, gauge, may_claim);
+        self.deliberate(io, holdings, around, gauge, may_claim);
         let proclaims = self.pulse.conductor.is_some() && self.pulse.is_news();
         let reasons = Reasons {
             election: self.election.urge(around, &self.outlook.needs.chunks).max(f64::from(proclaims)),
@@ -342,12 +342,19 @@ impl Rounds {
             && self.election.own.is_made()
             && let Some(next) = self.pulse.next_round()
         {
-            Turn::new(self.stream(), &self.plan, false).prepare(io, cargo, &next, 0);
+            Turn::new(self.stream(), &self.plan, false).prepare(io, holdings, &next, 0);
         }
     }
 
-    fn deliberate(&mut self, io: &Io, cargo: &Cargo, around: &Neighbourhood, gauge: &Gauge, may_claim: bool) {
-        let outlook = Outlook::new(io, cargo, gauge, &self.pulse, self.scale.symbols);
+    fn deliberate(
+        &mut self,
+        io: &Io,
+        holdings: &Holdings,
+        around: &Neighbourhood,
+        gauge: &Gauge,
+        may_claim: bool,
+    ) {
+        let outlook = Outlook::new(io, holdings, gauge, &self.pulse, self.scale.symbols);
         self.needs_changed |= outlook.needs.chunks != self.outlook.needs.chunks;
         self.plan = Plan::new(around.boats(), &outlook.have, self.pulse.schedule.slots, &self.scale);
         self.outlook = outlook;

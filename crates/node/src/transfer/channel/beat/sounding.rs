@@ -10,7 +10,7 @@ use driftnet_release::{BoatId, Code, Part};
 use super::{conductor::Conductor, gauge::Gauge, pulse::Pulse};
 use crate::{
     Time,
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     time::millis,
     wire::{Beat, ChunkId, MAX_DATAGRAM, Message},
@@ -33,8 +33,8 @@ const LONGEST_LATENCY: u32 = 200_000;
 const FEWEST_CHUNKS: usize = 3;
 const FEWEST_SYMBOLS: u16 = 50;
 
-pub(super) fn is_worth_a_beat(cargo: &Cargo, chunk: ChunkId, lacking: u16) -> bool {
-    cargo.stream(chunk.stream).is_some_and(|stream| {
+pub(super) fn is_worth_a_beat(holdings: &Holdings, chunk: ChunkId, lacking: u16) -> bool {
+    holdings.stream(chunk.stream).is_some_and(|stream| {
         stream.part == Part::Delta
             && stream.have.len().min(lacking.into()) >= FEWEST_CHUNKS.min(stream.layout.chunks().into())
             && stream.layout.code(0).needed() >= FEWEST_SYMBOLS
@@ -77,9 +77,9 @@ pub(super) struct Sounding {
 }
 
 impl Sounding {
-    pub fn new(io: &Io, cargo: &Cargo, asker: BoatId, chunk: ChunkId) -> Self {
-        let code = cargo.code(chunk).expect("an offered chunk has a code");
-        let needed = cargo.code(ChunkId { number: 0, ..chunk }).unwrap_or(code).needed();
+    pub fn new(io: &Io, holdings: &Holdings, asker: BoatId, chunk: ChunkId) -> Self {
+        let code = holdings.code(chunk).expect("an offered chunk has a code");
+        let needed = holdings.code(ChunkId { number: 0, ..chunk }).unwrap_or(code).needed();
         let conductor = Conductor::new(needed, io.radio.airtime(MAX_DATAGRAM));
         Self {
             asker,
@@ -114,10 +114,10 @@ impl Sounding {
     }
 
     /// Returns whether the sounding goes on.
-    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo) -> bool {
+    pub fn poll(&mut self, io: &mut Io, holdings: &mut Holdings) -> bool {
         let ready =
-            cargo.symbol(io, self.chunk, (self.sent + u16::from(BATCH)) % self.code.length()).is_some();
-        let ready = cargo.symbol(io, self.chunk, self.sent).is_some() && ready;
+            holdings.symbol(io, self.chunk, (self.sent + u16::from(BATCH)) % self.code.length()).is_some();
+        let ready = holdings.symbol(io, self.chunk, self.sent).is_some() && ready;
         if io.now < self.wake_at {
             return true;
         }
@@ -131,12 +131,12 @@ impl Sounding {
             return true;
         }
         let whole = self.conductor.frames_for_a_chunk().min(self.code.length());
-        if self.sent >= whole || !cargo.offers(self.chunk) {
+        if self.sent >= whole || !holdings.offers(self.chunk) {
             return false;
         }
         self.wake_at = io.now + PING_EVERY;
         if ready {
-            self.send_batch(io, cargo, whole);
+            self.send_batch(io, holdings, whole);
         }
         true
     }
@@ -150,7 +150,7 @@ impl Sounding {
         Pulse::conduct(io, beat, self.conductor)
     }
 
-    fn send_batch(&mut self, io: &mut Io, cargo: &mut Cargo, whole: u16) {
+    fn send_batch(&mut self, io: &mut Io, holdings: &mut Holdings, whole: u16) {
         if self.sent == 0 {
             self.began = io.now;
         }
@@ -158,8 +158,8 @@ impl Sounding {
         let at_once = if io.radio.is_capped() { 1 } else { BATCH.into() };
         let batch = self.sent..whole.min(self.sent + at_once);
         for number in batch.clone() {
-            if let Some(symbol) = cargo.symbol(io, self.chunk, number) {
-                cargo.send(io, None, self.chunk, &symbol);
+            if let Some(symbol) = holdings.symbol(io, self.chunk, number) {
+                holdings.send(io, None, self.chunk, &symbol);
             }
         }
         if batch.end.is_multiple_of(BATCH.into()) || batch.end == whole {

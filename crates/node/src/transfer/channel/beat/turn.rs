@@ -5,7 +5,7 @@ use driftnet_release::{Blend, BoatId, Symbol, Verified};
 
 use super::{plan::Plan, pulse::Pulse, schedule::Schedule, sounding, volley};
 use crate::{
-    cargo::Cargo,
+    holdings::Holdings,
     io::Io,
     wire::{ChunkId, Message, StreamId},
 };
@@ -94,7 +94,7 @@ impl Turn {
     pub fn prepare(
         &self,
         io: &mut Io,
-        cargo: &mut Cargo,
+        holdings: &mut Holdings,
         schedule: &Schedule,
         slot: u32,
     ) -> Option<(ChunkId, Verified<Symbol>)> {
@@ -102,12 +102,17 @@ impl Turn {
         let chunk = ChunkId { stream: self.stream, number: share.0 };
         Some((
             chunk,
-            cargo.blended_symbol(io, chunk, share.2, schedule.symbol(slot, cargo.code(chunk)?.length()))?,
+            holdings.blended_symbol(
+                io,
+                chunk,
+                share.2,
+                schedule.symbol(slot, holdings.code(chunk)?.length()),
+            )?,
         ))
     }
 
     /// Returns whether the turn goes on.
-    pub fn poll(&mut self, io: &mut Io, cargo: &mut Cargo, schedule: &Schedule, now: u64) -> bool {
+    pub fn poll(&mut self, io: &mut Io, holdings: &mut Holdings, schedule: &Schedule, now: u64) -> bool {
         let frame = u64::from(schedule.tempo.frame_time);
         self.skip_to(schedule.slot_at(now));
         while self.slot < self.shares.last().map_or(0, |share| share.1).min(schedule.slots) {
@@ -123,13 +128,13 @@ impl Turn {
                 return true;
             }
             let Some((chunk, symbol)) =
-                self.prepare(io, cargo, schedule, self.slot).filter(|_| !io.is_hushed())
+                self.prepare(io, holdings, schedule, self.slot).filter(|_| !io.is_hushed())
             else {
                 self.batch_end = self.slot;
                 self.wake_at = now.max(due) + frame;
                 return true;
             };
-            self.prepare(io, cargo, schedule, self.slot + PREPARE_AHEAD);
+            self.prepare(io, holdings, schedule, self.slot + PREPARE_AHEAD);
             let batch_end = self.slot + u32::from(sounding::BATCH);
             if self.timed
                 && self.slot > self.batch_end + TIME_EVERY
@@ -137,7 +142,7 @@ impl Turn {
             {
                 self.batch_end = batch_end;
             }
-            let vouchers = cargo.send(io, None, chunk, &symbol) - 1;
+            let vouchers = holdings.send(io, None, chunk, &symbol) - 1;
             self.skip_to(self.slot + vouchers);
             self.slot += 1;
             if self.slot == self.batch_end {

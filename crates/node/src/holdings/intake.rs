@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftnet_release::{Blend, BoatId, Part, Symbol, Trust};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{Cargo, Stream};
+use super::{Holdings, Stream};
 use crate::{
     Event, RadioKind,
     io::Io,
@@ -16,7 +16,7 @@ use crate::{
 /// After the disk refuses a chunk, asking for more at once would only waste air.
 const DISK_REST: Duration = seconds(10);
 
-impl Cargo {
+impl Holdings {
     /// Returns the chunk that the symbol is of, if the transfer should know of it.
     pub fn handle_symbol(
         &mut self,
@@ -124,7 +124,7 @@ impl Cargo {
         }
         match result {
             Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
-                self.hold(io, &chunk.release, [chunk.number]);
+                self.add(io, &chunk.release, [chunk.number]);
             }
             Ok(()) => {}
             Err(JobError::Disk(error)) => {

@@ -50,7 +50,7 @@ pub(crate) struct Want {
     pub can_wait: bool,
 }
 
-pub(crate) struct Cargo {
+pub(crate) struct Holdings {
     streams: BTreeMap<StreamId, Stream>,
     /// A thief with the release key can make two releases share a stream's number. The first keeps it for good,
     /// since whatever is remembered under a number assumes one layout. It grows only as the ledger does.
@@ -65,7 +65,7 @@ pub(crate) struct Cargo {
 }
 
 /// What the transfer sees.
-impl Cargo {
+impl Holdings {
     pub fn stream(&self, id: StreamId) -> Option<&Stream> {
         self.streams.get(&id)
     }
@@ -139,7 +139,7 @@ impl Cargo {
 }
 
 /// What the rest of the node sees.
-impl Cargo {
+impl Holdings {
     pub fn new(settings: &Settings, trust: &Trust) -> Self {
         Self {
             streams: BTreeMap::new(),
@@ -177,7 +177,7 @@ impl Cargo {
     }
 
     /// These chunks of the delta are on disk.
-    pub fn hold(&mut self, io: &mut Io, release: &Release, chunks: impl IntoIterator<Item = u16>) {
+    pub fn add(&mut self, io: &mut Io, release: &Release, chunks: impl IntoIterator<Item = u16>) {
         let Some(stream) = self.open(release, Part::Delta) else { return };
         let new = chunks.into_iter().filter(|&number| stream.have.insert(number)).count();
         let (version, held, chunks) = (release.version, stream.have.len() as u16, stream.layout.chunks());
