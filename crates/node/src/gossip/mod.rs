@@ -9,14 +9,14 @@ mod alarm;
 mod chain;
 mod fetches;
 mod neighbours;
-mod recalls;
 mod replies;
+mod shelved;
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
-use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, recalls::Recalls, replies::Replies};
+use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, replies::Replies, shelved::Shelved};
 use crate::{
     Ledger, RadioKind, Time,
     allowance::Allowance,
@@ -60,7 +60,7 @@ pub(crate) struct Gossip {
     neighbours: Neighbours,
     fetches: Fetches,
     replies: Replies,
-    recalls: Recalls,
+    shelved: Shelved,
     trickle: Trickle,
     stirs: Allowance,
     listings: Allowance,
@@ -80,7 +80,7 @@ impl Gossip {
             neighbours: Neighbours::new(ledger.digest()),
             fetches: Fetches::default(),
             replies: Replies::default(),
-            recalls: Recalls::default(),
+            shelved: Shelved::default(),
             trickle,
             stirs: Allowance::new(STIR_EVERY * STIRS),
             listings: Allowance::default(),
@@ -151,7 +151,7 @@ impl Gossip {
                 }
             }
             Message::Shelved(versions) => {
-                self.recalls.answer(io, ledger, &mut self.replies, sender, versions)
+                self.shelved.answer(io, ledger, &mut self.replies, sender, versions)
             }
             Message::Chain { first, tags } => {
                 chain::follow(io, ledger, &mut self.fetches, sender, *first, tags)
@@ -203,7 +203,7 @@ impl Gossip {
                 let lists = [
                     Some(hello.clone()),
                     chain::listing(io, ledger),
-                    recalls::listing(ledger, shelf),
+                    shelved::listing(ledger, shelf),
                     Some(self.inventory(ledger)),
                 ];
                 io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());

@@ -61,7 +61,7 @@ struct News {
     state: State,
     down: bool,
     soaked: bool,
-    roll_call: u32,
+    prompts: u32,
 }
 
 impl Reporter {
@@ -117,7 +117,7 @@ impl Reporter {
     pub fn report(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &mut Courier) {
         let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(io.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
-        let news = News::new(state, &self.gauge.health(), stage, courier.roll_call());
+        let news = News::new(state, &self.gauge.health(), stage, courier.prompts());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
         let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&io.id));
         let haste = match () {
@@ -163,13 +163,13 @@ impl Reporter {
 }
 
 impl News {
-    fn new(state: State, health: &Health, stage: Option<&Stage>, roll_call: u32) -> Self {
+    fn new(state: State, health: &Health, stage: Option<&Stage>, prompts: u32) -> Self {
         // A download is news by the quarter.
         Self {
             state: State { held_percent: state.held_percent / 25, ..state },
             down: health.is_down(&state),
             soaked: stage.is_some_and(|stage| stage.is_soaked(&state, health)),
-            roll_call,
+            prompts,
         }
     }
 }

@@ -1,10 +1,10 @@
 //! The reports' two ways home.
 //!
 //! - `relay`, `slope`, `bag`: handed downhill. It is cheap, and a captured boat can swallow all that comes near it.
-//! - `crier`, `shouts`: shore says whom it has heard, and the rest shout. It is dear, and cannot be blocked.
+//! - `flood`, `shouts`: shore says whom it has heard, and the rest shout. It is dear, and cannot be blocked.
 
 mod bag;
-mod crier;
+mod flood;
 mod relay;
 mod shouts;
 mod slope;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_release::{BoatId, Muster, Stamp, Trust};
 
-use self::{crier::Crier, relay::Relay};
+use self::{flood::Flood, relay::Relay};
 use crate::{
     Time,
     io::Io,
@@ -43,33 +43,33 @@ const BUSY: Pace = Pace { least: Haste::Urgent, room: 800, tries: 12, shout_shar
 
 pub(crate) struct Courier {
     relay: Relay,
-    crier: Crier,
-    roll_call: u32,
+    flood: Flood,
+    prompts: u32,
 }
 
 impl Courier {
     pub fn new(io: &mut Io) -> Self {
-        Self { relay: Relay::new(io), crier: Crier::new(io.now), roll_call: 0 }
+        Self { relay: Relay::new(io), flood: Flood::new(io.now), prompts: 0 }
     }
 
     /// To go with every hello.
     pub fn bearing(&self) -> Message {
-        Message::Bearing(Bearing { hops: self.relay.slope.hops(), muster: self.crier.mark() })
+        Message::Bearing(Bearing { hops: self.relay.slope.hops(), muster: self.flood.tag() })
     }
 
     /// The latest that has been heard.
     pub fn muster(&self) -> Option<&Muster> {
-        self.crier.muster()
+        self.flood.muster()
     }
 
     /// The stamp that shore's next muster must exceed.
     pub fn stamp(&self, trust: &Trust) -> Stamp {
-        self.crier.stamp(trust)
+        self.flood.stamp(trust)
     }
 
     /// Rises whenever shore may have lost track of this boat, by restarting or being out of reach, or polls it.
-    pub fn roll_call(&self) -> u32 {
-        self.roll_call
+    pub fn prompts(&self) -> u32 {
+        self.prompts
     }
 
     /// The hops to shore, and a few neighbours.
@@ -87,7 +87,7 @@ impl Courier {
     }
 
     pub fn shout(&mut self, io: &mut Io, trust: &Trust, shout: &Shout) {
-        self.crier.handle_shout(io, trust, shout);
+        self.flood.handle_shout(io, trust, shout);
     }
 
     /// At shore, returns the reports that have arrived.
@@ -106,11 +106,11 @@ impl Courier {
 
     pub fn handle_muster(&mut self, io: &mut Io, trust: &Trust, bytes: &Bytes) {
         let shore_boot = self.muster().map(|muster| muster.stamp.shore_boot);
-        if self.crier.handle_muster(io, trust, bytes)
-            && let Some(muster) = self.crier.muster()
+        if self.flood.handle_muster(io, trust, bytes)
+            && let Some(muster) = self.flood.muster()
             && (Some(muster.stamp.shore_boot) != shore_boot || muster.polled.contains(&io.id))
         {
-            self.roll_call += 1;
+            self.prompts += 1;
         }
     }
 
@@ -120,19 +120,19 @@ impl Courier {
     }
 
     pub fn deadline(&self) -> Time {
-        self.relay.deadline().min(self.crier.deadline())
+        self.relay.deadline().min(self.flood.deadline())
     }
 
     pub fn poll(&mut self, io: &mut Io) {
         self.relay.poll(io);
-        self.crier.poll(io);
+        self.flood.poll(io);
     }
 
     fn handle_bearing(&mut self, io: &mut Io, sender: BoatId, bearing: Bearing) {
         let was_lost = self.relay.slope.hops() == UNREACHABLE;
         self.relay.slope.heard(io.now, sender, bearing.hops);
-        self.roll_call += u32::from(was_lost && self.relay.slope.hops() < UNREACHABLE);
-        self.crier.handle_mark(io, bearing.muster);
+        self.prompts += u32::from(was_lost && self.relay.slope.hops() < UNREACHABLE);
+        self.flood.handle_tag(io, bearing.muster);
     }
 }
 

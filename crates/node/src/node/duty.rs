@@ -9,7 +9,7 @@ use crate::{
     Event, Ledger, Settings,
     health::Reporter,
     io::Io,
-    shore::{Pilot, Shore},
+    shore::{Autopilot, Shore},
 };
 
 #[derive(Clone)]
@@ -27,28 +27,28 @@ pub enum Role {
 
 pub(crate) enum Duty {
     Boat(Box<Reporter>),
-    Shore(Box<Pilot>),
+    Shore(Box<Autopilot>),
 }
 
 impl Duty {
     pub fn new(io: &mut Io, settings: &Settings, notes: &[Bytes]) -> Self {
         match settings.role.clone() {
             Role::Boat { sample_every } => Self::Boat(Box::new(Reporter::new(io, settings, sample_every))),
-            Role::Shore { shore, unix_s } => Self::Shore(Box::new(Pilot::new(shore, io, unix_s, notes))),
+            Role::Shore { shore, unix_s } => Self::Shore(Box::new(Autopilot::new(shore, io, unix_s, notes))),
         }
     }
 
     /// Says that a record is heard.
     pub fn announce(&self, io: &mut Io, ledger: &Ledger, record: &Record) {
-        if let (Self::Shore(pilot), Content::Stage(stage)) = (self, &record.content) {
-            let boats = pilot.included(ledger, stage);
+        if let (Self::Shore(autopilot), Content::Stage(stage)) = (self, &record.content) {
+            let boats = autopilot.included(ledger, stage);
             io.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
         }
         io.event(heard(record, io.id));
     }
 
-    pub fn pilot(&mut self) -> Option<&mut Pilot> {
-        if let Self::Shore(pilot) = self { Some(pilot) } else { None }
+    pub fn autopilot(&mut self) -> Option<&mut Autopilot> {
+        if let Self::Shore(autopilot) = self { Some(autopilot) } else { None }
     }
 }
 

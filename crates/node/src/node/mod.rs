@@ -25,7 +25,7 @@ use crate::{
     io::Io,
     rollout::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
     scrubber::Scrubber,
-    shore::{FleetView, Helm, Order, Refusal},
+    shore::{Context, FleetView, Order, Refusal},
     submissions::{self, Submissions},
     time::seconds,
     transfer::{self, Transfer},
@@ -143,8 +143,8 @@ impl Node {
                     for report in
                         self.courier.handle(&mut self.io, self.ledger.trust(), frame.sender, message)
                     {
-                        if let Some(pilot) = self.duty.pilot() {
-                            pilot.handle_report(now, &self.ledger, &report);
+                        if let Some(autopilot) = self.duty.autopilot() {
+                            autopilot.handle_report(now, &self.ledger, &report);
                         }
                     }
                     self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
@@ -192,7 +192,7 @@ impl Node {
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
             Done::SaveNote(result) => {
-                self.duty.pilot().expect("only shore saves notes").handle_note_saved(io, result);
+                self.duty.autopilot().expect("only shore saves notes").handle_note_saved(io, result);
             }
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => {
@@ -239,8 +239,10 @@ impl Node {
         self.io.now = now;
         let Self { io, ledger, submissions, courier, duty, .. } = self;
         let ticket = submissions.ticket();
-        match duty.pilot() {
-            Some(pilot) => pilot.order(&mut Helm { io, ledger, submissions, courier }, ticket, order),
+        match duty.autopilot() {
+            Some(autopilot) => {
+                autopilot.order(&mut Context { io, ledger, submissions, courier }, ticket, order)
+            }
             None => submissions::answer(io, ticket, Err(Refusal::NotShore.to_string())),
         }
         self.review();
@@ -277,8 +279,8 @@ impl Node {
 
     /// `None` on a boat.
     pub fn fleet(&self, now: Time) -> Option<FleetView> {
-        let Duty::Shore(pilot) = &self.duty else { return None };
-        Some(pilot.view(now, &self.ledger))
+        let Duty::Shore(autopilot) = &self.duty else { return None };
+        Some(autopilot.view(now, &self.ledger))
     }
 
     /// Brings what the node does into line with what it knows.
@@ -332,9 +334,9 @@ impl Node {
         let Self { io, ledger, gossip, holdings, shelf, activator, submissions, courier, .. } = self;
         courier.review(io);
         match &mut self.duty {
-            Duty::Shore(pilot) => {
+            Duty::Shore(autopilot) => {
                 let in_doubt = gossip.in_doubt(io.now);
-                pilot.review(&mut Helm { io, ledger, submissions, courier }, in_doubt);
+                autopilot.review(&mut Context { io, ledger, submissions, courier }, in_doubt);
             }
             Duty::Boat(reporter) => {
                 reporter.sample(io, ledger, activator);

@@ -44,11 +44,11 @@ pub(crate) struct Activator {
     /// Tries that have failed in a row.
     setbacks: u32,
     started: Time,
-    change: Option<Change>,
+    change: Option<Transition>,
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
     /// A fallback whose verifying goes on while the detector is being stopped.
-    set_aside: Option<Change>,
+    set_aside: Option<Transition>,
     ready_since: Option<Time>,
     /// Since when the detector may have had a version that is rolled back.
     forbidden_since: Option<Time>,
@@ -72,7 +72,7 @@ enum Standing {
     Confirmed,
 }
 
-struct Change {
+struct Transition {
     release: Release,
     forward: bool,
     step: Step,
@@ -294,7 +294,7 @@ impl Activator {
     }
 
     /// The next [`poll`](Self::poll) goes back to the last-known-good.
-    fn refuse(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, change: Change, hook: Hook) {
+    fn refuse(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, change: Transition, hook: Hook) {
         io.event(Event::LoadFailed { version: change.release.version, hook });
         self.ailing |= !change.forward;
         if change.forward && self.ailing {
@@ -343,16 +343,19 @@ impl Activator {
 
     fn begin(&mut self, io: &mut Io, release: &Release, forward: bool, step: Step) {
         let swapped = step == Step::Mark;
-        self.start(io, Change { release: release.clone(), forward, step, abort_at: Time::NEVER, swapped });
+        self.start(
+            io,
+            Transition { release: release.clone(), forward, step, abort_at: Time::NEVER, swapped },
+        );
     }
 
-    fn go_on(&mut self, io: &mut Io, ledger: &Ledger, change: Change, step: Step) {
+    fn go_on(&mut self, io: &mut Io, ledger: &Ledger, change: Transition, step: Step) {
         if !ledger.is_rolled_back(&change.release) {
-            self.start(io, Change { step, ..change });
+            self.start(io, Transition { step, ..change });
         }
     }
 
-    fn start(&mut self, io: &mut Io, change: Change) {
+    fn start(&mut self, io: &mut Io, change: Transition) {
         let release = change.release.clone();
         let call = |hook| DetectorCall { hook, version: release.version, folder: version_folder(&release) };
         if change.step.verifies() {

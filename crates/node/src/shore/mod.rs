@@ -1,19 +1,19 @@
 //! What only shore does: it signs stages and rollbacks, and judges the fleet's health.
 //!
 //! - `signing`, `refusal`: what may be signed, and why not.
-//! - `logbook`, `caller`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
+//! - `logbook`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
 //! - `evidence`, `verdict`, `poll`, `trial`: whether the newest staged version is healthy.
-//! - `orders`, `pilot`: what the operator asks for, and the steps that shore takes by itself.
+//! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `clerk`, `view`: the record of it all, and the picture for the operator.
 
 mod audit;
-mod caller;
+mod autopilot;
 mod clerk;
 mod cohort;
 mod evidence;
 mod logbook;
+mod musters;
 mod orders;
-mod pilot;
 mod poll;
 mod refusal;
 mod signing;
@@ -32,11 +32,11 @@ pub use self::{
     verdict::{Doubt, FEWEST_CANARIES, Finding, Judge, Verdict},
     view::{BoatView, FleetView, TrialView},
 };
+pub(crate) use self::{
+    autopilot::{Autopilot, Context},
+    signing::check_release,
+};
 use self::{
     logbook::Logbook,
     signing::{check_percent, live, published},
-};
-pub(crate) use self::{
-    pilot::{Helm, Pilot},
-    signing::check_release,
 };

@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Report, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Finding, Pilot, Rollout};
+use super::{Autopilot, Entry, Finding, Rollout};
 use crate::{Ledger, Time};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,7 +39,7 @@ pub struct BoatView {
     pub heard_s_ago: Option<u64>,
 }
 
-impl Pilot {
+impl Autopilot {
     pub fn view(&self, now: Time, ledger: &Ledger) -> FleetView {
         let on_trial = ledger.on_trial();
         let boats = self.shore.roster(ledger).boats.into_iter().map(|member| BoatView {

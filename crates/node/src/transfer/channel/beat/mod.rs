@@ -10,10 +10,10 @@
 //! no figure that it has [`said`] is believed from one frame.
 
 mod blending;
+mod bursts;
 mod conductor;
 mod election;
 mod following;
-mod gauge;
 mod hearsay;
 mod neighbour;
 mod neighbourhood;
@@ -40,7 +40,7 @@ use std::{ops::Range, time::Duration};
 use driftnet_release::BoatId;
 
 use self::{
-    gauge::Gauge, hearsay::Hearsay, neighbourhood::Neighbourhood, presence::Dating, pulse::Pulse,
+    bursts::Bursts, hearsay::Hearsay, neighbourhood::Neighbourhood, presence::Dating, pulse::Pulse,
     rounds::Rounds, sounding::Sounding,
 };
 use crate::{
@@ -64,7 +64,7 @@ const SOUND_AGAIN: Range<Duration> = seconds(10)..seconds(60);
 /// Starts, joins and leaves beats. A boat keeps one at a time.
 pub(super) struct Keeper {
     around: Neighbourhood,
-    gauge: Gauge,
+    bursts: Bursts,
     sounding: Option<Sounding>,
     rounds: Option<Rounds>,
     quiet_until: Time,
@@ -78,7 +78,7 @@ impl Default for Keeper {
     fn default() -> Self {
         Self {
             around: Neighbourhood::default(),
-            gauge: Gauge::default(),
+            bursts: Bursts::default(),
             sounding: None,
             rounds: None,
             quiet_until: Time::default(),
@@ -150,7 +150,7 @@ impl Keeper {
             return self.handle_message(io, holdings, sender, &rest);
         }
         self.around.handle_message(sender, message, self.rounds.is_some());
-        sounding::assist(io, &self.gauge, sender, message);
+        sounding::assist(io, &self.bursts, sender, message);
         if let Some(sounding) = &mut self.sounding {
             sounding.handle(io, sender, message);
         }
@@ -198,7 +198,7 @@ impl Keeper {
         number: u16,
     ) {
         let Some(code) = holdings.code(chunk) else { return };
-        let steady = self.gauge.heard(io.now, sender, chunk, number, code.length());
+        let steady = self.bursts.heard(io.now, sender, chunk, number, code.length());
         if let Some(rounds) = self.rounds.as_mut().filter(|rounds| rounds.stream() == chunk.stream) {
             rounds.handle_symbol(chunk.number);
             if steady && self.around.has_a_say(sender) {
@@ -238,13 +238,13 @@ impl Keeper {
         let mut wish = None;
         if rounds.is_over(io) {
             wish = rounds.wish(io, &self.around);
-            if !rounds.begin_next(io, holdings, &mut self.around, &mut self.gauge, may_send) {
+            if !rounds.begin_next(io, holdings, &mut self.around, &mut self.bursts, may_send) {
                 self.rounds = None;
                 io.leave_the_beat();
                 return None;
             }
         }
-        rounds.poll(io, holdings, &self.around, &self.gauge);
+        rounds.poll(io, holdings, &self.around, &self.bursts);
         wish
     }
 

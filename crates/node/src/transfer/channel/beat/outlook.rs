@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftnet_release::BitSet;
 
-use super::{gauge::Gauge, neighbour::MAX_PARTIAL, pulse::Pulse};
+use super::{bursts::Bursts, neighbour::MAX_PARTIAL, pulse::Pulse};
 use crate::{
     holdings::Holdings,
     io::Io,
@@ -28,11 +28,11 @@ pub(super) struct Outlook {
 }
 
 impl Outlook {
-    pub fn new(io: &Io, holdings: &Holdings, gauge: &Gauge, pulse: &Pulse, symbols: u16) -> Self {
+    pub fn new(io: &Io, holdings: &Holdings, bursts: &Bursts, pulse: &Pulse, symbols: u16) -> Self {
         let (stream, schedule) = (pulse.beat.stream, &pulse.schedule);
         let arriving = schedule.slot_at(pulse.now(io).saturating_sub(pulse.beat.latency.into()));
         let lost = BURST_LOST.mul_f64(io.radio.slowdown());
-        let live = || gauge.bursts().iter().filter(|b| b.heard > FEWEST_HEARD && io.now - b.heard_at < lost);
+        let live = || bursts.all().iter().filter(|b| b.heard > FEWEST_HEARD && io.now - b.heard_at < lost);
         let (mut needs, mut have) = (Needs::default(), holdings.offered(stream).cloned());
         let wanted =
             holdings.wanted().filter(|&(id, _)| id == stream).flat_map(|(_, stream)| stream.want.iter());
@@ -50,7 +50,7 @@ impl Outlook {
         }
         needs.partial.sort_by_key(|&(_, missing)| missing);
         needs.partial.truncate(MAX_PARTIAL);
-        let long = gauge.bursts().iter().filter(|burst| burst.span() > schedule.slots / 2);
+        let long = bursts.all().iter().filter(|burst| burst.span() > schedule.slots / 2);
         let delivery =
             long.map(|burst| burst.delivery()).filter(|&delivery| delivery > JAMMED).fold(0.0, f64::max);
         Self { needs, have: have.unwrap_or_default(), delivery: (delivery * 255.0) as u8 }

@@ -3,8 +3,8 @@
 use driftnet_release::{BitSet, BoatId, Part};
 
 use super::{
+    bursts::{Burst, Bursts},
     election::{Election, Rival},
-    gauge::{Burst, Gauge},
     neighbour::Scale,
     neighbourhood::Neighbourhood,
     outlook::Outlook,
@@ -218,10 +218,10 @@ impl Rounds {
         self.deadline
     }
 
-    pub fn poll(&mut self, io: &mut Io, holdings: &mut Holdings, around: &Neighbourhood, gauge: &Gauge) {
+    pub fn poll(&mut self, io: &mut Io, holdings: &mut Holdings, around: &Neighbourhood, bursts: &Bursts) {
         let now = self.pulse.now(io);
         if let Some(step) = self.voice.step_due(now) {
-            self.take_step(io, holdings, around, gauge, step);
+            self.take_step(io, holdings, around, bursts, step);
         }
         if self.voice.ballot_due(now) {
             self.send_ballot(io, around);
@@ -255,16 +255,16 @@ impl Rounds {
         io: &mut Io,
         holdings: &Holdings,
         around: &mut Neighbourhood,
-        gauge: &mut Gauge,
+        bursts: &mut Bursts,
         may_send: bool,
     ) -> bool {
-        self.deliberate(io, holdings, around, gauge, false);
+        self.deliberate(io, holdings, around, bursts, false);
         let awake = self.pulse.now(io) < self.pulse.schedule.span.end + OVERSLEPT;
         let able = self.empty_turns < EMPTY_TURNS || io.rng.u8(..TURNS_LET_PASS) == 0;
         let wins = self.election.own.is_made() && awake && may_send && able;
         self.empty_turns = self.empty_turns.saturating_add(wins.into());
         let winners: Vec<_> = self.election.winners().collect();
-        self.hold_to_promise(around, gauge, if wins { &[] } else { &winners });
+        self.hold_to_promise(around, bursts, if wins { &[] } else { &winners });
         self.weather = weather::worst(around.boats());
         self.pulse.conductor.iter_mut().for_each(|conductor| conductor.told_of_weather(self.weather));
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
@@ -277,7 +277,7 @@ impl Rounds {
         // A cap holds because all senders fire their volleys together, and a timed batch would not.
         let timed = self.pulse.conductor.is_some() && !io.radio.is_capped();
         self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, timed));
-        gauge.clear();
+        bursts.clear();
         let Since { giving, serving, heard, fed } = &mut self.since;
         giving.iter_mut().chain([serving, heard, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));
         let (Some(()), Some(stream)) = (self.pulse.advance(io), holdings.stream(self.stream())) else {
@@ -292,18 +292,19 @@ impl Rounds {
     }
 
     /// Judges the round that is ending, and notes whom to expect of the next one's `winners`.
-    fn hold_to_promise(&mut self, around: &mut Neighbourhood, gauge: &Gauge, winners: &[(BoatId, Claim)]) {
-        let filled = gauge
-            .bursts()
+    fn hold_to_promise(&mut self, around: &mut Neighbourhood, bursts: &Bursts, winners: &[(BoatId, Claim)]) {
+        let filled = bursts
+            .all()
             .iter()
             .any(|burst| burst.is_steady() && burst.span() > self.pulse.schedule.slots / 2);
         // If another boat filled the round, the promised ones may have given way to it.
         for &boat in self.promised.iter().filter(|_| !filled) {
-            if !gauge.of(boat).is_some_and(Burst::is_steady) && around.went_unheard(boat, &self.promised) {
+            if !bursts.of(boat).is_some_and(Burst::is_steady) && around.went_unheard(boat, &self.promised) {
                 around.get_mut(boat).into_iter().for_each(|boat| boat.reputation.wasted_a_round());
             }
         }
-        around.end_round(|boat| gauge.of(boat).is_some_and(|burst| burst.is_steady() && burst.heard > SHOWN));
+        around
+            .end_round(|boat| bursts.of(boat).is_some_and(|burst| burst.is_steady() && burst.heard > SHOWN));
         self.promised = winners.iter().map(|&(boat, _)| boat).collect();
     }
 
@@ -319,14 +320,14 @@ impl Rounds {
         io: &mut Io,
         holdings: &mut Holdings,
         around: &Neighbourhood,
-        gauge: &Gauge,
+        bursts: &Bursts,
         step: usize,
     ) {
         self.election.step = step;
         // Boats that hear no bids would all claim, and their symbols would jam the next election too.
         let may_claim = step > 0
             && (around.was_heard() || io.rng.usize(..around.boats().len().max(1) * STEPS) < BLIND_CLAIMS);
-        self.deliberate(io, holdings, around, gauge, may_claim);
+        self.deliberate(io, holdings, around, bursts, may_claim);
         let proclaims = self.pulse.conductor.is_some() && self.pulse.is_news();
         let reasons = Reasons {
             election: self.election.urge(around, &self.outlook.needs.chunks).max(f64::from(proclaims)),
@@ -351,10 +352,10 @@ impl Rounds {
         io: &Io,
         holdings: &Holdings,
         around: &Neighbourhood,
-        gauge: &Gauge,
+        bursts: &Bursts,
         may_claim: bool,
     ) {
-        let outlook = Outlook::new(io, holdings, gauge, &self.pulse, self.scale.symbols);
+        let outlook = Outlook::new(io, holdings, bursts, &self.pulse, self.scale.symbols);
         self.needs_changed |= outlook.needs.chunks != self.outlook.needs.chunks;
         self.plan = Plan::new(around.boats(), &outlook.have, self.pulse.schedule.slots, &self.scale);
         self.outlook = outlook;
@@ -415,8 +416,8 @@ impl Rounds {
         }
     }
 
-    /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole chunk is better than two halves, so the
-    /// weaker stops; if neither knows which that is, they share the round.
+    /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole
+    /// chunk is better than two halves, so the weaker stops; if neither knows which that is, they share the round.
     fn heard_backlog(&mut self, slot: u32, late: u32) {
         if !self.turn.as_mut().is_some_and(|turn| turn.back_off(slot, late)) {
             return;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, Code, Part};
 
-use super::{conductor::Conductor, gauge::Gauge, pulse::Pulse};
+use super::{bursts::Bursts, conductor::Conductor, pulse::Pulse};
 use crate::{
     Time,
     holdings::Holdings,
@@ -42,13 +42,13 @@ pub(super) fn is_worth_a_beat(holdings: &Holdings, chunk: ChunkId, lacking: u16)
 }
 
 /// A neighbour's side of a sounding.
-pub(super) fn assist(io: &mut Io, gauge: &Gauge, sender: BoatId, message: &Message) {
+pub(super) fn assist(io: &mut Io, bursts: &Bursts, sender: BoatId, message: &Message) {
     match *message {
         Message::Ping { to, sent } if to == io.id => {
             io.send(None, &[Message::Pong { to: sender, sent, heard: io.now.0 as u32 }]);
         }
         Message::TimeBatch { last, one_in } if io.rng.u16(..one_in.max(1)) == 0 => {
-            let Some(burst) = gauge.of(sender) else { return };
+            let Some(burst) = bursts.of(sender) else { return };
             let Some(spacing) = burst.spacing(last, BATCH) else { return };
             let delivery = (burst.delivery() * 255.0) as u8;
             io.piggyback(&[Message::Timing { to: sender, frame_time: spacing as u32, delivery }]);

@@ -21,15 +21,15 @@ const LISTED: usize = 8;
 const ANSWER_EVERY: Duration = millis(100);
 const BURST: Duration = seconds(10);
 
-pub(super) struct Recalls(Allowance);
+pub(super) struct Shelved(Allowance);
 
-impl Default for Recalls {
+impl Default for Shelved {
     fn default() -> Self {
         Self(Allowance::new(BURST))
     }
 }
 
-impl Recalls {
+impl Shelved {
     pub fn answer(
         &mut self,
         io: &Io,

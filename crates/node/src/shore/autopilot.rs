@@ -14,8 +14,8 @@ use driftnet_store::JobError;
 
 use super::{
     Author, Deed, Ending, Logbook, Order, Refusal, Shore, Verdict,
-    caller::Caller,
     clerk::Clerk,
+    musters::Musters,
     orders::{Decision, Staging},
     trial::{self, Trial},
 };
@@ -37,9 +37,9 @@ const PATIENCE: Duration = seconds(30);
 /// After the disk has refused a stage.
 const REST: Duration = seconds(10);
 
-pub(crate) struct Pilot {
+pub(crate) struct Autopilot {
     pub(super) shore: Shore,
-    pub(super) caller: Caller,
+    pub(super) musters: Musters,
     pub(super) clerk: Clerk,
     pub(super) logbook: Logbook,
     pub(super) trial: Option<Trial>,
@@ -52,20 +52,20 @@ pub(crate) struct Pilot {
     look_at: Time,
 }
 
-/// What the pilot acts through.
-pub(crate) struct Helm<'a> {
+/// What the autopilot acts through.
+pub(crate) struct Context<'a> {
     pub io: &'a mut Io,
     pub ledger: &'a Ledger,
     pub submissions: &'a mut Submissions,
     pub courier: &'a mut Courier,
 }
 
-impl Pilot {
+impl Autopilot {
     pub fn new(shore: Shore, io: &mut Io, unix_s: u64, notes: &[Bytes]) -> Self {
         let now = io.now;
         Self {
             shore,
-            caller: Caller::new(now),
+            musters: Musters::new(now),
             clerk: Clerk::new(now, unix_s, notes),
             logbook: Logbook::new(io.rng.u32(1..)),
             trial: None,
@@ -99,43 +99,47 @@ impl Pilot {
             .collect()
     }
 
-    pub fn order(&mut self, helm: &mut Helm, ticket: Ticket, order: Order) {
+    pub fn order(&mut self, context: &mut Context, ticket: Ticket, order: Order) {
         let rollout = self.clerk.audit.rollout.as_ref();
         let result =
-            order.decide(helm.ledger, &self.shore.roster(helm.ledger), rollout).and_then(|decision| {
+            order.decide(context.ledger, &self.shore.roster(context.ledger), rollout).and_then(|decision| {
                 match decision {
-                    Decision::Write(version, deed) => self.clerk.write(helm.io, version, deed, Some(ticket)),
-                    Decision::Stage(staging) => {
-                        self.orders.push_back((ticket, staging, helm.io.now + PATIENCE))
+                    Decision::Write(version, deed) => {
+                        self.clerk.write(context.io, version, deed, Some(ticket))
                     }
-                    Decision::RollBack(version) => self.roll_back(helm, ticket, version, Author::Operator)?,
+                    Decision::Stage(staging) => {
+                        self.orders.push_back((ticket, staging, context.io.now + PATIENCE))
+                    }
+                    Decision::RollBack(version) => {
+                        self.roll_back(context, ticket, version, Author::Operator)?
+                    }
                 }
                 Ok(())
             });
-        result.unwrap_or_else(|refusal| answer(helm.io, ticket, Err(refusal.to_string())));
+        result.unwrap_or_else(|refusal| answer(context.io, ticket, Err(refusal.to_string())));
     }
 
     /// `in_doubt` is the gossip's.
-    pub fn review(&mut self, helm: &mut Helm, in_doubt: bool) {
-        let now = helm.io.now;
-        self.met_at = (helm.io.degree > 0).then(|| self.met_at.unwrap_or(now));
+    pub fn review(&mut self, context: &mut Context, in_doubt: bool) {
+        let now = context.io.now;
+        self.met_at = (context.io.degree > 0).then(|| self.met_at.unwrap_or(now));
         let listened = self.met_at.map_or(Duration::ZERO, |at| now - at);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
-        if !self.clerk.is_idle() || !helm.submissions.is_idle() {
+        if !self.clerk.is_idle() || !context.submissions.is_idle() {
             return;
         }
         if self.orders.front().is_some_and(|&(.., until)| self.recovered || now >= until)
             && let Some((ticket, staging, _)) = self.orders.pop_front()
         {
-            let result = self.stage(helm, ticket, &staging, Author::Operator);
-            return result.unwrap_or_else(|refusal| answer(helm.io, ticket, Err(refusal.to_string())));
+            let result = self.stage(context, ticket, &staging, Author::Operator);
+            return result.unwrap_or_else(|refusal| answer(context.io, ticket, Err(refusal.to_string())));
         }
         if now >= self.look_at {
             self.look_at = now + LOOK_EVERY;
-            self.judge(helm.io, helm.ledger);
-            self.call_muster(helm);
+            self.judge(context.io, context.ledger);
+            self.call_muster(context);
         }
-        self.steer(helm);
+        self.steer(context);
     }
 
     fn judge(&mut self, io: &mut Io, ledger: &Ledger) {
@@ -144,24 +148,24 @@ impl Pilot {
         let witnesses =
             trial::witnesses(&self.shore.roster(ledger), ledger.stages(release), &self.logbook, io.now);
         let trial = self.trial.get_or_insert_with(|| Trial::new(stage));
-        if let Some(deed) = trial.look(io, &witnesses, &self.logbook, self.caller.stamp()) {
+        if let Some(deed) = trial.look(io, &witnesses, &self.logbook, self.musters.stamp()) {
             self.clerk.write(io, release.version, deed, None);
         }
     }
 
     /// Takes the one step, if any, that the verdict and the plan call for.
-    fn steer(&mut self, helm: &mut Helm) {
-        let stage = helm.ledger.on_trial().map(|(_, stage)| stage);
+    fn steer(&mut self, context: &mut Context) {
+        let stage = context.ledger.on_trial().map(|(_, stage)| stage);
         let verdict =
             stage.and_then(|stage| self.trial.as_ref().filter(|trial| trial.is_of(stage))?.verdict());
         let on_trial = stage.map(|stage| (stage.version, stage.percent));
         if let (Some((version, _)), Some(Verdict::Sick)) = (on_trial, verdict) {
             // Should signing fail, it is judged afresh before the next try.
             self.trial = None;
-            let ticket = helm.submissions.ticket();
+            let ticket = context.submissions.ticket();
             return self
-                .roll_back(helm, ticket, version, Author::Shore)
-                .unwrap_or_else(|why| complain(helm, &why));
+                .roll_back(context, ticket, version, Author::Shore)
+                .unwrap_or_else(|why| complain(context, &why));
         }
         let Some(rollout) = self.clerk.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
         let version = rollout.version;
@@ -169,32 +173,32 @@ impl Pilot {
         let verdict = verdict.filter(|_| percent > 0.0);
         let may_widen = |to| !rollout.plan.gate && verdict.is_some_and(|verdict| verdict.allows(to));
         let ending = match rollout.next(percent) {
-            _ if !helm.ledger.live().any(|release| release.version == version) => Ending::RolledBack,
+            _ if !context.ledger.live().any(|release| release.version == version) => Ending::RolledBack,
             _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
             None if verdict == Some(Verdict::Healthy) => Ending::Complete,
             Some(next) if !rollout.paused && (percent == 0.0 || may_widen(next.percent)) => {
-                return self.advance(helm, &next);
+                return self.advance(context, &next);
             }
             _ => return,
         };
-        self.clerk.write(helm.io, version, Deed::Ended(ending), None);
+        self.clerk.write(context.io, version, Deed::Ended(ending), None);
     }
 
-    fn advance(&mut self, helm: &mut Helm, staging: &Staging) {
+    fn advance(&mut self, context: &mut Context, staging: &Staging) {
         let is_retry = |stage: &Stage| (stage.version, stage.percent) == (staging.version, staging.percent);
-        if self.signed.as_ref().is_some_and(|(stage, at)| is_retry(stage) && helm.io.now - *at < REST) {
+        if self.signed.as_ref().is_some_and(|(stage, at)| is_retry(stage) && context.io.now - *at < REST) {
             return;
         }
-        let ticket = helm.submissions.ticket();
-        if let Err(why) = self.stage(helm, ticket, staging, Author::Shore) {
-            complain(helm, &why);
-            self.clerk.write(helm.io, staging.version, Deed::Paused, None);
+        let ticket = context.submissions.ticket();
+        if let Err(why) = self.stage(context, ticket, staging, Author::Shore) {
+            complain(context, &why);
+            self.clerk.write(context.io, staging.version, Deed::Paused, None);
         }
     }
 
     fn stage(
         &mut self,
-        helm: &mut Helm,
+        context: &mut Context,
         ticket: Ticket,
         staging: &Staging,
         by: Author,
@@ -203,27 +207,27 @@ impl Pilot {
             return Err(Refusal::NotRecovered);
         }
         let unsure = self.signed.as_ref().map(|(stage, _)| stage);
-        let record = self.shore.stage(helm.ledger, staging, unsure, &self.logbook, helm.io.now)?;
+        let record = self.shore.stage(context.ledger, staging, unsure, &self.logbook, context.io.now)?;
         let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
-        self.signed = Some((stage.clone(), helm.io.now));
-        self.clerk.write(helm.io, staging.version, Deed::Staged { percent: staging.percent, by }, None);
-        helm.submissions.save(helm.io, ticket, record);
+        self.signed = Some((stage.clone(), context.io.now));
+        self.clerk.write(context.io, staging.version, Deed::Staged { percent: staging.percent, by }, None);
+        context.submissions.save(context.io, ticket, record);
         Ok(())
     }
 
     fn roll_back(
         &mut self,
-        helm: &mut Helm,
+        context: &mut Context,
         ticket: Ticket,
         version: Version,
         by: Author,
     ) -> Result<(), Refusal> {
-        helm.submissions.save(helm.io, ticket, self.shore.rollback(helm.ledger, version)?);
-        self.clerk.write(helm.io, version, Deed::RolledBack { by }, None);
+        context.submissions.save(context.io, ticket, self.shore.rollback(context.ledger, version)?);
+        self.clerk.write(context.io, version, Deed::RolledBack { by }, None);
         Ok(())
     }
 }
 
-fn complain(helm: &mut Helm, why: &Refusal) {
-    helm.io.event(Event::CannotSign { reason: why.to_string() });
+fn complain(context: &mut Context, why: &Refusal) {
+    context.io.event(Event::CannotSign { reason: why.to_string() });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, MUSTERED, Muster, Report, Roster, Stage, Stamp};
 
-use super::{Heard, Helm, Logbook, Pilot};
+use super::{Autopilot, Context, Heard, Logbook};
 use crate::{Time, health::HEARTBEAT, time::seconds};
 
 /// Between musters, however fast the news comes. One costs a neighbourhood about 40 ms of air.
@@ -12,14 +12,14 @@ const SOONEST: Duration = seconds(10);
 /// A boat shouts once for each muster, so shore signs one even with no news: after this, then ever more rarely.
 const FIRST_REPEAT: Duration = seconds(60);
 
-pub(super) struct Caller {
+pub(super) struct Musters {
     /// The last that was signed since the start.
     last: Option<Muster>,
     called_at: Time,
     repeat: Duration,
 }
 
-impl Caller {
+impl Musters {
     pub fn new(now: Time) -> Self {
         Self { last: None, called_at: now, repeat: FIRST_REPEAT }
     }
@@ -29,15 +29,15 @@ impl Caller {
     }
 }
 
-impl Pilot {
+impl Autopilot {
     /// Signs a muster if one is due.
-    pub(super) fn call_muster(&mut self, Helm { io, ledger, courier, .. }: &mut Helm) {
+    pub(super) fn call_muster(&mut self, Context { io, ledger, courier, .. }: &mut Context) {
         let Ok(key) = self.shore.key(ledger) else { return };
-        let caller = &mut self.caller;
+        let musters = &mut self.musters;
         // After a start, the boats hold a muster of an earlier boot, and heed only a higher number.
         let at_sea = courier.stamp(ledger.trust());
-        let standing = caller.last.as_ref().filter(|last| last.stamp == at_sea);
-        let waited = io.now - caller.called_at;
+        let standing = musters.last.as_ref().filter(|last| last.stamp == at_sea);
+        let waited = io.now - musters.called_at;
         if standing.is_some() && waited < SOONEST {
             return;
         }
@@ -45,14 +45,14 @@ impl Pilot {
         let mut muster = draw_up(&self.shore.roster(ledger), stage, &self.logbook, io.now);
         muster.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.logbook)).collect();
         muster.stamp = at_sea;
-        caller.repeat = match standing {
-            Some(last) if *last == muster && waited < caller.repeat => return,
-            Some(last) if *last == muster => HEARTBEAT.min(caller.repeat * 2),
+        musters.repeat = match standing {
+            Some(last) if *last == muster && waited < musters.repeat => return,
+            Some(last) if *last == muster => HEARTBEAT.min(musters.repeat * 2),
             _ => FIRST_REPEAT,
         };
         muster.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.logbook.boot() };
         courier.handle_muster(io, ledger.trust(), &muster.sign(key, ledger.trust()));
-        (caller.last, caller.called_at) = (Some(muster), io.now);
+        (musters.last, musters.called_at) = (Some(muster), io.now);
     }
 }
 

@@ -24,7 +24,7 @@ const LIVE: Duration = millis(100);
 const ARRIVALS_KEPT: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Gauge(Vec<Burst>);
+pub(super) struct Bursts(Vec<Burst>);
 
 pub(super) struct Burst {
     pub sender: BoatId,
@@ -36,7 +36,7 @@ pub(super) struct Burst {
     arrivals: VecDeque<(i32, Time)>,
 }
 
-impl Gauge {
+impl Bursts {
     /// Returns whether the symbol leads a burst that has been going steadily, as no replayed one does.
     pub fn heard(
         &mut self,
@@ -79,7 +79,7 @@ impl Gauge {
         self.0.iter().find(|burst| burst.sender == sender)
     }
 
-    pub fn bursts(&self) -> &[Burst] {
+    pub fn all(&self) -> &[Burst] {
         &self.0
     }
 

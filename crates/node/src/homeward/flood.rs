@@ -22,7 +22,7 @@ const VOICES: u32 = 4;
 /// Names are free, so a crowd is believed only up to this size.
 const CROWD: u32 = 64;
 
-pub(super) struct Crier {
+pub(super) struct Flood {
     held: Option<Held>,
     owes_muster: bool,
     shouts: Shouts,
@@ -39,7 +39,7 @@ struct Held {
     bytes: Bytes,
 }
 
-impl Crier {
+impl Flood {
     pub fn new(now: Time) -> Self {
         Self { held: None, owes_muster: false, shouts: Shouts::default(), rested_at: now, speak_at: None }
     }
@@ -54,12 +54,12 @@ impl Crier {
     }
 
     /// Stands for the muster in a bearing.
-    pub fn mark(&self) -> u16 {
+    pub fn tag(&self) -> u16 {
         self.muster().map_or(0, |muster| (muster.stamp.number ^ muster.stamp.shore_boot) as u16)
     }
 
-    pub fn handle_mark(&mut self, io: &mut Io, mark: u16) {
-        if self.held.is_some() && mark != self.mark() && io.rng.u32(..crowd(io)) < VOICES {
+    pub fn handle_tag(&mut self, io: &mut Io, tag: u16) {
+        if self.held.is_some() && tag != self.tag() && io.rng.u32(..crowd(io)) < VOICES {
             self.hesitate(io);
             self.owes_muster = true;
         }
