@@ -150,6 +150,11 @@ impl Io {
         if self.radio.is_capped() { gap } else { Duration::ZERO }
     }
 
+    /// Whether a symbol has been sent or heard so lately.
+    pub fn symbols_within(&self, span: Duration) -> bool {
+        self.symbol_at.is_some_and(|at| self.now - at < span)
+    }
+
     /// Puts off the next symbol.
     pub fn rest(&mut self, span: Duration) {
         self.air_free_at = self.air_free_at.max(self.now) + span;

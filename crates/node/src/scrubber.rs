@@ -54,7 +54,7 @@ impl Scrubber {
             other => Some(other),
         };
         let Some(scrub) = std::iter::from_fn(|| self.round.pop_front()).find_map(still_here) else { return };
-        let busy = io.symbol_at.is_some_and(|at| io.now - at < BUSY_FOR);
+        let busy = io.symbols_within(BUSY_FOR);
         let takes = Duration::from_secs_f64(size(&scrub) as f64 / self.bytes_per_second.get() as f64);
         self.piece_at = io.now + takes * if busy { BUSY_SLOWDOWN } else { 1 };
         self.reading = true;

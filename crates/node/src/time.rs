@@ -43,3 +43,8 @@ pub(crate) const fn millis(n: u64) -> Duration {
 pub(crate) const fn seconds(n: u64) -> Duration {
     Duration::from_secs(n)
 }
+
+/// A wait that has been doubled so many times.
+pub(crate) fn doubled(span: Duration, times: u32, most: Duration) -> Duration {
+    span.saturating_mul(2u32.saturating_pow(times)).min(most)
+}

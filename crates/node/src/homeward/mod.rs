@@ -138,5 +138,5 @@ impl Courier {
 
 /// Whether a release is moving nearby.
 pub(crate) fn is_busy(io: &Io) -> bool {
-    io.symbol_at.is_some_and(|at| io.now - at < QUIET)
+    io.symbols_within(QUIET)
 }

@@ -15,7 +15,11 @@ use driftnet_release::{Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError, Mark, version_folder};
 
 use super::Shelf;
-use crate::{DetectorCall, Event, Hook, Ledger, Output, Time, io::Io, time::seconds};
+use crate::{
+    DetectorCall, Event, Hook, Ledger, Output, Time,
+    io::Io,
+    time::{doubled, seconds},
+};
 
 /// The longest that neighbours who claim to know more can delay an activation.
 const DOUBT_LIMIT: Duration = seconds(20);
@@ -376,8 +380,4 @@ impl Activator {
         }
         self.change = Some(change);
     }
-}
-
-fn doubled(span: Duration, times: u32, most: Duration) -> Duration {
-    span.saturating_mul(2u32.saturating_pow(times)).min(most)
 }

@@ -7,7 +7,7 @@ use driftnet_release::BoatId;
 
 use crate::{
     Time,
-    time::{millis, seconds},
+    time::{doubled, millis, seconds},
     wire::StreamId,
 };
 
@@ -42,7 +42,7 @@ impl Askers {
         let mut asker = stuck.unwrap_or(Asker { of, least: lacks, heeded: 0, next_at: now, heard_at: now });
         let heeds = now >= asker.next_at;
         if heeds && let Some(excess) = asker.heeded.checked_sub(FREE) {
-            asker.next_at = now + FIRST_WAIT.saturating_mul(2u32.saturating_pow(excess)).min(LONGEST_WAIT);
+            asker.next_at = now + doubled(FIRST_WAIT, excess, LONGEST_WAIT);
         }
         (asker.heeded, asker.heard_at) = (asker.heeded + u32::from(heeds), now);
         self.0.truncate(MAX_ASKERS - 1);
