@@ -60,7 +60,7 @@ def main():
     chosen = {name: bugs[name] for name in options.names or bugs}
     with tempfile.TemporaryDirectory() as scratch:
         copy = Path(scratch) / "driftnet"
-        shutil.copytree(HERE.parent, copy, ignore=shutil.ignore_patterns("target", ".git"))
+        shutil.copytree(HERE.parent, copy, ignore=shutil.ignore_patterns("target", ".git", "corpus"))
         for bug in chosen.values():
             if not test_passes(copy, bug):
                 sys.exit(f"{bug['test']} fails with no bug planted")
