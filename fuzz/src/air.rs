@@ -105,6 +105,7 @@ fn ballot(stream: StreamId, milliseconds: u64) -> Message {
         tag: beat.tag(),
         clock: milliseconds * 1000 / Ballot::TICK,
         warmth: 2,
+        weather: 170,
         delivery: 200,
         needs: Needs { chunks: BitSet::full(4), partial: vec![(1, 9)] },
         own,
