@@ -69,6 +69,7 @@ fn a_polluter_cannot_cut_a_boat_off_from_its_only_provider() {
             bans.sum::<u64>()
         };
         assert!(run.report.passed(), "{:#?}", run.report);
+        assert!(run.report.releases.iter().all(|release| release.last_s.unwrap() < 120.0), "{radio}");
         assert!(
             banned("boat3") > 4 * banned("boat1"),
             "{radio}: {} s and {} s",
