@@ -2,11 +2,11 @@
 
 mod bench;
 
-use std::{env, fs};
+use std::{collections::BTreeMap, env, fs};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook, Time};
-use driftnet_release::{Part, Record, Verified};
+use driftnet_release::{Part, Record, Verified, Version};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 use fastrand::Rng;
 
@@ -44,7 +44,7 @@ struct Voyage {
     /// The one call that the detector fails.
     refused: (u32, Hook),
     due: Published,
-    first_rollback_at: Option<Time>,
+    rolled_back_at: BTreeMap<Version, Time>,
 }
 
 impl Voyage {
@@ -67,7 +67,7 @@ impl Voyage {
         if dice.bool() {
             dice.shuffle(&mut records);
         }
-        Self { seed, dice, offered, rots, versions, records, refused, due, first_rollback_at: None }
+        Self { seed, dice, offered, rots, versions, records, refused, due, rolled_back_at: BTreeMap::new() }
     }
 
     fn sail(mut self) {
@@ -113,17 +113,22 @@ impl Voyage {
     }
 
     fn check(&mut self, bench: &Bench) {
-        if self.first_rollback_at.is_none()
-            && bench.events.iter().any(|e| matches!(e, Event::HeardRollback { .. }))
-        {
-            self.first_rollback_at = Some(bench.now);
+        for event in &bench.events {
+            if let Event::HeardRollback { version } = event {
+                self.rolled_back_at.entry(*version).or_insert(bench.now);
+            }
         }
         let (seed, whole) = (self.seed, self.versions.iter().any(|version| bench.holds(CURRENT, version)));
         assert!(whole || self.rots, "seed {seed}: no model is current");
         let Some(call) = &bench.call else { return };
         if call.hook == Hook::Stop {
-            let rolled_back = bench.events.contains(&Event::HeardRollback { version: call.version });
-            let late = self.first_rollback_at.is_some_and(|at| (bench.now - at).as_secs() >= 20);
+            let rolled_back = self.rolled_back_at.contains_key(&call.version);
+            let lingers = |version: &Published| {
+                let since = self.rolled_back_at.get(&version.release.version);
+                since.is_some_and(|&at| (bench.now - at).as_secs() >= 20)
+                    && bench.path(version_folder(&version.release)).exists()
+            };
+            let late = self.versions.iter().any(lingers);
             return assert!((self.rots || late) && rolled_back, "seed {seed}: {call:?} has no cause");
         }
         let version = &self.versions[call.version.0 as usize - 1];
