@@ -56,3 +56,9 @@ them.
 ## Not yet shown
 
 A whole 45 MB release to 1,000 daemons on a quiet machine.
+
+## Every setting and tactic
+
+Eleven settings of the radio and the fleet, and nine tactics, were each run once in `sim` and in `rig` on four boats, on each radio that they apply to.
+All 40 pairs agreed on whether the scenario passed, and none broke a promise. Times differed by up to a third, and by half with a polluter on
+links. In both, one slanderer among the four had a good release recalled.

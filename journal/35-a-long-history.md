@@ -36,8 +36,11 @@ versions on the sender's shelf, and a neighbour answers with any rollback of the
 
 - After a revocation, a frame is sealed under the old key only if all of its messages are gossip. The new message was not listed as
   such, so boats that had slept never heard of the new key. Three tests of real daemons caught it.
-- The swarm's stories are too short to fill the window, so we ran it with a window of two. SWARM
-  
+- The swarm's stories are too short to fill the window, so we ran it with a window of two. Of 300 seeds, the first runs showed
+  broken promises, all from two faults of the simulator: it did not make a mark wait for the log's lock, and it checked a delivery against a
+  manifest that the boat had just forgotten. With those mended none is broken. Seven do not settle, since the lab still expects stages that so
+  small a window drops; we traced one of them to that, and did not trace the rest.
+
 ## Not done
 
 - Rollbacks and amendments add up on every boat, and everything does at shore.

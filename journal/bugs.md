@@ -88,7 +88,14 @@ now bounded: made-up tags filling the places for records, and replayed frames mo
 
 `air`'s ten clean minutes came before the defences. With them it found the first bug above in six minutes, and ran five more after the fix.
 
-Not fuzzed: the hold's note (plain `serde_json`), the daemon's replies as commands read them, and the dashboard's HTTP.
+A second round added three targets, and gave `text` the nameplate and the hold's note. Ten minutes each, from the first round's seeds:
+
+| Target | `air` | `probe` | `statements` | `delta` | `disk` | `parcel` | `control` | `text` | `reply` | `web` | `tensors` |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Inputs, in millions | 0.6 | 47.9 | 0.5 | 2.1 | 0.2 | 9.5 | 0.7 | 6.2 | 2.9 | 19.5 | 2.1 |
+
+It found one panic: `status` did arithmetic on a release's sizes that failed for figures which no daemon sends. The targets had also
+stopped compiling, twice, so CI now checks them.
 
 ## Disks, a second time
 
