@@ -30,8 +30,6 @@ const IN_TIME: f64 = 0.85;
 /// delivery here. Any boat can make that up, so never for less than the second.
 const BAD_WEATHER: f64 = 0.92;
 const WORST_WEATHER: f64 = 0.7;
-/// The worst of many figures is unlucky by about this much.
-const CHANCE: f64 = 1.03;
 
 /// Of each kind of measurement; and of the timings that were taken before the beat.
 const KEPT: usize = 128;
@@ -155,11 +153,7 @@ impl Conductor {
 
     fn worst_delivery(&self) -> f64 {
         let here = self.delivery();
-        if self.weather < here * BAD_WEATHER {
-            (self.weather * CHANCE).max(here * WORST_WEATHER)
-        } else {
-            here
-        }
+        if self.weather < here * BAD_WEATHER { self.weather.max(here * WORST_WEATHER) } else { here }
     }
 
     /// The mean of the middle half, which a few deaf or jammed listeners do not move.

@@ -149,8 +149,8 @@ impl Neighbour {
         scale.frames(self.missing(chunk, scale), delivery)
     }
 
-    pub fn delivery_while_waiting(&self) -> Option<f64> {
-        self.reception.usual().filter(|_| !self.needs.chunks.is_empty() && !self.reputation.is_greedy())
+    pub fn is_waiting(&self) -> bool {
+        !self.needs.chunks.is_empty() && !self.reputation.is_greedy()
     }
 
     pub fn is_deaf(&self) -> bool {

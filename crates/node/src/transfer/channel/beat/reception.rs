@@ -31,6 +31,11 @@ impl Reception {
         share(self.usual)
     }
 
+    /// The best of its last few rounds. Weather spoils them all, and two senders that meet spoil only some.
+    pub fn at_best(&self) -> u8 {
+        self.earlier.iter().map(|&delivery| if delivery == 0 { u8::MAX } else { delivery }).fold(0, u8::max)
+    }
+
     pub fn end_round(&mut self) {
         if self.is_listening() {
             self.earlier.rotate_right(1);

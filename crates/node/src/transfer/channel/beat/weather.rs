@@ -14,10 +14,10 @@ const FEWEST_BOATS: usize = 2;
 
 /// The worst delivery that this boat knows of, here or further off.
 pub(super) fn worst(boats: &[Neighbour]) -> u8 {
-    let mut here: Vec<_> = boats.iter().filter_map(Neighbour::delivery_while_waiting).collect();
-    here.sort_by(f64::total_cmp);
-    let at = ((here.len() as f64 * UNLUCKY) as usize).max(FEWEST_BOATS - 1);
-    let here = here.get(at).map(|delivery| (delivery * f64::from(CLEAR)) as u8);
+    let waiting = boats.iter().filter(|boat| boat.is_waiting());
+    let mut here: Vec<_> = waiting.map(|boat| boat.reception.at_best()).collect();
+    here.sort_unstable();
+    let here = here.get(((here.len() as f64 * UNLUCKY) as usize).max(FEWEST_BOATS - 1)).copied();
     let told = boats.iter().map(|boat| boat.weather.get());
     told.chain(here).min().unwrap_or(CLEAR)
 }
