@@ -192,6 +192,7 @@ Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, a
 | After a restart on a slow disk, mending the factory version took the revert past 30 s, and the detector was not stopped: promise 2 | It is stopped after 20 s | 50902 |
 | The lab waited for a boat to obey a stage that shore had lost before anyone heard it | It drops that stage | 51187 |
 | The lab, in narrowing its excuse for rot, forgot that a restored disk brings rot back | It keeps that with the snapshot | 20197 |
+| The history left out a stage that a restored shore drew afresh, as a repeat of the lost one of the same size. So its boats seemed to break promise 4 (203046, 208249) | A repeat must name the same boats | 203046 and `a-lost-stage-is-drawn-again` |
 
 An independent reading agrees: the replacement alone was less strict. The two together are as strict, and the restored test of a
 rollback that travels in to shore adds to them.

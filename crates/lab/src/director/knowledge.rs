@@ -189,11 +189,12 @@ impl Knowledge {
         }
     }
 
-    /// Shore names the boats of every stage again at each start.
-    pub fn is_repeat(&self, event: &Happening) -> bool {
+    /// Shore names the boats of every stage again at each start. But one that lost a stage may sign another of the
+    /// same size for other boats, and that is news.
+    pub fn is_repeat(&self, chart: &Chart, event: &Happening) -> bool {
         let Happening::Stage { version, percent, includes } = event else { return false };
-        let mut stages = self.releases.get(version).into_iter().flat_map(|release| &release.stages);
-        stages.any(|(earlier, boats)| earlier == percent && boats.len() == includes.len())
+        let stage = (*percent, includes.iter().filter_map(|name| chart.find(name)).collect());
+        self.releases.get(version).is_some_and(|release| release.stages.contains(&stage))
     }
 
     /// Published versions that nobody has signed a rollback for, oldest first.

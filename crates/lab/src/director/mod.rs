@@ -145,7 +145,7 @@ impl<'a> Director<'a> {
     /// Adds a line to the history. Lines may come a little late, but each station's must come in order.
     pub fn record(&mut self, at: Micros, station: Station, event: Happening) {
         match event {
-            _ if self.knowledge.is_repeat(&event) => return,
+            _ if self.knowledge.is_repeat(&self.scenario.chart, &event) => return,
             Happening::SentBad { .. } if self.knowledge.stations[station].life.is_hostile() => return,
             Happening::Stage { .. } => self.staging_since = None,
             Happening::HeardRollback { version }
