@@ -52,6 +52,8 @@ struct Trail {
     guide: Option<Guide>,
     /// A guide that is doubted, and until when.
     doubted: Option<(BoatId, Time)>,
+    /// Whether a guide has been doubted since a block last came.
+    in_vain: bool,
     /// While we ask for it: when the guide last gave a good sign, and how many blocks were lacking.
     asking: Option<(Time, usize)>,
     /// A neighbour asks it of us.
@@ -77,6 +79,11 @@ impl Search {
     /// How far away the model is said to be, if it has been found.
     pub fn hops_to(&self, release: &Release) -> Option<u8> {
         Some(self.trails.get(&key(release))?.guide?.hops + 1)
+    }
+
+    /// Whether it was said to be found, and asking for it has brought nothing.
+    pub fn is_in_vain(&self, release: &Release) -> bool {
+        self.trails.get(&key(release)).is_some_and(|trail| trail.in_vain)
     }
 
     /// The models to get for neighbours, newest first. All go by that order, so two favours never wait for each other.
@@ -127,8 +134,16 @@ impl Search {
 
 impl Trail {
     fn new(release: &Release, ends_at: Time) -> Self {
-        let (release, asked_until) = (release.clone(), Time::default());
-        Self { release, ends_at, at_hand: false, guide: None, doubted: None, asking: None, asked_until }
+        Self {
+            release: release.clone(),
+            ends_at,
+            at_hand: false,
+            guide: None,
+            doubted: None,
+            in_vain: false,
+            asking: None,
+            asked_until: Time::default(),
+        }
     }
 
     /// Returns whether the neighbours should hear of it soon.
@@ -157,10 +172,12 @@ impl Trail {
         self.guide.take_if(|guide| now - guide.heard_at > WORD_HOLDS);
         let in_a_circle = self.guide.is_some_and(|guide| guide.hops > MAX_HOPS / 2);
         self.doubted.take_if(|(_, until)| now >= *until || in_a_circle);
+        self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
         let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
         self.asking = self.guide.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
         if self.asking.take_if(|(since, _)| now - *since > PATIENCE).is_some() {
             self.doubted = self.guide.map(|guide| (guide.boat, now + DOUBT_LASTS));
+            self.in_vain = true;
         }
         // The blocks themselves drown most frames, and a favour that lapsed would lose those fetched for it.
         self.news() != before || self.asking.is_some() || now < self.asked_until
