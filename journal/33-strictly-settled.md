@@ -83,4 +83,5 @@ In order, all strict. The code and the swarm changed between them, and "at least
 | 0 to 1,499, with those mended | None |
 
 **Not done.** The slowest fleets settle in 20 to 28 of their 30 minutes, and some of the eight went over when reseeded. So about one seed in 5,000 to 10,000
-may still fail for slowness alone; that is a guess from the tail, not a count.
+may still fail for slowness alone; that is a guess from the tail, not a count. The guess was too low:
+[four in the next 10,000](bugs.md#fleets-that-did-not-settle-in-the-last-10000-seeds) did.

@@ -197,6 +197,30 @@ Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, a
 An independent reading agrees: the replacement alone was less strict. The two together are as strict, and the restored test of a
 rollback that travels in to shore adds to them.
 
+## Fleets that did not settle in the last 10,000 seeds
+
+Seeds 200,000 to 209,999, at `945d4e5`: six did not settle in time. Run on for two hours, two still had not, and four were slow.
+None of the six broke a promise.
+
+| Bug | Fix | Test |
+|---|---|---|
+| The newest staged version was lost with shore's disk, and a captured boat said that it had it. Boats fetch only the newest model that has been found, so two never asked for the older one that their neighbour ran (203532) | Each model that is asked for in vain brings in the next, up to three. It settles in 435 s | `only-a-liar-has-the-newest`, 203532 |
+
+### Still open
+
+The fix above has two limits, worked out and not run. A liar still holds a boat up if its three newest versions are all lost. And only the liar's
+neighbours doubt it: a boat further off waits for as long as its own guide says that it is being asked.
+
+| Seed | Settled after (limit 1,800 s) | Who lacked what, and why |
+|---|---|---|
+| 206095 | Never, by the lab's measure | **The lab's fault.** It rotted the only manifest of version 5, at shore, and cut the power. The stage survived, and the model's folder, so the lab says that 5 can reach the boats. But no station can verify it. Shore still refuses 5 as a base ten minutes later, and once shore is wiped the fleet counts as settled. The lab should count a model only if its manifest is known. |
+| 205855 | 2,704 s | Canaries for version 13 waited for delta 3, its base. Relays fetch spare deltas newest first, and 12 were on their way, 30 MB at 1 Mbps, so 3 came last. A boat does not starve, and so does not search for the model, while *any* delta is arriving. Oldest first was [tried before](33-strictly-settled.md), with no gain in the mean. |
+| 207322 | 1,890 s | 26 boats with 30% loss had a chain of 12 deltas to fetch, 32 MB. The canaries ran sick version 14 from 1,677 s, and shore recalled it at 1,888 s. |
+| 205663 | 1,865 s | A string of 26 boats at 1 Mbps that keep one delta, so versions 4, 5 and 6 had to travel as 5 MB models. Shore recalled version 6 at 1,448 s, and two of its canaries then had to fetch version 5. |
+| 209078 | 1,811 s | 20 boats, 19 MB of deltas at 1 Mbps with 40% loss. The last canary ran sick version 5 at 1,722 s, and shore recalled it at 1,804 s. |
+
+The four slow ones are all on `channel`, with 20 boats or more. That is one seed in 2,500, where the guess had been one in 5,000 to 10,000.
+
 ## The outside check, on the final code
 
 Run once on d0cce66, with four fresh seeds (101 to 104, two on each radio) and both kinds of work, side by side.
