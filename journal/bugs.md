@@ -297,3 +297,38 @@ so they were arriving. It keeps the blocks, and asks for the rest again if the d
 | Under a cap, far boats took a slow delta for a lost one | They fetched the model, broke the cap, and some fleets never finished | The wait grows with the cap | `far_boats_wait_for_a_capped_release` |
 | The dashboard's time left believed reports that had waited minutes for free air | "21 min left" when all had it, and a cut-off island was excused for as long | Only canaries count | `only_canaries_tell_the_pace` |
 | A command could try to join its process group before that existed | Under an emulator, `check` and `health` failed at random | The parent makes the group too | The arm64 package's test |
+
+## The third independent check
+
+Someone who had written none of it listed the promises again. The outside check went from 16 checks to 23, and learnt to rot a model
+during `check`, ruin a boat's fallbacks ahead of a rollback, change keys, make boats forget, and cap the air. It now demands a verdict *before* shore's
+rollback, and both kinds of rollout. Seven of the new or changed checks were shown to fail on a doctored record. It found one bug:
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A fallback rotted after the fleet had forgotten its manifest, so no boat could relay its blocks | The boat searched for ever, and the rotten copy held a fallback's place | After three minutes it is removed, if there is a newer one | `a_rotten_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever` |
+
+| Code | Work, seeds | Result |
+|---|---|---|
+| With the first musters | rollouts, 2 | **Failed, and the check was wrong.** A boat was killed between saving shore's own rollback and logging it, and `recover` rightly stepped back: both copies of its log had the record. The check allowed that only for an operator's rollback. It now allows it for any that had been called for, and only if the next start announces it |
+| 995bb75 | by hand 301, rollouts 302, keys 305, forgetting 306 | Kept. But the operator had been waiting on the other fleet's shore, and published as few as 5 releases. It no longer waits |
+| 995bb75 | forgetting 303 | **Failed:** the bug above |
+| 995bb75 | capped 304 | **Failed twice, and both checks were wrong.** A radio seemed 35% busy under a cap of 30%, since frames that overlap were counted twice. And 900 s was a bad guess: 19 releases made boats fetch whole models over ten hops, which takes 1,100 to 1,500 s in `sim` with no faults. That work now has fewer releases |
+| c90e1ee | capped 304, with the old load and 2,500 s | **Stopped unfinished,** 2,100 s after healing. The busiest radio was at 22%. 27 boats had caught up after 1,630 s, and the other three, whose detectors refused the newest version, were fetching older models in turn |
+| 8fcf680, c90e1ee | keys 308, rollouts 309, forgetting 310, capped 312 and 313 | Kept |
+| c90e1ee | forgetting 311 | **Failed, and the check was wrong:** a boat was killed while clearing away a delta that had grown old, and seemed to have lost chunks. The run's folder was then removed by mistake before it ended. Repeated with that allowed for: kept |
+| 945d4e5 | 314 to 323: every work on both radios | **All kept:** 1,436 kills, 202 pauses, 483 rotten files, 236 old or blank disks, 53 models spoilt in their check, 22 boats wrecked and 7 stops, 33 changes of keys, 159 releases, 81 rollbacks by hand. Each settled 22 to 233 s after healing |
+
+### Changes to tests, reviewed
+
+| Change | As strict? |
+|---|---|
+| `disk_use_stays_bounded` is also offered a rolled-back base's delta | For the disk, yes. But it no longer showed that a boat manages without that delta. It does, three minutes later, and `a_lost_ingredient_only_delays_a_release` now says so |
+| A polluter beside a boat's only provider: the limit of 120 s was dropped | **No.** It is back, and passes |
+| The cap's tests got three times as long, for the sake of a new one | **No.** Only the new one does now |
+| `any_order_keeps_the_promises` allowed `stop` 20 s after *any* rollback | Too wide. A rolled-back version must now have lingered that long |
+| The swarm gives fleets 45 minutes, not 30, if attackers stay; and drifts slowly | Looser than its first form, and stricter than before, when attackers always left and nothing drifted. With 30 minutes, seeds 700,000 to 701,999 all passed at 995bb75. Fleets that drift apart are not drawn |
+| The lab's "settled"; the swarm's excuse for a rotten factory version; the attackers | Stricter. Settled asks for old stages only within the window, as the documents now do |
+| The lab drops a stage that shore lost unheard, and keeps one that it draws afresh | Yes: the history now has what was signed. The lab no longer notices, as it did by accident, two cohorts of one size. The outside check does, across kills |
+| `bad_weather_far_from_the_conductor_lengthens_the_rounds`: a guessed 1.67 became 1.8 | It guards the gain, and no promise. The code before it fails, at 1.90 |
+| The store's faults at every step, holds, the flood, and shore alone | Yes |
