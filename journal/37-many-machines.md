@@ -37,10 +37,44 @@ losses, 13 pauses and 15 cuts that were made, and one cut of 1.3 s that was not.
 
 ## Measured
 
-Virtual machines: a hub of 8 cores, and 50 hosts of 20 boats each, over tunnels with an MTU of 1,500 and round trips of 2 ms. They shared their
+Virtual machines: a hub of 8 cores, and 50 hosts of 2 cores and 20 boats each unless it says otherwise, over tunnels with an MTU of 1,500 and round trips of 2 ms. They shared their
 processors with strangers, who took 7 to 18% of the time on the three that we looked at. Seed 1. Every run is listed.
 
-RESULTS
+The model is 600 MB, and every boat built and ran it. `settled_for` was cut to 2 s, and `warm_up` to 45 s on `links`. No run broke a promise.
+
+| Scenario | Code | Median, last boat, last running, s | The same in `sim` | Radio late: p99, worst, ms | Worst daemon | Result |
+|---|---|---|---|---|---|---|
+| `kestrel-links` | `d43c405` | 313, **337**, 354 | 319, 346, 370 | 6.7, 1,499 | 22 MB, 14 s of CPU | pass |
+| `kestrel-channel` | `d43c405` | 889, **934**, 936 | 798, 849, 873 | 3.7, 991 | 30 MB, 13 s | **fail**: 900 s is allowed |
+
+Smaller runs: `bay-links` with a 600 MB model on five hosts, 84.0 s, which failed on lag (p99 15.6 ms) while every thread ran at normal priority; `kestrel-links`
+with 9 MB, 85.1 s; and `kestrel-channel` with 15 MB at `431b0fe`, 335.6 s (`sim`: 317 to 353). Two more runs of `kestrel-channel` were stopped part of the way: one at `431b0fe`, as slow as the
+first, lost a machine; and one at `945d4e5` had a bug that was already mended, and that took `sim` to 1,104 s.
+
+### Machines that fail
+
+`own/hosts-fail.toml` at `d43c405`, on `links` with a 100 MB model and a warm-up of 20 s. Shore rolls out 45 MB by itself, and that is rolled back a minute into the next
+release. For the first 510 s one host after another, drawn at random, lost power, was frozen for 12 s or was cut off for 15. Across the rollback five hosts
+were cut off for 45 s and one was frozen as long; four lost power 3 to 6 s after it was signed, and so did one of those that were cut off. Three more lost power
+as the next release arrived. A power loss dropped all unsynced writes to the boats' data, and spared the logs.
+
+| | With the faults | `sim`, without |
+|---|---|---|
+| Promises broken | none | none |
+| The first release: last boat | 361 s | 343 s |
+| Boats that lost power, and started again | 400, into a verified model in 2.9 s (median) and 11.6 s (worst) | |
+| Of those: had heard the rollback, and had not yet reverted | 40 | |
+| The rollback was heard | by 880 boats in 2.6 s, and by the 120 that were away in 33 to 41 s | 2.3 s |
+| Slowest revert | 10.5 s awake | 2.0 s |
+| The next release: last boat | 204 s, and all 1,000 ended on it | 164 s |
+| Radio late, p99 | **12.7 ms: fail**, as 10 is allowed | |
+
+So the fleet met its `[expect]`, and the rig failed its own bound. Frames that wait for a frozen host count as late, but most hosts were near the bound or over it by themselves.
+
+### Not yet shown
+
+Machines were not to be had for more. `kestrel-links` and the fault run are from before the protocol's last changes, and the fault run is a failure until
+it passes on hosts with more cores. No fault run was made on `channel`.
 
 ## What went wrong
 
@@ -59,10 +93,10 @@ kinds of it to a scratch copy of `sim`: 15 MB, three seeds each.
 | 1% of timers up to 100 ms late | **304 to 321** | **345 to 371** |
 
 So the beat bears small noise, and not long stalls. A host makes those: its boats are neighbours, up to 17 of them decode a chunk in the same half second, and
-that is just when the election is held. One protocol thread had waited 11.7 s for a core, and run for 3.1. Now only a daemon's worker threads give way on such
+that is just when the election is held. One protocol thread had waited 11.7 s for a core, and run for 3.1. That is the likeliest cause, so now only a daemon's worker threads give way on such
 a host. The table also warns of a real boat whose processor and disk take most of a second over a chunk of 1 MB.
 
 **Raising the radio's priority did little** for its lag on 2 cores: with a third of the hosts each at normal priority, `nice -15` and real-time
-priority, their median p99 was 6.4, 5.8 and 5.2 ms.
+priority, their median p99 was 6.4, 5.9 and 5.2 ms.
 
 **A machine vanished** in one run, and its replacement would have joined with an empty disk and no word of it in the history. It now says `wipe`.

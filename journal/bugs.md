@@ -332,3 +332,9 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | The lab drops a stage that shore lost unheard, and keeps one that it draws afresh | Yes: the history now has what was signed. The lab no longer notices, as it did by accident, two cohorts of one size. The outside check does, across kills |
 | `bad_weather_far_from_the_conductor_lengthens_the_rounds`: a guessed 1.67 became 1.8 | It guards the gain, and no promise. The code before it fails, at 1.90 |
 | The store's faults at every step, holds, the flood, and shore alone | Yes |
+
+## On many machines
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| The rig: a host that came back with an empty disk said nothing of it | The checker would blame its boats for what they had forgotten | It records `wipe` | `a_host_that_comes_back_with_an_empty_disk_has_wiped_its_boats` |
