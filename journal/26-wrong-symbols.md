@@ -28,4 +28,6 @@ A polluter can still vouch for wrong symbols, and a failed chunk may have severa
 loses its symbols and is banned; the others' symbols stay. On bay `links`, the three polluters drew 146 bans, of up to 10
 minutes. Honest boats drew 4, each of 3 s. The same runs now take 329 s on `channel` and 90 s on `links`.
 
-What is left: the first spoilt chunk is lost whole, every 15 minutes; and a ban is not passed on, or told to shore.
+[Later](41-noise.md), two symbols in one place came to raise the alarm before a chunk is lost, and guilt came to be proved by elimination.
+
+What is left: a ban is not passed on, or told to shore.

@@ -35,6 +35,8 @@ Straits, 16 hops and one or two boats wide, went from 224 to 236. Switching the 
 
 ## With 5% captured, shared among the tactics
 
+These are the first figures. [41](41-noise.md) has what was done about them.
+
 | Fleet | Peace | Captured |
 |---|---|---|
 | isles, `links`, three seeds | 95 | 96, 132, 110 |

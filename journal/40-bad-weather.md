@@ -31,5 +31,10 @@ down, and one peaceful run took 1,129 s for 750. A listener's figure is now the 
 of its boats. Fades still set it off and cost 3%, so weather now counts only when it is 8% worse than at the conductor. Each change of
 tempo can leave a jammed island behind for several rounds, so in weather the tempo moves in steps of 6%.
 
+That was not enough, and the fleets that we tuned on were too small to show it. On Kestrel's, seed 1 took **1,033 s in peace**, and 1,104 s in
+a second run with the full model: among a thousand boats, there is often a spot where the first few to have figures all sat between two senders.
+It was found by a run made for another purpose; three fresh seeds had passed. Weather spoils every round and a meeting only some, so a place is now judged by each
+boat's *best* round of five, and a boat with fewer counts as clear. That seed takes 826 s, the storm 1,068 to 1,151, and captured `isles` gained 6%.
+
 **What is left.** The figure has to reach the conductor, which leaves the beat once its own neighbours are done. Weather that
 begins after that is met only by the local changes.

@@ -272,6 +272,15 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | A slow disk missed a full turn's top-ups in every round | A relay was taken for deaf | Missed slots come off the last share | `slow-disk-misses-short-turns` |
 | On thin fleets one relay could send every chunk twice | 2.8 copies on a link | [Thrift](39-followings.md) | `a-relay-sends-every-chunk-twice` |
 
+## Under attack and in weather
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| Rounds were sized for the conductor's neighbours | A storm over far islands cost 1.75 times, for 1.19 times the loss | [Weather](40-bad-weather.md) | `bad_weather_far_from_the_conductor_lengthens_the_rounds` |
+| Boats between two senders then passed for a storm | The main job took up to 1,104 s in peace | A boat's best round counts | None that is quick: seed 1 of `kestrel-channel` |
+| A boat that wanted a chunk said so only every 8 s, whoever came by. Found when its test failed after an unrelated change | A passing boat went unused for up to 18 s | A new name hastens the adverts: 3 to 6 s on ten seeds | `a_passing_boat_is_noticed_within_seconds` |
+| A short turn had one voucher, sent just as a hidden polluter began its own | A chunk waited sixteen rounds for twelve symbols | A second voucher follows soon | `no_tactic_doubles_the_time_or_recalls_a_good_release` |
+
 ## A reader's doubts
 
 Six doubts from a reading for style. Four were bugs that are now fixed; the first three were reproduced before the fix.
