@@ -40,12 +40,13 @@ losses, 13 pauses and 15 cuts that were made, and one cut of 1.3 s that was not.
 Virtual machines: a hub of 8 cores, and 50 hosts of 2 cores and 20 boats each unless it says otherwise, over tunnels with an MTU of 1,500 and round trips of 2 ms. They shared their
 processors with strangers, who took 7 to 18% of the time on the three that we looked at. Seed 1. Every run is listed.
 
-The model is 600 MB, and every boat built and ran it. `settled_for` was cut to 2 s, and `warm_up` to 45 s on `links`. No run broke a promise.
+The model is 600 MB, and every boat built and ran it. `settled_for` was cut to 2 s, and `warm_up` to 45 s on `links` and 30 s in the last run. No run broke a promise.
 
 | Scenario | Code | Median, last boat, last running, s | The same in `sim` | Radio late: p99, worst, ms | Worst daemon | Result |
 |---|---|---|---|---|---|---|
 | `kestrel-links` | `d43c405` | 313, **337**, 354 | 319, 346, 370 | 6.7, 1,499 | 22 MB, 14 s of CPU | pass |
 | `kestrel-channel` | `d43c405` | 889, **934**, 936 | 798, 849, 873 | 3.7, 991 | 30 MB, 13 s | **fail**: 900 s is allowed |
+| `kestrel-channel`, 32 hosts of 4 cores | `a70a795` | 847, **880**, 884 | 802, 840, 870 | 4.9, 142 | 31 MB, 16 s | pass |
 
 Smaller runs: `bay-links` with a 600 MB model on five hosts, 84.0 s, which failed on lag (p99 15.6 ms) while every thread ran at normal priority; `kestrel-links`
 with 9 MB, 85.1 s; and `kestrel-channel` with 15 MB at `431b0fe`, 335.6 s (`sim`: 317 to 353). Two more runs of `kestrel-channel` were stopped part of the way: one at `431b0fe`, as slow as the
@@ -94,7 +95,7 @@ kinds of it to a scratch copy of `sim`: 15 MB, three seeds each.
 
 So the beat bears small noise, and not long stalls. A host makes those: its boats are neighbours, up to 17 of them decode a chunk in the same half second, and
 that is just when the election is held. One protocol thread had waited 11.7 s for a core, and run for 3.1. That is the likeliest cause, so now only a daemon's worker threads give way on such
-a host. The table also warns of a real boat whose processor and disk take most of a second over a chunk of 1 MB.
+a host. With that, more cores and a later protocol, which were not tried apart, the gap was 5%. The table also warns of a real boat whose processor and disk take most of a second over a chunk of 1 MB.
 
 **Raising the radio's priority did little** for its lag on 2 cores: with a third of the hosts each at normal priority, `nice -15` and real-time
 priority, their median p99 was 6.4, 5.9 and 5.2 ms.
