@@ -69,3 +69,22 @@ Once each at `b8ce65e`, unchanged, side by side. The rig ran at a raised priorit
 | `bay-good-then-bad-channel` | 3 boats ran the bad one; the rollback was heard in 0.6 s | 3.4 ms | pass |
 | `bay-good-then-bad-links` | 3 boats; 1.9 s | 1.6 ms | pass |
 | `bay-channel` with a 45 MB delta and a 46 MB model | last boat 859 s. The worst daemon: 30 MB of memory, 1% of a core, 96 MB written | 2.5 ms | pass |
+
+## A thousand on one machine
+
+`canary-channel` at `a70a795`, seed 9011, on 32 cores with the boats' data in memory. A few simulations ran beside it at the lowest priority.
+
+| | Median boat | Last boat | Radio late, p99 | Worst daemon |
+|---|---|---|---|---|
+| `rig` | 848 s | **919 s, which misses the 900** | 2.5 ms | 31 MB, 12 s of CPU, and 28 s waiting for a core |
+| `sim` | 816 s | 881 s | | |
+
+They agree within 5%, but there is not 5% to spare. With 30 canaries reporting, twice as much of the air is talk as in `kestrel-channel`.
+Two earlier runs, on a machine that was busy with other work, were stopped when they were on course for 1,400 and 1,150 s. Two more seeds, and
+`canary-links`, are still owed.
+
+## Timed alternately, again
+
+The baseline against `6a0fbc5` on a quiet machine, three runs each. `bay-links`: 99 to 100 s, against 85. `bay-channel`: 322 to 344 s, against 192, 194 and
+**245**, which misses its 240. That code could [take a crowd for a storm](40-bad-weather.md), and the slow run is as much slower as that would make it, but its logs were not kept.
+The new code took 15% more CPU.
