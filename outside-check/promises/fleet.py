@@ -64,9 +64,9 @@ def faults_of_records(story, lines, status, shore):
             yield f"it has not forgotten version {version}"
     last_life = lines[max(at for at, line in enumerate(lines) if line["what"] == "start") :]
     heard = {line["version"] for line in only(last_life, "heard_rollback")}
-    for line in story.confirmed("rollback"):
-        if line["version"] not in heard or not releases.get(line["version"], {}).get("rolled_back", True):
-            yield f"it lacks the confirmed rollback of version {line['version']}"
+    for version in story.rollbacks:
+        if version not in heard or not releases.get(version, {}).get("rolled_back", True):
+            yield f"it lacks the rollback of version {version}"
     for line in story.confirmed("publish"):
         if line["version"] not in known:
             yield f"shore lacks the confirmed version {line['version']}"

@@ -28,6 +28,9 @@ class Story:
         statuses = [line for line in only(self.of("shore"), "status") if line["ok"]]
         self.audit = statuses[-1]["answer"]["fleet"]["audit"] if statuses else []
         self.logged_at = {line["entry"]["serial"]: line["t"] for line in only(self.lines, "audit")}
+        # A rollback that was handed to a boat is gone if the run took away that disk before it could spread.
+        last_disks = (list(self.disks(station))[-1] for station in self.stations)
+        self.rollbacks = {line["version"] for disk in last_disks for line in disk if sees_rollback(line)}
 
     def of(self, station):
         return [line for line in self.lines if line["station"] == station]

@@ -7,6 +7,7 @@ use std::{fs, path::Path};
 use bench::{
     Bench, FLEET,
     fleet::{noise, one_file},
+    publish,
 };
 use driftnet_node::{
     Frame, Upkeep,
@@ -66,4 +67,19 @@ fn over_hundreds_of_releases_and_no_fallback_is_cleared_away() {
             Body::Symbol(..) => None,
         });
     assert_eq!(listed.max(), Some(60), "comparing {} records takes one frame", bench.node.status().records);
+}
+
+#[test]
+fn while_a_long_check_runs_and_a_chain_of_deltas_is_built() {
+    let (mut bench, mut base) = (Bench::new(), FLEET.factory.clone());
+    bench.pass(20);
+    for number in 2..=10 {
+        base = publish(number, &base);
+        bench.deliver(&base);
+        bench.wait(1.0);
+        bench.work(&Lane::ALL);
+        assert!(bench.call.is_some() && names(&bench.path(VERSIONS), ".link") <= 4, "release {number}");
+    }
+    bench.pass(5);
+    assert!(bench.runs(&base));
 }

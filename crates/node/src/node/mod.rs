@@ -319,10 +319,11 @@ impl Node {
             activator.poll(io, ledger, shelf, next, gossip.in_doubt(io.now));
             goals
         };
-        let plan = builder.plan(io, shelf, &stock, goals);
+        let mut plan = builder.plan(io, shelf, &stock, goals);
         search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, holdings));
-        // In mid-change, `current` may point at a version that is about to go.
-        if !activator.is_changing() {
+        // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
+        if !activator.is_changing() || activator.checking().is_some() {
+            plan.ingredients.extend(activator.checking().cloned());
             shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);
         }
         holdings.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());

@@ -130,6 +130,11 @@ impl Activator {
         self.change.is_some()
     }
 
+    /// The version whose `check` is running, which may take minutes.
+    pub fn checking(&self) -> Option<&Release> {
+        self.change.as_ref().filter(|change| change.step == Step::Check).map(|change| &change.release)
+    }
+
     pub fn held_for(&self, now: Time) -> Duration {
         self.held_until - now
     }
