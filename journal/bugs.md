@@ -311,11 +311,12 @@ so they were arriving. It keeps the blocks, and asks for the rest again if the d
 
 Someone who had written none of it listed the promises again. The outside check went from 16 checks to 23, and learnt to rot a model
 during `check`, ruin a boat's fallbacks ahead of a rollback, change keys, make boats forget, and cap the air. It now demands a verdict *before* shore's
-rollback, and both kinds of rollout. Seven of the new or changed checks were shown to fail on a doctored record. It found one bug:
+rollback, and both kinds of rollout. Seven of the new or changed checks were shown to fail on a doctored record. It found two bugs, and half of the second is open:
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | A fallback rotted after the fleet had forgotten its manifest, so no boat could relay its blocks | The boat searched for ever, and the rotten copy held a fallback's place | After three minutes it is removed, if there is a newer one | `a_rotten_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever` |
+| Nothing was cleared away while the detector was busy | A boat that built along a chain of deltas meanwhile kept every model on the way: ten, where the documents allow nine | Clearing goes on during `check`. **Open:** it still waits for `activate`, which has 20 s | `while_a_long_check_runs_and_a_chain_of_deltas_is_built` |
 
 | Code | Work, seeds | Result |
 |---|---|---|
@@ -327,6 +328,11 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | 8fcf680, c90e1ee | keys 308, rollouts 309, forgetting 310, capped 312 and 313 | Kept |
 | c90e1ee | forgetting 311 | **Failed, and the check was wrong:** a boat was killed while clearing away a delta that had grown old, and seemed to have lost chunks. The run's folder was then removed by mistake before it ended. Repeated with that allowed for: kept |
 | 945d4e5 | 314 to 323: every work on both radios | **All kept:** 1,436 kills, 202 pauses, 483 rotten files, 236 old or blank disks, 53 models spoilt in their check, 22 boats wrecked and 7 stops, 33 changes of keys, 159 releases, 81 rollbacks by hand. Each settled 22 to 233 s after healing |
+| a70a795 | by hand 332, rollouts 333 and 334, forgetting 336 | Kept |
+| a70a795 | by hand 331 | **Failed:** the second bug above, during a `check` |
+| a70a795 | forgetting 335 | **Failed, and the check was wrong:** two rollbacks were handed to boats that were cut off, whose disks the run then took away. It now demands every rollback that any remaining disk has seen. Judged again: kept |
+| With the second fix | by hand 338, rollouts 339 and 340 | Kept |
+| With the second fix | by hand 331 | **Failed, and is open:** ten models for five seconds, during an `activate` that hung. The other 22 checks were kept |
 
 ### Changes to tests, reviewed
 
