@@ -80,8 +80,8 @@ Once each at `b8ce65e`, unchanged, side by side. The rig ran at a raised priorit
 | `sim` | 816 s | 881 s | | |
 
 They agree within 5%, but there is not 5% to spare. With 30 canaries reporting, twice as much of the air is talk as in `kestrel-channel`.
-Two earlier runs, on a machine that was busy with other work, were stopped when they were on course for 1,400 and 1,150 s. Two more seeds, and
-`canary-links`, are still owed.
+Two earlier runs, on a machine that was busy with other work, were stopped when they were on course for 1,400 and 1,150 s. `canary-links`, seed 9021, took **377 s, which misses its 360**,
+against 345 in `sim`; the whole test suite ran beside it, and the radio was 6.2 ms late at p99. Two more seeds of each are still owed.
 
 ## Timed alternately, again
 

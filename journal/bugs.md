@@ -353,3 +353,13 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | The rig: a host that came back with an empty disk said nothing of it | The checker would blame its boats for what they had forgotten | It records `wipe` | `a_host_that_comes_back_with_an_empty_disk_has_wiped_its_boats` |
+
+## Open faults in the outside check
+
+A second reader went over four changes that were each made after a run had failed. One is sound: a rollback is demanded only if some surviving disk saw it.
+
+- **`capped` was given a lighter load, which is not as strict.** The heavy load, in which whole models cross many hops under a cap, has never passed: seed 304 missed
+  a guessed 900 s, and a longer run was stopped with boats still behind. That failure is **open**, and the later passes do not cover it. The heavy load
+  must come back, with a limit worked out beforehand from the documented rate.
+- The count of busy air can miss a frame that falls in a gap, and does not charge frames to neighbours that are cut off. So its figures may be low.
+- A delta outside the newest few is excused for losing chunks even when it is the newest live one.
