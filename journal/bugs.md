@@ -360,6 +360,6 @@ A second reader went over four changes that were each made after a run had faile
 
 - **`capped` was given a lighter load, which is not as strict.** The heavy load, in which whole models cross many hops under a cap, has never passed: seed 304 missed
   a guessed 900 s, and a longer run was stopped with boats still behind. That failure is **open**, and the later passes do not cover it. The heavy load
-  must come back, with a limit worked out beforehand from the documented rate.
+  is back as `capped`, with its limit unchanged, and the light one is `capped-light`.
 - The count of busy air can miss a frame that falls in a gap, and does not charge frames to neighbours that are cut off. So its figures may be low.
 - A delta outside the newest few is excused for losing chunks even when it is the newest live one.
