@@ -24,7 +24,7 @@ We wanted a local cure, since a fleet-wide one hands every boat a lever on the w
 up and fill the rounds. They do not: the election serves laggards first, so the hop below always wins as soon as it has anything
 to send. The cure is fleet-wide after all, and costs nothing that counts, as the last boat waits on the worst place anyway.
 The lever is short: rounds grow by 43% at most. The last row is on later code, which is 8% quicker in peace, so the storm still costs 1.4 times.
- The first and the fourth change stayed; the others were scratch builds.
+The first and the fourth change stayed; the others were scratch builds.
 
 **What went wrong.** The first figure was a running mean of what each listener said. Rounds in which two senders met dragged it
 down, and one peaceful run took 1,129 s for 750. A listener's figure is now the median of five rounds, and a place's is the 35th percentile
@@ -33,7 +33,8 @@ tempo can leave a jammed island behind for several rounds, so in weather the tem
 
 That was not enough, and the fleets that we tuned on were too small to show it. On Kestrel's, seed 1 took **1,033 s in peace**, and 1,104 s in
 a second run with the full model: among a thousand boats, there is often a spot where the first few to have figures all sat between two senders.
-It was found by a run made for another purpose; three fresh seeds had passed. Weather spoils every round and a meeting only some, so a place is now judged by each
+It was found by a run made for another purpose; three fresh seeds had passed. `wide-sense-channel` had missed on one of its three, with 1,207 s, and takes 1,088 on that seed now.
+Weather spoils every round and a meeting only some, so a place is now judged by each
 boat's *best* round of five, and a boat with fewer counts as clear. That seed takes 826 s, the storm 1,068 to 1,151, and captured `isles` gained 6%.
 
 **What is left.** The figure has to reach the conductor, which leaves the beat once its own neighbours are done. Weather that

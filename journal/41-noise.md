@@ -17,7 +17,7 @@ everything, and no one defence showed above the noise of four seeds. Traces of s
 | A strait's boat had 86 neighbours, for a true 21. A replay carries names out of their range | A name must keep sending ballots that are in time |
 | Honest boats carried a slanderer's reports to shore, 30 frames a second, through the elections | A neighbourhood relays only a trickle while a release moves, and only in the pauses |
 | A forger kept a hundred boats listing their records | A strange digest stirs about eight of those who hear it |
-| A chunk failed its hash for every two to three that were gained | Two symbols in one place raise the alarm before any chunk is lost. A signer whose removal lets the chunk decode is certainly guilty, and is out for an hour |
+| A chunk failed its hash for every two to eight that were gained | Two symbols in one place raise the alarm before any chunk is lost. A signer whose removal lets the chunk decode is certainly guilty, and is out for an hour |
 | Each of a hundred senders had to learn for itself that a boat was greedy | Everyone counts what it hears sent, and a boat that stands still while we gain six loses its priority |
 | A liar's claims were believed by whichever neighbour had most lately forgiven it | It has no say until it is heard sending |
 | One altered figure moved the clock, or a boat's importance | Three leads must agree; the middle of three figures counts |
