@@ -48,9 +48,10 @@ class Relay:
                     self.carry(self.names[source], key.data, datagram)
 
     def carry(self, sender, to, datagram):
+        addressed = [to] if to else self.in_range[sender]
         same_side = lambda name: (name in self.cut_off) == (sender in self.cut_off)
-        listeners = [name for name in self.in_range[sender] if to in (None, name) and same_side(name)]
-        self.air.send(sender, listeners, datagram)
+        listeners = [name for name in addressed if name in self.in_range[sender] and same_side(name)]
+        self.air.send(sender, addressed, listeners, datagram)
         for name in listeners:
             if self.dice.random() >= LOSS:
                 self.stand_ins[sender].sendto(datagram, self.addresses[name])

@@ -89,9 +89,8 @@ def judge(lines):
     print(", ".join(f"{count} {what}" for what, count in sorted(counts.items())))
     healed = next(line["t"] for line in lines if line["what"] == "healed")
     busiest = max(line["busiest"] for line in lines if line["what"] == "air")
-    print(
-        f"The record ends {lines[-1]['t'] - healed:.0f} s after healing. The busiest radio was offered {busiest:.0%} of its rate."
-    )
+    ended = max(line["t"] for line in lines if line["what"] == "status")
+    print(f"The record ends {ended - healed:.0f} s after healing. The busiest radio was at {busiest:.1%}.")
     verdicts = breaches(lines)
     for promise, found in verdicts.items():
         print(f"{f'BROKEN x{len(found)}' if found else 'kept':11} {promise.replace('_', ' ')}")

@@ -1,5 +1,6 @@
 """What each boat promises, whatever the rest of the fleet does."""
 
+import collections
 import math
 
 from .story import is_hook, only, promise, rots_model, sees_rollback
@@ -200,18 +201,21 @@ def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
 
 @promise
 def a_download_resumes(story, lines):
-    """Unless its delta has rotted, or is being cleared away."""
-    held, excused, known = {}, set(), set()
+    """A chunk that rots is lost. A whole delta may go once it is rolled back, or old and not the newest live one."""
+    held, known, banned, rots = {}, set(), set(), collections.Counter()
     for line in lines:
-        if line["what"] == "rot" or sees_rollback(line):
-            excused.add(line["version"])
+        if line["what"] == "rot" and ".delta." in line["file"]:
+            rots[line["version"]] += 1
+        elif sees_rollback(line):
+            banned.add(line["version"])
         elif line["what"] == "heard_release":
             known.add(line["version"])
-            excused.update(sorted(known)[: -story.work["deltas"]])
-        elif line["what"] == "progress" and line["version"] not in excused:
-            if line["held"] < held.get(line["version"], 0):
+        elif line["what"] == "progress":
+            if line["held"] < held.get(line["version"], 0) - rots[line["version"]]:
                 yield line, "verified chunks were lost"
-            held[line["version"]] = line["held"]
+            held[line["version"]] = max(line["held"], held.get(line["version"], 0))
+        in_use = {*sorted(known)[-story.work["deltas"] :], max(known - banned, default=1)} - banned
+        held = {version: chunks for version, chunks in held.items() if version in in_use}
 
 
 @promise
