@@ -19,6 +19,7 @@ mod ledger;
 mod node;
 mod output;
 mod radio;
+mod recent;
 mod rollout;
 mod scrubber;
 pub mod shore;

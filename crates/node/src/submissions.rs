@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use driftnet_release::{BitSet, Chunk, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
-use crate::{Ledger, Output, io::Io, shore};
+use crate::{Ledger, Output, io::Io, recent::Recent, shore};
 
 /// More than can be handed over at once. It bounds what abandoned imports leave in memory.
 const MAX_PARTIAL: usize = 8;
@@ -28,8 +28,8 @@ pub struct Ticket(u64);
 pub(crate) struct Submissions {
     issued: u64,
     saving_delta: VecDeque<(Submission, BitSet)>,
-    /// The chunks saved so far of deltas that are not complete, most recently added to first.
-    partial: VecDeque<(Release, BitSet)>,
+    /// The chunks saved so far of deltas that are not complete.
+    partial: Recent<(Release, BitSet), MAX_PARTIAL>,
     saving_records: Vec<Submission>,
 }
 
@@ -86,15 +86,13 @@ impl Submissions {
         if let Err(error) = result {
             return answer(io, submission.ticket, Err(format!("could not save the delta: {error}")));
         }
-        let earlier = self.partial.iter().position(|(other, _)| *other == release);
-        if let Some((_, earlier)) = earlier.and_then(|at| self.partial.remove(at)) {
+        if let Some((_, earlier)) = self.partial.take(|(other, _)| *other == release) {
             held.add(&earlier);
         }
         if held.len() == release.layout(Part::Delta).chunks().into() {
             return self.save_records(io, submission);
         }
-        self.partial.push_front((release, held));
-        self.partial.truncate(MAX_PARTIAL);
+        self.partial.push((release, held));
         answer(io, submission.ticket, Ok(()));
     }
 

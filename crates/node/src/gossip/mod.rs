@@ -12,7 +12,7 @@ mod neighbours;
 mod replies;
 mod shelved;
 
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{cmp::Reverse, time::Duration};
 
 use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
@@ -21,6 +21,7 @@ use crate::{
     Ledger, RadioKind, Time,
     allowance::Allowance,
     io::Io,
+    recent::Recent,
     rollout::Shelf,
     time::{millis, seconds},
     trickle::Trickle,
@@ -64,7 +65,7 @@ pub(crate) struct Gossip {
     trickle: Trickle,
     stirs: Allowance,
     listings: Allowance,
-    news: VecDeque<(RecordTag, Time)>,
+    news: Recent<(RecordTag, Time), MAX_NEWS>,
     alarm: Option<Alarm>,
     next_listed: usize,
     hello_at: Time,
@@ -84,7 +85,7 @@ impl Gossip {
             trickle,
             stirs: Allowance::new(STIR_EVERY * STIRS),
             listings: Allowance::default(),
-            news: VecDeque::new(),
+            news: Recent::default(),
             alarm: None,
             next_listed: 0,
             hello_at: io.between(Duration::ZERO, HELLO_PERIOD),
@@ -110,8 +111,7 @@ impl Gossip {
         let is_rollback = matches!(record.content, Content::Rollback(_));
         // A push costs air for every neighbour. Under a cap, only a rollback is worth that.
         if record.bytes.len() <= PIECE_SIZE && (is_rollback || !io.radio.is_capped()) {
-            self.news.push_front((record.id.into(), io.now + NEWS_FOR));
-            self.news.truncate(MAX_NEWS);
+            self.news.push((record.id.into(), io.now + NEWS_FOR));
         }
         if is_rollback && io.radio.kind == RadioKind::Channel {
             self.alarm = Some(Alarm::raise(io, record));

@@ -1,13 +1,10 @@
 //! Who is in range, and whether any of them may know a record that we do not.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::BoatId;
 
-use crate::{Time, io::Io, time::seconds, wire::Digest};
+use crate::{Time, io::Io, recent::Recent, time::seconds, wire::Digest};
 
 /// More than any one radio cell can serve; it only bounds memory under a flood of false names.
 const MAX_NEIGHBOURS: usize = 1024;
@@ -20,12 +17,15 @@ const DIGESTS_KEPT: usize = 16;
 pub(super) struct Neighbours {
     heard: BTreeMap<BoatId, (Digest, Time)>,
     /// Our own recent digests. A neighbour with one of them knows nothing that we do not.
-    outgrown: VecDeque<Digest>,
+    outgrown: Recent<Digest, DIGESTS_KEPT>,
 }
 
 impl Neighbours {
     pub fn new(own: Digest) -> Self {
-        Self { heard: BTreeMap::new(), outgrown: VecDeque::from([own, Digest::default()]) }
+        let mut outgrown = Recent::default();
+        outgrown.push(Digest::default());
+        outgrown.push(own);
+        Self { heard: BTreeMap::new(), outgrown }
     }
 
     pub fn heard(&mut self, io: &mut Io, boat: BoatId, digest: Digest) {
@@ -41,8 +41,7 @@ impl Neighbours {
     }
 
     pub fn outgrow(&mut self, own: Digest) {
-        self.outgrown.push_front(own);
-        self.outgrown.truncate(DIGESTS_KEPT);
+        self.outgrown.push(own);
     }
 
     pub fn digest_of(&self, boat: BoatId) -> Option<Digest> {

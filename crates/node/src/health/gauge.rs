@@ -4,9 +4,11 @@
 //! from the same moment, whether or not the stage includes it. So weather fells old and new versions alike,
 //! and only the version can set them apart.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use driftnet_release::{Health, Score, Version};
+
+use crate::recent::Recent;
 
 /// Samples in a baseline, at most: five minutes of them.
 const KEPT: usize = 30;
@@ -18,8 +20,7 @@ const LIMIT: f64 = 3.0;
 
 #[derive(Default)]
 pub struct Gauge {
-    /// Newest first.
-    samples: VecDeque<f64>,
+    samples: Recent<f64, KEPT>,
     running: Option<Version>,
     watched: Duration,
     trial: Option<Trial>,
@@ -79,8 +80,7 @@ impl Gauge {
             trial.sample(score, self.watched);
         }
         if let Some(score) = score {
-            self.samples.push_front(score);
-            self.samples.truncate(KEPT);
+            self.samples.push(score);
         }
         if self.samples.len() >= RECENT {
             self.fix_baseline();

@@ -1,7 +1,7 @@
 //! The sender's side of the defence against wrong symbols: while a neighbour is [wary](super::wariness), a signed
 //! voucher goes out among every few symbols. That takes 3% of the air, and nothing in peace.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_release::{Blend, BoatId, Fingerprint, FleetId, Secret, Symbol, Voucher, role};
@@ -10,6 +10,7 @@ use super::supply::Supply;
 use crate::{
     Settings, Time,
     io::Io,
+    recent::Recent,
     time::seconds,
     wire::{ChunkId, Message},
 };
@@ -30,8 +31,8 @@ pub(super) struct Vouching {
     licence: Bytes,
     fleet: FleetId,
     until: Time,
-    /// Newest first, each with the symbol at which it was last vouched for, and the gap to the next time.
-    runs: VecDeque<(Run, u16, u16)>,
+    /// Each with the symbol at which it was last vouched for, and the gap to the next time.
+    runs: Recent<(Run, u16, u16), MAX_RUNS>,
 }
 
 type Run = (Option<BoatId>, ChunkId, Blend);
@@ -39,7 +40,7 @@ type Run = (Option<BoatId>, ChunkId, Blend);
 impl Vouching {
     pub fn new(settings: &Settings, fleet: FleetId) -> Self {
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
-        Self { key, licence, fleet, until: Time::default(), runs: VecDeque::new() }
+        Self { key, licence, fleet, until: Time::default(), runs: Recent::default() }
     }
 
     pub fn asked(&mut self, now: Time) {
@@ -66,8 +67,7 @@ impl Vouching {
             _ => EVERY,
         };
         self.runs.retain(|last| last.0 != run);
-        self.runs.truncate(MAX_RUNS - 1);
-        self.runs.push_front((run, number, gap));
+        self.runs.push((run, number, gap));
         let near = (number.saturating_sub(REACH)..number + REACH)
             .filter_map(|n| supply.ready(chunk, symbol.blend, n));
         let symbols = near.map(|symbol| Fingerprint::of(chunk.stream.0, chunk.number, symbol)).collect();

@@ -7,17 +7,14 @@
 //! - An honest signer can share such a chunk with a polluter and be taken for it. So every ban ends, and one
 //!   sound chunk clears a signer's record. Only a signer whose symbols were certainly wrong is banned for long.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BoatId, Fingerprint, Symbol, Trust, Verified, Voucher};
 
 use crate::{
     Event, Time,
     io::Io,
+    recent::Recent,
     time::seconds,
     wire::{ChunkId, Message},
 };
@@ -41,9 +38,8 @@ const SENTENCE: Duration = seconds(3600);
 pub(super) struct Wariness {
     until: Time,
     remind_at: Time,
-    /// Newest first, like `waiting`.
-    vouchers: VecDeque<(BoatId, Verified<Voucher>)>,
-    waiting: VecDeque<(Fingerprint, ChunkId, Symbol)>,
+    vouchers: Recent<(BoatId, Verified<Voucher>), MAX_VOUCHERS>,
+    waiting: Recent<(Fingerprint, ChunkId, Symbol), MAX_WAITING>,
     /// Only licensed stations can be here.
     signers: BTreeMap<BoatId, Signer>,
 }
@@ -84,8 +80,7 @@ impl Wariness {
         let vouched =
             self.vouchers.iter().any(|(signer, v)| *signer == sender && v.symbols.contains(&fingerprint));
         if !vouched {
-            self.waiting.truncate(MAX_WAITING - 1);
-            self.waiting.push_front((fingerprint, chunk, symbol.clone()));
+            self.waiting.push((fingerprint, chunk, symbol.clone()));
         }
         vouched
     }
@@ -105,8 +100,7 @@ impl Wariness {
             cleared.extend(vouched.then(|| (*chunk, symbol.clone())));
             !vouched
         });
-        self.vouchers.truncate(MAX_VOUCHERS - 1);
-        self.vouchers.push_front((signer, voucher));
+        self.vouchers.push((signer, voucher));
         Some((signer, cleared))
     }
 

@@ -4,7 +4,7 @@
 //! - One batch is in the air at a time, so reports can never fill the radio's queue.
 //! - While a release is moving nearby, only urgent reports travel, in small frames.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use driftnet_release::BoatId;
 
@@ -13,6 +13,7 @@ use crate::{
     Time,
     allowance::Allowance,
     io::Io,
+    recent::Recent,
     time::{millis, seconds},
     wire::{Batch, Haste, Letter, Message, UNREACHABLE},
 };
@@ -37,8 +38,7 @@ pub(super) struct Relay {
     bag: Bag,
     flight: Option<Flight>,
     number: u16,
-    /// Newest first.
-    taken: VecDeque<Receipt>,
+    taken: Recent<Receipt, REMEMBERED>,
     free_at: Time,
     /// When to speak, once there is something to say.
     speak_at: Time,
@@ -72,7 +72,7 @@ impl Relay {
             bag: Bag::default(),
             flight: None,
             number: io.rng.u16(..),
-            taken: VecDeque::new(),
+            taken: Recent::default(),
             free_at: io.now,
             speak_at: Time::NEVER,
             barged: false,
@@ -138,7 +138,7 @@ impl Relay {
             return;
         }
         self.speak_at = Time::NEVER;
-        for Receipt { from, number, count, owed, .. } in &mut self.taken {
+        for Receipt { from, number, count, owed, .. } in self.taken.iter_mut() {
             if std::mem::take(owed) {
                 io.send(Some(*from), &[Message::Taken { from: *from, number: *number, count: *count }]);
             }
@@ -158,18 +158,16 @@ impl Relay {
     }
 
     fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
-        let earlier =
-            self.taken.iter().position(|taken| (taken.from, taken.number) == (sender, batch.number));
-        let had = earlier.and_then(|at| self.taken.remove(at)).map_or(0, |taken| taken.count);
+        let earlier = self.taken.take(|taken| (taken.from, taken.number) == (sender, batch.number));
+        let had = earlier.map_or(0, |taken| taken.count);
         let count = had.max(batch.letters.len() as u8);
-        self.taken.push_front(Receipt {
+        self.taken.push(Receipt {
             from: sender,
             number: batch.number,
             count,
             owed: true,
             is_alarm: batch.is_alarm(),
         });
-        self.taken.truncate(REMEMBERED);
         let new = batch.letters.get(had.into()..count.into()).unwrap_or_default();
         if io.id == BoatId::SHORE {
             return new;

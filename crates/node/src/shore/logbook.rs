@@ -3,14 +3,11 @@
 //! A report from before that start could be a replay, however true it once was. It is shown until the boat sends
 //! another, and is no evidence.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BoatId, Report, Verified};
 
-use crate::{Time, health::HEARTBEAT, time::seconds};
+use crate::{Time, health::HEARTBEAT, recent::Recent, time::seconds};
 
 /// A boat that is silent for longer has missed a heartbeat.
 pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
@@ -37,8 +34,8 @@ pub struct Logbook {
 struct Page {
     report: Verified<Report>,
     heard_at: Time,
-    /// The highest serial number of each boot, latest first.
-    serials: VecDeque<(u16, u32)>,
+    /// The highest serial number of each boot.
+    serials: Recent<(u16, u32), BOOTS_KEPT>,
     down_already: bool,
 }
 
@@ -56,15 +53,18 @@ impl Logbook {
         if report.stamp.shore_boot != self.boot && self.word(report.boat).is_some() {
             return;
         }
-        let new =
-            || Page { report: report.clone(), heard_at: now, serials: VecDeque::new(), down_already: false };
+        let new = || Page {
+            report: report.clone(),
+            heard_at: now,
+            serials: Recent::default(),
+            down_already: false,
+        };
         let page = self.pages.entry(report.boat).or_insert_with(new);
         if page.serials.iter().any(|&(boot, serial)| boot == report.boot && serial >= report.serial) {
             return;
         }
         page.serials.retain(|&(boot, _)| boot != report.boot);
-        page.serials.push_front((report.boot, report.serial));
-        page.serials.truncate(BOOTS_KEPT);
+        page.serials.push((report.boot, report.serial));
         page.down_already = report.is_down() && (page.down_already || !staged);
         (page.report, page.heard_at) = (report, now);
     }

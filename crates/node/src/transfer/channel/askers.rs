@@ -1,12 +1,13 @@
 //! Which asks to heed. One small frame draws a whole chunk, which keeps the neighbourhood waiting. So a boat that
 //! goes on asking and gets no further is heeded ever more rarely, by everyone who hears it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use driftnet_release::BoatId;
 
 use crate::{
     Time,
+    recent::Recent,
     time::{doubled, millis, seconds},
     wire::StreamId,
 };
@@ -20,9 +21,8 @@ const LONGEST_WAIT: Duration = seconds(90);
 const FORGET_AFTER: Duration = seconds(30);
 const MAX_ASKERS: usize = 64;
 
-/// Most lately heard first.
 #[derive(Default)]
-pub(super) struct Askers(VecDeque<Asker>);
+pub(super) struct Askers(Recent<Asker, MAX_ASKERS>);
 
 struct Asker {
     of: (BoatId, StreamId),
@@ -37,7 +37,7 @@ struct Asker {
 impl Askers {
     pub fn heeds(&mut self, now: Time, boat: BoatId, stream: StreamId, lacks: (u16, u16)) -> bool {
         let of = (boat, stream);
-        let known = self.0.iter().position(|asker| asker.of == of).and_then(|at| self.0.remove(at));
+        let known = self.0.take(|asker| asker.of == of);
         let stuck = known.filter(|asker| lacks >= asker.least && now - asker.heard_at < FORGET_AFTER);
         let mut asker = stuck.unwrap_or(Asker { of, least: lacks, heeded: 0, next_at: now, heard_at: now });
         let heeds = now >= asker.next_at;
@@ -45,8 +45,7 @@ impl Askers {
             asker.next_at = now + doubled(FIRST_WAIT, excess, LONGEST_WAIT);
         }
         (asker.heeded, asker.heard_at) = (asker.heeded + u32::from(heeds), now);
-        self.0.truncate(MAX_ASKERS - 1);
-        self.0.push_front(asker);
+        self.0.push(asker);
         heeds
     }
 }

@@ -3,7 +3,7 @@
 //! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
 //! never shunned for long. Wrong symbols are dealt with in `holdings`.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use driftnet_release::BoatId;
 
@@ -12,6 +12,7 @@ use crate::{
     Time,
     holdings::Holdings,
     io::Io,
+    recent::Recent,
     time::{millis, seconds},
     wire::{ChunkId, Message, Offer, Receipt, StreamId},
 };
@@ -40,7 +41,7 @@ pub(super) struct Downloads {
     active: Vec<Download>,
     /// Complete, but not yet verified.
     decoding: Vec<ChunkId>,
-    shunned: VecDeque<(BoatId, Time)>,
+    shunned: Recent<(BoatId, Time), MAX_SHUNNED>,
     /// A download has failed, and the neighbours still believe that its chunk is on the way.
     let_down: bool,
 }
@@ -213,7 +214,6 @@ impl Downloads {
     }
 
     fn shun(&mut self, provider: BoatId, until: Time) {
-        self.shunned.truncate(MAX_SHUNNED - 1);
-        self.shunned.push_front((provider, until));
+        self.shunned.push((provider, until));
     }
 }

@@ -3,7 +3,7 @@
 //! Offers go to the neighbour that we could give most, so a boat in a strait spends its radio on the island
 //! beyond and not on the one behind it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use driftnet_release::BoatId;
 
@@ -12,6 +12,7 @@ use crate::{
     Time,
     holdings::Holdings,
     io::Io,
+    recent::Recent,
     time::{millis, seconds},
     wire::{Offer, StreamId},
 };
@@ -42,7 +43,7 @@ const TRIPS_KEPT: usize = 32;
 pub(super) struct Offers {
     open: Vec<Open>,
     serial: u8,
-    round_trips: VecDeque<Duration>,
+    round_trips: Recent<Duration, TRIPS_KEPT>,
     round_trip: Duration,
     offer_at: Time,
     rested_at: Time,
@@ -73,8 +74,7 @@ impl Offers {
         let Some(at) = self.open.iter().position(is_it) else {
             return false;
         };
-        self.round_trips.truncate(TRIPS_KEPT - 1);
-        self.round_trips.push_front(now - self.open[at].made_at);
+        self.round_trips.push(now - self.open[at].made_at);
         self.round_trip = self.round_trips.iter().copied().min().unwrap_or_default();
         if taken {
             self.open.swap_remove(at);

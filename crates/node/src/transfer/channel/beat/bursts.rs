@@ -1,11 +1,12 @@
 //! What a listener can measure of a burst. A sender numbers its symbols in order, so gaps are losses.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use driftnet_release::BoatId;
 
 use crate::{
     Time,
+    recent::Recent,
     time::{millis, seconds},
     wire::ChunkId,
 };
@@ -33,7 +34,7 @@ pub(super) struct Burst {
     pub heard_at: Time,
     /// The number of the furthest symbol, and its place in the burst.
     furthest: (u16, i32),
-    arrivals: VecDeque<(i32, Time)>,
+    arrivals: Recent<(i32, Time), ARRIVALS_KEPT>,
 }
 
 impl Bursts {
@@ -60,7 +61,7 @@ impl Bursts {
             self.0.retain(|burst| burst.sender != sender);
             self.0.sort_by_key(|burst| std::cmp::Reverse(burst.heard_at));
             self.0.truncate(MAX_BURSTS - 1);
-            let arrivals = VecDeque::with_capacity(ARRIVALS_KEPT);
+            let arrivals = Recent::default();
             self.0.push(Burst { sender, chunk, heard: 0, heard_at: now, furthest: (number, 0), arrivals });
             self.0.len() - 1
         });
@@ -70,8 +71,7 @@ impl Bursts {
             (burst.furthest, burst.chunk) = ((number, place), chunk);
         }
         (burst.heard, burst.heard_at) = (burst.heard + 1, now);
-        burst.arrivals.truncate(ARRIVALS_KEPT - 1);
-        burst.arrivals.push_front((place, now));
+        burst.arrivals.push((place, now));
         place == burst.furthest.1 && burst.is_steady()
     }
 

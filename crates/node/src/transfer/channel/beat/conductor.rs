@@ -1,11 +1,11 @@
 //! Sets a beat's tempo from what listeners measure: a round should bring one whole chunk to nearly all of
 //! them. Too long wastes its end; too short and the next hop waits a round for a few symbols.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use crate::wire::Tempo;
+use crate::{recent::Recent, wire::Tempo};
 
 /// Standard deviations of loss that a round allows for: of chance alone, and of uneven links and fades. Those
 /// spread listeners so far that it is quicker to top some up than to wait for all in every round.
@@ -46,10 +46,10 @@ pub(super) struct Conductor {
     /// K.
     needed: f64,
     nominal: Duration,
-    frame_times: VecDeque<f64>,
-    delays: VecDeque<f64>,
-    /// Newest first, with whoever gave the figure while it may yet be improved on.
-    deliveries: VecDeque<(Option<BoatId>, f64)>,
+    frame_times: Recent<f64, KEPT>,
+    delays: Recent<f64, KEPT>,
+    /// Each with whoever gave the figure while it may yet be improved on.
+    deliveries: Recent<(Option<BoatId>, f64), KEPT>,
     /// The worst delivery that has been told of.
     weather: f64,
 }
@@ -59,24 +59,22 @@ impl Conductor {
         Self {
             needed: needed.into(),
             nominal,
-            frame_times: VecDeque::new(),
-            delays: VecDeque::new(),
-            deliveries: VecDeque::new(),
+            frame_times: Recent::default(),
+            delays: Recent::default(),
+            deliveries: Recent::default(),
             weather: 1.0,
         }
     }
 
     pub fn timed(&mut self, frame_time: u32) {
         let nominal = self.nominal.as_secs_f64() * 1e6;
-        self.frame_times.push_front(f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0));
-        self.frame_times.truncate(KEPT);
+        self.frame_times.push(f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0));
     }
 
     /// A listener's figure for this round so far. It replaces its earlier one.
     pub fn delivered(&mut self, listener: BoatId, delivery: u8) {
         self.deliveries.retain(|&(from, _)| from != Some(listener));
-        self.deliveries.push_front((Some(listener), (f64::from(delivery) + 0.5) / 255.0));
-        self.deliveries.truncate(KEPT);
+        self.deliveries.push((Some(listener), (f64::from(delivery) + 0.5) / 255.0));
     }
 
     pub fn told_of_weather(&mut self, worst: u8) {
@@ -89,7 +87,7 @@ impl Conductor {
 
     /// What was measured before the beat was measured in noise, so it soon gives way.
     pub fn begin(&mut self) {
-        self.frame_times.truncate(SOUNDINGS_KEPT);
+        self.frame_times.keep_newest(SOUNDINGS_KEPT);
         self.end_round();
     }
 
@@ -98,8 +96,7 @@ impl Conductor {
         if delivery > 0 {
             self.delivered(listener, delivery);
         }
-        self.delays.push_front(delay as f64);
-        self.delays.truncate(KEPT);
+        self.delays.push(delay as f64);
     }
 
     pub fn frame_time(&self) -> Duration {
