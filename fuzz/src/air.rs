@@ -63,7 +63,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Advert(Advert { stream, have: all.clone(), wants: false }),
         Message::Ask { from: us, chunk: held, missing: 64, more: 6 },
         Message::Pong { to: us, sent: 1, heard: 20_000 },
-        Message::Timing { to: us, frame_time: 6000, delivery: 200 },
+        Message::Timing { to: us, frame_time: 6000, delivery: Fraction(200) },
         ballot(stream, 0),
         ballot(stream, 30),
         ballot(stream, 60),
@@ -98,15 +98,16 @@ fn voucher(stream: StreamId) -> Message {
 }
 
 fn ballot(stream: StreamId, milliseconds: u64) -> Message {
-    let tempo = Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: 200, frames: 100, overhead: 0 };
+    let tempo =
+        Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: Fraction(200), frames: 100, overhead: 0 };
     let beat = Beat { stream, conductor: BoatId(2), latency: 20_000, tempo, next: None };
     let own = Claim { score: 9, chunk: 4, blend: Blend::NONE, revision: 1 };
     Message::Ballot(Box::new(Ballot {
         tag: beat.tag(),
         clock: milliseconds * 1000 / Ballot::TICK,
         warmth: 2,
-        weather: 170,
-        delivery: 200,
+        weather: Fraction(170),
+        delivery: Fraction(200),
         needs: Needs { chunks: BitSet::full(4), partial: vec![(1, 9)] },
         own,
         echoes: vec![(BoatId(3), own)],

@@ -3,7 +3,7 @@
 use driftnet_release::{BitSet, Blend, BoatId};
 use serde::{Deserialize, Serialize};
 
-use super::StreamId;
+use super::{Fraction, StreamId};
 
 /// Said in a silence: what the sender needs, and who it believes will send in the next round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,10 +14,10 @@ pub struct Ballot {
     pub clock: u64,
     /// Hops to spare before the beat stops mattering: 2 from a boat with something to give, 1 from its neighbours.
     pub warmth: u8,
-    /// The share of the last round's symbols that arrived, out of 255. Zero if there is no clear figure.
-    pub delivery: u8,
+    /// The share of the last round's symbols that arrived. Zero if there is no clear figure.
+    pub delivery: Fraction,
     /// The same in the worst place that the sender knows of.
-    pub weather: u8,
+    pub weather: Fraction,
     /// What the sender expects to lack when this round ends.
     pub needs: Needs,
     pub own: Claim,
@@ -36,6 +36,10 @@ impl Ballot {
         // Far beyond any real beat, and far from overflow.
         self.clock.min(1 << 48) * Self::TICK
     }
+
+    pub fn known_delivery(&self) -> Option<Fraction> {
+        (self.delivery > Fraction::ZERO).then_some(self.delivery)
+    }
 }
 
 /// The boats that are fed through the sender, itself included. Both figures are in sixteenths.
@@ -51,10 +55,10 @@ impl Following {
     pub const ONE: u8 = 16;
 }
 
-/// How much two senders' neighbours may overlap, out of 255, and how many rounds ago a sender found that out.
+/// How much two senders' neighbours may overlap, and how many rounds ago a sender found that out.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lesson {
-    pub limit: u8,
+    pub limit: Fraction,
     pub age: u8,
 }
 
@@ -113,8 +117,8 @@ pub struct Tempo {
     pub frame_time: u32,
     /// The longest that a ballot takes to arrive.
     pub delay: u32,
-    /// The share of symbols that reach a usual listener, out of 255.
-    pub delivery: u8,
+    /// The share of symbols that reach a usual listener.
+    pub delivery: Fraction,
     /// How many symbols bring a whole chunk to nearly every listener.
     pub frames: u16,
     /// How much longer than expected any frame holds the air, however small it is.

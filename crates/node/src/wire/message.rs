@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Batch, Bearing, Following, Shout};
+use super::{Ballot, Batch, Bearing, Following, Fraction, Shout};
 
 /// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -91,11 +91,11 @@ pub enum Message {
         last: u16,
         one_in: u16,
     },
-    /// The batch's microseconds for each symbol, and the share of the burst that arrived, out of 255.
+    /// The batch's microseconds for each symbol, and the share of the burst that arrived.
     Timing {
         to: BoatId,
         frame_time: u32,
-        delivery: u8,
+        delivery: Fraction,
     },
     Ballot(Box<Ballot>),
     /// On a channel: `sender`'s symbol for this slot came so many slots late.

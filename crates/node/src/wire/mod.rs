@@ -1,12 +1,14 @@
 //! What goes on the air. docs/wire.md is the specification.
 
 mod beat;
+mod fraction;
 mod frame;
 mod keyring;
 mod message;
 mod reports;
 
 pub use beat::{Ballot, Beat, Claim, Following, Lesson, Needs, Tempo};
+pub use fraction::Fraction;
 pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM, Sealer, fits, size};
 pub use keyring::Keyring;
 pub use message::{

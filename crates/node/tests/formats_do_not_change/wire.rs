@@ -16,19 +16,25 @@ fn set() -> BitSet {
 
 fn ballot() -> Ballot {
     let claim = Claim { score: 500, chunk: 6, blend: [5, 8].into_iter().collect(), revision: 1 };
-    let tempo =
-        Tempo { from: 1_000_000, frame_time: 6000, delay: 40_000, delivery: 204, frames: 600, overhead: 350 };
+    let tempo = Tempo {
+        from: 1_000_000,
+        frame_time: 6000,
+        delay: 40_000,
+        delivery: Fraction(204),
+        frames: 600,
+        overhead: 350,
+    };
     Ballot {
         tag: 1,
         clock: 70_000,
         warmth: 2,
-        delivery: 200,
-        weather: 170,
+        delivery: Fraction(200),
+        weather: Fraction(170),
         needs: Needs { chunks: set(), partial: vec![(3, 150)] },
         own: claim,
         echoes: vec![(TO, claim)],
         rumours: vec![],
-        lesson: Some(Lesson { limit: 30, age: 4 }),
+        lesson: Some(Lesson { limit: Fraction(30), age: 4 }),
         beat: Some(Beat { stream: STREAM, conductor: TO, latency: 20_000, tempo, next: None }),
     }
 }
@@ -53,7 +59,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("ping", Message::Ping { to: TO, sent: 1000 }),
         ("pong", Message::Pong { to: TO, sent: 1000, heard: 2000 }),
         ("time batch", Message::TimeBatch { last: 30, one_in: 4 }),
-        ("timing", Message::Timing { to: TO, frame_time: 6000, delivery: 204 }),
+        ("timing", Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }),
         ("ballot", Message::Ballot(Box::new(ballot()))),
         ("backlog", Message::Backlog { sender: TO, slot: 400, slots: 3 }),
         ("bearing", Message::Bearing(Bearing { hops: 4, muster: 0x1234 })),

@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use crate::{recent::Recent, wire::Tempo};
+use crate::{
+    recent::Recent,
+    wire::{Fraction, Tempo},
+};
 
 /// Standard deviations of loss that a round allows for: of chance alone, and of uneven links and fades. Those
 /// spread listeners so far that it is quicker to top some up than to wait for all in every round.
@@ -72,13 +75,13 @@ impl Conductor {
     }
 
     /// A listener's figure for this round so far. It replaces its earlier one.
-    pub fn delivered(&mut self, listener: BoatId, delivery: u8) {
+    pub fn delivered(&mut self, listener: BoatId, delivery: Fraction) {
         self.deliveries.retain(|&(from, _)| from != Some(listener));
-        self.deliveries.push((Some(listener), (f64::from(delivery) + 0.5) / 255.0));
+        self.deliveries.push((Some(listener), delivery.midpoint()));
     }
 
-    pub fn told_of_weather(&mut self, worst: u8) {
-        self.weather = f64::from(worst) / 255.0;
+    pub fn told_of_weather(&mut self, worst: Fraction) {
+        self.weather = worst.get();
     }
 
     pub fn end_round(&mut self) {
@@ -92,8 +95,8 @@ impl Conductor {
     }
 
     /// A ballot took `delay` to arrive, by the beat's clock.
-    pub fn heard(&mut self, listener: BoatId, delay: u64, delivery: u8) {
-        if delivery > 0 {
+    pub fn heard(&mut self, listener: BoatId, delay: u64, delivery: Option<Fraction>) {
+        if let Some(delivery) = delivery {
             self.delivered(listener, delivery);
         }
         self.delays.push(delay as f64);
@@ -128,7 +131,7 @@ impl Conductor {
             from,
             frame_time: self.frame_time().as_micros() as u32,
             delay,
-            delivery: (self.worst_delivery() * 255.0).round() as u8,
+            delivery: Fraction::nearest(self.worst_delivery()),
             frames: self.frames_for_a_chunk(),
             overhead: (self.frame_time().saturating_sub(self.nominal + NOISE)).min(MOST_OVERHEAD).as_micros()
                 as u16,

@@ -3,16 +3,12 @@
 use driftnet_release::{BitSet, BoatId, Layout};
 
 use super::{
-    following::Standing,
-    presence::Presence,
-    reception::Reception,
-    reputation::Reputation,
-    said::Said,
-    weather::{CLEAR, CLEARING},
+    following::Standing, presence::Presence, reception::Reception, reputation::Reputation, said::Said,
+    weather,
 };
 use crate::{
     Time,
-    wire::{Ballot, Needs, Tempo},
+    wire::{Ballot, Fraction, Needs, Tempo},
 };
 
 /// The most partial chunks that a ballot lists.
@@ -50,7 +46,7 @@ pub(super) struct Scale {
 
 impl Scale {
     pub fn new(layout: Layout, tempo: Tempo, own_lack: usize) -> Self {
-        let (symbols, delivery) = (layout.code(0).needed(), f64::from(tempo.delivery) / 255.0);
+        let (symbols, delivery) = (layout.code(0).needed(), tempo.delivery.get());
         let margin = (f64::from(tempo.frames) - f64::from(symbols) / delivery).max(0.0);
         Self {
             layout,
@@ -91,7 +87,7 @@ pub(super) struct Neighbour {
     pub silent: u8,
     pub presence: Presence,
     pub reputation: Reputation,
-    pub weather: Said<u8>,
+    pub weather: Said<Fraction>,
     pub reception: Reception,
     hears_little: bool,
     /// Who should be sending it how many chunks in this round. `None` is this boat.
@@ -112,7 +108,7 @@ impl Neighbour {
             silent: 0,
             presence: Presence::default(),
             reputation: Reputation::default(),
-            weather: Said::new(CLEAR),
+            weather: Said::new(weather::CLEAR),
             reception: Reception::default(),
             hears_little: false,
             due: None,
@@ -173,7 +169,7 @@ impl Neighbour {
 
     pub fn told(&mut self, ballot: &Ballot, scale: &Scale) {
         self.hears.extend(ballot.echoes.iter().map(|(boat, _)| boat.0));
-        self.reception.hear(ballot.delivery);
+        self.reception.hear(ballot.known_delivery());
         self.hears_little =
             self.reception.latest().is_some_and(|latest| latest < DEAF_BELOW * scale.delivery);
         if self.needs != ballot.needs {
@@ -206,7 +202,7 @@ impl Neighbour {
         }
         self.reputation.end_round();
         self.reception.end_round();
-        self.weather = self.weather.map(|worst| worst.saturating_add(CLEARING));
+        self.weather = self.weather.map(weather::a_round_later);
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         if self.silent > GONE_AFTER {
             (self.needs, self.weight) = (Needs::default(), 0.0);

@@ -9,7 +9,7 @@ use crate::{
     holdings::Holdings,
     io::Io,
     time::millis,
-    wire::{ChunkId, Needs},
+    wire::{ChunkId, Fraction, Needs},
 };
 
 /// A burst is counted on once this much of it is heard, unless it has been silent for this long.
@@ -24,7 +24,7 @@ pub(super) struct Outlook {
     /// What it will have to give.
     pub have: BitSet,
     /// As in a ballot.
-    pub delivery: u8,
+    pub delivery: Fraction,
 }
 
 impl Outlook {
@@ -53,6 +53,6 @@ impl Outlook {
         let long = bursts.all().iter().filter(|burst| burst.span() > schedule.slots / 2);
         let delivery =
             long.map(|burst| burst.delivery()).filter(|&delivery| delivery > JAMMED).fold(0.0, f64::max);
-        Self { needs, have: have.unwrap_or_default(), delivery: (delivery * 255.0) as u8 }
+        Self { needs, have: have.unwrap_or_default(), delivery: Fraction::floor(delivery) }
     }
 }

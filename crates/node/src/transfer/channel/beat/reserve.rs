@@ -8,7 +8,7 @@
 use driftnet_release::{BitSet, BoatId};
 
 use super::{election::Rival, neighbourhood::Neighbourhood};
-use crate::wire::Lesson;
+use crate::wire::{Fraction, Lesson};
 
 /// The overlap at one range is about this, so a higher limit is none.
 const FIRST_LIMIT: f64 = 0.4;
@@ -44,12 +44,12 @@ impl Reserve {
     }
 
     pub fn lesson(&self) -> Option<Lesson> {
-        (self.limit < 1.0).then_some(Lesson { limit: (self.limit * 255.0).round() as u8, age: self.age })
+        (self.limit < 1.0).then_some(Lesson { limit: Fraction::nearest(self.limit), age: self.age })
     }
 
     pub fn hear(&mut self, lesson: Lesson) {
         if lesson.age < self.age && (lesson.age == 0 || self.age > STALE) {
-            (self.limit, self.age) = (f64::from(lesson.limit) / 255.0, lesson.age + 1);
+            (self.limit, self.age) = (lesson.limit.get(), lesson.age + 1);
         }
     }
 

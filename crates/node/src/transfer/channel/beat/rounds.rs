@@ -22,7 +22,7 @@ use crate::{
     Time,
     holdings::Holdings,
     io::Io,
-    wire::{Ballot, Body, ChunkId, Claim, Message, StreamId},
+    wire::{Ballot, Body, ChunkId, Claim, Fraction, Message, StreamId},
 };
 
 /// About this many ballots in a roll call describe the beat, for newcomers.
@@ -52,7 +52,7 @@ pub(super) struct Rounds {
     voice: Voice,
     outlook: Outlook,
     needs_changed: bool,
-    weather: u8,
+    weather: Fraction,
     plan: Plan,
     election: Election,
     reserve: Reserve,
@@ -402,7 +402,10 @@ impl Rounds {
             self.since.giving[3 - usize::from(ballot.warmth.min(2))] = 0;
         }
         let delay = self.pulse.now(io).saturating_sub(ballot.sent_at());
-        self.pulse.conductor.iter_mut().for_each(|conductor| conductor.heard(sender, delay, ballot.delivery));
+        self.pulse
+            .conductor
+            .iter_mut()
+            .for_each(|conductor| conductor.heard(sender, delay, ballot.known_delivery()));
         ballot.lesson.into_iter().for_each(|lesson| self.reserve.hear(lesson));
         let Some(boat) = around.get_mut(sender) else { return };
         boat.told(ballot, &self.scale);

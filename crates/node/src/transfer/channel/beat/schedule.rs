@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use crate::wire::{Beat, Tempo};
+use crate::wire::{Beat, Fraction, Tempo};
 
 /// Silences in the election, the roll call included.
 pub(super) const STEPS: usize = 12;
@@ -43,8 +43,9 @@ impl Schedule {
     /// The round that `now` falls in. `None` if the beat makes no sense.
     pub fn at(beat: &Beat, now: u64) -> Option<Self> {
         let tempo = beat.next.filter(|next| now >= next.from).unwrap_or(beat.tempo);
-        let sane =
-            (100..1_000_000).contains(&tempo.frame_time) && tempo.delay < 2_000_000 && tempo.delivery > 0;
+        let sane = (100..1_000_000).contains(&tempo.frame_time)
+            && tempo.delay < 2_000_000
+            && tempo.delivery > Fraction::ZERO;
         let length = sane.then(|| Self::new(tempo, 0).span.end)?;
         Some(Self::new(tempo, now - now.checked_sub(tempo.from)? % length))
     }

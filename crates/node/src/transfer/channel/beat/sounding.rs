@@ -13,7 +13,7 @@ use crate::{
     holdings::Holdings,
     io::Io,
     time::millis,
-    wire::{Beat, ChunkId, MAX_DATAGRAM, Message},
+    wire::{Beat, ChunkId, Fraction, MAX_DATAGRAM, Message},
 };
 
 /// Well inside the radio's queue of 64, even if it drains a third slower than we think.
@@ -50,7 +50,7 @@ pub(super) fn assist(io: &mut Io, bursts: &Bursts, sender: BoatId, message: &Mes
         Message::TimeBatch { last, one_in } if io.rng.u16(..one_in.max(1)) == 0 => {
             let Some(burst) = bursts.of(sender) else { return };
             let Some(spacing) = burst.spacing(last, BATCH) else { return };
-            let delivery = (burst.delivery() * 255.0) as u8;
+            let delivery = Fraction::floor(burst.delivery());
             io.piggyback(&[Message::Timing { to: sender, frame_time: spacing as u32, delivery }]);
         }
         _ => {}
