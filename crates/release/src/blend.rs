@@ -23,6 +23,11 @@ impl Blend {
         &self.chunks[..self.len.into()]
     }
 
+    /// Every chunk in a symbol of `main`.
+    pub fn with(&self, main: u16) -> impl Iterator<Item = u16> {
+        self.chunks().iter().copied().chain([main])
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }

@@ -5,7 +5,7 @@ use std::{fmt, ops::Deref, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Code, Epoch, Hash, Verified, VerifyError, role,
+    BitSet, Code, Epoch, Hash, Verified, VerifyError, role,
     signed::{Statement, kind},
 };
 
@@ -86,6 +86,10 @@ pub struct Layout {
 impl Layout {
     pub fn chunks(&self) -> u16 {
         self.len.div_ceil(self.cut.chunk_size.into()) as u16
+    }
+
+    pub fn all(&self) -> BitSet {
+        BitSet::full(self.chunks())
     }
 
     pub fn range(&self, chunk: u16) -> Range<u64> {

@@ -30,8 +30,7 @@ impl Store {
             }
             // The delta is the cheaper thing to fetch again, so its gaps are reported first.
             Err(JobError::Lacks(lacks)) if base.is_some() => {
-                let gaps =
-                    self.drop_unusable_chunks(release, &BitSet::full(release.layout(Part::Delta).chunks()));
+                let gaps = self.drop_unusable_chunks(release, &release.layout(Part::Delta).all());
                 Err(JobError::Lacks(if gaps.is_empty() { lacks } else { Lacks::Delta(gaps) }))
             }
             Err(error) => Err(error),
@@ -59,7 +58,7 @@ impl Store {
             (Err(_), None) => return Err(JobError::Lacks(Lacks::Index)),
         };
         let mut sources = Sources::new(self, release, &index, delta);
-        let mut lacking = sources.lacking(&BitSet::full(release.layout(Part::Model).chunks()));
+        let mut lacking = sources.lacking(&release.layout(Part::Model).all());
         if !lacking.is_empty() && *release == self.factory {
             sources.restore_from_parity();
             lacking = sources.lacking(&lacking);

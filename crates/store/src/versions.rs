@@ -42,7 +42,7 @@ impl Store {
     }
 
     pub(crate) fn verify(&self, release: &Release) -> Result<(), JobError> {
-        self.verify_blocks(release, &BitSet::full(release.layout(Part::Model).chunks()))
+        self.verify_blocks(release, &release.layout(Part::Model).all())
     }
 
     pub(crate) fn verify_blocks(&self, release: &Release, blocks: &BitSet) -> Result<(), JobError> {

@@ -109,11 +109,7 @@ impl Holdings {
         blend: Blend,
         number: u16,
     ) -> Option<Verified<Symbol>> {
-        let offered = blend
-            .chunks()
-            .iter()
-            .chain([&chunk.number])
-            .all(|&number| self.offers(ChunkId { number, ..chunk }));
+        let offered = blend.with(chunk.number).all(|number| self.offers(ChunkId { number, ..chunk }));
         let stream = self.streams.get(&chunk.stream).filter(|_| offered)?;
         self.supply.get(io, stream, chunk, blend, number)
     }
@@ -166,7 +162,7 @@ impl Holdings {
 
     /// The chunks of the release's delta that are not here.
     pub fn lacking(&self, release: &Release) -> BitSet {
-        let all = BitSet::full(release.layout(Part::Delta).chunks());
+        let all = release.layout(Part::Delta).all();
         self.held(release, Part::Delta).map_or_else(|| all.clone(), |have| all.without(have).collect())
     }
 
@@ -248,7 +244,7 @@ impl Holdings {
 
     fn offer_whole(&mut self, release: &Release, part: Part) {
         if let Some(stream) = self.open(release, part) {
-            stream.have = BitSet::full(stream.layout.chunks());
+            stream.have = stream.layout.all();
         }
     }
 

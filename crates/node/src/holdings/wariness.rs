@@ -15,7 +15,7 @@ use crate::{
     Event, Time,
     io::Io,
     recent::Recent,
-    time::seconds,
+    time::{doubled, seconds},
     wire::{ChunkId, Message},
 };
 
@@ -140,7 +140,7 @@ impl Wariness {
         let (boat, count) = signers.into_iter().max_by_key(rank)?;
         let first = if is_minor_stranger(boat, count) { STRANGERS_BAN } else { FIRST_BAN };
         let signer = self.signers.get_mut(&boat)?;
-        let ban = first.saturating_mul(4u32.saturating_pow(signer.bans)).min(LONGEST_BAN);
+        let ban = doubled(first, 2 * signer.bans, LONGEST_BAN);
         signer.bans += 1;
         self.ban(io, boat, ban);
         Some(boat)

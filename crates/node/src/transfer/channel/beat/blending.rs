@@ -18,8 +18,8 @@ pub(super) fn benefit(
     frames: u32,
     scale: &Scale,
 ) -> Option<(u16, f64)> {
-    let mut lacked = blend.chunks().iter().chain([&main]).filter(|&&chunk| boat.needs.chunks.contains(chunk));
-    let (Some(&chunk), None) = (lacked.next(), lacked.next()) else { return None };
+    let mut lacked = blend.with(main).filter(|&chunk| boat.needs.chunks.contains(chunk));
+    let (Some(chunk), None) = (lacked.next(), lacked.next()) else { return None };
     Some((chunk, boat.weight * boat.frames(chunk, scale).min(frames.into())))
 }
 
@@ -34,7 +34,7 @@ pub(super) fn choose(boats: &[Neighbour], have: &BitSet, main: u16, frames: u32,
         let mut worth = vec![0.0; scale.chunks.into()];
         for boat in boats {
             let served = benefit(boat, main, blend, frames, scale);
-            let idle = !blend.chunks().iter().chain([&main]).any(|&chunk| boat.needs.chunks.contains(chunk));
+            let idle = !blend.with(main).any(|chunk| boat.needs.chunks.contains(chunk));
             for chunk in boat.needs.chunks.common(&candidates) {
                 worth[usize::from(chunk)] += match served {
                     Some((_, good)) => -CAUTION * good,

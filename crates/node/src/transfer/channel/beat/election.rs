@@ -167,9 +167,9 @@ impl Election {
         let echo = if news { ECHOES / around.boats().len() as f64 } else { 0.0 };
         let mut heard = near().filter(|known| known.stands);
         let clash = heard.next().zip(heard.next()).filter(|(a, b)| {
-            [a.claim, b.claim].iter().any(|claim| {
-                claim.blend.chunks().iter().chain([&claim.chunk]).any(|&chunk| needs.contains(chunk))
-            })
+            [a.claim, b.claim]
+                .iter()
+                .any(|claim| claim.blend.with(claim.chunk).any(|chunk| needs.contains(chunk)))
         });
         let witnesses = clash
             .and_then(|(a, b)| Some(around.get(a.boat)?.hears.common(&around.get(b.boat)?.hears).count()));
