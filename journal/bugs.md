@@ -261,6 +261,8 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | Silence of the other boats was taken for health | In a storm, a relay that dropped only their alarms recalled a good release | Shore polls a dozen first | `a_relay_that_passes_on_only_the_canaries_alarms_in_a_storm_recalls_nothing` |
 | The margin against two liars was kept only if a stage *added* nine boats | Two liars recalled a good release at a stage that added few | It goes by the whole cohort | `two_liars_gain_nothing_from_a_stage_that_adds_few_boats` |
 | With few boats to compare with, *every* staged boat had to be down. Found by the first run against a false shore | One flatterer among nine hid a sick release in a small fleet | All but two is enough | `a_sick_release_is_recalled_past_a_false_shore` |
+| With fewer than nine staged boats, shore judged by those that it had heard. Found by a rig test that failed once in a while | A liar that was heard first was "all of them", or "an island", and recalled a good release by itself | A quorum of the boats that the stage includes | `not_while_it_is_the_only_boat_that_shore_has_heard` |
+| In a fleet of three, one boat's earlier score could stand in for the others' lost baselines | A liar that claimed a high one made them look down | It takes two | `whatever_it_says_and_whoever_else_is_heard` |
 | Boats that always say they are down could be over their share of a stage, by chance | A good release was held at 25% for good. If all of them were in it, it was recalled as for a sick island: the first fix missed that, and its test showed it when a change of formats drew another cohort | Those down before their stage count only in Fisher's test | `boats_that_are_down_on_any_version_do_not_hold_a_rollout` |
 
 ## In traces of the beat

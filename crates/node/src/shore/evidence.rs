@@ -75,20 +75,24 @@ impl Evidence {
     pub fn gather(version: Version, watch: Watch, witnesses: &[Witness]) -> Self {
         let outside = witnesses.iter().filter(|witness| witness.place == Place::Outside).count();
         let mut evidence = Self { included: witnesses.len() - outside, outside, ..Self::default() };
-        let floor = floor(version, watch, witnesses);
-        // A score that cannot be found low says nothing. That matters while there are boats left to spare.
-        let needs_baseline = floor.is_none() && outside > 0;
+        let earlier = earlier_scores(version, witnesses);
+        let (corroborated, floor) = (earlier.len() > 1, floor(watch, earlier, witnesses.len()));
         let (mut staged, mut others) = (Vec::new(), Vec::new());
         for witness in witnesses {
+            let low = witness.word.is_some_and(|(_, health)| {
+                health.baseline.is_none() && health.score.is_some() && health.score < floor
+            });
             if witness.place == Place::Newcomer {
+                // A score says nothing if it cannot be found low, or is low by one boat's word. That matters
+                // while there are boats left to spare.
+                let needs_baseline = outside > 0 && (floor.is_none() || low && !corroborated);
                 evidence.count_newcomer(version, watch, witness, needs_baseline);
             }
             let Some((state, health)) = witness.word.filter(|_| witness.heard != Heard::Never) else {
                 continue;
             };
             let on_trial = health.trial == Some(version);
-            let low = health.baseline.is_none() && health.score.is_some() && health.score < floor;
-            let down = on_trial && (health.fell_at_s.is_some() || low);
+            let down = on_trial && (health.fell_at_s.is_some() || low && corroborated);
             if witness.place == Place::Outside {
                 evidence.others.count(down);
                 others.push(health);
@@ -147,17 +151,21 @@ impl Group {
     }
 }
 
-/// A boat that restarted has lost its own earlier scores. It is down if it scores a drop below what nine boats
-/// in ten scored on older versions.
-fn floor(version: Version, watch: Watch, witnesses: &[Witness]) -> Option<Score> {
+/// What the boats scored on older versions.
+fn earlier_scores(version: Version, witnesses: &[Witness]) -> Vec<Score> {
     let earlier = |(state, health): (State, Health)| match health.baseline {
         Some(baseline) if health.trial == Some(version) => Some(baseline),
         _ => health.score.filter(|_| state.running < Some(version)),
     };
     let heard = witnesses.iter().filter(|witness| witness.heard != Heard::Never);
-    let scores: Vec<_> = heard.filter_map(|witness| earlier(witness.word?)).collect();
-    let enough = scores.len() >= FEWEST_PEERS.min(witnesses.len() / 2);
-    Some(Score::new(quantile(scores, 10).filter(|_| enough)?.value() - watch.drop.value()))
+    heard.filter_map(|witness| earlier(witness.word?)).collect()
+}
+
+/// A boat that restarted has lost its own earlier scores. It is down if it scores a drop below what nine boats
+/// in ten scored on older versions.
+fn floor(watch: Watch, earlier: Vec<Score>, fleet: usize) -> Option<Score> {
+    let enough = earlier.len() >= FEWEST_PEERS.min(fleet / 2);
+    Some(Score::new(quantile(earlier, 10).filter(|_| enough)?.value() - watch.drop.value()))
 }
 
 /// The score that one in `parts` lies below.

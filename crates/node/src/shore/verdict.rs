@@ -4,6 +4,9 @@
 //! exact test. It is looked at every second, so it uses the Haybittle-Peto boundary: a strict level for every
 //! look during the soak, and a milder one at its end. The minimum effect size is each boat's own, in
 //! [`Gauge`](crate::Gauge). journal/18 has the error rates.
+//!
+//! Whatever the test says, nothing is sick without a [`quorum`]. It goes by the boats that the stage includes,
+//! so no timing or loss of reports can lower it.
 
 use std::time::Duration;
 
@@ -115,6 +118,12 @@ fn is_short_handed(&Evidence { newcomers, soaked, .. }: &Evidence) -> bool {
     newcomers < FEWEST_CANARIES && soaked * 2 > newcomers && (1..=LIARS).contains(&(newcomers - soaked))
 }
 
+/// The fewest boats that can recall a version: one more than the liars, or most of a smaller stage. So one boat
+/// never can, unless the operator has made it the only witness.
+fn quorum(included: usize) -> usize {
+    LIARS.min(included / 2) + 1
+}
+
 /// How many are down, of how many.
 #[derive(Clone, Copy)]
 struct Tally(usize, usize);
@@ -134,7 +143,8 @@ fn weigh(mut evidence: Evidence, short_handed: bool) -> (Verdict, f64) {
     let usual = Tally(staged.boats / USUALLY_DOWN, staged.boats);
     let others = if alone { usual } else { Tally(others.down, others.boats) };
     let staged = Tally(staged.down, staged.boats);
-    let worse = staged.is_worse(others, level);
+    let quorate = staged.0 >= quorum(evidence.included);
+    let worse = quorate && staged.is_worse(others, level);
     let Tally(down, boats) = staged.believed();
     // Boats that are down on any version fall into a stage by chance. Only the test allows for that.
     let fell = down.saturating_sub(down_already);
@@ -143,7 +153,7 @@ fn weigh(mut evidence: Evidence, short_handed: bool) -> (Verdict, f64) {
     let sick = if alone { is_sick_in_last_soak(&evidence, usual, soak_over) } else { worse || island };
     let suspect = fell * others.1 > others.0 * boats;
     let verdict = match () {
-        () if sick => Verdict::Sick,
+        () if sick && quorate => Verdict::Sick,
         () if worse => Verdict::NotEnoughEvidence(Doubt::FleetWideDrop),
         () if down * STORM > boats && others.0 * 2 * STORM > others.1 => {
             Verdict::NotEnoughEvidence(Doubt::Weather)
