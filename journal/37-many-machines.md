@@ -26,7 +26,7 @@ the report says how late that made frames. On `links`, 99% of 58 million stamps 
 results, and believes the quickest round trip of the last five seconds.
 
 **Keys and releases** come from the seed, by the simulator's own signer. So on many hosts `new-fleet` and `enrol` are not run, but
-`publish` is, and each host's audit holds its symbols to a release that it packed by itself.
+`publish` is, and each host's inspector holds its symbols to a release that it packed by itself.
 
 **Events.** A `kill` of `random:10%` depends on the history so far, which only the hub has, so playing it would be a command. We refuse every event on a
 boat's process or disk rather than allow the few with fixed times and names. The one-machine rig has them all.

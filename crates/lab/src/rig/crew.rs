@@ -11,9 +11,9 @@ use std::{
 use anyhow::{Context, Result};
 
 use super::{
-    audit::{Audit, Finding, Truth},
     clock::Clock,
     daemon::Daemon,
+    inspector::{Finding, Inspector, Truth},
     log::{Entry, Said},
     operator::{Operator, STATIONS},
     radio::Antennas,
@@ -30,7 +30,7 @@ pub struct Crew<'a> {
     chart: &'a Chart,
     daemons: BTreeMap<Station, Daemon>,
     idles_workers: bool,
-    pub audit: Audit,
+    pub inspector: Inspector,
     /// What has been read from the logs, and not taken yet.
     logged: Vec<Finding>,
     /// The same for what the rig saw by itself.
@@ -51,11 +51,11 @@ impl<'a> Crew<'a> {
         let daemon =
             |station| Ok((station, Daemon::new(station, &logs.join(STATIONS).join(chart.name(station)))?));
         let daemons = operator.stations.clone().map(daemon).collect::<Result<_>>()?;
-        let audit = Audit::start(chart.stations().map(|station| operator.data(station)).collect())?;
-        audit.publish(Truth::new(operator.trust()?.factory(), Vec::new(), factory)?);
+        let inspector = Inspector::start(chart.stations().map(|station| operator.data(station)).collect())?;
+        inspector.publish(Truth::new(operator.trust()?.factory(), Vec::new(), factory)?);
         let idles_workers = operator.has_part_of_a_crowd();
         Ok((
-            Self { chart, daemons, idles_workers, audit, logged: Vec::new(), seen: Vec::new() },
+            Self { chart, daemons, idles_workers, inspector, logged: Vec::new(), seen: Vec::new() },
             Arc::new(antennas),
         ))
     }
@@ -82,12 +82,12 @@ impl<'a> Crew<'a> {
         // First, since a later line may excuse the loss of a delta that an earlier one claims.
         for (.., event) in &self.logged[known..] {
             match *event {
-                Happening::HeardRollback { version } => self.audit.roll_back(version),
-                Happening::Delivered { version } => self.audit.supersede(version),
+                Happening::HeardRollback { version } => self.inspector.roll_back(version),
+                Happening::Delivered { version } => self.inspector.supersede(version),
                 _ => {}
             }
         }
-        self.logged[known..].iter().for_each(|(at, _, event)| self.audit.note(*at, station, event));
+        self.logged[known..].iter().for_each(|(at, _, event)| self.inspector.note(*at, station, event));
         if let Some(status) = exit {
             let reason = format!("{status}; it last said: {}", self[station].last_words());
             self.seen.push((clock.now(), station, Happening::Exited { reason }));
@@ -103,16 +103,16 @@ impl<'a> Crew<'a> {
 
     /// What the rig has seen for itself since the last call.
     pub fn take_seen(&mut self) -> Vec<Finding> {
-        self.seen.drain(..).chain(self.audit.findings()).collect()
+        self.seen.drain(..).chain(self.inspector.findings()).collect()
     }
 
-    /// Stops every daemon, and waits for the audit of what they said.
+    /// Stops every daemon, and waits for the inspector to check what they said.
     pub fn halt(&mut self, clock: Clock) -> Result<()> {
         // Frozen first, so that none outlives the others by the time that killing them all takes.
         self.daemons.values_mut().for_each(|daemon| daemon.set_paused(true));
         self.catch_up_all(clock)?;
         self.daemons.values_mut().for_each(Daemon::kill);
-        self.audit.wait();
+        self.inspector.wait();
         Ok(())
     }
 

@@ -10,11 +10,11 @@ use driftnet_store::{Disk, RealDisk};
 use super::{
     air::Air,
     attacker::Captured,
-    audit::{Finding, Truth},
     clock::Clock,
     crew::Crew,
     disks::Disks,
     hosts::{self, Hub, Port},
+    inspector::{Finding, Truth},
     operator::{Operator, Parcel},
     radio::Antennas,
     usage::RigFigures,
@@ -63,7 +63,7 @@ impl<'a> Processes<'a> {
         }
         let disks = Disks::new(scenario, &operator);
         let (crew, antennas) = Crew::new(scenario, &operator, &operator.root, factory)?;
-        let tap = crew.audit.wiretap(operator.frame_key()?);
+        let tap = crew.inspector.wiretap(operator.frame_key()?);
         let (clock, air) = Air::start(scenario, port, antennas.clone(), tap)?;
         let (trust, (captured, packed)) = (operator.trust()?, Default::default());
         Ok(Self { scenario, clock, crew, captured, antennas, operator, air, disks, trust, packed })
@@ -170,7 +170,7 @@ impl Fleet for Processes<'_> {
     fn publish(&mut self, version: Version, base: Version, _: &Model, _: bool) -> Result<()> {
         let (parcel, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
         self.reach(SHORE)?;
-        self.crew.audit.publish(truth);
+        self.crew.inspector.publish(truth);
         self.operator.import(&parcel, SHORE)
     }
 
@@ -193,7 +193,7 @@ impl Fleet for Processes<'_> {
         // Shore knows every release. Without it the operator must go by what the boat knows.
         let signer = if self.reach(SHORE).is_ok() { SHORE } else { via };
         let parcel = self.operator.sign_rollback(version, signer)?;
-        self.crew.audit.roll_back(version);
+        self.crew.inspector.roll_back(version);
         self.operator.import(&parcel, via)
     }
 
@@ -203,7 +203,7 @@ impl Fleet for Processes<'_> {
         match (from, to) {
             (_, Life::Down) => {
                 self.crew[station].kill();
-                self.crew.audit.note(self.clock.now(), station, &Happening::Kill);
+                self.crew.inspector.note(self.clock.now(), station, &Happening::Kill);
             }
             (_, Life::Hostile { tactic, acting }) => {
                 self.crew[station].kill();
@@ -228,7 +228,7 @@ impl Fleet for Processes<'_> {
 
     fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()> {
         self.crew.catch_up(station, self.clock)?;
-        self.crew.audit.allow_for(station, &tamper);
+        self.crew.inspector.allow_for(station, &tamper);
         if matches!(tamper, Tamper::Restore | Tamper::Wipe) {
             self.crew[station].forget();
         }

@@ -4,11 +4,10 @@
 //! - `operator`, `daemon`, `crew`, `fleet`: set the stations up and command them, as a person would.
 //! - `disks`, `volume`: wipe, rot and fill their disks, and cut their power.
 //! - `air`: carries their datagrams, by `radio` on one machine, or between `hosts`.
-//! - `log`, `stand_in`, `health`, `audit`: find out what they did.
+//! - `log`, `stand_in`, `health`, `inspector`: find out what they did.
 
 mod air;
 mod attacker;
-mod audit;
 mod binary;
 mod clock;
 mod crew;
@@ -17,6 +16,7 @@ mod disks;
 mod fleet;
 mod health;
 mod hosts;
+mod inspector;
 mod log;
 mod operator;
 mod radio;

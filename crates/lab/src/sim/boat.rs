@@ -16,11 +16,11 @@ use driftnet_store::{Done, Store};
 use rand::RngExt;
 
 use super::{
-    audit::Audit,
     captured,
     clock::Clock,
     daemon::{Daemon, Work},
     disk::MemoryDisk,
+    inspector::Inspector,
     packet::{Incoming, Outgoing, Packet},
     world::World,
 };
@@ -65,7 +65,7 @@ pub(super) struct Boat {
     /// With the files that were rotten in it.
     snapshot: Option<(MemoryDisk, BTreeSet<PathBuf>)>,
     rot_due: Vec<(PathBuf, u64)>,
-    audit: Audit,
+    inspector: Inspector,
     daemon: Option<Box<Daemon>>,
     attacker: Option<Box<Attacker>>,
     /// The node's deadline, and the true time at which its timer will fire.
@@ -93,7 +93,7 @@ impl Boat {
             role,
             now: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
-            audit: Audit::new(disk.clone()),
+            inspector: Inspector::new(disk.clone()),
             disk,
             snapshot: None,
             rot_due: Vec::new(),
@@ -127,19 +127,21 @@ impl Boat {
     pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) {
         let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
         if matches!(tamper, Tamper::Restore | Tamper::Wipe | Tamper::Rot(Rot::Records, _)) {
-            self.audit.forget();
+            self.inspector.forget();
         }
         match tamper {
             Tamper::CutPower => self.disk.power_cut(now, self.seeds.random()),
-            Tamper::Snapshot => self.snapshot = Some((self.disk.snapshot(now), self.audit.rotted.clone())),
+            Tamper::Snapshot => {
+                self.snapshot = Some((self.disk.snapshot(now), self.inspector.rotted.clone()))
+            }
             Tamper::Restore => {
                 let (disk, rotted) = self.snapshot.as_ref().expect("the director saw one taken");
                 self.disk.restore(disk);
-                self.audit.rotted = rotted.clone();
+                self.inspector.rotted = rotted.clone();
             }
             Tamper::Wipe => {
                 self.disk.restore(provisioned);
-                self.audit.rotted.clear();
+                self.inspector.rotted.clear();
             }
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
             // No program can see rot that falls between its last read and the detector's opening, so that waits.
@@ -161,7 +163,7 @@ impl Boat {
         for (file, offset) in places {
             // If it had to wait, the file may be gone.
             let _ = self.disk.flip(&file, offset);
-            self.audit.rotted.insert(file);
+            self.inspector.rotted.insert(file);
         }
     }
 
@@ -242,7 +244,7 @@ impl Boat {
     }
 
     fn start(&mut self, world: &World) {
-        self.audit.start();
+        self.inspector.start();
         match Daemon::start(self.settings(world), &self.disk, self.time(), world) {
             Ok(daemon) => self.daemon = Some(Box::new(daemon)),
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
@@ -254,7 +256,7 @@ impl Boat {
         self.rot_what_waited();
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {
-            self.note(self.audit.fallbacks(self.disk_time(), daemon.node.ledger()));
+            self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
         }
     }
 
@@ -270,10 +272,10 @@ impl Boat {
             match daemon.finish(self.awake()) {
                 Some(Work::Job(_, done)) => {
                     if matches!(done, Done::RemoveVersion(..) | Done::Build(..)) {
-                        self.note(self.audit.fallbacks(self.disk_time(), daemon.node.ledger()));
+                        self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
                     }
                     if let Done::Assemble(chunk, Ok(())) = &done {
-                        self.audit.fetched(chunk);
+                        self.inspector.fetched(chunk);
                     }
                     daemon.node.handle_done(self.time(), done);
                 }
@@ -329,8 +331,10 @@ impl Boat {
 
     fn send(&mut self, to: Option<BoatId>, datagram: Bytes, daemon: &Daemon, world: &World) {
         let mut frame = Frame::open(daemon.node.keyring(), &datagram).expect("a node sends sound frames");
-        let findings =
-            [self.audit.frame(&mut frame, world), self.audit.recalled(self.disk_time(), &frame, world)];
+        let findings = [
+            self.inspector.frame(&mut frame, world),
+            self.inspector.recalled(self.disk_time(), &frame, world),
+        ];
         self.note(findings.into_iter().flatten());
         let (to, length) = (to.map(|to| to.0.into()), datagram.len());
         let packet = Arc::new(Packet { frame: Some(frame), datagram: world.corrupts.then_some(datagram) });
@@ -358,7 +362,7 @@ impl Boat {
     }
 
     fn witness(&mut self, event: &Event, daemon: &Daemon, world: &World) {
-        let lines = self.audit.event(self.disk_time(), daemon.node.ledger(), event, world);
+        let lines = self.inspector.event(self.disk_time(), daemon.node.ledger(), event, world);
         self.note(lines.into_iter().flatten());
     }
 

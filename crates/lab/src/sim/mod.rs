@@ -5,13 +5,13 @@
 //! it, so the boats go through it side by side, and then the radio does. Boats share nothing but remembered
 //! answers to pure computations, so the history depends on the seed and never on the number of threads.
 
-mod audit;
 mod boat;
 mod captured;
 mod clock;
 mod daemon;
 pub mod disk;
 mod fleet;
+mod inspector;
 pub mod math;
 mod packet;
 mod world;

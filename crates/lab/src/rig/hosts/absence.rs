@@ -22,7 +22,7 @@ use crate::{
 const TICK: Duration = Duration::from_millis(20);
 /// A thread that only sleeps does not wait this long for a core.
 const PAUSED_AFTER: Micros = SECOND;
-/// A second or two of results with no receipt. They are counted and not timed, so that a pause is not a cut.
+/// A second or two of results with no ack. They are counted and not timed, so that a pause is not a cut.
 const CUT_AFTER: u32 = 10;
 
 pub struct Absence {

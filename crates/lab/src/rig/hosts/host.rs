@@ -17,7 +17,7 @@ use super::{
     HUB, Host, Port,
     absence::Absence,
     hub::PATIENCE,
-    packet::{Figures, Receipt},
+    packet::{Ack, Figures},
     relay::Relay,
     reporter::Reporter,
     seeded,
@@ -39,7 +39,7 @@ use crate::{
 
 /// The lines carry their own times, so this only delays a `when`.
 const REPORT_EVERY: Duration = Duration::from_millis(100);
-/// The hub leaves once it has every host's figures, so the last receipt may never come. This is ten seconds.
+/// The hub leaves once it has every host's figures, so the last ack may never come. This is ten seconds.
 const LAST_TRIES: usize = 100;
 /// Hosts ask ten times a second. One that comes later than this with an empty disk has replaced another.
 const JOINED_BY: Micros = 5 * SECOND;
@@ -89,17 +89,17 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
         seeded::provision(scenario, &operator, &factory)?;
     }
     let (crew, antennas) = Crew::new(scenario, &operator, logs, &factory)?;
-    seeded::foresee(scenario, &operator, &factory, &crew.audit)?;
+    seeded::foresee(scenario, &operator, &factory, &crew.inspector)?;
 
     let mut watch = Watch { scenario, operator, crew, reporter: Reporter::new(&port)? };
-    let Receipt { began, now, .. } = watch.join()?;
+    let Ack { began, now, .. } = watch.join()?;
     match &earlier {
         Some(earlier) => {
             ensure!(*earlier == began.to_string(), "{} is from another run; empty it", data.display())
         }
         None => keep(data, began)?,
     }
-    let tap = watch.crew.audit.wiretap(watch.operator.frame_key()?);
+    let tap = watch.crew.inspector.wiretap(watch.operator.frame_key()?);
     let clock = (Clock::Wall, watch.reporter.offset.clone());
     let relay = Relay::start(Arc::new(port), antennas, clock, tap, drop)?;
     let absence = Absence::watch(logs)?;
@@ -113,13 +113,11 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
 
 impl Watch<'_> {
     /// Waits for the hub, which answers once every host is ready.
-    fn join(&mut self) -> Result<Receipt> {
+    fn join(&mut self) -> Result<Ack> {
         let deadline = Instant::now() + self.patience();
         let mut tries = std::iter::repeat(()).take_while(|()| Instant::now() < deadline);
-        let receipt = tries.find_map(|()| self.reporter.exchange());
-        receipt.context(
-            "the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts",
-        )
+        let ack = tries.find_map(|()| self.reporter.exchange());
+        ack.context("the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts")
     }
 
     /// `last_pulse` is when the host was last known to be running, if it has run before.
@@ -130,7 +128,7 @@ impl Watch<'_> {
             self.log_for_all(died, &Happening::PowerCut)?;
             self.read_logs()?;
             // All that the boats ever claimed is checked against what the power loss left, before they can mend it.
-            self.crew.audit.wait();
+            self.crew.inspector.wait();
             self.log_for_all(wall_clock(), &Happening::Start)?;
         }
         self.operator.stations.clone().for_each(|boat| self.crew.start(boat, &self.operator, Clock::Wall));
@@ -142,17 +140,14 @@ impl Watch<'_> {
         let mut answered = Instant::now();
         while !relay.is_broken() {
             self.read_logs()?;
-            let receipt = self.reporter.exchange();
-            absence
-                .note(receipt.is_some())?
-                .iter()
-                .try_for_each(|(at, event)| self.log_for_all(*at, event))?;
-            let Some(receipt) = receipt else {
+            let ack = self.reporter.exchange();
+            absence.note(ack.is_some())?.iter().try_for_each(|(at, event)| self.log_for_all(*at, event))?;
+            let Some(ack) = ack else {
                 ensure!(answered.elapsed() < self.patience(), "the hub has gone");
                 continue;
             };
-            ensure!(receipt.began == began, "the hub has begun another run");
-            if receipt.is_over {
+            ensure!(ack.began == began, "the hub has begun another run");
+            if ack.is_over {
                 break;
             }
             answered = Instant::now();

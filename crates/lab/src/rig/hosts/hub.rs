@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use super::{
     Crossings, HUB, Host, Port,
     offset::Offset,
-    packet::{Figures, Line, Packet, Receipt, Results},
+    packet::{Ack, Figures, LogLine, Packet, Results},
     port::{BUFFER, Received},
     relay::Relay,
     umpire::Umpire,
@@ -21,8 +21,8 @@ use super::{
 use crate::{
     history::Happening,
     rig::{
-        audit::Finding,
         clock::{Clock, wall_clock},
+        inspector::Finding,
         radio::{Antennas, BACKLOG, Lag, Lateness, Sent},
         usage::Usage,
     },
@@ -85,8 +85,7 @@ impl Hub {
                 gathered.take(host, results);
                 // The air falls silent before any host stops listening, so that no frame seems to be lost.
                 let is_over = gathered.is_over && to_umpire.take().is_none();
-                its_port
-                    .send_to(address, &Packet::Receipt(Receipt { sent, now: clock.now(), began, is_over }));
+                its_port.send_to(address, &Packet::Ack(Ack { sent, now: clock.now(), began, is_over }));
             }
             _ => {}
         };
@@ -146,7 +145,7 @@ impl Hub {
 
 impl Gathered {
     fn take(&mut self, host: Host, Results { lines, held, figures, .. }: Results) {
-        for Line { at, logged, station, event } in lines {
+        for LogLine { at, logged, station, event } in lines {
             let happening = serde_json::from_str(&event).expect("every host runs the same program");
             if matches!(happening, Happening::PowerCut | Happening::Wipe | Happening::Pause | Happening::Cut)
             {

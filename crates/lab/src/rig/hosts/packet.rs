@@ -23,16 +23,16 @@ pub enum Packet {
     /// To the hub, several times a second.
     Results(Results),
     /// The answer to each of those.
-    Receipt(Receipt),
+    Ack(Ack),
 }
 
 /// Names a frame among those of its host.
-pub type Ticket = u64;
+pub type Serial = u64;
 
 /// All that the radio model needs to know of a frame.
 #[derive(Serialize, Deserialize)]
 pub struct Stamp {
-    pub ticket: Ticket,
+    pub serial: Serial,
     pub at: Micros,
     pub from: Station,
     pub to: Option<Station>,
@@ -42,7 +42,7 @@ pub struct Stamp {
 /// Who gets a frame, and when. A broadcast on `links` has one for each receiver.
 #[derive(Serialize, Deserialize)]
 pub struct Fate {
-    pub ticket: Ticket,
+    pub serial: Serial,
     pub due: Micros,
     pub intact: Vec<Station>,
     pub corrupted: Vec<(Station, Flips)>,
@@ -52,8 +52,8 @@ pub struct Fate {
 pub struct Results {
     /// By the sender's clock.
     pub sent: Micros,
-    /// The oldest that it has no receipt for.
-    pub lines: Vec<Line>,
+    /// The oldest that it has no ack for.
+    pub lines: Vec<LogLine>,
     /// The share of each delta that each boat holds.
     pub held: BTreeMap<(Station, Version), f64>,
     /// With its last lines, once the run is over.
@@ -62,7 +62,7 @@ pub struct Results {
 
 /// A line of the history. The hub may get it many times, with `at` a little different.
 #[derive(Serialize, Deserialize)]
-pub struct Line {
+pub struct LogLine {
     pub at: Micros,
     /// The time in the station's log.
     pub logged: Micros,
@@ -82,7 +82,7 @@ pub struct Figures {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Receipt {
+pub struct Ack {
     /// That of the results which it answers.
     pub sent: Micros,
     pub now: Micros,

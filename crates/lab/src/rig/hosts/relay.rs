@@ -18,7 +18,7 @@ use anyhow::{Context, Result};
 use super::{
     HUB, Port,
     offset::Offset,
-    packet::{Fate, Figures, Packet, Stamp, Ticket},
+    packet::{Fate, Figures, Packet, Serial, Stamp},
     port::{BUFFER, Received},
     umpire::{BATCH, packets},
 };
@@ -49,7 +49,7 @@ pub struct Relay {
 struct Shared {
     port: Arc<Port>,
     offset: Offset,
-    kept: Mutex<BTreeMap<Ticket, Sent>>,
+    kept: Mutex<BTreeMap<Serial, Sent>>,
 }
 
 impl Relay {
@@ -96,8 +96,8 @@ impl Shared {
         mut tap: impl FnMut(&Sent),
         goes_on: impl Fn() -> bool,
     ) -> io::Result<u64> {
-        // A host that is started again must not use a ticket that the hub may still hold.
-        let (mut tickets, mut overflowed) = (wall_clock().., 0);
+        // A host that is started again must not use a serial that the hub may still hold.
+        let (mut serials, mut overflowed) = (wall_clock().., 0);
         while goes_on() {
             thread::sleep(BATCH);
             let sweep = listener.sweep()?;
@@ -106,10 +106,10 @@ impl Shared {
             while kept.first_key_value().is_some_and(|(_, old)| old.at + KEPT_FOR < sweep.complete_to) {
                 kept.pop_first();
             }
-            for (sent, ticket) in sweep.sent.iter().zip(&mut tickets) {
+            for (sent, serial) in sweep.sent.iter().zip(&mut serials) {
                 let Sent { at, from, to, ref datagram, .. } = *sent;
-                stamps.push(Stamp { ticket, at: self.offset.to_hub(at), from, to, length: datagram.len() });
-                kept.insert(ticket, sent.clone());
+                stamps.push(Stamp { serial, at: self.offset.to_hub(at), from, to, length: datagram.len() });
+                kept.insert(serial, sent.clone());
             }
             drop(kept);
             packets(stamps).for_each(|stamps| self.port.send(HUB, &Packet::Stamps(stamps)));
@@ -146,8 +146,8 @@ impl Shared {
         arrived
     }
 
-    fn forward(&self, &Fate { ticket, due, ref intact, ref corrupted }: &Fate) {
-        let Some(Sent { from, datagram, .. }) = self.kept.lock().expect(UNPOISONED).get(&ticket).cloned()
+    fn forward(&self, &Fate { serial, due, ref intact, ref corrupted }: &Fate) {
+        let Some(Sent { from, datagram, .. }) = self.kept.lock().expect(UNPOISONED).get(&serial).cloned()
         else {
             return;
         };

@@ -1,4 +1,4 @@
-//! Sends a host's results to the hub until it has a receipt for them, and reads the hub's clock from those.
+//! Sends a host's results to the hub until it has an ack for them, and reads the hub's clock from those.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,11 +8,11 @@ use std::{
 use super::{
     HUB, Port,
     offset::Offset,
-    packet::{Figures, Line, Packet, Receipt, Results},
+    packet::{Ack, Figures, LogLine, Packet, Results},
     port::{BUFFER, Received},
 };
 use crate::{
-    rig::{audit::Finding, clock::wall_clock},
+    rig::{clock::wall_clock, inspector::Finding},
     scenario::{Station, Version},
 };
 
@@ -35,9 +35,9 @@ impl Reporter {
         Ok(Self { port: port.aside()?, offset, lines, held, figures })
     }
 
-    /// Sends once, and waits a moment for the receipt.
-    pub fn exchange(&mut self) -> Option<Receipt> {
-        let line = |(logged, station, event): &Finding| Line {
+    /// Sends once, and waits a moment for the ack.
+    pub fn exchange(&mut self) -> Option<Ack> {
+        let line = |(logged, station, event): &Finding| LogLine {
             at: self.offset.to_hub(*logged),
             logged: *logged,
             station: *station,
@@ -50,14 +50,14 @@ impl Reporter {
         self.port.send(HUB, &Packet::Results(Results { sent, lines, held, figures }));
         let mut buffer = [0; BUFFER];
         loop {
-            let Received { packet: Packet::Receipt(receipt), .. } = self.port.receive(&mut buffer)? else {
+            let Received { packet: Packet::Ack(ack), .. } = self.port.receive(&mut buffer)? else {
                 continue;
             };
-            if receipt.sent == sent {
-                self.offset.note(sent, receipt.now, wall_clock());
+            if ack.sent == sent {
+                self.offset.note(sent, ack.now, wall_clock());
                 self.lines.drain(..count);
                 self.figures.take_if(|_| is_last);
-                return Some(receipt);
+                return Some(ack);
             }
         }
     }

@@ -9,7 +9,7 @@ use driftnet_store::{RealDisk, Store};
 use crate::{
     model::Model,
     rig::{
-        audit::{Audit, Truth},
+        inspector::{Inspector, Truth},
         operator::{FRAME_KEY, Operator, RELEASE_KEY, ROLLOUT_KEY},
     },
     scenario::{FACTORY, SHORE, Scenario},
@@ -49,9 +49,14 @@ pub fn provision(scenario: &Scenario, operator: &Operator, factory: &Model) -> R
     Ok(())
 }
 
-/// Tells the audit and the stand-in detectors of every release. They are the very ones that `driftnet publish`
+/// Tells the inspector and the stand-in detectors of every release. They are the very ones that `driftnet publish`
 /// will make on the hub, or else every symbol sent would be reported as wrong.
-pub fn foresee(scenario: &Scenario, operator: &Operator, factory: &Model, audit: &Audit) -> Result<()> {
+pub fn foresee(
+    scenario: &Scenario,
+    operator: &Operator,
+    factory: &Model,
+    inspector: &Inspector,
+) -> Result<()> {
     let mut signer = Signer::new(scenario, factory, &Direct)?;
     let mut models = BTreeMap::from([(FACTORY, factory.clone())]);
     for publish in scenario.releases() {
@@ -60,7 +65,7 @@ pub fn foresee(scenario: &Scenario, operator: &Operator, factory: &Model, audit:
         let model = model.changed(scenario.seed, version, publish.delta.0);
         let (release, bundle) =
             signer.publish(Version(version), Version(base), &model, scenario.radio.as_told())?;
-        audit.foresee(Truth::new(
+        inspector.foresee(Truth::new(
             &release,
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect(),
             &model,

@@ -16,7 +16,7 @@ use std::{
 
 use super::{
     Host, Port,
-    packet::{Fate, Packet, Stamp, Ticket},
+    packet::{Fate, Packet, Serial, Stamp},
 };
 use crate::{
     radio::{Arrival, Radio},
@@ -37,7 +37,7 @@ const BEHIND: Micros = 8 * MILLISECOND;
 const PER_PACKET: usize = 64;
 
 pub struct Umpire {
-    model: Arc<Mutex<Radio<Ticket>>>,
+    model: Arc<Mutex<Radio<Serial>>>,
     thread: JoinHandle<Tally>,
 }
 
@@ -63,7 +63,7 @@ impl Umpire {
     }
 
     /// The air stands still while this is held.
-    pub fn model(&self) -> MutexGuard<'_, Radio<Ticket>> {
+    pub fn model(&self) -> MutexGuard<'_, Radio<Serial>> {
         self.model.lock().expect("the radio model does not panic")
     }
 
@@ -72,7 +72,7 @@ impl Umpire {
     }
 }
 
-fn run(model: &Mutex<Radio<Ticket>>, port: &Port, clock: Clock, stamps: &Receiver<Vec<Stamp>>) -> Tally {
+fn run(model: &Mutex<Radio<Serial>>, port: &Port, clock: Clock, stamps: &Receiver<Vec<Stamp>>) -> Tally {
     let (mut tally, mut waiting, mut now) = (Tally::default(), Vec::new(), 0);
     loop {
         thread::sleep(clock.until(now + BEHIND + BATCH.as_micros() as Micros));
@@ -86,16 +86,16 @@ fn run(model: &Mutex<Radio<Ticket>>, port: &Port, clock: Clock, stamps: &Receive
         }
         waiting.sort_by_key(|stamp| stamp.at);
         let mut fates = BTreeMap::<Host, Vec<Fate>>::new();
-        let mut decide = |Arrival { at, from, frame, intact, corrupted }: Arrival<'_, Ticket>| {
+        let mut decide = |Arrival { at, from, frame, intact, corrupted }: Arrival<'_, Serial>| {
             tally.carried += (intact.len() + corrupted.len()) as u64;
-            let fate = Fate { ticket: frame, due: at, intact: intact.into(), corrupted: corrupted.into() };
+            let fate = Fate { serial: frame, due: at, intact: intact.into(), corrupted: corrupted.into() };
             fates.entry(port.host_of(from)).or_default().push(fate);
         };
         let mut model = model.lock().expect("the rig ends when it panics");
         for stamp in waiting.drain(..waiting.partition_point(|stamp| stamp.at <= horizon)) {
             tally.lateness.record(now.saturating_sub(stamp.at));
             model.run(stamp.at.max(now), &mut decide);
-            model.send(stamp.from, stamp.to, stamp.length, stamp.ticket);
+            model.send(stamp.from, stamp.to, stamp.length, stamp.serial);
         }
         model.run(horizon, decide);
         drop(model);

@@ -35,7 +35,7 @@ pub type Finding = (Micros, Station, Happening);
 
 const UNPOISONED: &str = "nothing panics while it holds the lock";
 
-pub struct Audit {
+pub struct Inspector {
     published: Arc<RwLock<Published>>,
     /// For each station, the versions that it has loaded and not heard a rollback for.
     good: Vec<BTreeSet<Version>>,
@@ -43,7 +43,7 @@ pub struct Audit {
     rotted: BTreeSet<(Station, Rot)>,
     found: Sender<Finding>,
     findings: Receiver<Finding>,
-    /// To the inspector's thread.
+    /// To the [`DiskReader`].
     claims: Sender<Check>,
 }
 
@@ -81,19 +81,17 @@ enum Claim {
     Marker(Sender<()>),
 }
 
-impl Audit {
+impl Inspector {
     /// `data` is each station's data folder.
     pub fn start(data: Vec<PathBuf>) -> io::Result<Self> {
         let (published, (claims, inbox), (found, findings)) = (Arc::default(), channel(), channel());
         let good = vec![BTreeSet::from([FACTORY]); data.len()];
-        let mut inspector = Inspector { published: Arc::clone(&published), hashes: BTreeMap::new() };
+        let mut reader = DiskReader { published: Arc::clone(&published), hashes: BTreeMap::new() };
         let report = found.clone();
-        thread::Builder::new().name("audit".into()).spawn(move || {
+        thread::Builder::new().name("inspector".into()).spawn(move || {
             for (at, station, claim) in inbox {
                 let data: &PathBuf = &data[station];
-                if inspector
-                    .refute(data, claim)
-                    .is_some_and(|fault| report.send((at, station, fault)).is_err())
+                if reader.refute(data, claim).is_some_and(|fault| report.send((at, station, fault)).is_err())
                 {
                     return;
                 }
@@ -175,7 +173,7 @@ impl Audit {
     }
 
     fn inspect(&self, at: Micros, station: Station, claim: Claim) {
-        self.claims.send((at, station, claim)).expect("the inspector does not panic");
+        self.claims.send((at, station, claim)).expect("the disk reader does not panic");
     }
 
     pub fn findings(&self) -> impl Iterator<Item = Finding> {
@@ -190,13 +188,14 @@ impl Audit {
     }
 }
 
-struct Inspector {
+/// The part that runs on the thread.
+struct DiskReader {
     published: Arc<RwLock<Published>>,
     /// By inode and time of last write, so that a factory model shared by a thousand boats is read once.
     hashes: BTreeMap<(u64, i64, i64), String>,
 }
 
-impl Inspector {
+impl DiskReader {
     fn refute(&mut self, data: &Path, claim: Claim) -> Option<Happening> {
         match claim {
             Claim::Marker(marker) => {

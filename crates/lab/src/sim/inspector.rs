@@ -9,7 +9,7 @@ use driftnet_store::{ChunkRef, chunk_file};
 use super::{disk::MemoryDisk, world::World};
 use crate::{history::Happening, witness};
 
-pub(super) struct Audit {
+pub(super) struct Inspector {
     disk: Arc<MemoryDisk>,
     activated: BTreeSet<Version>,
     /// The files that the lab has rotted, and that have not been fetched again. A job may have removed one, and not
@@ -22,7 +22,7 @@ pub(super) struct Audit {
     sent_recalled: Option<u64>,
 }
 
-impl Audit {
+impl Inspector {
     pub fn new(disk: Arc<MemoryDisk>) -> Self {
         Self {
             disk,
