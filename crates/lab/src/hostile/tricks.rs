@@ -9,8 +9,8 @@ use bytes::Bytes;
 use driftnet_node::{
     Frame, Ledger, RadioKind, Settings, Time,
     wire::{
-        Batch, Body, ChunkId, Digest, Haste, Letter, MAX_DATAGRAM, Message, PIECE_SIZE, Piece, RecordTag,
-        Shout, StreamId, UNREACHABLE,
+        Batch, Body, ChunkId, Digest, Haste, Letter, MAX_DATAGRAM, Message, Piece, RecordTag, Shout,
+        StreamId, UNREACHABLE,
     },
 };
 use driftnet_release::{BitSet, BoatId, Muster, Part, Record, Secret, Symbol, role};
@@ -263,10 +263,7 @@ impl Tricks {
     }
 
     fn piece_of(&mut self, record: &Record) -> Message {
-        let count = record.bytes.len().div_ceil(PIECE_SIZE);
-        let number = self.dice.random_range(..count);
-        let bytes =
-            record.bytes.slice(number * PIECE_SIZE..record.bytes.len().min((number + 1) * PIECE_SIZE));
-        Message::Piece(Piece { record: record.id.into(), number: number as u8, count: count as u8, bytes })
+        let number = self.dice.random_range(..usize::from(Piece::count(record)));
+        Message::Piece(Piece::of(record, number as u8))
     }
 }

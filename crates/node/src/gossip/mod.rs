@@ -25,7 +25,7 @@ use crate::{
     rollout::Shelf,
     time::{millis, seconds},
     trickle::Trickle,
-    wire::{Message, PIECE_SIZE, RecordTag},
+    wire::{Digest, Message, PIECE_SIZE, RecordTag},
 };
 
 /// Short enough that a passing boat is noticed within seconds.
@@ -128,18 +128,7 @@ impl Gossip {
         message: &Message,
     ) -> Option<Verified<Record>> {
         match message {
-            Message::Hello(digest) => {
-                self.neighbours.heard(io, sender, *digest);
-                let one_in =
-                    if io.radio.kind == RadioKind::Channel { io.degree.div_ceil(STIRRED).max(1) } else { 1 };
-                if *digest != ledger.digest()
-                    && self.trickle.has_slowed()
-                    && io.rng.u32(..one_in) == 0
-                    && self.stirs.take(io.now, STIR_EVERY * one_in)
-                {
-                    self.trickle.disagree(io);
-                }
-            }
+            Message::Hello(digest) => self.greeted(io, ledger, sender, *digest),
             Message::Inventory(tags) => {
                 if self.neighbours.digest_of(sender) == Some(ledger.digest()) {
                     self.trickle.agree();
@@ -174,6 +163,18 @@ impl Gossip {
             _ => {}
         }
         None
+    }
+
+    fn greeted(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, digest: Digest) {
+        self.neighbours.heard(io, sender, digest);
+        let one_in = if io.radio.kind == RadioKind::Channel { io.degree.div_ceil(STIRRED).max(1) } else { 1 };
+        if digest != ledger.digest()
+            && self.trickle.has_slowed()
+            && io.rng.u32(..one_in) == 0
+            && self.stirs.take(io.now, STIR_EVERY * one_in)
+        {
+            self.trickle.disagree(io);
+        }
     }
 
     pub fn deadline(&self) -> Time {

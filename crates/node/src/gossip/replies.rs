@@ -7,7 +7,7 @@ use driftnet_release::{BitSet, BoatId, Record, Verified};
 use crate::{
     Ledger, RadioKind, Time,
     io::Io,
-    wire::{MAX_DATAGRAM, Message, PIECE_SIZE, Piece, RecordTag},
+    wire::{MAX_DATAGRAM, Message, Piece, RecordTag},
 };
 
 /// Whoever finds the queue full asks again, probably of a boat that has the record by then.
@@ -34,13 +34,13 @@ struct Reply {
 impl Replies {
     pub fn add(&mut self, io: &Io, asker: BoatId, record: &Verified<Record>, have: &BitSet) {
         let to = (io.radio.kind == RadioKind::Links).then_some(asker);
-        for number in (0..count(record)).filter(|&number| !have.contains(number.into())) {
+        for number in (0..Piece::count(record)).filter(|&number| !have.contains(number.into())) {
             let reply = Reply { to, record: record.id.into(), number };
             if self.queue.contains(&reply) {
                 continue;
             }
             // Stages and rollbacks are small, and must not wait behind a manifest.
-            if count(record) == 1 {
+            if Piece::count(record) == 1 {
                 self.queue.push_front(reply);
             } else {
                 self.queue.push_back(reply);
@@ -67,18 +67,12 @@ impl Replies {
         {
             io.send(reply.to, &[piece(record, reply.number), Message::Hello(ledger.digest())]);
             let airtime = io.radio.airtime(record.bytes.len().min(MAX_DATAGRAM));
-            let sparse = io.radio.kind == RadioKind::Channel && count(record) > LONG;
+            let sparse = io.radio.kind == RadioKind::Channel && Piece::count(record) > LONG;
             self.next_at = if sparse { io.between(airtime, airtime * SPACING) } else { io.now + airtime };
         }
     }
 }
 
 pub(super) fn piece(record: &Verified<Record>, number: u8) -> Message {
-    let start = usize::from(number) * PIECE_SIZE;
-    let bytes = record.bytes.slice(start..record.bytes.len().min(start + PIECE_SIZE));
-    Message::Piece(Piece { record: record.id.into(), number, count: count(record), bytes })
-}
-
-fn count(record: &Record) -> u8 {
-    record.bytes.len().div_ceil(PIECE_SIZE) as u8
+    Message::Piece(Piece::of(record, number))
 }

@@ -3,7 +3,7 @@
 //! New kinds go at the end of [`Message`], and new fields at the end of their message.
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, BoatId, Part, RecordId, ReleaseId, Version};
+use driftnet_release::{BitSet, BoatId, Part, Record, RecordId, ReleaseId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Ballot, Batch, Bearing, Following, Fraction, Shout};
@@ -174,6 +174,18 @@ pub struct Piece {
     pub number: u8,
     pub count: u8,
     pub bytes: Bytes,
+}
+
+impl Piece {
+    pub fn of(record: &Record, number: u8) -> Self {
+        let start = usize::from(number) * PIECE_SIZE;
+        let bytes = record.bytes.slice(start..record.bytes.len().min(start + PIECE_SIZE));
+        Self { record: record.id.into(), number, count: Self::count(record), bytes }
+    }
+
+    pub fn count(record: &Record) -> u8 {
+        record.bytes.len().div_ceil(PIECE_SIZE) as u8
+    }
 }
 
 /// What the sender has of one stream.

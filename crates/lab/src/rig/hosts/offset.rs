@@ -7,7 +7,7 @@ use std::{
 
 use crate::units::Micros;
 
-/// Five seconds of receipts, in which a clock that is 50 ppm out drifts by a quarter of a millisecond.
+/// Five seconds of acks, in which a clock that is 50 ppm out drifts by a quarter of a millisecond.
 const READINGS: usize = 50;
 
 /// Zero until it has a reading, which on the hub is always.
