@@ -23,15 +23,16 @@ class Air:
         self.frames = collections.defaultdict(lambda: array("d"))
 
     def send(self, sender, addressed, listeners, datagram):
-        """A sender on links spends air on all whom it addresses, whether or not they are listeners."""
+        """Returns the sender's airtime. On links it pays for all whom it addresses, listeners or not."""
         now, length = time.monotonic(), PREAMBLE + (len(datagram) + HEADERS) * 8 / self.rate
         if self.radio == "channel":
             start = max(now, self.free_at[sender, "both"])
             for name in (sender, *listeners):
                 self.take((name, "both"), start, length)
-        else:
-            for way in [(sender, "out")] * len(addressed) + [(name, "in") for name in listeners]:
-                self.take(way, max(now, self.free_at[way]), length)
+            return length
+        for way in [(sender, "out")] * len(addressed) + [(name, "in") for name in listeners]:
+            self.take(way, max(now, self.free_at[way]), length)
+        return length * len(addressed)
 
     def take(self, way, start, length):
         self.frames[way].extend((start, start + length))

@@ -1,4 +1,4 @@
-"""The stand-in detector: `detector.py HOOK SEED WORK`. It says what it was given, then passes, fails or hangs.
+"""The stand-in detector: `detector.py HOOK SEED MOOD`. It says what it was given, then passes, fails or hangs.
 
 The answer depends only on the seed, the boat, the version and the hook, so a version that has loaded loads again.
 Now and then a model rots during its first `check`, which may or may not notice.
@@ -15,7 +15,7 @@ from record import digest, flip
 
 SPOILT = 0.05
 
-hook, seed, work = sys.argv[1:]
+hook, seed, mood = sys.argv[1:]
 version = int(os.environ["DRIFTNET_VERSION"])
 
 
@@ -29,9 +29,7 @@ if hook == "stop":
     sys.exit()
 dice = random.Random(f"{seed} {os.environ['DRIFTNET_BOAT']} {version} {hook}")
 # Shore may rightly recall a version that boats refuse, so in a rollout only the score tells good from sick.
-answer = (
-    "pass" if version == 1 or work == "rollouts" else dice.choices(["pass", "fail", "hang"], [90, 6, 4])[0]
-)
+answer = "pass" if version == 1 or mood == "easy" else dice.choices(["pass", "fail", "hang"], [90, 6, 4])[0]
 say("called", model=digest(os.environ["DRIFTNET_MODEL"]), current=digest(os.environ["DRIFTNET_CURRENT"]))
 time.sleep(600 if answer == "hang" else dice.uniform(0, 0.8))
 once = Path(f"spoilt-{version}")

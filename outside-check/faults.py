@@ -55,7 +55,7 @@ class Faults:
             self.recalled.add(line["version"])
             self.outrun(station, line["version"])
         moment, chance = AIMS.get(line["what"], (None, 0))
-        if station.role == "boat" and self.aim_dice.random() < chance:
+        if station in self.fleet.boats and self.aim_dice.random() < chance:
             self.inflict(self.crash, station, self.fork(self.aim_dice), moment)
 
     def outrun(self, first, version):

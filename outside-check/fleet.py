@@ -2,6 +2,8 @@
 
 import json
 import os
+import random
+import re
 import shutil
 import signal
 import subprocess
@@ -17,6 +19,10 @@ ROWS = 3
 DETECTOR = Path(__file__).resolve().with_name("detector.py")
 # The score that the model was published with, give or take 0.02.
 HEALTH = """awk -v seed=$$ 'BEGIN { srand(seed) } { print $1 + (rand() - 0.5) / 25 }' "$DRIFTNET_MODEL/meta/score" """
+# A captured boat slanders a good release, and flatters a sick one.
+FALSE_HEALTH = (
+    """awk -v v=$DRIFTNET_VERSION '{ print (v == 1 ? 0.9 : $1 < 0.85) }' "$DRIFTNET_MODEL/meta/score" """
+)
 # Loopback has room for each run to take addresses of its own.
 SUBNET = f"127.{128 + os.getpid() // 256 % 100}.{os.getpid() % 256}"
 
@@ -42,15 +48,20 @@ class Fleet:
         shutil.move(shutil.copy(folder / "fleet/frame.key", folder), folder / "stranger/identity/frame.key")
 
         self.shore = Station(self, "shore", "shore", complex(-1, 1))
-        self.boats = [
-            Station(self, name, "boat", complex(*divmod(at, ROWS))) for at, name in enumerate(names)
+        # Fewer than a column, so an honest way always leads round them.
+        captured = random.Random(f"{options.seed} captured").sample(names, self.work.captured)
+        boats = [
+            Station(self, name, "boat", complex(*divmod(at, ROWS)), name in captured)
+            for at, name in enumerate(names)
         ]
-        self.stranger = Station(self, "stranger", "shore", self.boats[-1].place + 1)
+        self.boats = [boat for boat in boats if boat.name not in captured]
+        self.captured = [boat for boat in boats if boat.name in captured]
+        self.stranger = Station(self, "stranger", "shore", boats[-1].place + 1)
         self.stations = [self.shore, *self.boats]
 
 
 class Station:
-    def __init__(self, fleet, name, role, place):
+    def __init__(self, fleet, name, role, place, captured=False):
         self.fleet, self.name, self.role, self.place = fleet, name, role, place
         self.config, self.data = fleet.folder / name / "driftnet.toml", fleet.folder / name / "data"
         self.process = self.reader = None
@@ -60,9 +71,10 @@ class Station:
         self.disk, self.snapshots = threading.Lock(), []
         address = (f"{SUBNET}.{len(fleet.relay.places) + 1}", 17474)
         fleet.relay.join(name, address, place)
-        seed, work = str(fleet.options.seed), fleet.options.work
-        hook = lambda hook: json.dumps([sys.executable, "-BS", str(DETECTOR), hook, seed, work])
-        health = f"health = {json.dumps(HEALTH)}" if work == "rollouts" else ""
+        seed, mood = str(fleet.options.seed), "easy" if fleet.work.has_rollouts else "fussy"
+        hook = lambda hook: json.dumps([sys.executable, "-BS", str(DETECTOR), hook, seed, mood])
+        score = json.dumps(FALSE_HEALTH if captured else HEALTH)
+        health = f"health = {score}" if fleet.work.has_rollouts else ""
         self.config.write_text(
             f"""
             [radio]
@@ -108,11 +120,18 @@ class Station:
         self.note("exit", code=process.wait())
 
     def kill(self, aim=None):
+        self.weigh()
         self.process.kill()
         self.note("kill", aim=aim)
         self.reader.join(10)
         if self.reader.is_alive():
             self.note("outlived")
+
+    def weigh(self):
+        """Notes the most memory that the daemon has had in this life."""
+        if self.process.poll() is None:
+            peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())
+            self.note("memory", megabytes=int(peak[1]) / 1000)
 
     def pause(self, seconds):
         self.note("pause")

@@ -11,6 +11,8 @@ CHANGES = [["release"], ["rollout"], ["root"], ["root", "release", "rollout"], "
 
 
 class Locksmith(Operator):
+    amendments = 0
+
     def publish(self):
         change, retired = self.dice.choice([*CHANGES, None]), self.keys["release"]
         if change == "revoke":
@@ -18,6 +20,7 @@ class Locksmith(Operator):
             name = f"spare{self.version}"
             self.offline("enrol", "--out", "spares", "--announce", name)
             self.offline("revoke", name)
+            self.fleet.record.add("sea", "revoked", amendment=self.amendments)
         elif change:
             self.rotate(change)
         if change:
@@ -38,6 +41,7 @@ class Locksmith(Operator):
                 self.shore.start()
 
     def offline(self, *arguments):
+        self.amendments += 1
         command = [self.fleet.binary, *arguments, "--fleet", "fleet", "--json"]
         return json.loads(
             subprocess.run(command, cwd=self.fleet.folder, check=True, capture_output=True).stdout

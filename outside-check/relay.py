@@ -13,6 +13,7 @@ RANGE = 1.5
 # The share of datagrams that are followed by a bad one.
 NOISE = 0.02
 KEPT_FOR_REPLAY = 4096
+TICK = 0.002
 
 
 class Relay:
@@ -24,6 +25,8 @@ class Relay:
         self.in_range = {}
         self.cut_off = set()
         self.overheard = []
+        # By station: the tap on an honest one, and the thief who has a captured one.
+        self.taps, self.thieves = {}, {}
         self.carried = self.forged = 0
 
     def listen(self, name):
@@ -42,23 +45,36 @@ class Relay:
 
     def run(self):
         while True:
-            for key, _ in self.selector.select():
+            for key, _ in self.selector.select(TICK if self.thieves else None):
                 datagram, source = key.fileobj.recvfrom(65536)
                 if source in self.names:
-                    self.carry(self.names[source], key.data, datagram)
+                    self.take(self.names[source], key.data, datagram)
+            for thief in self.thieves.values():
+                thief.tick()
+
+    def take(self, sender, to, datagram):
+        if sender in self.thieves:
+            self.thieves[sender].rewrite(to, datagram)
+            return
+        self.carry(sender, to, datagram)
+        if sender in self.taps:
+            self.taps[sender].hear(sender, datagram)
 
     def carry(self, sender, to, datagram):
+        """Returns the sender's airtime."""
         addressed = [to] if to else self.in_range[sender]
         same_side = lambda name: (name in self.cut_off) == (sender in self.cut_off)
         listeners = [name for name in addressed if name in self.in_range[sender] and same_side(name)]
-        self.air.send(sender, addressed, listeners, datagram)
         for name in listeners:
             if self.dice.random() >= LOSS:
                 self.stand_ins[sender].sendto(datagram, self.addresses[name])
                 self.carried += 1
+                if name in self.thieves and sender in self.taps:
+                    self.thieves[name].hear(datagram)
                 if self.dice.random() < NOISE:
                     self.stand_ins[sender].sendto(self.forge(datagram), self.addresses[name])
                     self.forged += 1
+        return self.air.send(sender, addressed, listeners, datagram)
 
     def forge(self, datagram):
         """Noise, a damaged copy, or a true frame from another time and place."""

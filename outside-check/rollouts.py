@@ -6,8 +6,6 @@ import time
 
 # Nine canaries of thirty boats: the fewest that the verdict makes its promises for.
 PLAN = ["--stages", "30,100", "--soak", "10s"]
-# How long a rollout may take once the faults are over.
-ENDING_LIMIT = 240
 # Long enough to break the 30 s of a revert, if it could delay one.
 LEASE = 90
 SURVEY_LINE = 8
@@ -21,10 +19,12 @@ class Rollouts:
 
     def run(self, until):
         version, base, sick = 1, 1, self.dice.random() < 0.5
+        # How long a rollout may take once the faults are over.
+        limit = self.fleet.work.catch_up_limit
         # At least one of each kind, though the second may begin after the faults.
-        while time.time() < until or (base == 1 or not self.sick) and time.time() < until + ENDING_LIMIT:
+        while time.time() < until or (base == 1 or not self.sick) and time.time() < until + limit:
             version += 1
-            self.deadline = max(time.time(), until) + ENDING_LIMIT
+            self.deadline = max(time.time(), until) + limit
             model = self.models.make(version, base, sick=sick)
             arguments = ["publish", model, "--version", version, "--key", "fleet/release.key"]
             if not self.shore.command("publish", arguments, version=version):

@@ -6,6 +6,7 @@ import collections
 import json
 import os
 import shutil
+import signal
 import sys
 import tempfile
 import threading
@@ -19,6 +20,8 @@ from promises import breaches
 from promises.fleet import the_fleet_catches_up_and_loses_nothing as caught_up
 from record import Record
 from relay import Relay
+from tap import Tap
+from thieves import Thief
 from work import WORK
 
 SHOWN = 5
@@ -51,14 +54,21 @@ def settle(fleet):
 def play(options, folder):
     record, work = Record(folder / "record.jsonl"), WORK[options.work]
     relay = Relay(options.seed, Air(options.radio, work.mbps))
-    record.add("sea", "work", name=options.work, share=work.share, history=work.history, deltas=work.deltas)
+    settings = {key: getattr(work, key) for key in ("share", "history", "deltas", "has_rollouts")}
+    record.add("sea", "work", name=options.work, boats=options.boats, **settings)
     models = Models(folder, record, options.seed)
     fleet = Fleet(options.binary.resolve(), folder, record, relay, options, models.make(1))
+    tap = Tap(record, folder / "fleet")
+    relay.taps = {station.name: tap for station in fleet.stations}
+    for boat in fleet.captured:
+        boat.note("captured")
+        relay.thieves[boat.name] = Thief(boat, options.seed)
     background(relay.run)
     background(watch, fleet)
-    everyone = [*fleet.stations, fleet.stranger]
-    # A thread that died would leave a gentler run, which might pass.
-    threading.excepthook = lambda failure: (sys.excepthook(*failure[:3]), os.kill(os.getpid(), 2))
+    everyone = [*fleet.stations, *fleet.captured, fleet.stranger]
+    # A thread that died would leave a gentler run, which might pass. A shell's `&` has SIGINT ignored.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    threading.excepthook = lambda failure: (sys.excepthook(*failure[:3]), os.kill(os.getpid(), signal.SIGINT))
     try:
         for boat in fleet.boats:
             boat.snapshot()
@@ -71,8 +81,10 @@ def play(options, folder):
         faults.join()
         settle(fleet)
         for station in fleet.stations:
+            station.weigh()
             station.note("air", busiest=relay.air.busiest(station.name))
         print(f"The relay carried {relay.carried} datagrams and forged {relay.forged}.")
+        print("Tapped:", ", ".join(f"{count} {what}" for what, count in sorted(tap.counts.items())))
         return list(record.lines)
     finally:
         for station in everyone:

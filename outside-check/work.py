@@ -19,6 +19,11 @@ class Work:
     share: float = 1
     history: int = 64
     deltas: int = 12
+    captured: int = 0
+
+    @property
+    def has_rollouts(self):
+        return self.load is Rollouts
 
 
 WORK = {
@@ -30,4 +35,7 @@ WORK = {
     # Under this cap a channel moves a megabyte in about 170 s: time for the deltas, and for a model to mend with.
     "capped": Work(Operator, Faults, catch_up_limit=900, mbps=4, share=0.3),
     "capped-light": Work(PatientOperator, Faults, catch_up_limit=900, mbps=4, share=0.3),
+    # Two boats of thirty, for the whole run. They may double the time.
+    "captured": Work(Operator, OldDiskFaults, catch_up_limit=2 * 240, captured=2),
+    "captured-rollouts": Work(Rollouts, RolloutFaults, catch_up_limit=2 * 240, captured=2),
 }

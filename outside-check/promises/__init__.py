@@ -1,9 +1,9 @@
 """One function for each promise. Each reads the lines of one station's disk in order, and yields (line, what is wrong)."""
 
-from . import boats, fleet, shore
+from . import boats, fleet, shore, wire
 from .story import PROMISES, Story
 
-__all__ = ["boats", "breaches", "fleet", "shore"]
+__all__ = ["boats", "breaches", "fleet", "shore", "wire"]
 
 
 def breaches(lines, promises=PROMISES):

@@ -3,7 +3,7 @@
 import collections
 import math
 
-from .story import is_hook, only, promise, rots_model, sees_rollback
+from .story import is_hook, only, promise, rots_model, sees_rollback, uptimes
 
 REVERT_LIMIT = 30
 # "The newest three are kept built, and the factory version."
@@ -23,17 +23,23 @@ def only_signed_bytes_reach_the_detector(story, lines):
 
 @promise
 def nothing_forged_is_believed_or_relayed(story, lines):
-    commands = {"heard_release": "publish", "heard_stage": "stage", "heard_rollback": "rollback"}
-    for line in only(lines, *commands):
-        command, version = commands[line["what"]], line["version"]
-        by_shore = {
-            "stage": story.asked("rollout", version, line["t"]),
-            "rollback": story.found_sick(version, line["t"]),
-        }
-        if not story.asked(command, version, line["t"]) and not by_shore.get(command):
+    for line in only(lines, "heard_release", "heard_stage", "heard_rollback"):
+        if not was_called_for(story, line):
             yield line, "neither the operator nor shore's verdict had called for this"
     for line in only(lines, "bad_symbols"):
-        yield line, "only true symbols of this fleet's releases were sealed, so a neighbour relayed bad bytes"
+        if not story.thieves:
+            yield line, "only true symbols of this fleet were sealed, so a neighbour relayed bad bytes"
+
+
+def was_called_for(story, line):
+    version, t = line["version"], line["t"]
+    if line["what"] == "heard_release":
+        return story.asked("publish", version, t)
+    if line["what"] == "heard_rollback":
+        return story.called_for_rollback(version, t)
+    by_shore = any(kind == "staged" and it["percent"] == line["percent"] for kind, it in story.deeds(version))
+    by_hand = story.asked("stage", version, t, percent=line["percent"])
+    return by_hand or by_shore and story.asked("rollout", version, t)
 
 
 @promise
@@ -64,20 +70,30 @@ def a_restart_forgets_no_rollback(story, lines):
 
 @promise
 def a_revert_takes_30_seconds_at_most(story, lines):
+    heard = {line["version"]: line["t"] for line in reversed(lines) if sees_rollback(line)}
+    yield from slow_reverts(story, lines, heard)
+
+
+@promise
+def an_island_reverts_within_30_seconds_of_contact(story, lines):
+    """Once the mesh is whole, that goes for a rollback that any station has. The threat model allows longer for one
+    that waits behind changes of keys, or behind a thief's lies."""
+    healed = next(only(story.of("sea"), "healed"))["t"]
+    if not story.thieves and not story.confirmed("amend"):
+        yield from slow_reverts(story, lines, {it: max(t, healed) for it, t in story.rollbacks.items()})
+
+
+def slow_reverts(story, lines, since):
     """The clock starts again when the boat does: one that is dead or paused can do nothing."""
-    banned, up_since, loaded = {}, math.inf, None
-    for line in lines:
-        if sees_rollback(line):
-            banned.setdefault(line["version"], line["t"])
-        elif line["what"] in ("start", "resume", "kill", "pause"):
-            up_since = line["t"] if line["what"] in ("start", "resume") else math.inf
-        elif is_hook(line, "answered", "activate") and line["ok"]:
+    loaded = None
+    for line, up_since in uptimes(lines):
+        if is_hook(line, "answered", "activate") and line["ok"]:
             loaded = line["version"]
         elif line["what"] == "halted":
             loaded = None
         elif line["what"] == "current":
-            for version in {loaded, story.versions.get(line["model"])} & banned.keys():
-                if line["t"] > max(banned[version], up_since) + REVERT_LIMIT:
+            for version in {loaded, story.versions.get(line["model"])} & since.keys():
+                if line["t"] > max(since[version], up_since) + REVERT_LIMIT:
                     yield line, f"version {version} is still loaded or current"
 
 
@@ -151,9 +167,13 @@ def a_boat_never_goes_below_its_last_known_good(story, lines):
 @promise
 def only_a_stage_and_a_check_let_a_version_in(story, lines):
     staged, checked = {1}, {1}
+    number = next((line["number"] for line in only(lines, "started")), None)
+    cohorts = {(it["version"], it["percent"]): it["boats"] for it in only(story.of("shore"), "cohort")}
     for line in lines:
         if line["what"] == "heard_stage" and line["included"]:
             staged.add(line["version"])
+            if number not in cohorts.get((line["version"], line["percent"]), [number]):
+                yield line, "shore's cohort leaves the boat out"
             for stage in story.confirmed("stage"):
                 same = (stage["version"], stage["percent"]) == (line["version"], line["percent"])
                 if same and line["station"] not in stage["answer"]["boats"] and line["station"] != "shore":
@@ -202,19 +222,14 @@ def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
 @promise
 def a_download_resumes(story, lines):
     """A chunk that rots is lost. A whole delta may go once it is rolled back, or old and not the newest live one."""
-    held, known, banned, rots = {}, set(), set(), collections.Counter()
-    for line in lines:
+    held, rots = {}, collections.Counter()
+    for line, in_use in story.deltas_in_use(lines):
         if line["what"] == "rot" and ".delta." in line["file"]:
             rots[line["version"]] += 1
-        elif sees_rollback(line):
-            banned.add(line["version"])
-        elif line["what"] == "heard_release":
-            known.add(line["version"])
         elif line["what"] == "progress":
             if line["held"] < held.get(line["version"], 0) - rots[line["version"]]:
                 yield line, "verified chunks were lost"
             held[line["version"]] = max(line["held"], held.get(line["version"], 0))
-        in_use = {*sorted(known)[-story.work["deltas"] :], max(known - banned, default=1)} - banned
         held = {version: chunks for version, chunks in held.items() if version in in_use}
 
 

@@ -4,6 +4,8 @@ from .story import only, promise
 
 # However old they are, this many of the newest releases that were staged for every boat count as recent.
 STAGED_FOR_ALL = 8
+# Twice the most that the README reports, with far larger models.
+MOST_MEGABYTES = 62
 
 
 @promise
@@ -13,6 +15,13 @@ def nothing_crashes_or_lingers(story, lines):
     for line in only(lines, "exit"):
         if line["code"] != -9:
             yield line, "the daemon ended by itself"
+
+
+@promise
+def memory_stays_bounded(story, lines):
+    for line in only(lines, "memory"):
+        if line["megabytes"] > MOST_MEGABYTES:
+            yield line, "that is more than any daemon should need"
 
 
 @promise

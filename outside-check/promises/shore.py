@@ -13,7 +13,7 @@ def commands_answer_truly(story, lines):
             yield line, "it should have been refused"
         elif line["command"] == "stage" and line["ok"]:
             boats = set(line["answer"]["boats"])
-            if len(boats) != math.ceil(line["percent"] * (len(story.stations) - 1) / 100):
+            if len(boats) != math.ceil(line["percent"] * story.work["boats"] / 100):
                 yield line, "that is not the share that was asked for"
             if not boats >= included.get(line["version"], set()):
                 yield line, "it leaves out boats of a smaller stage"
@@ -42,7 +42,7 @@ def shore_never_contradicts_itself(story, lines):
         stages = cohorts.setdefault(line["version"], {})
         boats = stages.setdefault(line["percent"], set(line["boats"]))
         nested = all(them <= boats for percent, them in stages.items() if percent <= line["percent"])
-        exact = len(boats) == math.ceil(line["percent"] * (len(story.stations) - 1) / 100)
+        exact = len(boats) == math.ceil(line["percent"] * story.work["boats"] / 100)
         if not (nested and exact and boats == set(line["boats"])):
             yield line, "this cohort has changed, is not its share, or leaves out boats of a smaller one"
     for line in only(lines, "model"):
@@ -96,7 +96,7 @@ def shore_forgets_no_order_and_no_verdict(story, lines):
 @promise
 def a_good_and_a_sick_rollout_were_both_tried(story, lines):
     """Or else the checks above had nothing to say."""
-    if story.work["name"] == "rollouts" and lines[0]["station"] == "shore":
+    if story.work["has_rollouts"] and lines[0]["station"] == "shore":
         tried = {line["version"] in story.sick for line in story.confirmed("rollout")}
         if tried != {False, True}:
             yield story.work, "one kind is missing"

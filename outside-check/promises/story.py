@@ -4,6 +4,7 @@ A command that failed may still have taken effect, so what was only asked for is
 required.
 """
 
+import collections
 import math
 
 PROMISES = []
@@ -21,19 +22,30 @@ class Story:
         )
         self.models = {line["version"]: line["model"] for line in only(self.lines, "model")}
         self.versions = {model: version for version, model in self.models.items()}
-        self.stations = sorted({line["station"] for line in only(self.lines, "start")})
+        self.thieves = {line["station"] for line in only(self.lines, "captured")}
+        self.stations = sorted({line["station"] for line in only(self.lines, "start")} - self.thieves)
+        self.by_station = collections.defaultdict(list)
+        for line in self.lines:
+            self.by_station[line["station"]].append(line)
         self.work = next(only(self.lines, "work"))
         self.commands = list(only(self.lines, "ask", "answer"))
         self.sick = {line["version"] for line in only(self.lines, "model") if line.get("sick")}
         statuses = [line for line in only(self.of("shore"), "status") if line["ok"]]
         self.audit = statuses[-1]["answer"]["fleet"]["audit"] if statuses else []
+        releases = statuses[-1]["answer"]["releases"] if statuses else []
+        self.bases = {release["version"]: release["base"] for release in releases}
+        # Each delta's stream, and its version.
+        self.deltas = {int(release["id"][:8], 16) & ~3: release["version"] for release in releases}
         self.logged_at = {line["entry"]["serial"]: line["t"] for line in only(self.lines, "audit")}
         # A rollback that was handed to a boat is gone if the run took away that disk before it could spread.
         last_disks = (list(self.disks(station))[-1] for station in self.stations)
-        self.rollbacks = {line["version"] for disk in last_disks for line in disk if sees_rollback(line)}
+        seen = sorted(
+            (line["t"], line["version"]) for disk in last_disks for line in disk if sees_rollback(line)
+        )
+        self.rollbacks = {version: t for t, version in reversed(seen)}
 
     def of(self, station):
-        return [line for line in self.lines if line["station"] == station]
+        return self.by_station[station]
 
     def disks(self, station):
         """The lines of each disk that the station has had. One that is restored has its snapshot's past."""
@@ -46,6 +58,19 @@ class Story:
                 yield lines
                 lines = list(snapshots[line["number"]])
         yield lines
+
+    def ingredients(self, version):
+        base = self.bases.get(version)
+        return {base, *self.ingredients(base)} if base else set()
+
+    def deltas_in_use(self, lines):
+        """Each line, and the live versions whose deltas the station should then keep: recent ones, and the newest."""
+        known, banned, in_use = set(), set(), set()
+        for line in lines:
+            if line["what"] == "heard_release" or sees_rollback(line):
+                (banned if sees_rollback(line) else known).add(line["version"])
+                in_use = {*sorted(known)[-self.work["deltas"] :], max(known - banned, default=1)} - banned
+            yield line, in_use
 
     def deeds(self, version):
         """Shore's audit log of a version, as (kind, details)."""
@@ -64,11 +89,9 @@ class Story:
     def called_for_rollback(self, version, before):
         return self.asked("rollback", version, before) or self.found_sick(version, before)
 
-    def asked(self, command, version, before):
-        asks = only(self.commands, "ask")
-        return any(
-            (ask["command"], ask.get("version")) == (command, version) and ask["t"] < before for ask in asks
-        )
+    def asked(self, command, version, before, **details):
+        wanted = {"what": "ask", "command": command, "version": version, **details}
+        return any(line["t"] < before and wanted.items() <= line.items() for line in self.commands)
 
     def answers(self, command):
         return [line for line in only(self.commands, "answer") if line["command"] == command]
@@ -83,6 +106,15 @@ def deed(entry):
 
 def only(lines, *whats):
     return (line for line in lines if line["what"] in whats)
+
+
+def uptimes(lines):
+    """Each line, and since when the station has been neither dead nor paused."""
+    up_since = math.inf
+    for line in lines:
+        if line["what"] in ("start", "resume", "kill", "pause"):
+            up_since = line["t"] if line["what"] in ("start", "resume") else math.inf
+        yield line, up_since
 
 
 def sees_rollback(line):

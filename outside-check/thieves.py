@@ -1,0 +1,149 @@
+"""Captured boats, with all their own keys.
+
+Each has a real daemon as its puppet, so it keeps up with the fleet and knows just what to offer. But it passes nothing
+on honestly, and fills the rest of a tenth of its radio's time with one trick after another.
+"""
+
+import collections
+import random
+import struct
+import time
+
+import wire
+
+SHARE = 0.1
+TRICK_LASTS = 8
+# Every symbol that a thief makes up begins so.
+TAINT = b"a thief made this"
+
+
+class Thief:
+    def __init__(self, station, seed):
+        fleet, identity = station.fleet, station.config.with_name("identity")
+        self.station, self.relay = station, fleet.relay
+        self.dice = random.Random(f"{seed} {station.name}")
+        self.keys, self.key = wire.Keys(fleet.folder / "fleet"), wire.signing_key(identity / "boat.key")
+        self.licence = (identity / "licence").read_bytes()
+        self.number = wire.take_varint(self.licence[1:])[0]
+        # What it has overheard: (sender, body) lately and long ago, requests, records, and a symbol's place.
+        self.recent, self.wishes = collections.deque(maxlen=16), collections.deque(maxlen=16)
+        self.old, self.records, self.place = [], [], None
+        self.trick, self.trick_ends, self.quiet_until = None, 0, 0
+
+    def hear(self, datagram):
+        body = self.keys.open(datagram)
+        self.recent.append((wire.sender_of(datagram), body))
+        if self.dice.random() < 0.02:
+            self.old.append(self.recent[-1])
+        if wire.is_symbol(body):
+            self.place = wire.place_of(body)
+        messages = wire.messages_of(body)
+        self.records += [record for record in wire.records_in(messages) if record not in self.records]
+        self.wishes += [
+            it for it in messages if it[0] in (wire.WANT_RECORD, wire.ADVERT, wire.ASK, wire.NEEDS)
+        ]
+
+    def rewrite(self, to, datagram):
+        """What goes on the air in place of the puppet's datagram."""
+        body = self.keys.open(datagram)
+        if not wire.is_symbol(body):
+            messages = filter(None, map(self.twist, wire.messages_of(body)))
+            self.send(to, self.number, wire.body_of(*messages))
+        elif self.trick != self.lie and time.monotonic() > self.quiet_until - 1:
+            self.send_wrong(to, *wire.place_of(body))
+
+    def twist(self, message):
+        if message[0] == wire.BEARING:
+            return bytes([wire.BEARING, 0]) + message[2:]
+        if message[0] == wire.REPORTS:
+            return self.spoil_others(message)
+        if message[0] == wire.PIECE:
+            return message[:-1] + bytes([message[-1] ^ 1])
+        return None if message[0] in (wire.VOUCHER, wire.MUSTER, wire.SHOUT) else message
+
+    def spoil_others(self, message):
+        """Its own reports go on. The others' get its signature in place of theirs."""
+        rest = wire.take_varint(wire.take_varint(message[1:])[1])[1]
+        count, rest = wire.take_varint(rest[1:])
+        for _ in range(count):
+            report, rest = wire.take_string(rest[1:])
+            message = message.replace(report, self.keys.sign(report[: -wire.SIGNATURE], self.key))
+        return message
+
+    def tick(self):
+        now = time.monotonic()
+        if now > self.trick_ends:
+            tricks = [self.pollute, self.pollute, self.forge, self.replay, self.lie, self.beg, self.garble]
+            self.trick, self.trick_ends = self.dice.choice(tricks), now + TRICK_LASTS
+            self.station.note("trick", aim=self.trick.__name__)
+        if now > self.quiet_until and self.recent:
+            self.trick()
+
+    def pollute(self):
+        """Just ahead of the symbols that it last heard."""
+        if self.place:
+            stream, chunk, number = self.place
+            self.send_wrong(None, stream, chunk, (number + self.dice.randrange(1, 20)) % (1 << 16))
+
+    def send_wrong(self, to, *place):
+        data = TAINT + self.dice.randbytes(wire.SYMBOL_SIZE - len(TAINT))
+        name = self.any_name()
+        if self.dice.random() < 0.5:
+            voucher = (
+                bytes([wire.VOUCHING]) + wire.string(self.licence) + b"\1" + wire.fingerprint(*place, data)
+            )
+            signed = self.keys.sign(voucher, self.key)
+            self.send(to, name, wire.body_of(bytes([wire.VOUCHER]) + wire.string(signed)))
+        self.send(to, name, wire.symbol_body(*place, data))
+
+    def forge(self):
+        """A true record, changed to do harm, under its old signature or the thief's own."""
+        if not self.records:
+            return
+        record = self.dice.choice(self.records)
+        statement, signature = record[: -wire.SIGNATURE], record[-wire.SIGNATURE :]
+        if record[0] in (wire.STAGE, wire.ROLLBACK):
+            # Both begin with a manifest's name, a version and an epoch.
+            version, rest = wire.take_varint(statement[33:])
+            release = statement[1:33] + wire.varint(version) + rest[:1]
+            for_all = bytes([wire.STAGE]) + release + struct.pack("<d", 100) + b"\0\1\1"
+            statement = self.dice.choice([for_all, bytes([wire.ROLLBACK]) + release])
+        else:
+            statement = statement[:1] + bytes([statement[1] ^ 64]) + statement[2:]
+        forged = self.dice.choice([statement + signature, self.keys.sign(statement, self.key)])
+        tag = self.keys.tag(forged)
+        inventory = bytes([wire.INVENTORY, 1]) + tag
+        self.send(None, self.any_name(), wire.body_of(inventory, wire.piece(tag, forged)))
+
+    def replay(self):
+        if self.old:
+            self.send(None, *self.dice.choice(self.old))
+
+    def lie(self):
+        """It knows of records that do not exist. Meanwhile the puppet's offers lead to nothing."""
+        hello = bytes([wire.HELLO]) + self.dice.randbytes(8)
+        inventory = bytes([wire.INVENTORY, 60]) + self.dice.randbytes(8 * 60)
+        self.send(None, self.any_name(), wire.body_of(hello, inventory))
+
+    def beg(self):
+        if self.wishes:
+            self.send(None, self.any_name(), wire.body_of(self.dice.choice(self.wishes)))
+
+    def garble(self):
+        name, body = self.dice.choice(self.recent)
+        body = bytearray(body)
+        for _ in range(self.dice.randrange(1, 4)):
+            body[self.dice.randrange(min(len(body), 64))] = self.dice.choice(
+                [0, 1, 127, 255, *self.dice.randbytes(2)]
+            )
+        self.send(None, self.dice.choice([name, self.any_name()]), bytes(body))
+
+    def any_name(self):
+        """Its own, a neighbour's, or one that is made up."""
+        neighbour = self.dice.choice(self.recent)[0] if self.recent else self.number
+        return self.dice.choice([self.number, self.number, neighbour, self.dice.randrange(1 << 16)])
+
+    def send(self, to, name, body):
+        datagram = self.keys.seal(name, self.dice.randbytes(4), body)
+        airtime = self.relay.carry(self.station.name, to, datagram)
+        self.quiet_until = max(self.quiet_until, time.monotonic()) + airtime / SHARE

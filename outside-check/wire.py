@@ -1,0 +1,126 @@
+"""As much of docs/wire.md as it takes to listen in, and to speak as a captured boat."""
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidSignature, InvalidTag
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
+
+MAX_DATAGRAM, HEADER, TAG, SYMBOL_SIZE, SIGNATURE = 1472, 7, 16, 1436, 64
+FOUNDING_KEY = 1
+# Kinds of message.
+HELLO, INVENTORY, WANT_RECORD, PIECE, ADVERT, ASK, NEEDS = range(7)
+BEARING, REPORTS, CHAIN, VOUCHER, MUSTER, SHOUT, SHELVED = 17, 18, 20, 22, 24, 25, 27
+GOSSIP = {HELLO, INVENTORY, WANT_RECORD, PIECE, CHAIN, SHELVED}
+# Kinds of signed statement.
+MANIFEST, STAGE, ROLLBACK, AMENDMENT, VOUCHING = 3, 4, 5, 16, 19
+
+
+def secret(path):
+    return bytes.fromhex(path.read_text().split()[1])
+
+
+def signing_key(path):
+    return Ed25519PrivateKey.from_private_bytes(secret(path))
+
+
+class Keys:
+    """What every boat of the fleet in this folder knows: the founding frame key, and the fleet's name."""
+
+    def __init__(self, folder):
+        self.cipher = AESGCMSIV(secret(folder / "frame.key"))
+        self.fleet = blake3(signing_key(folder / "root.key").public_key().public_bytes_raw()).digest()
+
+    def open(self, datagram):
+        """The body, or None if it is not sealed under the founding key."""
+        try:
+            return self.cipher.decrypt(datagram[:HEADER] + bytes(5), datagram[HEADER:], None)
+        except (InvalidTag, ValueError):
+            return None
+
+    def seal(self, sender, sequence, body):
+        header = bytes([FOUNDING_KEY]) + sender.to_bytes(2, "little") + sequence
+        return header + self.cipher.encrypt(header + bytes(5), body, None)
+
+    def name(self, statement):
+        return blake3(b"driftnet statement 1" + self.fleet + statement).digest()
+
+    def sign(self, statement, key):
+        return statement + key.sign(self.name(statement))
+
+    def is_signed(self, record, key):
+        try:
+            key.public_key().verify(record[-SIGNATURE:], self.name(record[:-SIGNATURE]))
+            return True
+        except InvalidSignature:
+            return False
+
+    def tag(self, record):
+        return self.name(record[:-SIGNATURE])[:8][::-1]
+
+
+def sender_of(datagram):
+    return int.from_bytes(datagram[1:3], "little")
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def take_varint(data):
+    last = next(at for at, byte in enumerate(data) if byte < 128)
+    return sum((byte & 127) << 7 * at for at, byte in enumerate(data[: last + 1])), data[last + 1 :]
+
+
+def string(data):
+    return varint(len(data)) + data
+
+
+def take_string(data):
+    length, data = take_varint(data)
+    return data[:length], data[length:]
+
+
+def is_symbol(body):
+    return body[0] == 0
+
+
+def place_of(body):
+    """A symbol's stream, chunk and number."""
+    return tuple(int.from_bytes(body[start:end], "little") for start, end in ((1, 5), (5, 7), (7, 9)))
+
+
+def symbol_body(stream, chunk, number, data):
+    return (
+        b"\0"
+        + stream.to_bytes(4, "little")
+        + chunk.to_bytes(2, "little")
+        + number.to_bytes(2, "little")
+        + data
+    )
+
+
+def fingerprint(stream, chunk, number, data):
+    """Of a symbol with no blend."""
+    return blake3(varint(stream) + varint(chunk) + varint(number) + b"\0" + data).digest(8)
+
+
+def messages_of(body):
+    """Each begins with its kind."""
+    messages, rest = [], b"" if is_symbol(body) else body[1:]
+    while rest:
+        message, rest = take_string(rest)
+        messages.append(message)
+    return messages
+
+
+def body_of(*messages):
+    return b"\1" + b"".join(map(string, messages))
+
+
+def records_in(messages):
+    """Those that fit in one piece."""
+    return [take_string(it[11:])[0] for it in messages if it[0] == PIECE and it[10] == 1]
+
+
+def piece(tag, record):
+    return bytes([PIECE]) + tag + b"\0\1" + string(record)
