@@ -1,5 +1,7 @@
 """What the stations promise together."""
 
+import itertools
+
 from .story import only, promise
 
 # However old they are, this many of the newest releases that were staged for every boat count as recent.
@@ -91,10 +93,23 @@ def faults_of_deltas(story, lines, status, shore):
     live = {version: release for version, release in releases.items() if not release["rolled_back"]}
     for version, release in live.items():
         in_use = version in sorted(releases)[-story.work["deltas"] :] or version == max(live)
-        if in_use and release["held_bytes"] < release["delta_bytes"] or release["damaged"]:
+        if in_use and not is_whole(release) and not is_gone(story, version) or release["damaged"]:
             yield f"version {version} is not whole"
         elif not in_use and release["held_bytes"]:
             yield f"the delta of version {version} is not cleaned up"
+
+
+def is_whole(release):
+    return release["held_bytes"] >= release["delta_bytes"]
+
+
+def is_gone(story, version):
+    """Shore rightly cleared its delta away before rollbacks made it the newest again, and no station has it."""
+    uses = (version in in_use for _, in_use in story.deltas_in_use(story.of("shore")))
+    was_cleared = not all(itertools.dropwhile(lambda used: not used, uses))
+    statuses = (list(only(story.of(station), "status"))[-1] for station in story.stations)
+    releases = (by_version(status["answer"]).get(version) for status in statuses if status["ok"])
+    return was_cleared and not any(release and is_whole(release) for release in releases)
 
 
 def faults_of_version(story, lines, status, shore):
