@@ -4,7 +4,10 @@
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::{
+    engine::DefaultEngine,
+    rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder},
+};
 
 use crate::{Blend, Symbol, xor_into};
 
@@ -67,16 +70,15 @@ impl Code {
         let mut source = vec![0; k * SYMBOL_SIZE];
         chunks.iter().for_each(|chunk| xor_into(&mut source, chunk.as_ref()));
         let mut out = vec![0; numbers.len() * SYMBOL_SIZE];
+        let repair = self.repair_up_to(numbers.iter().copied());
+        let mut encoder = LowRateEncoder::new(k, repair, STRIPE, DefaultEngine::new(), None).expect(FITS);
         for stripe in stripes() {
             let column = |number: usize| &source[number * SYMBOL_SIZE..][stripe.clone()];
-            let mut encoder = numbers.iter().any(|&number| number >= self.needed()).then(|| {
-                let mut encoder = ReedSolomonEncoder::new(k, self.repair, stripe.len()).expect(FITS);
-                (0..k).for_each(|number| encoder.add_original_shard(column(number)).expect(FITS));
-                encoder
-            });
-            let encoded = encoder.as_mut().map(|encoder| encoder.encode().expect(FITS));
+            encoder.reset(k, repair, stripe.len()).expect(FITS);
+            (0..k).for_each(|number| encoder.add_original_shard(column(number)).expect(FITS));
+            let encoded = encoder.encode().expect(FITS);
             for (symbol, number) in out.chunks_mut(SYMBOL_SIZE).zip(numbers.iter().map(|&n| usize::from(n))) {
-                let repair = number.checked_sub(k).and_then(|number| encoded.as_ref()?.recovery(number));
+                let repair = number.checked_sub(k).and_then(|number| encoded.recovery(number));
                 symbol[stripe.clone()].copy_from_slice(repair.unwrap_or_else(|| column(number)));
             }
         }
@@ -91,11 +93,13 @@ impl Code {
             return None;
         }
         let mut chunk = vec![0; k * SYMBOL_SIZE];
+        let repair = self.repair_up_to(symbols.iter().map(|symbol| symbol.number));
+        let mut decoder = LowRateDecoder::new(k, repair, STRIPE, DefaultEngine::new(), None).expect(FITS);
         for stripe in stripes() {
             let mut put = |number: usize, column: &[u8]| {
                 chunk[number * SYMBOL_SIZE..][stripe.clone()].copy_from_slice(column);
             };
-            let mut decoder = ReedSolomonDecoder::new(k, self.repair, stripe.len()).expect(FITS);
+            decoder.reset(k, repair, stripe.len()).expect(FITS);
             for symbol in symbols {
                 let (number, column) = (usize::from(symbol.number), &symbol.bytes[stripe.clone()]);
                 if number < k {
@@ -109,6 +113,12 @@ impl Code {
         }
         chunk.truncate(self.chunk_len);
         Some(chunk.into())
+    }
+
+    /// How many repair symbols to reckon with. A shorter code has the same symbols as far as it goes, and costs less.
+    fn repair_up_to(&self, numbers: impl Iterator<Item = u16>) -> usize {
+        let last = numbers.max().map_or(0, |last| last.saturating_sub(self.needed()));
+        (usize::from(last) + 1).min(self.repair)
     }
 }
 
