@@ -41,6 +41,8 @@ const HUNGRY_AFTER: u8 = 40;
 /// takes only one turn in so many, since a boat that has a turn answers no pull.
 const EMPTY_TURNS: u8 = 3;
 const TURNS_LET_PASS: u8 = 8;
+/// From this step on few claims change, so a boat that has one gets its symbols ready.
+const PREPARE_FROM: usize = 4;
 /// A round that we reach this late, in microseconds, was slept through.
 const OVERSLEPT: u64 = 200_000;
 /// More symbols than a boat with a tenth of the air can save up for.
@@ -226,6 +228,13 @@ impl Rounds {
         if self.voice.ballot_due(now) {
             self.send_ballot(io, around);
         }
+        // A relay's chunk is decoded about now, and any delay in its first symbols comes out of the next hop's margin.
+        if self.election.step >= PREPARE_FROM
+            && self.election.own.is_made()
+            && let Some(next) = self.pulse.next_round()
+        {
+            Turn::new(self.stream(), &self.plan, false).prepare(io, holdings, &next, 0);
+        }
         let air_free_at = io.air_free_at();
         self.turn.take_if(|turn| !turn.poll(io, holdings, &self.pulse.schedule, now));
         if io.air_free_at() != air_free_at || io.is_hushed() {
@@ -318,7 +327,7 @@ impl Rounds {
     fn take_step(
         &mut self,
         io: &mut Io,
-        holdings: &mut Holdings,
+        holdings: &Holdings,
         around: &Neighbourhood,
         bursts: &Bursts,
         step: usize,
@@ -339,12 +348,6 @@ impl Rounds {
             self.pulse.age_news();
         }
         self.pulse.publish_silences(io);
-        if step + 2 >= STEPS
-            && self.election.own.is_made()
-            && let Some(next) = self.pulse.next_round()
-        {
-            Turn::new(self.stream(), &self.plan, false).prepare(io, holdings, &next, 0);
-        }
     }
 
     fn deliberate(
