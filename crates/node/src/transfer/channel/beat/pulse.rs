@@ -151,8 +151,11 @@ impl Pulse {
     pub fn may_be_from_a_silence(&self, io: &Io) -> bool {
         let (now, latency, delay) = (self.now(io), self.beat.latency, self.schedule.tempo.delay);
         let heard = |span: Range<u64>| span.start + u64::from(latency)..span.end + u64::from(delay) * 5 / 4;
-        now < self.schedule.span.start + u64::from(delay)
-            || self.schedule.silences().any(|span| heard(span).contains(&now))
+        self.schedule.silences().any(|span| heard(span).contains(&now))
+    }
+
+    pub fn may_be_from_the_last_round(&self, io: &Io) -> bool {
+        self.now(io) < self.schedule.span.start + u64::from(self.schedule.tempo.delay)
     }
 
     /// Tells the rest of the node when it can be heard.

@@ -163,7 +163,7 @@ impl Rounds {
         }
     }
 
-    /// Talk in a silence costs a turn nothing. Any other frame took the air from it.
+    /// Talk in a silence costs a turn nothing, and nor does the end of the last round. Any other frame took its air.
     pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
         let Some(turn) = &mut self.turn else { return };
         // The kernel hands our own broadcasts back. A symbol that we have yet to send is someone else's.
@@ -172,7 +172,8 @@ impl Rounds {
         if sender == io.id && !matches!(body, Body::Symbol(_, symbol) if is_ahead(symbol.number)) {
             return;
         }
-        if matches!(body, Body::Symbol(..)) || !self.pulse.may_be_from_a_silence(io) {
+        let was_free = matches!(body, Body::Messages(_)) && self.pulse.may_be_from_a_silence(io);
+        if !was_free && !self.pulse.may_be_from_the_last_round(io) {
             let airtime = io.radio.bare_airtime(body.datagram_size()).as_micros() as f64;
             turn.give_way(airtime / f64::from(self.pulse.schedule.tempo.frame_time));
         }
