@@ -81,3 +81,11 @@ fn a_rollback_gets_through_full_air() {
                   [expect]\nrollback_heard_within = '4s'\n";
     play("", events);
 }
+
+#[test]
+fn canaries_that_are_still_downloading_add_little_talk() {
+    let talk = |events| play("rate = '600kbps'", events).report.air.control_share;
+    let more = talk("[[event]]\nat = '0s'\ndo = 'stage'\nversion = 2\npercent = 90\n") / talk("");
+    // Three seeds gave 1.10 to 1.13, and 1.60 to 1.71 while reports were repeated in every pause.
+    assert!(more < 1.4, "{more}");
+}

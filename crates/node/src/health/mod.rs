@@ -10,7 +10,7 @@ mod state;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_release::{Health, Report, Secret, Stage, State, Version, role};
+use driftnet_release::{Health, Report, Secret, Stage, State, Version, Waiting, role};
 use driftnet_store::version_folder;
 
 pub use self::gauge::Gauge;
@@ -137,7 +137,8 @@ impl Reporter {
                 _ => (SOONEST, LATEST),
             };
             self.due = (self.due.0.min(io.between(soonest, latest)), haste);
-            self.repeat = if news.down || cohort.is_some() { FIRST_REPEAT } else { HEARTBEAT };
+            let on_trial = cohort.is_some() && state.waiting != Some(Waiting::Downloading);
+            self.repeat = if news.down || on_trial { FIRST_REPEAT } else { HEARTBEAT };
         }
         if io.now >= self.due.0 && courier.has_way(io, self.due.1) {
             let report = self.write(io, ledger, state, courier);

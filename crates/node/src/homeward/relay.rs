@@ -228,9 +228,11 @@ impl Relay {
             return;
         }
         io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
+        // In a beat the receipt waits for the next pause, and a repeat there would only drown it.
+        let (rest, pause) =
+            if batch.is_alarm() { Default::default() } else { (io.crowd_gap(), io.next_pause() - io.now) };
         // On a slow radio, the frame's own time in the air counts.
-        let rest = if batch.is_alarm() { Duration::ZERO } else { io.crowd_gap() };
-        let wait = rest.max(RECEIPT * u32::from(tries + 1) + (io.air_free_at() - io.now));
+        let wait = rest.max((RECEIPT + pause) * u32::from(tries + 1) + (io.air_free_at() - io.now));
         self.rested_at = io.now + rest;
         self.flight = Some(Flight { batch, tries: tries + 1, retry_at: io.between(wait, wait * 2) });
     }
