@@ -304,6 +304,34 @@ fn a_rollback_outlasts_a_power_cut_on_a_full_disk() {
 }
 
 /// The attacker is the simulator's. A ban shows that here too it hears, is heard, and has the boat's own keys.
+/// Beside an honest provider it may never get to sign for a wrong symbol, so that one is held up until it has.
+#[test]
+fn a_polluter_that_is_the_only_provider_is_banned() {
+    let events = "event = [
+        { at = '0s', do = 'hostile', boats = 'far', tactic = 'pollute' },
+        { at = '0s', do = 'publish', version = 2, delta = '2MB' },
+    ]";
+    let play = |kind| {
+        let mut rig = Rig::start_with(kind, "2MB", events, &["--data", "data"]);
+        rig.wait_for_daemons();
+        let logs = |event| move |rig: &Rig| rig.read("data/stations/middle/log.jsonl").contains(event);
+        let is_near = |daemon: &Process| daemon.cmdline().unwrap().concat().contains("/near/");
+        let near = rig.daemons().into_iter().find(is_near).unwrap().pid;
+        rig.wait_until("middle hears of the release", logs("heard_release"));
+        signal(near, Signal::SIGSTOP);
+        rig.wait_until("middle bans a boat", logs("banned"));
+        signal(near, Signal::SIGCONT);
+
+        let report = rig.report();
+        assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
+        let history = history::read(&rig.read("history.jsonl")).unwrap();
+        assert!(
+            history.iter().any(|line| matches!(&line.event, Happening::Banned { whom, .. } if whom == "far"))
+        );
+    };
+    thread::scope(|scope| _ = ["links", "channel"].map(|kind| scope.spawn(move || play(kind))));
+}
+
 #[test]
 fn a_captured_boat_plays_every_tactic() {
     let turns = Tactic::ALL.map(|tactic| {
@@ -324,10 +352,6 @@ fn a_captured_boat_plays_every_tactic() {
         let report = rig.report();
         assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
         assert!(!rig.read("stderr").contains("panicked"), "{}", rig.read("stderr"));
-        let history = history::read(&rig.read("history.jsonl")).unwrap();
-        assert!(
-            history.iter().any(|line| matches!(&line.event, Happening::Banned { whom, .. } if whom == "far"))
-        );
     }
 }
 
