@@ -270,7 +270,7 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | Two neighbours that both won a round both stopped | A round lost, and a false lesson about carrier sense | A neighbour's turn explains the backlog | None of its own |
-| The beat's front outran a change of tempo | Islands out of step for several rounds | Three rounds' notice | None of its own |
+| The beat's front outran a change of tempo | Islands out of step for several rounds | Three rounds' notice | `a_change_of_tempo_is_known_in_time` |
 | A slow disk missed a full turn's top-ups in every round | A relay was taken for deaf | Missed slots come off the last share | `slow-disk-misses-short-turns` |
 | On thin fleets one relay could send every chunk twice | 2.8 copies on a link | [Thrift](39-followings.md) | `a-relay-sends-every-chunk-twice` |
 

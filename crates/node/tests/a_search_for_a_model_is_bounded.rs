@@ -3,7 +3,7 @@
 mod bench;
 
 use bench::{Bench, FLEET, fleet::Published, publish};
-use driftnet_node::{Frame, wire::*};
+use driftnet_node::wire::*;
 use driftnet_release::{BoatId, Part};
 use driftnet_store::{Lane, version_folder};
 
@@ -25,13 +25,9 @@ fn tell(bench: &mut Bench, sender: BoatId, leads: Vec<Lead>) {
 
 /// The last lead that the boat has sent since this was last called.
 fn last_said(bench: &mut Bench) -> Option<Lead> {
-    let sent = std::mem::take(&mut bench.sent);
-    sent.iter().rev().find_map(|sent| match Frame::open(bench.node.keyring(), sent).unwrap().body {
-        Body::Messages(messages) => messages.into_iter().find_map(|message| match message {
-            Message::Search(leads) => Some(leads[0]),
-            _ => None,
-        }),
-        Body::Symbol(..) => None,
+    bench.take_said().into_iter().rev().find_map(|message| match message {
+        Message::Search(leads) => Some(leads[0]),
+        _ => None,
     })
 }
 

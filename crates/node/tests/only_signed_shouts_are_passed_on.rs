@@ -3,7 +3,7 @@ mod bench;
 use std::collections::BTreeMap;
 
 use bench::{Bench, FLEET};
-use driftnet_node::{Frame, wire::*};
+use driftnet_node::wire::*;
 use driftnet_release::*;
 
 const HONEST: u8 = 5;
@@ -43,14 +43,9 @@ fn repeats(messages: impl IntoIterator<Item = Message>, pause_s: f64) -> BTreeMa
     }
     bench.pass(30);
     let mut counts = BTreeMap::new();
-    for datagram in &bench.sent {
-        let Body::Messages(messages) = Frame::open(bench.node.keyring(), datagram).unwrap().body else {
-            continue;
-        };
-        for message in messages {
-            if let Message::Shout(shout) = message {
-                *counts.entry(Report::claimed(&shout.report).unwrap().boat.0).or_default() += 1;
-            }
+    for message in bench.take_said() {
+        if let Message::Shout(shout) = message {
+            *counts.entry(Report::claimed(&shout.report).unwrap().boat.0).or_default() += 1;
         }
     }
     counts

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use driftnet_node::shore::{Order, Picks, Plan, Staging};
+use driftnet_node::{
+    Frame,
+    shore::{Order, Picks, Plan, Staging},
+};
 use driftnet_release::{Part, Version, Watch};
 use driftnet_store::{Disk, Store};
 use rayon::prelude::*;
@@ -86,12 +89,18 @@ impl SimFleet {
     }
 
     /// Moves time on to `until`, skipping the windows in which nothing happens.
-    pub fn run(&mut self, until: Micros, mut record: impl FnMut(Micros, Station, Happening)) {
+    pub fn run(
+        &mut self,
+        until: Micros,
+        mut record: impl FnMut(Micros, Station, Happening),
+        mut tap: impl FnMut(&Frame),
+    ) {
         while self.now < until {
             let next = self.due.iter().copied().chain(self.radio.next_change()).min();
             let start = next.map_or(until, |next| next.clamp(self.now, until));
             self.now = until.min(start + self.window);
             self.run_boats(start, &mut record);
+            self.sent.iter().filter_map(|sent| sent.packet.frame.as_ref()).for_each(&mut tap);
             self.run_radio();
         }
     }

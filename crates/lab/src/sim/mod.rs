@@ -19,6 +19,7 @@ mod world;
 use std::num::NonZero;
 
 use anyhow::Result;
+use driftnet_node::Frame;
 
 use self::fleet::SimFleet;
 use crate::{
@@ -41,19 +42,24 @@ pub struct Options {
 }
 
 pub fn run(scenario: &Scenario, options: Options) -> Result<Outcome> {
+    run_tapped(scenario, options, |_| {})
+}
+
+/// Shows `tap` every frame that is sent.
+pub fn run_tapped(scenario: &Scenario, options: Options, tap: impl FnMut(&Frame) + Send) -> Result<Outcome> {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let useful = (scenario.chart.boats().len() / BOATS_PER_THREAD).clamp(1, cores);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(useful, NonZero::get));
-    pool.build()?.install(|| play(scenario, options.progress))
+    pool.build()?.install(|| play(scenario, options.progress, tap))
 }
 
 /// On the caller's pool of threads.
-pub(crate) fn play(scenario: &Scenario, progress: bool) -> Result<Outcome> {
+pub(crate) fn play(scenario: &Scenario, progress: bool, mut tap: impl FnMut(&Frame)) -> Result<Outcome> {
     let mut director = Director::new(scenario);
     let mut fleet = SimFleet::new(scenario, director.factory())?;
     let mut next_progress = 0;
     while let Some(until) = director.step(fleet.now(), &mut fleet) {
-        fleet.run(until, |at, station, event| director.record(at, station, event));
+        fleet.run(until, |at, station, event| director.record(at, station, event), &mut tap);
         if progress && fleet.now() >= next_progress {
             eprintln!("{}", director.progress(fleet.now()));
             next_progress = fleet.now() + PROGRESS_EVERY;

@@ -80,7 +80,7 @@ impl Draw {
     fn try_out(self) -> Result<Option<Failure>> {
         let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
         let scenario = scenario.with_context(|| format!("seed {} is no scenario", self.seed))?;
-        let complaints = complaints(&sim::play(&scenario, false)?);
+        let complaints = complaints(&sim::play(&scenario, false, |_| {})?);
         complaints.iter().take(1).for_each(|complaint| eprintln!("seed {}: {complaint}", self.seed));
         Ok((!complaints.is_empty()).then_some(Failure { draw: self, complaints }))
     }

@@ -176,6 +176,16 @@ impl Bench {
         }
     }
 
+    /// The messages that the boat has sent since this was last called.
+    pub fn take_said(&mut self) -> Vec<Message> {
+        let messages =
+            |datagram: bytes::Bytes| match Frame::open(self.node.keyring(), &datagram).unwrap().body {
+                Body::Messages(messages) => messages,
+                Body::Symbol(..) => Vec::new(),
+            };
+        self.sent.drain(..).flat_map(messages).collect()
+    }
+
     pub fn path(&self, path: impl AsRef<Path>) -> PathBuf {
         self.folder.path().join(path)
     }
