@@ -1,7 +1,5 @@
 //! The beat spreads by a hop a round. A boat that joins it unaware of a change that is due carries the old tempo on.
 
-mod common;
-
 use std::collections::BTreeMap;
 
 use driftnet_lab::sim;
@@ -9,6 +7,8 @@ use driftnet_node::{
     Frame,
     wire::{Ballot, Body, Message},
 };
+
+use crate::common;
 
 /// The loss rises while the beat is still on its way out, so the conductor must lengthen the rounds.
 const STORM: &str = "

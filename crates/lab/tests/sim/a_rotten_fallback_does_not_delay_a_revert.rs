@@ -1,10 +1,9 @@
 //! One boat whose model takes six seconds to read, as Kestrel's does. The factory version rots as the boat
 //! leaves it, and the rollback comes before the scrub does, with no neighbour in reach.
 
-#[allow(dead_code, reason = "each test file uses its own share")]
-mod common;
-
 use driftnet_lab::{report::Report, scenario::Scenario, sim};
+
+use crate::common;
 
 fn revert_after(rots: usize) -> Report {
     let rot = "{ at = '145s', do = 'rot', boats = 'all', what = 'running' },".repeat(rots);

@@ -1,5 +1,3 @@
-mod common;
-
 use std::path::{Path, PathBuf};
 
 use driftnet_lab::{
@@ -7,6 +5,8 @@ use driftnet_lab::{
     scenario::{Action, Publish, Scenario},
     units::{BitRate, Size},
 };
+
+use crate::common;
 
 fn shipped(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(name)

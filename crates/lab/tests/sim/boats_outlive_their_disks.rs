@@ -1,10 +1,11 @@
 //! Power cuts, and disks that are old, empty, full or rotten, may cost time and never a promise.
 
-mod common;
-mod simulated;
-
 use driftnet_lab::{history::Happening, scenario::Scenario, sim};
-use simulated::{RADIOS, Run, event, release};
+
+use crate::{
+    common,
+    simulated::{self, RADIOS, Run, event, release},
+};
 
 fn on_east(trigger: &str, action: &str) -> String {
     event(trigger, action, "boats = 'group:east'")

@@ -1,8 +1,5 @@
 //! The simulator and the director themselves.
 
-mod common;
-mod simulated;
-
 use std::{fs, path::Path, process::Command};
 
 use driftnet_lab::{
@@ -11,7 +8,8 @@ use driftnet_lab::{
     scenario::{Chart, Scenario},
     sim,
 };
-use simulated::{RADIOS, Run, event, release, scenario};
+
+use crate::simulated::{RADIOS, Run, event, release, scenario};
 
 #[test]
 fn the_seed_decides_the_history_whatever_the_threads() {

@@ -1,10 +1,10 @@
-mod common;
-
 use driftnet_lab::{
     radio::{MAX_DATAGRAM, Radio},
     scenario::{Point, SHORE, Station},
     units::{HOUR, MILLISECOND, MINUTE, Micros, SECOND},
 };
+
+use crate::common;
 
 type TestRadio = Radio<()>;
 

@@ -1,13 +1,13 @@
 //! How fast and how thriftily a delta crosses point-to-point links, in virtual time.
 
-mod common;
-
 use driftnet_lab::{
     director::Outcome,
     history::Happening,
     scenario::Point,
     sim::{self, Options},
 };
+
+use crate::common;
 
 /// The air that the delta below takes on one link at 2 Mbps and 20% loss.
 const FLOOR_S: f64 = 15.9;

@@ -1,9 +1,6 @@
-mod common;
-#[allow(dead_code, reason = "each test file uses its own share")]
-mod simulated;
-
 use driftnet_lab::{history::Happening, verdicts};
-use simulated::{RADIOS, Run, event};
+
+use crate::simulated::{RADIOS, Run, event};
 
 const RECALLED: &str = "running = 1\nrolled_back = [2]\never_ran_at_most = { version = 2, boats = 3 }";
 const EVERYWHERE: &str = "running = 2\nrolled_back = []";

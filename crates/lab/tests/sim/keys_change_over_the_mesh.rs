@@ -1,8 +1,6 @@
-mod common;
-mod simulated;
-
 use driftnet_lab::history::Happening;
-use simulated::{RADIOS, Run, event, release};
+
+use crate::simulated::{RADIOS, Run, event, release};
 
 fn revoke_and_rotate(boat: &str) -> String {
     event("after = '3m'", "revoke", &format!("boats = '{boat}'")) + &event("after = '0s'", "rotate", "")

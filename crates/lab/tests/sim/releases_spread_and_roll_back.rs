@@ -1,10 +1,8 @@
 //! The shipped protocol and store, on a dozen simulated boats.
 
-mod common;
-mod simulated;
-
 use driftnet_lab::history::Happening;
-use simulated::{RADIOS, Run, event, release};
+
+use crate::simulated::{RADIOS, Run, event, release};
 
 #[test]
 fn a_release_reaches_every_boat_and_runs() {

@@ -1,12 +1,11 @@
-#[allow(dead_code, reason = "each test file uses its own share")]
-mod common;
-
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::{
     Time,
     shore::{Evidence, Heard, Judge, Place, Verdict, Witness},
 };
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
+
+use crate::common;
 
 const OLD: Version = Version(1);
 const NEW: Version = Version(2);

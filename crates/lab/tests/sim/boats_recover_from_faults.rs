@@ -1,10 +1,8 @@
 //! Kills, pauses and partitions may cost time, never a promise.
 
-mod common;
-mod simulated;
-
 use driftnet_lab::{director::Outcome, history::Happening, scenario::Scenario, sim};
-use simulated::{RADIOS, Run, event, release};
+
+use crate::simulated::{RADIOS, Run, event, release};
 
 #[test]
 fn a_download_resumes_after_a_kill() {

@@ -1,10 +1,11 @@
 //! The lab's radio measures the share of the air, and a run that goes over `radio.share` does not pass.
 
-mod common;
-mod simulated;
-
 use driftnet_lab::{history::Happening, report::Report, sim};
-use simulated::{RADIOS, Run, event, release};
+
+use crate::{
+    common,
+    simulated::{RADIOS, Run, event, release},
+};
 
 fn busiest_share(radio: &str, share: f64, delta: &str) -> f64 {
     let events = [small_release(delta)];

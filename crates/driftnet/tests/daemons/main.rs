@@ -1,4 +1,4 @@
-//! Fleets run by hand, through the shipped binary alone. One test program, so that it is linked once.
+//! Small fleets of real daemons, run through the shipped binary alone. One test program, so that it is linked once.
 
 mod harbour;
 

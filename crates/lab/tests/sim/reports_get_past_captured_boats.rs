@@ -1,9 +1,6 @@
-mod common;
-#[allow(dead_code, reason = "each test file uses its own share")]
-mod simulated;
-
 use driftnet_lab::history::Happening;
-use simulated::{RADIOS, Run, event};
+
+use crate::simulated::{RADIOS, Run, event};
 
 /// The middle of the second column plays shore, and draws in the reports of the two columns behind it.
 fn rollout(keys: &str) -> Vec<String> {

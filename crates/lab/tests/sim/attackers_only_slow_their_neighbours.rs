@@ -1,9 +1,9 @@
-mod common;
-#[allow(dead_code, reason = "each test file uses its own share")]
-mod simulated;
-
 use driftnet_lab::{history::Happening, hostile::Tactic, sim};
-use simulated::{RADIOS, Run, event, release};
+
+use crate::{
+    common,
+    simulated::{RADIOS, Run, event, release},
+};
 
 /// The middle of the second column, in range of eight honest boats.
 const CAPTURED: &str = "boat5";

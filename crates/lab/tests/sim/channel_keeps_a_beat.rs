@@ -1,14 +1,13 @@
 //! How fast a delta crosses a shared channel, in virtual time.
 
-#[allow(dead_code, reason = "its models are too small for these deltas")]
-mod common;
-
 use driftnet_lab::{
     director::Outcome,
     history::Happening,
     scenario::{Point, Scenario},
     sim::{self, Options},
 };
+
+use crate::common;
 
 /// Three times the air that the delta below takes at 2 Mbps and 20% loss: a relay hears, sends and keeps quiet.
 const FLOOR_S: f64 = 98.0;

@@ -1,0 +1,21 @@
+//! Small fleets in virtual time. One test program, so that it is linked once and all its tests run side by side.
+
+mod common;
+mod simulated;
+
+mod a_cap_leaves_air_for_others;
+mod a_change_of_tempo_is_known_in_time;
+mod a_rotten_fallback_does_not_delay_a_revert;
+mod attackers_only_slow_their_neighbours;
+mod boats_outlive_their_disks;
+mod boats_recover_from_faults;
+mod channel_keeps_a_beat;
+mod health_decides_a_rollout;
+mod keys_change_over_the_mesh;
+mod links_are_kept_busy;
+mod one_boat_cannot_recall_a_release;
+mod radio_follows_the_contract;
+mod releases_spread_and_roll_back;
+mod reports_get_past_captured_boats;
+mod scenario_files_are_checked;
+mod sim_plays_the_scenario;
