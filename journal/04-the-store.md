@@ -61,6 +61,4 @@ rollback, swapping, marking and removing all worked, and survived a shutdown wit
 
 ## Not done
 
-- Rotten parity is skipped, but not made again, and nothing scrubs what is not being read.
-- Mending rewrites all of a version's files, so it needs that much free space, even for the factory version.
-- A copy of the log that cannot be read at a start counts as lost for that start.
+A copy of the log that cannot be read at a start counts as lost for that start. The scrub, and mending in place, [came later](22-rot.md).

@@ -7,7 +7,7 @@ apply it in a few MB of memory, where `zstd --patch-from` took 1,154 MiB and xde
 
 The new model is made one 1 MiB block at a time, each from its own recipe and checked against its own hash. So memory is bounded,
 rot in the base spoils only the blocks that copy from it, and those can be fetched whole. The price is that compression starts
-afresh in each block. A step for differences between tensors can be added without touching the rest.
+afresh in each block. A step for differences between tensors was [added later](28-tensors.md), without touching the rest.
 
 The index of a 600 MB model is 18 kB. Sending it whole would be 0.04% of a 45 MB delta, but most of a small one. So the head
 sends a hash only for a block that changed, and one byte for any other.

@@ -34,7 +34,7 @@ The protocol changed a little between the two `links` runs.
 | now, 10 threads | 1,812 | 94 | 231 | 2.1 |
 | 10,000 drifting boats, 300 kB, `channel`, 4 threads | 52 | 57 | 80 | 0.6 |
 
-I expected the cipher to dominate. It is about a fifth; the profile is flat, and mostly cache misses. In the first version
+We expected the cipher to dominate. It is about a fifth; the profile is flat, and mostly cache misses. In the first version
 another quarter or so went on putting idle threads to sleep and waking them. What helped: half the threads, and none for a
 quiet window; pointing each checked symbol at one shared copy and freeing the datagram at once; finding range from
 positions instead of searching a neighbour list. On one thread those took the start of `kestrel-links` from 41 to 32 CPU seconds

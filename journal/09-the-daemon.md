@@ -36,8 +36,8 @@ and the last boat 16% and 49% more CPU, and can be set only by `unsafe` or by th
 `links`, whose chunks are smaller, a relay peaks at 18.9 MiB.
 
 Shore at first kept 60 MiB for good on `links`: it copied each chunk out of the request, and the allocator never
-returned those small pieces. Chunks now share the request's buffer, and shore falls back to 17 MiB. **Shore is still over
-the budget while it takes a release**, by holding the delta once. Streaming it to disk would cure that.
+returned those small pieces. Chunks now share the request's buffer, and shore falls back to 17 MiB. That still left it over
+the budget while it took a release, until [parcels were streamed to disk](21-by-hand.md).
 
 **CPU**, first version, at 2 Mbps with a 600 MB model, from start to activation, the build included: 2.9% of a core for a
 relay on `links`, and 1.3% for a receiver on `channel`. A boat with many neighbours was not measured here.

@@ -53,9 +53,7 @@ The same on `channel`, idle class: 0.11, 0.27 and 9 ms, for 1.4 million deliveri
 for the median daemon in the last `links` run. Small fleets stay in the normal class, where a busy laptop cannot starve
 them.
 
-## Not yet shown
-
-A whole 45 MB release to 1,000 daemons on a quiet machine.
+[15](15-real-processes.md) has whole releases to 1,000 daemons.
 
 ## Every setting and tactic
 

@@ -95,5 +95,5 @@ about 2 for the manifest, which then stays ahead of the chunks (10 s for all nin
 hops, at 2 s a chunk.
 
 On a radio 30% faster than it says, `cove` gains only 8%, because a boat that is still receiving paces itself by the nominal
-rate once its windows fill. A lone link gains in full. Blame for a chunk that fails its hash falls on its last provider, who
-may be innocent if another boat slipped symbols in.
+rate once its windows fill. A lone link gains in full. Blame for a chunk that failed its hash fell on its last provider, who
+might be innocent, until [senders signed for their symbols](26-wrong-symbols.md).

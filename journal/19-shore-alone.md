@@ -48,4 +48,4 @@ and the lab had not yet looked again. A newly signed record now unsettles the fl
 | `bay-good-then-bad-channel` and `-links`, `rig` | Each meets its `[expect]` (3 boats ran version 3; heard in 0.4 and 1.9 s), but **fails** the same way (14 and 42 ms) |
 
 The rig runs shared a machine whose cores were all busy, and the first four came before the three corrections in [18](18-the-verdict.md)
-were finished. They are to be repeated on a quiet one.
+were finished. [15](15-real-processes.md#the-long-scenarios) has the later runs.

@@ -57,7 +57,7 @@ rotations alternate. The time is from healing until its last boat has them all.
 | 10 + 10, fetched in order | 24 s | 176 s (seed 2: 135 s) |
 | 10 + 10, and random gaps between a long record's pieces | not affected | 77 s (seed 2: 72 s) |
 
-I had guessed that fetching an amendment too early, refusing it and fetching it again would waste only a little. On a channel
+We had guessed that fetching an amendment too early, refusing it and fetching it again would waste only a little. On a channel
 it jammed the island for as long as we watched, and the tests with a dozen boats could not show it, since their revocations
 fit in one frame. The gaps have a price: one revocation crosses the connected fleet in 17 to 18 s instead of 11 s
 (`links`: 16 s). A rollback that is signed under new keys waits for the chain, so after a long absence it is late by that much.

@@ -14,7 +14,7 @@ of 32 MB, and an export holds many deltas.
 The same publish now peaks at 11.9 MB, the build that follows included (one run each). An export lists its manifests among its
 records, ahead of any delta: they are public already, and a rollback should not wait behind bytes.
 
-Streaming had one cost that I first missed. A file damaged near its end would be refused *after* its first records had taken
+Streaming had one cost that we first missed. A file damaged near its end would be refused *after* its first records had taken
 effect. So `import` reads the whole file once before it hands anything over.
 
 An export begins with the charter. That lets a machine with no station check the records, find the base and the epoch, and sign.

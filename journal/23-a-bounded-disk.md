@@ -12,7 +12,7 @@ That other way took four tries, of which the swarm forced the last three. It run
 
 1. A boat whose fallbacks are all older than the window builds an *anchor*, the base of the oldest delta kept. A boat with
    no chain fetches the blocks of a model that its neighbours probably have, which need not be its goal.
-2. I assumed that the newest allowed version can always be had in the end. It cannot, if shore loses its disk just after
+2. We assumed that the newest allowed version can always be had in the end. It cannot, if shore loses its disk just after
    publishing. Boats sat on version 1 with every byte of version 6 on board. Now a boat that starves for three minutes takes the best that it can get.
 3. A canary's relays do not build what it needs. Now they fetch the model on trial, if its delta never comes.
 4. A model crossed one hop at a time: 5 MB had reached 17 of 23 boats after half an hour. Blocks are now passed on as they
@@ -22,6 +22,4 @@ Over 300 releases one boat never held more than 5 versions and 12 deltas, and al
 After 200 releases, a wiped boat two hops from shore had all 400 records and ran the newest version in 17 s on `links` and 20 s on
 `channel` (1 MB model, one run each).
 
-Records were bounded later: see [35](35-a-long-history.md).
-
-**Not done.** The guessing in 2 and 3 has since given way to [a search](33-strictly-settled.md).
+Later, [records were bounded too](35-a-long-history.md), and the guessing in 2 and 3 gave way to [a search](33-strictly-settled.md).

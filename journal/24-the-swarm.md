@@ -7,7 +7,7 @@ often. A seed costs about 0.3 s of CPU without attackers, and about 1 s with the
 After the faults are healed it demands that the fleet settles. That is the lab's own opinion, and could be wrong in the same way as the boats.
 So half the seeds then publish one more release, which every boat must run.
 
-The best choice was a disk of 1 MB/s. I added it so that a small model would take as long to verify as a real one. It found two
+The best choice was a disk of 1 MB/s. We added it so that a small model would take as long to verify as a real one. It found two
 stalls in transfers that had passed every sweep. [bugs.md](bugs.md) has what was found.
 
 | Run, in order | Failed |

@@ -12,7 +12,7 @@
 | Lay out the three neighbours that a report already names | none | chosen |
 
 Each named neighbour is a true link, so hops in that thin graph stand in for distance. Stress majorisation from a
-pivot-MDS start recovers the archipelago's islands and straits from one round of reports. I expected the bias towards
+pivot-MDS start recovers the archipelago's islands and straits from one round of reports. We expected the bias towards
 shoreward neighbours to smear them, and it does not. It takes 1.8 s for 1,000 boats on a busy machine, in a worker, and its
 cost is quadratic, so a much larger fleet gets fewer rounds and a rougher map.
 

@@ -23,11 +23,11 @@ That alone was not enough. Two gaps were foreseen, and each of the others was fo
 | channel | 25% for 0.2, for minutes | about two senders' worth: hidden senders do not always overlap | the margin went from 1.5 by 1.8 to 2.4 |
 | channel | 36% for 0.3, on the archipelago | pulls in range of each other no longer contend, so they add up | a puller rests for the symbols that it hears: 19% |
 
-My wrong guess was that the beat's slots would line senders up well enough for a margin of 1.5. The margin of 2.4 is the
+Our wrong guess was that the beat's slots would line senders up well enough for a margin of 1.5. The margin of 2.4 is the
 price: a cap of 0.5 on a channel is 4.7 times slower, and usually uses a quarter of the air.
 [docs/radio.md](../docs/radio.md#leaving-air-for-vessel-control) has the table.
 
-That held on the contract's radio, with nothing to spare, and leaked on others.
+That held on the scenarios' default radio, with nothing to spare, and leaked on others.
 
 ## Closing the leaks
 
@@ -48,7 +48,7 @@ they were. Shares are under a cap of 0.2.
 | Listeners tell a sender whose symbol ends late in its slot, and it skips some | 22%, 22% | With penalties large enough it held here, and not on `sparse`. One frame is shorter than the jitter, and probably than the clocks' error over several hops. |
 | **The same, with 50 ms of symbols fired at once** | **13%, 15%** | Hidden senders overlap for certain, and lateness is plain to see. |
 
-I had expected the feedback to be the whole cure. The volleys alone took `sparse` from 15% to 9% at `sense = 1`.
+We had expected the feedback to be the whole cure. The volleys alone took `sparse` from 15% to 9% at `sense = 1`.
 
 Then two fleets stopped finishing. Far boats had waited three minutes for a first chunk, took the delta for lost, and began to fetch the
 model itself. Those pulls keep no common time: 32% of the air, and 5,800 s for 1,500. That wait now grows with the cap.

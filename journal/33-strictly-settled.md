@@ -19,7 +19,7 @@ the wrong beat cools.
 | A boat with six rotten blocks and no other model runs again, after | 562 to 576 s | 130 to 351 s |
 | A newer 2 MB release is held by all, after | 550 to 563 s | 83 to 94 s |
 
-I first missed that a pull waits for silence, which a beat never gives: a third scenario, with shore sending in every round, took 170 s for 200 kB, and now 14 to 21.
+We first missed that a pull waits for silence, which a beat never gives: a third scenario, with shore sending in every round, took 170 s for 200 kB, and now 14 to 21.
 The 351 s is a boat between two hidden senders. Its pulls get a tenth of the air, and most of that collides.
 
 ## A slow disk missed every short turn
@@ -37,14 +37,14 @@ the end. 4 MB along the line on a 1 MB/s disk: 244 to 1,034 s before, 154 to 178
 | Ask along the way to shore | Shore may not have it, or be there. |
 | **Flood a small search, and ask along the shortest way to whoever has it** (chosen) | A liar who claims to be one hop from it, and never gets there, holds that model up. |
 
-It replaced the guessing at which model a neighbour might have. My first form gave up a guide that brought nothing for four minutes. But a guide is often rightly
-slow, and the next best is the boat behind: in seed 595 boats guided each other in circles for 400 s. A guide is now given up only if it does not seem to hear, or says that it has the model and sends none of it. I first left that
+It replaced the guessing at which model a neighbour might have. Our first form gave up a guide that brought nothing for four minutes. But a guide is often rightly
+slow, and the next best is the boat behind: in seed 595 boats guided each other in circles for 400 s. A guide is now given up only if it does not seem to hear, or says that it has the model and sends none of it. We first left that
 second case out as a stated limit, and the lab's own liar ran into it (140).
 
 ## Fleets that are merely slow
 
 What failed after that was of one kind: ten or more boats on a bad channel, with 25 to 35 MB of deltas published in a few minutes. One delta of
-16 MB takes such a fleet 800 to 1,030 s, so only the 5 MB model can get there in the swarm's half hour. I kept eight such seeds, and compared their mean
+16 MB takes such a fleet 800 to 1,030 s, so only the 5 MB model can get there in the swarm's half hour. We kept eight such seeds, and compared their mean
 time to settle, twice each. Single runs differ by a factor of two, so only the large differences mean much.
 
 | Tried | Mean, with it and without | |

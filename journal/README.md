@@ -1,6 +1,7 @@
 # Journal
 
-One file for each decision: the problem and how we knew, the options with their numbers, and what we got wrong.
+One file for each decision: the problem and how we knew, the options with their numbers, and what we got wrong. Each tells of its own
+time, so its figures may be from older code. The [README](../README.md) has the latest.
 
 | | |
 |---|---|

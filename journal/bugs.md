@@ -178,7 +178,7 @@ Seeds 100,000 to 109,999, at `eb67e1a`. **They were not clean:** eight failed, a
 | 107044, 107179 | Never settled, or not on the right version | A beat for a needless delta kept every other stream off the air. Fixed: `beat-starves-a-newer-release`, `beat-never-falls-silent` |
 | 109420 | A boat whose only model, the factory's, was rotted again and again ran nothing for 35 minutes: promise 3 | The same cause. Fixed: `beat-starves-mending` |
 | 106478, 107812 | Never settled | A slow disk missed every short turn of the beat. Fixed: `slow-disk-misses-short-turns` |
-| unknown | The simulator span at one instant, in a job to encode a model's block | A block that could not be read stayed on offer while a record was being saved, so it was tried again at once. Fixed: `a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved` |
+| unknown | The simulator spun at one instant, in a job to encode a model's block | A block that could not be read stayed on offer while a record was being saved, so it was tried again at once. Fixed: `a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved` |
 
 [Settled, strictly](33-strictly-settled.md) tells of those, and of these, which a stricter lab then found.
 
@@ -279,7 +279,7 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | Rounds were sized for the conductor's neighbours | A storm over far islands cost 1.75 times, for 1.19 times the loss | [Weather](40-bad-weather.md) | `bad_weather_far_from_the_conductor_lengthens_the_rounds` |
-| Boats between two senders then passed for a storm | The main job took up to 1,104 s in peace | A boat's best round counts | None that is quick: seed 1 of `kestrel-channel` |
+| Boats between two senders then passed for a storm | The main job took up to 1,104 s in peace | A boat's best round counts | `only_lasting_loss_is_weather` |
 | A boat that wanted a chunk said so only every 8 s, whoever came by. Found when its test failed after an unrelated change | A passing boat went unused for up to 18 s | A new name hastens the adverts: 3 to 6 s on ten seeds | `a_passing_boat_is_noticed_within_seconds` |
 | A short turn had one voucher, sent just as a hidden polluter began its own | A chunk waited sixteen rounds for twelve symbols | A second voucher follows soon | `no_tactic_doubles_the_time_or_recalls_a_good_release` |
 
