@@ -2,8 +2,8 @@
 
 use std::{
     fs::{self, File},
-    net::UdpSocket,
-    process::{Child, Command},
+    process::{self, Child, Command},
+    sync::atomic::{AtomicU8, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -47,6 +47,14 @@ impl Process {
     }
 }
 
+/// On an IP address of this test's own, and below the ports that the kernel hands out, so none is taken while its
+/// host is down.
+fn unused_addresses() -> String {
+    static TESTS: AtomicU8 = AtomicU8::new(1);
+    let ([high, low], test) = ((process::id() as u16).to_be_bytes(), TESTS.fetch_add(1, Ordering::Relaxed));
+    [7000, 7001, 7002].map(|port| format!("127.{}.{low}.{test}:{port}", high | 128)).join(",")
+}
+
 impl Hosts {
     fn new(kind: &str, more_events: &str) -> Self {
         let folder = TempDir::new().unwrap();
@@ -57,8 +65,7 @@ impl Hosts {
         );
         fs::write(folder.path().join("line.csv"), positions).unwrap();
         fs::write(folder.path().join("line.toml"), scenario).unwrap();
-        let free = [(); 3].map(|()| UdpSocket::bind("127.0.0.3:0").unwrap());
-        Self { folder, addresses: free.map(|socket| socket.local_addr().unwrap().to_string()).join(",") }
+        Self { folder, addresses: unused_addresses() }
     }
 
     fn start(&self, index: usize) -> Process {
