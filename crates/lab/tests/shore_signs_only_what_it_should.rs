@@ -160,6 +160,59 @@ fn one_silent_canary_of_three_delays_the_next_stage_and_never_allows_the_last() 
     }
 }
 
+/// With three canaries staged, of which two say that they are down.
+fn split(plan: Plan) -> (Station, Vec<u16>) {
+    let mut shore = Station::new();
+    shore.hear(1..=BOATS, well);
+    shore.order(Order::Begin(NEW, Plan { stages: vec![1.5, 25.0, 100.0], ..plan }));
+    shore.wait(2);
+    let canaries = canaries(&shore);
+    shore.hear(1..=BOATS, sick(|boat| canaries[..2].contains(&boat)));
+    (shore, canaries)
+}
+
+#[test]
+fn two_liars_of_three_canaries_are_outvoted_by_fresh_ones() {
+    let (mut shore, canaries) = split(Plan::default());
+    for _ in 0..4 {
+        shore.wait(240);
+        shore.hear(1..=BOATS, sick(|boat| canaries[..2].contains(&boat)));
+    }
+    assert!(!shore.is_rolled_back() && shore.percent() == 100.0);
+    assert!(shore.cohorts.iter().map(|(_, boats)| boats.len()).eq([3, 4, 5, 50, 200]));
+}
+
+#[test]
+fn a_third_canary_that_flatters_or_wavers_costs_one_more_boat() {
+    for wavers in [false, true] {
+        let (mut shore, canaries) = split(Plan::default());
+        for turn in 0..48 {
+            shore.hear([canaries[2]], sick(|_| wavers && turn % 2 == 0));
+        }
+        shore.hear(1..=BOATS, sick(|boat| boat != canaries[2]));
+        shore.wait(20);
+        assert!(shore.is_rolled_back() && shore.percent() == 2.0);
+    }
+}
+
+#[test]
+fn two_canaries_of_three_are_believed_if_shore_may_not_ask_a_fourth() {
+    let (mut shore, _) = split(Plan { gate: true, ..Plan::default() });
+    shore.wait(20);
+    assert!(shore.is_rolled_back() && shore.percent() == 1.5);
+}
+
+#[test]
+fn liars_all_over_the_fleet_do_not_hold_a_stage_that_has_a_few_more_than_its_share() {
+    let mut shore = rolling_out(Plan::default());
+    shore.hear(1..=BOATS, well);
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        (1..=BOATS).partition(|&boat| shore.cohorts[1].1.contains(&BoatId(boat)));
+    let liars = [&inside[..4], &outside[..5]].concat();
+    shore.hear(1..=BOATS, |report| report.health.fell_at_s = liars.contains(&report.boat.0).then_some(1));
+    assert_eq!(shore.percent(), 100.0);
+}
+
 #[test]
 fn a_relay_that_passes_on_only_the_canaries_alarms_in_a_storm_recalls_nothing() {
     let mut shore = rolling_out(Plan::default());

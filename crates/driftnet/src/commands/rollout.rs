@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_node::shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
 use driftnet_release::{Score, Version, Watch};
+use humantime_serde::re::humantime::{format_duration, parse_duration};
 use serde_json::json;
 
 use super::{Format, StationArgs};
@@ -44,7 +45,7 @@ enum Action {
 #[derive(Args)]
 pub struct Rules {
     /// How long each boat of a stage is watched [default: 5m]
-    #[arg(long, value_name = "TIME", value_parser = humantime_serde::re::humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     soak: Option<Duration>,
     /// The smallest fall in a boat's health score that matters
     #[arg(long, value_name = "SCORE", default_value_t = Watch::default().drop.value())]
@@ -82,6 +83,7 @@ impl Rollout {
                 let plan = Plan { stages: self.stages, watch, gate: self.gate, picks };
                 let fleet = shore.order(Order::Begin(version, plan))?;
                 warn_of_weak_evidence(&fleet, first);
+                warn_of_another_soak(&fleet, version, watch);
                 let next = "`driftnet status --watch` shows how it goes";
                 return format.tell(
                     json!({ "version": version, "rollout": fleet.rollout }),
@@ -94,12 +96,26 @@ impl Rollout {
     }
 }
 
+/// A stage that is signed already keeps the rules that it was signed with.
+fn warn_of_another_soak(fleet: &FleetView, version: Version, watch: Watch) {
+    if let Some(trial) = fleet.trial.as_ref().filter(|trial| trial.version == version && trial.watch != watch)
+    {
+        eprintln!(
+            "Warning: the stage of {}% keeps its soak of {} and its drop of {}. The new ones apply from the next \
+             stage, which `driftnet rollout {version} promote` signs now.",
+            trial.percent,
+            format_duration(trial.watch.soak()),
+            trial.watch.drop
+        );
+    }
+}
+
 pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64) {
     let canaries = cohort_size(fleet.boats.len(), percent);
     if canaries < FEWEST_CANARIES && percent < 100.0 {
         eprintln!(
             "Warning: {percent}% is only {canaries} of the boats. Among fewer than {FEWEST_CANARIES} canaries, \
-             a faulty or captured one can stop a good version or hide a bad one."
+             faulty or captured ones can stop a good version or hide a bad one."
         );
     }
     let mut reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref()).peekable();

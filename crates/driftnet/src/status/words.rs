@@ -34,6 +34,7 @@ pub fn verdict(finding: &Finding) -> String {
         Verdict::NotEnoughEvidence(Doubt::Inconclusive) => {
             "the soak is over, and a few too many are down or silent"
         }
+        Verdict::NotEnoughEvidence(Doubt::Split) => "the canaries disagree, and one more boat will settle it",
         Verdict::NotEnoughEvidence(Doubt::Weather) => "scores are down on every version",
         Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
         Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {

@@ -39,6 +39,15 @@ fn a_gated_rollout_waits_for_the_operator_through_a_kill() {
 }
 
 #[test]
+fn a_rollout_says_so_if_a_signed_stage_keeps_another_soak() {
+    let harbour = fleet("true");
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 50 --soak 1h");
+    let said = harbour.warnings("rollout 2 --stages 50,100 --soak 5s --config shore/driftnet.toml");
+    assert!(said.contains("keeps its soak of 1h"), "{said}");
+}
+
+#[test]
 fn a_health_command_that_hangs_or_prints_no_score_counts_against_the_release() {
     for sick in ["sleep 600", "echo fine"] {
         let harbour = fleet(sick);

@@ -28,9 +28,11 @@ pub struct Kind {
     /// The chance that `health` fails, on the old version and the new.
     failures: [f64; 2],
     loads: bool,
-    /// Which boats lie once they run the new version, by their place in the order of inclusion and on the chart.
+    /// Which boats lie, by their place in the order of inclusion and on the chart.
     /// Those of a good release say that they are down, and those of a bad one that they are well.
     liar: fn(usize, usize) -> bool,
+    /// They lie only once they run the new version. Otherwise on any version, from when a storm would begin.
+    lie_in_wait: bool,
 }
 
 /// Storms begin during the first two stages, where there are boats to compare with.
@@ -45,7 +47,12 @@ const GOOD: Kind = Kind {
     failures: [0.0; 2],
     loads: true,
     liar: |_, _| false,
+    lie_in_wait: true,
 };
+const SLANDERED: Kind =
+    Kind { name: "Good; 5% slander from the start", lie_in_wait: false, storm_begins: 0..1, ..GOOD };
+const SLANDERED_LATER: Kind = Kind { name: "Good; 5% slander from any moment", lie_in_wait: false, ..GOOD };
+const AMBUSHED: Kind = Kind { name: "Good; 5% lie only once staged", ..GOOD };
 const BAD: Kind = Kind { name: "Drop of 0.05", drop: (0.05, ALL), ..GOOD };
 
 pub const KINDS: &[Kind] = &[
@@ -71,8 +78,18 @@ pub const KINDS: &[Kind] = &[
         ..GOOD
     },
     Kind { name: "Good; six boats anywhere lie", liar: |_, number| number < 6, ..GOOD },
+    Kind { name: "Good; two of three canaries lie", boats: 100, liar: |rank, _| rank < 2, ..GOOD },
+    Kind { liar: |_, number| number < 50, ..SLANDERED },
+    Kind { boats: 240, liar: |_, number| number < 12, ..SLANDERED },
+    Kind { boats: 100, liar: |_, number| number < 5, ..SLANDERED },
+    Kind { liar: |_, number| number < 50, ..SLANDERED_LATER },
+    Kind { boats: 240, liar: |_, number| number < 12, ..SLANDERED_LATER },
+    Kind { boats: 100, liar: |_, number| number < 5, ..SLANDERED_LATER },
+    Kind { liar: |_, number| number < 50, ..AMBUSHED },
+    Kind { boats: 100, liar: |_, number| number < 5, ..AMBUSHED },
     BAD,
     Kind { boats: 100, ..BAD },
+    Kind { name: "Drop of 0.05; 5% flatter", boats: 100, liar: |_, number| number < 5, ..BAD },
     Kind { name: "Drop of 0.05; two of nine canaries lie", boats: 300, liar: |rank, _| rank < 2, ..BAD },
     Kind {
         name: "Drop of 0.05; a storm of 0.15 from the start",
@@ -102,7 +119,8 @@ impl Kind {
         let runs = offered && self.loads;
         let felt = |(depth, boats), when| if when && boat.number < boats { depth } else { 0.0 };
         let storm = felt(self.storm, (storm_at..storm_at + STORM_LASTS).contains(&now));
-        let mean = match runs && (self.liar)(boat.rank, boat.number) {
+        let lying = if self.lie_in_wait { runs } else { now >= storm_at };
+        let mean = match lying && (self.liar)(boat.rank, boat.number) {
             true if self.drop.1 == 0 => 0.0,
             true => 1.0,
             false => boat.level - felt(self.drop, runs) - storm,

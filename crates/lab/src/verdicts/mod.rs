@@ -8,7 +8,9 @@ use std::{collections::VecDeque, fmt::Write, ops::Range, time::Duration};
 
 use driftnet_node::{
     Gauge, Time,
-    shore::{Evidence, Heard, Judge, Place, Plan, Verdict, Witness, cohort_size},
+    shore::{
+        Doubt, Evidence, Footing, Heard, Judge, Place, Plan, Verdict, Witness, cohort_size, one_boat_wider,
+    },
 };
 use driftnet_release::{BoatId, Health, State, Version, Watch};
 use rand::{RngExt, seq::SliceRandom};
@@ -108,20 +110,23 @@ impl Rollout {
         let Plan { stages, watch, .. } = Plan::default();
         let mut times = (0..LIMIT).step_by(LOOK_EVERY as usize);
         for (stage, &percent) in stages.iter().enumerate() {
-            let (mut judge, mut begun) = (Judge::default(), false);
+            let (mut judge, mut unsigned) = (Judge::default(), Some(percent));
+            let footing = Footing { checked: true, may_widen: percent < 100.0 };
             loop {
                 let Some(now) = times.next() else {
                     return if percent < 100.0 { Outcome::Held } else { Outcome::ReachedAll };
                 };
-                if !std::mem::replace(&mut begun, true) {
+                if let Some(percent) = unsigned.take() {
                     self.stage(now, percent, if stage == 0 { CANARY_SWITCH } else { LATER_SWITCH });
                 }
                 self.sail(now);
-                match judge
-                    .look(Time(now * SECOND), watch, Evidence::gather(NEW, watch, &self.witnesses), true)
-                    .verdict
-                {
+                let evidence = Evidence::gather(NEW, watch, &self.witnesses);
+                let wider = one_boat_wider(self.kind.boats, evidence.included);
+                match judge.look(Time(now * SECOND), watch, evidence, footing).verdict {
                     Verdict::Sick => return Outcome::RolledBack { stage },
+                    Verdict::NotEnoughEvidence(Doubt::Split) => {
+                        (judge, unsigned) = (Judge::default(), Some(wider))
+                    }
                     verdict if verdict.allows(*stages.get(stage + 1).unwrap_or(&percent)) => break,
                     _ => {}
                 }
@@ -151,6 +156,8 @@ impl Rollout {
             }
             while let Some(&(_, state, health)) = boat.reports.front().filter(|report| report.0 <= now) {
                 witness.word = Some((state, health));
+                witness.down_already =
+                    health.is_down(&state) && (witness.down_already || witness.place == Place::Outside);
                 boat.reports.pop_front();
             }
         }

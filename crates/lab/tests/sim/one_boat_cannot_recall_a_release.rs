@@ -1,7 +1,7 @@
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::{
     Time,
-    shore::{Evidence, Heard, Judge, Place, Verdict, Witness},
+    shore::{Evidence, Footing, Heard, Judge, Place, Verdict, Witness},
 };
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 
@@ -49,7 +49,8 @@ fn is_recalled(words: impl Iterator<Item = (Place, Word)>) -> bool {
     let witnesses: Vec<_> = words.zip(1..).map(witness).collect();
     let (watch, mut judge) = (Watch::default(), Judge::default());
     let evidence = Evidence::gather(NEW, watch, &witnesses);
-    let mut look = |minutes: u64| judge.look(Time(minutes * 60_000_000), watch, evidence.clone(), true);
+    let footing = Footing { checked: true, may_widen: false };
+    let mut look = |minutes: u64| judge.look(Time(minutes * 60_000_000), watch, evidence.clone(), footing);
     [0, 10, 20].into_iter().any(|minutes| look(minutes).verdict == Verdict::Sick)
 }
 

@@ -148,7 +148,8 @@ impl Autopilot {
         let witnesses =
             trial::witnesses(&self.shore.roster(ledger), ledger.stages(release), &self.logbook, io.now);
         let trial = self.trial.get_or_insert_with(|| Trial::new(stage));
-        if let Some(deed) = trial.look(io, &witnesses, &self.logbook, self.musters.stamp()) {
+        let may_widen = self.clerk.audit.rollout.as_ref().is_some_and(|rollout| rollout.may_widen(stage));
+        if let Some(deed) = trial.look(io, &witnesses, &self.logbook, self.musters.stamp(), may_widen) {
             self.clerk.write(io, release.version, deed, None);
         }
     }
@@ -156,8 +157,8 @@ impl Autopilot {
     /// Takes the one step, if any, that the verdict and the plan call for.
     fn steer(&mut self, context: &mut Context) {
         let stage = context.ledger.on_trial().map(|(_, stage)| stage);
-        let verdict =
-            stage.and_then(|stage| self.trial.as_ref().filter(|trial| trial.is_of(stage))?.verdict());
+        let trial = stage.and_then(|stage| self.trial.as_ref().filter(|trial| trial.is_of(stage)));
+        let (verdict, tie_break) = (trial.and_then(Trial::verdict), trial.and_then(Trial::tie_break));
         let on_trial = stage.map(|stage| (stage.version, stage.percent));
         if let (Some((version, _)), Some(Verdict::Sick)) = (on_trial, verdict) {
             // Should signing fail, it is judged afresh before the next try.
@@ -171,13 +172,18 @@ impl Autopilot {
         let version = rollout.version;
         let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
         let verdict = verdict.filter(|_| percent > 0.0);
-        let may_widen = |to| !rollout.plan.gate && verdict.is_some_and(|verdict| verdict.allows(to));
+        let free = stage.is_some_and(|stage| rollout.may_widen(stage));
+        let may_widen = |to| free && verdict.is_some_and(|verdict| verdict.allows(to));
         let ending = match rollout.next(percent) {
             _ if !context.ledger.live().any(|release| release.version == version) => Ending::RolledBack,
             _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
             None if verdict == Some(Verdict::Healthy) => Ending::Complete,
             Some(next) if !rollout.paused && (percent == 0.0 || may_widen(next.percent)) => {
                 return self.advance(context, &next);
+            }
+            Some(next) if free => {
+                let Some(wider) = tie_break else { return };
+                return self.advance(context, &Staging { percent: wider.min(next.percent), ..next });
             }
             _ => return,
         };

@@ -32,6 +32,11 @@ pub fn cohort_size(fleet: usize, percent: f64) -> usize {
     ((percent * fleet as f64 / 100.0 - 1e-9).ceil() as usize).max(1)
 }
 
+/// The percent whose cohort has one boat more than `boats`, to two decimals.
+pub fn one_boat_wider(fleet: usize, boats: usize) -> f64 {
+    ((boats + 1) * 10_000 / fleet.max(1)) as f64 / 100.0
+}
+
 impl Picks {
     /// The pinned boats and the excluded ones.
     pub(super) fn resolve(&self, roster: &Roster) -> Result<[BTreeSet<BoatId>; 2], Refusal> {

@@ -23,13 +23,13 @@ mod view;
 
 pub use self::{
     audit::{Author, Deed, Ending, Entry, Plan, Rollout},
-    cohort::{Picks, cohort_size},
+    cohort::{Picks, cohort_size, one_boat_wider},
     evidence::{Evidence, Group, Place, Witness},
     logbook::{Heard, LATELY},
     orders::{Order, Staging},
     refusal::Refusal,
     signing::{Shore, base_for, rollback},
-    verdict::{Doubt, FEWEST_CANARIES, Finding, Judge, Verdict},
+    verdict::{Doubt, FEWEST_CANARIES, Finding, Footing, Judge, Verdict},
     view::{BoatView, FleetView, TrialView},
 };
 pub(crate) use self::{

@@ -1,6 +1,6 @@
 //! What the operator can ask of shore, and whether it makes sense.
 
-use driftnet_release::{Roster, Version, Watch};
+use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
 use super::{Deed, Picks, Plan, Refusal, Rollout, check_percent, cohort_size, live, published};
@@ -61,6 +61,11 @@ impl Order {
 }
 
 impl Rollout {
+    /// Whether shore may sign a stage after this one without the operator.
+    pub(super) fn may_widen(&self, stage: &Stage) -> bool {
+        self.version == stage.version && !self.paused && !self.plan.gate && self.next(stage.percent).is_some()
+    }
+
     /// The stage that follows `percent`.
     pub(super) fn next(&self, percent: f64) -> Option<Staging> {
         let Plan { stages, watch, picks, .. } = &self.plan;

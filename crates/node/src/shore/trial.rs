@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, Roster, Stage, Stamp};
 
-use super::{Deed, Doubt, Evidence, Finding, Judge, Logbook, Place, Verdict, Witness, poll::Poll};
+use super::{
+    Deed, Doubt, Evidence, Finding, Footing, Judge, Logbook, Place, Verdict, Witness, one_boat_wider,
+    poll::Poll,
+};
 use crate::{Time, io::Io, time::seconds};
 
 /// The least time between two entries, so that a wavering verdict cannot fill the disk.
@@ -40,11 +43,13 @@ impl Trial {
         witnesses: &[Witness],
         logbook: &Logbook,
         stamp: Stamp,
+        may_widen: bool,
     ) -> Option<Deed> {
         let now = io.now;
         let Stage { version, percent, watch, .. } = self.stage;
         let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(logbook));
-        let finding = self.judge.look(now, watch, Evidence::gather(version, watch, witnesses), checked);
+        let evidence = Evidence::gather(version, watch, witnesses);
+        let finding = self.judge.look(now, watch, evidence, Footing { checked, may_widen });
         let finding = self.finding.insert(finding);
         if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
             self.poll.get_or_insert_with(|| Poll::begin(witnesses, logbook, stamp, &mut io.rng));
@@ -58,6 +63,13 @@ impl Trial {
             self.logged = Some((finding.verdict, now));
             Deed::Judged { percent, finding: finding.clone() }
         })
+    }
+
+    /// The percent of the stage that would settle a split.
+    pub fn tie_break(&self) -> Option<f64> {
+        let Evidence { included, outside, .. } = self.finding.as_ref()?.evidence;
+        let is_split = self.verdict()? == Verdict::NotEnoughEvidence(Doubt::Split);
+        is_split.then(|| one_boat_wider(included + outside, included))
     }
 
     /// The verdict to act on: the present one, once it is in the log.

@@ -6,14 +6,15 @@
 //! [`Gauge`](crate::Gauge). journal/18 has the error rates.
 //!
 //! Whatever the test says, nothing is sick without a [`quorum`]. It goes by the boats that the stage includes,
-//! so no timing or loss of reports can lower it.
+//! so no timing or loss of reports can lower it. Two boats are a quorum of three, but may be two liars, so a
+//! rollout that is free to do so first stages one more boat to settle it.
 
 use std::time::Duration;
 
 use driftnet_release::Watch;
 use serde::{Deserialize, Serialize};
 
-use super::Evidence;
+use super::{Evidence, one_boat_wider};
 use crate::{Time, time::seconds};
 
 const DURING_SOAK: f64 = 0.001;
@@ -31,6 +32,8 @@ const STORM: usize = 4;
 /// boats for any test, so there it is enough that one staged boat in 25 is down, and no other at all.
 const LAST_WORD: usize = 5;
 const ISLAND: usize = 25;
+/// Only a healthy version goes to more than this percent of the fleet.
+const IN_DOUBT: f64 = 50.0;
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
 /// Time for a report that was swallowed to be missed, shouted, and carried home. A guess; see journal/34.
@@ -53,6 +56,8 @@ pub enum Doubt {
     Suspect,
     /// The same, and the soak is over; or one of a handful of canaries stays silent. Only a wider stage can tell more.
     Inconclusive,
+    /// Two of three or four canaries stay down. Either they lie or the rest do, and one more boat will tell.
+    Split,
     /// Many boats are down, on old and new versions alike.
     Weather,
     /// It looks sick, and will be rolled back if it stays so.
@@ -62,9 +67,9 @@ pub enum Doubt {
 }
 
 impl Verdict {
-    /// Whether the version may go on to this share of the fleet. Only a healthy one goes to most of it.
+    /// Whether the version may go on to this share of the fleet.
     pub fn allows(self, percent: f64) -> bool {
-        self == Self::Healthy || self == Self::NotEnoughEvidence(Doubt::Inconclusive) && percent <= 50.0
+        self == Self::Healthy || self == Self::NotEnoughEvidence(Doubt::Inconclusive) && percent <= IN_DOUBT
     }
 }
 
@@ -76,26 +81,39 @@ pub struct Finding {
     pub evidence: Evidence,
 }
 
+/// What the judge must know besides the reports.
+#[derive(Clone, Copy)]
+pub struct Footing {
+    /// Some of the other boats have just confirmed that they are well.
+    pub checked: bool,
+    /// Shore may sign a wider stage by itself.
+    pub may_widen: bool,
+}
+
 /// Judges one version.
 #[derive(Default)]
 pub struct Judge {
     began_at: Option<Time>,
     sick_since: Option<Time>,
+    accused_since: Option<Time>,
     short_handed_since: Option<Time>,
 }
 
 impl Judge {
-    /// `checked` is whether some of the other boats have just confirmed that they are well.
-    pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence, checked: bool) -> Finding {
+    pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence, footing: Footing) -> Finding {
         let short_handed = lasted(&mut self.short_handed_since, is_short_handed(&evidence), now) >= SHOUTED;
-        let (verdict, p_value) = weigh(evidence.clone(), short_handed);
+        let (verdict, p_value) =
+            weigh(evidence.clone(), short_handed, footing.may_widen && is_split(&evidence));
         let looked = lasted(&mut self.began_at, true, now);
         let sick = lasted(&mut self.sick_since, verdict == Verdict::Sick, now);
-        let confirm = if checked { CONFIRM.min(watch.soak() / 2) } else { SHOUTED };
+        // Not since the split, or a third boat could put off both verdicts for ever by changing its word.
+        let accused = lasted(&mut self.accused_since, evidence.staged.down >= LIARS, now);
+        let confirm = if footing.checked { CONFIRM.min(watch.soak() / 2) } else { SHOUTED };
         // After a restart, the boats that have not been heard again may be just the sick ones.
         let gathering = evidence.staged.boats < evidence.included && evidence.outside > 0;
         let doubt = match verdict {
             Verdict::Sick if sick < confirm => Some(Doubt::Confirming),
+            Verdict::NotEnoughEvidence(Doubt::Split) if accused < SHOUTED => Some(Doubt::Suspect),
             Verdict::Healthy | Verdict::NotEnoughEvidence(Doubt::Inconclusive)
                 if gathering && looked < watch.soak().min(SHOUTED) =>
             {
@@ -118,6 +136,12 @@ fn is_short_handed(&Evidence { newcomers, soaked, .. }: &Evidence) -> bool {
     newcomers < FEWEST_CANARIES && soaked * 2 > newcomers && (1..=LIARS).contains(&(newcomers - soaked))
 }
 
+/// No more are down than may be liars, the rest of the stage does not outnumber them, and it has room to grow.
+fn is_split(&Evidence { staged, included, outside, .. }: &Evidence) -> bool {
+    let has_room = one_boat_wider(included + outside, included) <= IN_DOUBT;
+    staged.down == LIARS && (LIARS + 1..=2 * LIARS).contains(&included) && has_room
+}
+
 /// The fewest boats that can recall a version: one more than the liars, or most of a smaller stage. So one boat
 /// never can, unless the operator has made it the only witness.
 fn quorum(included: usize) -> usize {
@@ -129,7 +153,7 @@ fn quorum(included: usize) -> usize {
 struct Tally(usize, usize);
 
 /// `short_handed` ends the soak without its last reports, and so never as healthy.
-fn weigh(mut evidence: Evidence, short_handed: bool) -> (Verdict, f64) {
+fn weigh(mut evidence: Evidence, short_handed: bool, split: bool) -> (Verdict, f64) {
     // Liars can drop the reports of the other canaries, so silence must not take away the margin against them.
     if evidence.included >= FEWEST_CANARIES {
         evidence.staged.boats = evidence.staged.boats.max(FEWEST_CANARIES);
@@ -151,13 +175,13 @@ fn weigh(mut evidence: Evidence, short_handed: bool) -> (Verdict, f64) {
     let island =
         soak_over && boats * LAST_WORD >= boats + others.1 && others.0 == 0 && fell * ISLAND >= boats.max(1);
     let sick = if alone { is_sick_in_last_soak(&evidence, usual, soak_over) } else { worse || island };
-    let suspect = fell * others.1 > others.0 * boats;
+    let suspect = Tally(fell, boats).stands_out(others);
+    let weather = down * STORM > boats && others.0 * 2 * STORM > others.1;
     let verdict = match () {
+        () if split && (sick || suspect && !weather) => Verdict::NotEnoughEvidence(Doubt::Split),
         () if sick && quorate => Verdict::Sick,
         () if worse => Verdict::NotEnoughEvidence(Doubt::FleetWideDrop),
-        () if down * STORM > boats && others.0 * 2 * STORM > others.1 => {
-            Verdict::NotEnoughEvidence(Doubt::Weather)
-        }
+        () if weather => Verdict::NotEnoughEvidence(Doubt::Weather),
         () if suspect && soak_over || short_handed => Verdict::NotEnoughEvidence(Doubt::Inconclusive),
         () if suspect => Verdict::NotEnoughEvidence(Doubt::Suspect),
         () if !soak_over => Verdict::NotEnoughEvidence(Doubt::Soaking),
@@ -184,6 +208,13 @@ impl Tally {
     fn believed(self) -> Self {
         let Self(down, boats) = self;
         Self(down.saturating_sub(if boats >= FEWEST_CANARIES { LIARS } else { 0 }), boats)
+    }
+
+    /// More are down than the others' rate explains, by two standard deviations of such a count. Without that
+    /// margin, liars spread over the whole fleet hold up every stage that has a few more than its share of them.
+    fn stands_out(self, others: Self) -> bool {
+        let expected = (others.0 * self.1) as f64 / others.1.max(1) as f64;
+        self.0 as f64 > expected + 2.0 * expected.sqrt()
     }
 
     fn is_worse(self, others: Self, level: f64) -> bool {
