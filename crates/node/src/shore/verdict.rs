@@ -19,9 +19,10 @@ use crate::{Time, time::seconds};
 
 const DURING_SOAK: f64 = 0.001;
 const AFTER_SOAK: f64 = 0.005;
-/// This many staged boats that say they are down are not believed, among at least `FEWEST_CANARIES`.
+/// So many staged boats that say they are down are not believed, as long as they are under one in `FORGIVEN`.
 const LIARS: usize = 2;
-pub const FEWEST_CANARIES: usize = 9;
+const FORGIVEN: usize = 4;
+pub const FEWEST_CANARIES: usize = LIARS * FORGIVEN + 1;
 /// One newcomer in this many may be silent. Over twice the 5% of boats that may be captured.
 const SILENT: usize = 6;
 /// With nobody left to compare with, one boat in this many may be down: the 5% that may be captured.
@@ -107,7 +108,9 @@ impl Judge {
         let looked = lasted(&mut self.began_at, true, now);
         let sick = lasted(&mut self.sick_since, verdict == Verdict::Sick, now);
         // Not since the split, or a third boat could put off both verdicts for ever by changing its word.
-        let accused = lasted(&mut self.accused_since, evidence.staged.down >= LIARS, now);
+        let is_accused =
+            evidence.staged.down >= LIARS && verdict != Verdict::NotEnoughEvidence(Doubt::Weather);
+        let accused = lasted(&mut self.accused_since, is_accused, now);
         let confirm = if footing.checked { CONFIRM.min(watch.soak() / 2) } else { SHOUTED };
         // After a restart, the boats that have not been heard again may be just the sick ones.
         let gathering = evidence.staged.boats < evidence.included && evidence.outside > 0;
@@ -136,10 +139,11 @@ fn is_short_handed(&Evidence { newcomers, soaked, .. }: &Evidence) -> bool {
     newcomers < FEWEST_CANARIES && soaked * 2 > newcomers && (1..=LIARS).contains(&(newcomers - soaked))
 }
 
-/// No more are down than may be liars, the rest of the stage does not outnumber them, and it has room to grow.
-fn is_split(&Evidence { staged, included, outside, .. }: &Evidence) -> bool {
+/// No more have fallen than may be liars, those that are up do not outnumber them, and the stage has room to grow.
+fn is_split(&Evidence { staged, down_already, included, outside, .. }: &Evidence) -> bool {
     let has_room = one_boat_wider(included + outside, included) <= IN_DOUBT;
-    staged.down == LIARS && (LIARS + 1..=2 * LIARS).contains(&included) && has_room
+    let disagree = (LIARS..included).contains(&staged.down) && included <= 2 * LIARS;
+    disagree && staged.down - down_already <= LIARS && has_room
 }
 
 /// The fewest boats that can recall a version: one more than the liars, or most of a smaller stage. So one boat
@@ -207,7 +211,7 @@ fn is_sick_in_last_soak(evidence: &Evidence, usual: Tally, soak_over: bool) -> b
 impl Tally {
     fn believed(self) -> Self {
         let Self(down, boats) = self;
-        Self(down.saturating_sub(if boats >= FEWEST_CANARIES { LIARS } else { 0 }), boats)
+        Self(down.saturating_sub(LIARS.min(boats.saturating_sub(1) / FORGIVEN)), boats)
     }
 
     /// More are down than the others' rate explains, by two standard deviations of such a count. Without that
