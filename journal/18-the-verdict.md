@@ -52,6 +52,8 @@ waiting for the operator after 30 minutes. The rules were settled on seed 1, and
 After the two fixes that the second independent check brought, seed 31877 gave much the same. The rows that were worse: 2 good releases
 recalled among unlike boats, 5 in the storm of 0.035, and the sick islands of 36 and 14 reached everyone 3 and 293 times.
 
+[A later change](44-a-quorum.md) gave small stages a margin, and added rows for 5% of the boats lying.
+
 The weak rows:
 
 - **Six liars** who are down only on the new version hold 18% of rollouts at 25%. They recalled none.

@@ -263,6 +263,9 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | With few boats to compare with, *every* staged boat had to be down. Found by the first run against a false shore | One flatterer among nine hid a sick release in a small fleet | All but two is enough | `a_sick_release_is_recalled_past_a_false_shore` |
 | With fewer than nine staged boats, shore judged by those that it had heard. Found by a rig test that failed once in a while | A liar that was heard first was "all of them", or "an island", and recalled a good release by itself | A quorum of the boats that the stage includes | `not_while_it_is_the_only_boat_that_shore_has_heard` |
 | In a fleet of three, one boat's earlier score could stand in for the others' lost baselines | A liar that claimed a high one made them look down | It takes two | `whatever_it_says_and_whoever_else_is_heard` |
+| Two captured canaries of three were believed | They recalled a good release | A rollout stages a fourth and a fifth | `two_liars_of_three_canaries_are_outvoted_by_fresh_ones` |
+| A stage was suspect if it had even one more boat down than its share. Found by the table of verdicts | Slanderers all over the fleet held up to 8% of good rollouts | It must stand out from chance | `liars_all_over_the_fleet_do_not_hold_a_stage_that_has_a_few_more_than_its_share` |
+| A rollout of a version that was staged already named its own soak. Found by the outside check | Shore waited out the stage's, and did not say so | The command warns | `a_rollout_says_so_if_a_signed_stage_keeps_another_soak` |
 | Boats that always say they are down could be over their share of a stage, by chance | A good release was held at 25% for good. If all of them were in it, it was recalled as for a sick island: the first fix missed that, and its test showed it when a change of formats drew another cohort | Those down before their stage count only in Fisher's test | `boats_that_are_down_on_any_version_do_not_hold_a_rollout` |
 
 ## In traces of the beat
