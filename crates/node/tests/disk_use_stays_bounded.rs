@@ -10,7 +10,7 @@ use bench::{
     publish,
 };
 use driftnet_node::{
-    Frame, Upkeep,
+    Frame, Hook, Upkeep,
     wire::{Body, Message},
 };
 use driftnet_release::Part;
@@ -79,6 +79,25 @@ fn while_a_long_check_runs_and_a_chain_of_deltas_is_built() {
         bench.wait(1.0);
         bench.work(&Lane::ALL);
         assert!(bench.call.is_some() && names(&bench.path(VERSIONS), ".link") <= 4, "release {number}");
+    }
+    bench.pass(5);
+    assert!(bench.runs(&base));
+}
+
+#[test]
+fn while_activate_hangs_and_a_chain_of_deltas_is_built() {
+    let (mut bench, mut base) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.pass(20);
+    bench.deliver(&base);
+    bench.work(&Lane::ALL);
+    bench.answer(true);
+    for number in 3..=13 {
+        base = publish(number, &base);
+        bench.deliver(&base);
+        bench.wait(1.0);
+        bench.work(&Lane::ALL);
+        assert_eq!(bench.call.as_ref().map(|call| call.hook), Some(Hook::Activate));
+        assert!(names(&bench.path(VERSIONS), ".link") <= 9, "release {number}");
     }
     bench.pass(5);
     assert!(bench.runs(&base));

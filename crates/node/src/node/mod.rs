@@ -323,7 +323,7 @@ impl Node {
         search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, holdings));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
-            plan.ingredients.extend(activator.checking().cloned());
+            plan.ingredients.splice(..0, activator.checking().cloned());
             shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);
         }
         holdings.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());

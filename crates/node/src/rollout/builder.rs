@@ -47,7 +47,7 @@ struct Shortfall {
 pub(crate) struct Plan {
     /// Most urgent first.
     pub wants: Vec<Want>,
-    /// Versions that must stay on the shelf.
+    /// Versions that should stay on the shelf, most urgent first.
     pub ingredients: Vec<Release>,
     /// Models that this station needs, and may not get without a search.
     pub sought: Vec<Release>,
@@ -110,8 +110,8 @@ impl Builder {
         backlog.sort_by_key(|want| Some(want.release.version) > staged);
         self.do_favours(io, shelf, stock, &mut plan);
         plan.wants.extend(backlog.into_iter().map(|want| Want { can_wait: true, ..want }).chain(last_resort));
-        plan.ingredients
-            .extend(self.building.iter().flat_map(|(release, base)| base.iter().chain([release])).cloned());
+        let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
+        plan.ingredients.splice(..0, in_hand.cloned());
         // The shelf clears away the loose blocks of any other.
         self.lacks.retain(|id, _| plan.ingredients.iter().any(|release| release.id() == *id));
         plan
@@ -140,7 +140,7 @@ impl Builder {
         plan: &mut Plan,
     ) {
         let Some(&(first, base)) = route.chain.first() else { return };
-        plan.ingredients.extend([first.clone(), base.clone()]);
+        plan.ingredients.extend([base.clone(), first.clone()]);
         if holdings.lacking(first).is_empty() {
             self.build(io, shelf, first, Some(base));
             plan.wants.extend(self.want(first));
@@ -222,9 +222,9 @@ impl Builder {
         let lacks = self.lacks.get(&release.id()).filter(|lacks| io.now < lacks.stale_at);
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
-        if self.building.is_none() && io.now >= self.retry_at && !futile && !shelf.is_clearing() {
+        let free = self.building.is_none() && io.now >= self.retry_at && !shelf.is_clearing();
+        if free && !futile && shelf.begin(release) {
             self.building = Some((release.clone(), base.cloned()));
-            shelf.begin(release);
             io.job(Job::Build { release: release.clone(), base: base.cloned() });
         }
     }

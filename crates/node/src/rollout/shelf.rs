@@ -1,11 +1,19 @@
 //! The versions that are built on this disk, and what is known of each.
+//!
+//! Invariant: no build begins that would take the shelf past its size, whatever keeps it from being cleared out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
 use driftnet_store::{Contents, Job, Mark};
 
 use crate::{Event, Ledger, Time, io::Io};
+
+/// Places besides the fallbacks: for the factory version, one that is being built, its base, an anchor and two favours.
+const OTHER_PLACES: usize = 6;
 
 pub(crate) struct Shelf {
     built: BTreeMap<(Version, ReleaseId), Built>,
@@ -16,6 +24,8 @@ pub(crate) struct Shelf {
     tried: BTreeMap<ReleaseId, u8>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
     kept: usize,
+    /// The most urgent version that found no place since the shelf was last cleared out.
+    waiting: Option<Release>,
     /// Removals that have not ended.
     removing: usize,
 }
@@ -42,6 +52,7 @@ impl Shelf {
             failed: BTreeSet::new(),
             tried: BTreeMap::new(),
             kept,
+            waiting: None,
             removing: 0,
         };
         contents.marks.iter().for_each(|(release, mark)| shelf.mark(release, *mark));
@@ -125,10 +136,19 @@ impl Shelf {
         self.sound().filter(|release| !ledger.is_rolled_back(release)).collect()
     }
 
-    pub fn begin(&mut self, release: &Release) {
-        if !self.built.contains_key(&key(release)) && !self.unfinished.contains(release) {
+    /// Returns whether there is a place to build it. One that is to be mended has its own.
+    pub fn begin(&mut self, release: &Release) -> bool {
+        if self.built.contains_key(&key(release)) {
+            return true;
+        }
+        if self.built.len() >= self.size() {
+            self.waiting.get_or_insert_with(|| release.clone());
+            return false;
+        }
+        if !self.unfinished.contains(release) {
             self.unfinished.push(release.clone());
         }
+        true
     }
 
     pub fn add(&mut self, release: &Release, now: Time) {
@@ -171,8 +191,9 @@ impl Shelf {
         }
     }
 
-    /// Removes every version that is not a fallback, `running`, or an ingredient. A rolled-back version that
-    /// once loaded goes even if it is an ingredient, so that no restart can find it; it can be built again.
+    /// Removes every version that is not a fallback, `running`, or an ingredient. Those come most urgent first, and
+    /// the last give way to one that is waiting for a place. A rolled-back version that once loaded goes even if it
+    /// is an ingredient, so that no restart can find it; it can be built again.
     pub fn clear_out(
         &mut self,
         io: &mut Io,
@@ -180,22 +201,24 @@ impl Shelf {
         running: Option<&Release>,
         ingredients: &[Release],
     ) {
-        let fallbacks: Vec<_> =
-            self.fallbacks(ledger).take(self.kept).map(|built| built.release.id()).collect();
-        let mut keep = |release: &Release, loaded: bool| {
-            let forbidden = loaded && ledger.is_rolled_back(release);
-            let keep = release.version == Version::FACTORY
-                || fallbacks.contains(&release.id())
-                || running == Some(release)
-                || ingredients.contains(release) && !forbidden;
-            if !keep {
-                io.job(Job::RemoveVersion(release.clone()));
-                self.removing += 1;
+        let waiting = self.waiting.take();
+        let fallbacks = self.fallbacks(ledger).take(self.kept).map(|built| &built.release);
+        let mut kept: BTreeSet<_> =
+            fallbacks.chain(running).chain([ledger.trust().factory()]).map(key).collect();
+        for release in ingredients {
+            let is_forbidden = self.has_loaded(release) && ledger.is_rolled_back(release);
+            let takes_a_place = self.built.contains_key(&key(release)) || waiting.as_ref() == Some(release);
+            if takes_a_place && !is_forbidden && kept.len() < self.size() {
+                kept.insert(key(release));
             }
-            keep
-        };
-        self.built.retain(|_, built| keep(&built.release, built.loaded));
-        self.unfinished.retain(|release| keep(release, false));
+        }
+        let spare;
+        (self.built, spare) = mem::take(&mut self.built).into_iter().partition(|(key, _)| kept.contains(key));
+        let built = spare.into_values().map(|built| built.release);
+        for release in built.chain(self.unfinished.extract_if(.., |release| !ingredients.contains(release))) {
+            io.job(Job::RemoveVersion(release));
+            self.removing += 1;
+        }
     }
 
     pub fn forget_all_but(&mut self, known: &[Release]) {
@@ -211,6 +234,10 @@ impl Shelf {
     /// Removals run in another lane than builds, so a build begun now could adopt a folder that is about to go.
     pub fn is_clearing(&self) -> bool {
         self.removing > 0
+    }
+
+    fn size(&self) -> usize {
+        self.kept + OTHER_PLACES
     }
 
     /// Newest first.
