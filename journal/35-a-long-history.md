@@ -43,6 +43,6 @@ versions on the sender's shelf, and a neighbour answers with any rollback of the
 
 ## Not done
 
-- Rollbacks and amendments add up on every boat, and everything does at shore.
+- Rollbacks and amendments add up on every boat, and every record does at shore, [up to a limit](46-bounds.md).
 - A partial stage that 64 releases have overtaken no longer spreads, and shore refuses to sign one.
 - A rotation that is made from a *boat's* export withdraws the releases that the boat has forgotten. That errs on the safe side.

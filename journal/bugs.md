@@ -297,8 +297,8 @@ Six doubts from a reading for style. Four were bugs that are now fixed; the firs
 | A delta's lists were bounded in bytes, and a byte could take 40 in memory | With the release key: 30 MB for a recipe's steps (measured), 120 MB for a head (worked out) | At most 8,192 blocks, 16,384 files and 65,537 steps | `a_signed_delta_fills_no_memory` |
 | The commands did not sync the parent folders that they made | A power cut could take the keys of boats just enrolled | Each new one is synced | None: the commands do not run on the simulated disk |
 
-**Not fixed:** shore's store keeps every audit note in memory, and goes through them all at each append. A calm rollout writes a dozen or so. But a
-verdict that wavers can write one or two every 5 seconds for as long as it does, and nothing ever drops them.
+**Fixed later:** shore's store kept every audit note in memory, and went through them all at each append. A verdict that wavers can write one every 5 seconds.
+Old ones now [go to files](46-bounds.md): `shore_stays_bounded`.
 
 **Not a bug:** a boat that fetches a model's blocks may turn to its deltas half way. That happens only when what is left of them has become the cheaper,
 so they were arriving. It keeps the blocks, and asks for the rest again if the deltas stop for three minutes.
@@ -316,12 +316,12 @@ so they were arriving. It keeps the blocks, and asks for the rest again if the d
 
 Someone who had written none of it listed the promises again. The outside check went from 16 checks to 23, and learnt to rot a model
 during `check`, ruin a boat's fallbacks ahead of a rollback, change keys, make boats forget, and cap the air. It now demands a verdict *before* shore's
-rollback, and both kinds of rollout. Seven of the new or changed checks were shown to fail on a doctored record. It found two bugs, and half of the second is open:
+rollback, and both kinds of rollout. Seven of the new or changed checks were shown to fail on a doctored record. It found two bugs:
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | A fallback rotted after the fleet had forgotten its manifest, so no boat could relay its blocks | The boat searched for ever, and the rotten copy held a fallback's place | After three minutes it is removed, if there is a newer one | `a_rotten_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever` |
-| Nothing was cleared away while the detector was busy | A boat that built along a chain of deltas meanwhile kept every model on the way: ten, where the documents allow nine | Clearing goes on during `check`. **Open:** it still waits for `activate`, which has 20 s | `while_a_long_check_runs_and_a_chain_of_deltas_is_built` |
+| Nothing was cleared away while the detector was busy | A boat that built along a chain of deltas meanwhile kept every model on the way: ten, where the documents allow nine | Clearing goes on during `check`, and [no build begins without a place](46-bounds.md) | `while_a_long_check_runs_and_a_chain_of_deltas_is_built`, `while_activate_hangs_and_a_chain_of_deltas_is_built` |
 
 | Code | Work, seeds | Result |
 |---|---|---|
@@ -337,7 +337,7 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | a70a795 | by hand 331 | **Failed:** the second bug above, during a `check` |
 | a70a795 | forgetting 335 | **Failed, and the check was wrong:** two rollbacks were handed to boats that were cut off, whose disks the run then took away. It now demands every rollback that any remaining disk has seen. Judged again: kept |
 | With the second fix | by hand 338, rollouts 339 and 340 | Kept |
-| With the second fix | by hand 331 | **Failed, and is open:** ten models for five seconds, during an `activate` that hung. The other 22 checks were kept |
+| With the second fix | by hand 331 | **Failed:** ten models for five seconds, during an `activate` that hung. The other 22 checks were kept |
 
 ### Changes to tests, reviewed
 

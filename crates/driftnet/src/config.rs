@@ -207,6 +207,8 @@ pub struct Disk {
     versions: Option<usize>,
     deltas: Option<NonZero<usize>>,
     scrub_mb_per_s: Option<NonZero<u32>>,
+    releases: Option<usize>,
+    audit_volumes: Option<NonZero<u32>>,
 }
 
 impl Disk {
@@ -217,6 +219,8 @@ impl Disk {
             versions: self.versions.unwrap_or(defaults.versions),
             deltas: self.deltas.map_or(defaults.deltas, NonZero::get),
             scrub_bytes_per_second: scrub.unwrap_or(defaults.scrub_bytes_per_second),
+            releases: self.releases.unwrap_or(defaults.releases),
+            audit_volumes: self.audit_volumes.unwrap_or(defaults.audit_volumes),
         }
     }
 }

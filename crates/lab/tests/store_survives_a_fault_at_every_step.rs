@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use common::*;
 use driftnet_lab::{
     rig::{Volume, isolate},
@@ -41,6 +42,12 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
         Job::RemoveDelta(third.clone()),
         Job::Forget(Past { records: forgotten.clone(), before: Version(4), kept: vec![second.clone()] }),
         Job::SaveNote("after".into()),
+        Job::Archive(driftnet_store::Volume {
+            number: 1,
+            notes: vec!["sick".into()],
+            text: "sick".into(),
+            oldest_kept: 1,
+        }),
     ];
     [upgrade(&SECOND, &FLEET.factory), rest].concat()
 });
@@ -97,7 +104,9 @@ fn check(disk: MemoryDisk, confirmed: usize) {
         let chunk = |number| ChunkRef { release: release.clone(), part: Part::Delta, number };
         run_all(&store, held.iter().map(|number| Job::Encode(chunk(number), Blend::NONE, 0..1)));
     }
-    done.iter().for_each(|job| assert!(is_kept(job, begun, &contents), "lost after {confirmed} jobs"));
+    done.iter().for_each(|job| {
+        assert!(is_kept(job, begun, &contents, &disk.synced(NOW)), "lost after {confirmed} jobs")
+    });
     for folder in ["", CHUNKS, "versions"] {
         assert!(disk.list(Path::new(folder)).unwrap().iter().all(|name| !name.ends_with(".draft")));
     }
@@ -110,7 +119,13 @@ fn check(disk: MemoryDisk, confirmed: usize) {
     run_all(&store, LIFE[confirmed..].iter().cloned());
 }
 
-fn is_kept(job: &Job, begun: &[Job], contents: &Contents) -> bool {
+fn archived(disk: &dyn Disk) -> Vec<Bytes> {
+    let names = disk.list(Path::new(AUDIT)).unwrap_or_default();
+    let volumes = names.iter().filter(|name| name.ends_with(".jsonl"));
+    volumes.filter_map(|name| disk.read(&Path::new(AUDIT).join(name), 0..4).ok()).collect()
+}
+
+fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bool {
     let removing =
         |release| begun.iter().any(|job| matches!(job, Job::RemoveVersion(gone) if gone == release));
     let dropping = |release| begun.iter().any(|job| matches!(job, Job::RemoveDelta(gone) if gone == release));
@@ -124,7 +139,10 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents) -> bool {
             records.iter().all(|record| forgetting(record) || contents.records.contains(record))
         }
         Job::Forget(past) => past.records.iter().all(|record| !contents.records.contains(record)),
-        Job::SaveNote(note) => contents.notes.contains(note),
+        Job::SaveNote(note) => contents.notes.contains(note) || archived(disk).contains(note),
+        Job::Archive(volume) => {
+            archived(disk).contains(&volume.text) && !contents.notes.contains(&volume.notes[0])
+        }
         Job::Assemble(chunk, _) => held(&chunk.release).contains(chunk.number),
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
@@ -180,7 +198,7 @@ fn power_cut_on_real_ext4() {
         assert!([&FLEET.factory, &SECOND, &THIRD].iter().any(|version| version.release.model == current()));
         let (store, contents) = open(Arc::new(disk())).unwrap();
         let begun = &LIFE[..LIFE.len().min(confirmed + 1)];
-        assert!(LIFE[..confirmed].iter().all(|job| is_kept(job, begun, &contents)), "step {step}");
+        assert!(LIFE[..confirmed].iter().all(|job| is_kept(job, begun, &contents, &disk())), "step {step}");
         let running = store.recover(&contents).unwrap();
         assert!(running != THIRD.release || !contents.records.contains(&FLEET.rollback(&THIRD.release)));
         assert_eq!(running.model, current());
@@ -205,7 +223,7 @@ fn power_cut_and_another_during_recovery() {
             assert!(again.inner.model_hash(Path::new(CURRENT)).is_some());
             let (store, contents) = open(again.inner.clone()).unwrap();
             let begun = &LIFE[..LIFE.len().min(confirmed + 1)];
-            assert!(LIFE[..confirmed].iter().all(|job| is_kept(job, begun, &contents)));
+            assert!(LIFE[..confirmed].iter().all(|job| is_kept(job, begun, &contents, &*again.inner)));
             run_all(&store, [Job::Verify(store.recover(&contents).unwrap())]);
         });
         recoveries.set(recoveries.get() + steps);
@@ -263,7 +281,7 @@ fn power_cut_while_provisioning() {
 #[test]
 fn a_rollback_needs_no_space() {
     let disk = Arc::new(provisioned());
-    let (filling, reverting) = LIFE.split_at(LIFE.len() - 8);
+    let (filling, reverting) = LIFE.split_at(LIFE.len() - 9);
     run_all(&open(disk.clone()).unwrap().0, filling.iter().cloned());
     disk.set_full(true);
     let (store, _) = open(disk.clone()).unwrap();
@@ -272,9 +290,9 @@ fn a_rollback_needs_no_space() {
         (1..=500).map(|n| Job::SaveRecords(vec![FLEET.stage(&THIRD.release, f64::from(n) / 5.0)])),
     );
     // Only shortening the log can wait for space.
-    run_all(&store, reverting.iter().filter(|job| !matches!(job, Job::Forget(_))).cloned());
+    run_all(&store, reverting.iter().filter(|job| !matches!(job, Job::Forget(_) | Job::Archive(_))).cloned());
     assert!(matches!(outcome(store.run(receive(&THIRD, Part::Delta, 0))), Err(JobError::Disk(_))));
-    check(disk.synced(NOW), LIFE.len() - 2);
+    check(disk.synced(NOW), LIFE.len() - 3);
 }
 
 #[test]

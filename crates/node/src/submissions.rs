@@ -6,7 +6,12 @@ use std::collections::VecDeque;
 use driftnet_release::{BitSet, Chunk, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
-use crate::{Ledger, Output, io::Io, recent::Recent, shore};
+use crate::{
+    Ledger, Output,
+    io::Io,
+    recent::Recent,
+    shore::{self, Refusal},
+};
 
 /// More than can be handed over at once. It bounds what abandoned imports leave in memory.
 const MAX_PARTIAL: usize = 8;
@@ -41,21 +46,21 @@ struct Submission {
 }
 
 impl Submissions {
-    /// Records that are `saved` already are not written again. A new release is refused if its base `is_gone`.
+    /// Records that are `saved` already are not written again. `vet` is given the base of a new release.
     pub fn submit(
         &mut self,
         io: &mut Io,
         ledger: &Ledger,
         Bundle { mut records, chunks }: Bundle,
         saved: impl Fn(&Verified<Record>) -> bool,
-        is_gone: impl Fn(&Release) -> bool,
+        vet: impl Fn(&Release) -> Result<(), Refusal>,
     ) -> Ticket {
         let ticket = self.ticket();
         let release = records.iter().find_map(|record| record.content.release());
         let delta = release.filter(|_| !chunks.is_empty()).cloned();
         records.retain(|record| !saved(record));
         let submission = Submission { ticket, records, delta: delta.clone() };
-        match delta.map(|release| self.check(ledger, &release, is_gone).map(|()| release)) {
+        match delta.map(|release| self.check(ledger, &release, vet).map(|()| release)) {
             None => self.save_records(io, submission),
             Some(Ok(release)) => {
                 let numbers = chunks.iter().flat_map(|chunk| release.places_of(chunk.hash)).collect();
@@ -89,7 +94,7 @@ impl Submissions {
         if let Some((_, earlier)) = self.partial.take(|(other, _)| *other == release) {
             held.add(&earlier);
         }
-        if held.len() == release.layout(Part::Delta).chunks().into() {
+        if held.len() == usize::from(release.layout(Part::Delta).chunks()) {
             return self.save_records(io, submission);
         }
         self.partial.push((release, held));
@@ -108,7 +113,7 @@ impl Submissions {
         &self,
         ledger: &Ledger,
         release: &Release,
-        is_gone: impl Fn(&Release) -> bool,
+        vet: impl Fn(&Release) -> Result<(), Refusal>,
     ) -> Result<(), String> {
         if ledger.releases().contains(&release) {
             return Ok(());
@@ -118,7 +123,7 @@ impl Submissions {
         if let Some(other) = others.find(|other| other.version >= release.version) {
             return Err(format!("version {} is being published right now", other.version));
         }
-        shore::check_release(ledger, release, is_gone).map_err(|refusal| refusal.to_string())
+        shore::check_release(ledger, release, vet).map_err(|refusal| refusal.to_string())
     }
 
     fn save_records(&mut self, io: &mut Io, submission: Submission) {

@@ -11,13 +11,24 @@ pub struct Upkeep {
     /// Deltas are kept, and fetched, for this many of the newest releases.
     pub deltas: usize,
     pub scrub_bytes_per_second: NonZero<u64>,
+    /// Shore takes no new release once it knows this many. It keeps the records of each for good, and every boat
+    /// keeps its rollback, which can be neither refused nor forgotten. So this is what bounds both.
+    pub releases: usize,
+    /// The old volumes of shore's audit log.
+    pub audit_volumes: NonZero<u32>,
 }
 
 impl Upkeep {
     /// Two fallbacks, so that two rollbacks in a row need no download. Twelve deltas of 45 MB are still less than
     /// a model of 600, and the scrub comes round to that model every three minutes, at a twentieth of a slow disk.
-    pub const BOAT: Self =
-        Self { versions: 3, deltas: 12, scrub_bytes_per_second: NonZero::new(5_000_000).unwrap() };
+    /// A thousand releases are nineteen years of weekly ones, and would fill a fifth of the volumes.
+    pub const BOAT: Self = Self {
+        versions: 3,
+        deltas: 12,
+        scrub_bytes_per_second: NonZero::new(5_000_000).unwrap(),
+        releases: 1000,
+        audit_volumes: NonZero::new(200).unwrap(),
+    };
     /// Only a version that is built at shore can be the base of a release.
     pub const SHORE: Self = Self { versions: 8, ..Self::BOAT };
 }

@@ -1,5 +1,5 @@
 //! A long history of Kestrel's releases: 45 chunks and three stages each, and one in ten rolled back. Set `RELEASES`
-//! for a longer one, and pass `--nocapture` to see the figures.
+//! for a longer one, or `ONE_IN` for more rollbacks, and pass `--nocapture` to see the figures.
 
 mod bench;
 
@@ -12,6 +12,7 @@ use driftnet_store::{Lane, RECORDS, version_folder};
 use fastrand::Rng;
 
 static RELEASES: LazyLock<u32> = LazyLock::new(|| env::var("RELEASES").map_or(300, |n| n.parse().unwrap()));
+static ONE_IN: LazyLock<u32> = LazyLock::new(|| env::var("ONE_IN").map_or(10, |n| n.parse().unwrap()));
 
 fn records_of(number: u32) -> Vec<Verified<Record>> {
     let (cut, chunks) =
@@ -27,7 +28,7 @@ fn records_of(number: u32) -> Vec<Verified<Record>> {
     [manifest]
         .into_iter()
         .chain(stages)
-        .chain(number.is_multiple_of(10).then(|| FLEET.rollback(&release)))
+        .chain(number.is_multiple_of(*ONE_IN).then(|| FLEET.rollback(&release)))
         .collect()
 }
 
@@ -104,7 +105,7 @@ fn veteran() -> (Bench, Published) {
 #[test]
 fn only_rollbacks_add_up_and_none_is_forgotten() {
     let (mut bench, second) = veteran();
-    let (records, rollbacks) = (bench.node.status().records, *RELEASES as usize / 10 + 1);
+    let (records, rollbacks) = (bench.node.status().records, (*RELEASES / *ONE_IN) as usize + 1);
     let log = fs::metadata(bench.path(RECORDS[0])).unwrap().len() as usize;
     println!("{records} records, and {log} bytes in each copy of the log");
     assert_eq!(records, 4 * usize::from(Charter::HISTORY) + rollbacks);
@@ -135,7 +136,9 @@ fn comparing_costs_what_is_lacking_of_the_window() {
     live_through(&mut veteran, *RELEASES + 3..*RELEASES + 5);
     let behind = meet([&mut veteran, &mut boat], agree);
     println!("seconds and bytes: wiped {wiped:.1?}, level {level:.1?}, two releases behind {behind:.1?}");
-    assert!(wiped.1 < 400_000 + 100 * *RELEASES as usize && level.1 < 40_000 && behind.1 < 40_000);
+    assert!(
+        wiped.1 < 400_000 + 1000 * (*RELEASES / *ONE_IN) as usize && level.1 < 40_000 && behind.1 < 40_000
+    );
 }
 
 #[test]

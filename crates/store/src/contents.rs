@@ -19,7 +19,7 @@ pub struct Contents {
     pub unfinished: Vec<Release>,
     /// Oldest version first.
     pub marks: Vec<(Release, Mark)>,
-    /// Every note that was saved, in no particular order.
+    /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Blend, Chunk, Part, Record, Release, Symbol, Verified};
 
-use crate::{Mark, Past};
+use crate::{Mark, Past, Volume};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -18,8 +18,10 @@ pub struct ChunkRef {
 pub enum Job {
     /// Needs no new space, within a generous reserve.
     SaveRecords(Vec<Verified<Record>>),
-    /// Keeps some bytes beside the records, for good. Shore's audit log is made of these.
+    /// Keeps some bytes beside the records. Shore's audit log is made of these.
     SaveNote(Bytes),
+    /// Moves notes from there into a file of their own.
+    Archive(Volume),
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
     /// Decodes a chunk, checks it against its hash and saves it. Here and in `Encode`, a blended chunk that is
@@ -80,9 +82,11 @@ impl Lane {
 impl Job {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::SaveRecords(_) | Self::SaveNote(_) | Self::Forget(_) | Self::Scrub(Scrub::Records) => {
-                Lane::Records
-            }
+            Self::SaveRecords(_)
+            | Self::SaveNote(_)
+            | Self::Archive(_)
+            | Self::Forget(_)
+            | Self::Scrub(Scrub::Records) => Lane::Records,
             Self::Verify(_)
             | Self::VerifyFactory
             | Self::Swap(_)
@@ -101,6 +105,7 @@ impl Job {
 pub enum Done {
     SaveRecords(Vec<Verified<Record>>, Result<(), JobError>),
     SaveNote(Result<(), JobError>),
+    Archive(Result<(), JobError>),
     SaveDelta(Release, Result<(), JobError>),
     Assemble(ChunkRef, Result<(), JobError>),
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),

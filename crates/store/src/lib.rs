@@ -3,6 +3,7 @@
 //! The protocol asks for [`Job`]s and a [`Store`] runs them on a [`Disk`]. A power cut at any moment leaves
 //! a version that verifies, and loses nothing that a job confirmed. docs/disk.md has the layout.
 
+mod archive;
 mod build;
 mod chunks;
 mod contents;
@@ -22,10 +23,11 @@ mod sources;
 mod store;
 mod versions;
 
+pub use archive::Volume;
 pub use contents::{Contents, Mark};
 pub use disk::{Disk, Kind, RealDisk};
 pub use files::ModelFiles;
 pub use forget::Past;
 pub use job::{ChunkRef, Done, Job, JobError, Lacks, Lane, Scrub};
-pub use paths::{CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, version_folder};
+pub use paths::{AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, version_folder};
 pub use store::{Store, StoreError};

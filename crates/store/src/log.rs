@@ -34,7 +34,7 @@ pub(crate) struct Log {
     disk: Arc<dyn Disk>,
     copies: [LogFile; 2],
     /// A third copy, which can mend an entry that has rotted in both files.
-    entries: Vec<Bytes>,
+    entries: BTreeSet<Bytes>,
 }
 
 struct LogFile {
@@ -64,14 +64,14 @@ impl Log {
         first.lacks = missing(&in_second, &in_first);
         second.lacks = missing(&in_first, &in_second);
         let entries = [in_first, first.lacks.clone()].concat();
-        let mut log = Self { disk, copies: [first, second], entries: entries.clone() };
+        let mut log = Self { disk, copies: [first, second], entries: entries.iter().cloned().collect() };
         or_later(log.append(&[]));
         Ok((log, entries))
     }
 
     /// `Ok` once both copies are synced. Each is tried even if the other fails.
     pub fn append(&mut self, entries: &[Bytes]) -> io::Result<()> {
-        self.entries.extend(missing(entries, &self.entries));
+        self.entries.extend(entries.iter().cloned());
         let [first, second] = self.copies.each_mut().map(|copy| {
             copy.lacks.extend(missing(entries, &copy.lacks));
             copy.catch_up(&*self.disk)?;
@@ -138,7 +138,7 @@ impl LogFile {
         Ok(())
     }
 
-    fn rewrite(&mut self, disk: &dyn Disk, drafts: &Drafts, entries: &[Bytes]) -> io::Result<()> {
+    fn rewrite(&mut self, disk: &dyn Disk, drafts: &Drafts, entries: &BTreeSet<Bytes>) -> io::Result<()> {
         if self.unread {
             return Err(io::Error::other(format!("{} could not be read at the start", self.path.display())));
         }
@@ -167,9 +167,9 @@ impl LogFile {
     }
 }
 
-fn missing(entries: &[Bytes], from: &[Bytes]) -> Vec<Bytes> {
+fn missing<'a>(entries: impl IntoIterator<Item = &'a Bytes>, from: &[Bytes]) -> Vec<Bytes> {
     let held: BTreeSet<_> = from.iter().collect();
-    entries.iter().filter(|entry| !held.contains(entry)).cloned().collect()
+    entries.into_iter().filter(|entry| !held.contains(entry)).cloned().collect()
 }
 
 fn frame(entry: &[u8]) -> Vec<u8> {

@@ -10,6 +10,8 @@ pub const CURRENT: &str = "current";
 pub const RECORDS: [&str; 2] = ["records.a", "records.b"];
 pub const CHUNKS: &str = "chunks";
 pub const VERSIONS: &str = "versions";
+/// At shore: the volumes of the audit log.
+pub const AUDIT: &str = "audit";
 
 pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
 pub(crate) const FACTORY_INDEX: &str = "factory.index";

@@ -62,6 +62,12 @@ impl Records {
         self.append([Entry::Note(note)].into_iter())
     }
 
+    pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
+        let spent: BTreeSet<_> = notes.iter().collect();
+        let is_spent = |entry: &Bytes| matches!(postcard::from_bytes(entry), Ok(Entry::Note(note)) if spent.contains(&note));
+        self.log.retain(drafts, |entry| !is_spent(entry))
+    }
+
     /// Drops these records, their releases' marks, and every mark that a newer one has replaced.
     pub fn forget(&mut self, records: &[Verified<Record>], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = records.iter().map(|record| &record.bytes).collect();

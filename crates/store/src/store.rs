@@ -92,6 +92,7 @@ impl Store {
                 Done::SaveRecords(records, result.map_err(Into::into))
             }
             Job::SaveNote(note) => Done::SaveNote(self.records().save_note(note).map_err(Into::into)),
+            Job::Archive(volume) => Done::Archive(self.archive(&volume).map_err(Into::into)),
             Job::SaveDelta(release, chunks) => {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))
             }

@@ -22,6 +22,12 @@ pub fn deed(deed: &Deed) -> String {
         Deed::Ended(Ending::Complete) => "rollout complete".into(),
         Deed::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
         Deed::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),
+        Deed::Heading(heading) => {
+            format!(
+                "volume {} of this log begins, and the oldest kept is {}",
+                heading.volume, heading.oldest_kept
+            )
+        }
     }
 }
 

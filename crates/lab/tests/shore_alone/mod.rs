@@ -1,5 +1,7 @@
 //! The shore station on a disk whose power can be cut. The test plays the boats: 200, on four islands.
 
+#![allow(dead_code, reason = "each test file uses its own share")]
+
 #[path = "../../../release/tests/common/mod.rs"]
 pub mod fleet;
 
@@ -18,6 +20,8 @@ use fleet::{Fleet, Published, noise, one_file};
 
 pub const BOATS: u16 = 200;
 pub const ISLAND: u16 = 50;
+pub const MOST_RELEASES: usize = 4;
+pub const VOLUMES_KEPT: u32 = 2;
 pub const NEW: Version = Version(2);
 
 pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 2000))));
@@ -69,8 +73,7 @@ impl Station {
             now,
             serial,
         };
-        let bundle = Bundle { records: RELEASE.records.clone(), chunks: RELEASE.chunks.clone() };
-        station.node.submit(station.time(), bundle);
+        station.publish(&RELEASE);
         station.tick();
         station
     }
@@ -85,6 +88,16 @@ impl Station {
     pub fn order(&mut self, order: Order) -> Option<Result<(), String>> {
         self.answers.clear();
         let ticket = self.node.order(self.time(), order);
+        self.answer(ticket)
+    }
+
+    pub fn publish(&mut self, version: &Published) -> Option<Result<(), String>> {
+        let bundle = Bundle { records: version.records.clone(), chunks: version.chunks.clone() };
+        let ticket = self.node.submit(self.time(), bundle);
+        self.answer(ticket)
+    }
+
+    fn answer(&mut self, ticket: Ticket) -> Option<Result<(), String>> {
         self.carry_out();
         for _ in 0..60 {
             if let Some((_, result)) = self.answers.iter().find(|(answered, _)| *answered == ticket) {
@@ -232,7 +245,11 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
         role: Role::Shore { shore: SHORE.clone(), unix_s: 0 },
-        upkeep: driftnet_node::Upkeep::SHORE,
+        upkeep: Upkeep {
+            releases: MOST_RELEASES,
+            audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
+            ..Upkeep::SHORE
+        },
         seed: now.as_secs(),
     };
     (Node::new(settings, contents, Time(0) + now), store)

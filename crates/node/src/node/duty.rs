@@ -34,7 +34,9 @@ impl Duty {
     pub fn new(io: &mut Io, settings: &Settings, notes: &[Bytes]) -> Self {
         match settings.role.clone() {
             Role::Boat { sample_every } => Self::Boat(Box::new(Reporter::new(io, settings, sample_every))),
-            Role::Shore { shore, unix_s } => Self::Shore(Box::new(Autopilot::new(shore, io, unix_s, notes))),
+            Role::Shore { shore, unix_s } => {
+                Self::Shore(Box::new(Autopilot::new(shore, io, unix_s, notes, settings.upkeep)))
+            }
         }
     }
 

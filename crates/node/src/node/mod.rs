@@ -194,6 +194,9 @@ impl Node {
             Done::SaveNote(result) => {
                 self.duty.autopilot().expect("only shore saves notes").handle_note_saved(io, result);
             }
+            Done::Archive(result) => {
+                self.duty.autopilot().expect("only shore saves notes").handle_archived(io, result);
+            }
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => {
                 if let Some(doubted) = builder.handle_built(io, shelf, holdings, result) {

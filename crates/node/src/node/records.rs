@@ -6,7 +6,7 @@ use driftnet_release::{BoatId, Content, Part, Record, Release, Verified, Version
 use driftnet_store::{Job, JobError, Past};
 
 use super::Node;
-use crate::{Bundle, Ticket, Time, rollout::is_at_hand, submissions, time::seconds};
+use crate::{Bundle, Ticket, Time, rollout::is_at_hand, shore::Refusal, submissions, time::seconds};
 
 /// After the disk refuses a record.
 const SAVE_AGAIN: Duration = seconds(10);
@@ -20,13 +20,19 @@ impl Node {
         let saved =
             |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
         // If shore has cleared a base away, perhaps nobody has it, and a release on it could never be built.
-        let at_shore = self.io.id == BoatId::SHORE;
         let is_kept = |base: &Release| {
             base.version == Version::FACTORY
                 || self.ledger.live().take(self.upkeep.versions).any(|kept| kept == base)
                 || is_at_hand(base, &self.ledger, &self.shelf, &self.holdings)
         };
-        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved, |base| at_shore && !is_kept(base))
+        let at_shore = self.io.id == BoatId::SHORE;
+        let vet = |base: &Release| match self.ledger.releases().len() {
+            _ if !at_shore => Ok(()),
+            so_far if so_far >= self.upkeep.releases => Err(Refusal::TooManyReleases(so_far)),
+            _ if is_kept(base) => Ok(()),
+            _ => Err(Refusal::BaseGone(base.version)),
+        };
+        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved, vet)
     }
 
     /// A verified record counts, and spreads, at once. Returns whether it is new.

@@ -1,17 +1,21 @@
 //! The audit log: every order, verdict and signature, in order. It is also shore's only memory, for the rollout
 //! under way is whatever the log adds up to. How far that has come is read from the signed stages alone, so
 //! the two can never disagree.
+//!
+//! It is cut into volumes, each under a heading that repeats the rollout under way. So the newest two are all that
+//! shore needs, and the rest go to files.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use driftnet_release::{Version, Watch};
+use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
 use super::{Finding, Picks};
 
-/// Entries kept in memory and shown. The disk keeps all.
-const SHOWN: usize = 500;
+/// Entries in a volume, unless more came at once. As many are shown.
+const VOLUME: usize = 500;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -33,6 +37,16 @@ pub enum Deed {
     Staged { percent: f64, by: Author },
     RolledBack { by: Author },
     Ended(Ending),
+    Heading(Heading),
+}
+
+/// The first entry of each volume but the first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heading {
+    pub volume: u32,
+    /// Volumes before this one are now removed, so the log itself says what it has lost.
+    pub oldest_kept: u32,
+    pub rollout: Option<Rollout>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,13 +91,18 @@ pub struct Rollout {
 
 #[derive(Default)]
 pub(super) struct Audit {
-    pub entries: VecDeque<Entry>,
+    /// Those that are not archived.
+    entries: VecDeque<Entry>,
     pub rollout: Option<Rollout>,
 }
 
 impl Entry {
     pub(super) fn to_note(&self) -> Bytes {
         postcard::to_stdvec(self).expect("a Vec always has room").into()
+    }
+
+    fn to_line(&self) -> String {
+        serde_json::to_string(self).expect("an entry is plain data") + "\n"
     }
 }
 
@@ -105,11 +124,48 @@ impl Audit {
             }
             (Deed::Paused | Deed::Resumed, Some(rollout)) => rollout.paused = entry.deed == Deed::Paused,
             (Deed::Ended(_), Some(_)) => self.rollout = None,
+            (Deed::Heading(heading), _) => self.rollout = heading.rollout.clone(),
             _ => {}
         }
-        if self.entries.len() == SHOWN {
-            self.entries.pop_front();
-        }
         self.entries.push_back(entry);
+    }
+
+    pub fn last(&self) -> Option<&Entry> {
+        self.entries.back()
+    }
+
+    pub fn shown(&self) -> Vec<Entry> {
+        self.entries.range(self.entries.len().saturating_sub(VOLUME)..).cloned().collect()
+    }
+
+    /// The next entry, if the newest volume is full. `kept` volumes stay besides the two in memory.
+    pub fn heading_due(&self, kept: u32) -> Option<Heading> {
+        let (begins, volume) = self.headings().last().map_or((0, 2), |(at, last)| (at, last.volume + 1));
+        let oldest_kept = (volume - 1).saturating_sub(kept).max(1);
+        let is_full = self.entries.len() - begins >= VOLUME;
+        is_full.then(|| Heading { volume, oldest_kept, rollout: self.rollout.clone() })
+    }
+
+    /// The oldest volume, if two follow it.
+    pub fn to_archive(&self) -> Option<Volume> {
+        let mut later = self.headings().filter(|&(at, _)| at > 0);
+        let ((len, next), (_, newest)) = (later.next()?, later.last()?);
+        Some(Volume {
+            number: next.volume - 1,
+            notes: self.entries.range(..len).map(Entry::to_note).collect(),
+            text: self.entries.range(..len).map(Entry::to_line).collect::<String>().into(),
+            oldest_kept: newest.oldest_kept,
+        })
+    }
+
+    pub fn drop_oldest(&mut self, count: usize) {
+        self.entries.drain(..count);
+    }
+
+    fn headings(&self) -> impl Iterator<Item = (usize, &Heading)> {
+        self.entries.iter().enumerate().filter_map(|(at, entry)| match &entry.deed {
+            Deed::Heading(heading) => Some((at, heading)),
+            _ => None,
+        })
     }
 }

@@ -20,7 +20,7 @@ use super::{
     trial::{self, Trial},
 };
 use crate::{
-    Event, Ledger, Ticket, Time,
+    Event, Ledger, Ticket, Time, Upkeep,
     homeward::Courier,
     io::Io,
     submissions::{Submissions, answer},
@@ -61,12 +61,12 @@ pub(crate) struct Context<'a> {
 }
 
 impl Autopilot {
-    pub fn new(shore: Shore, io: &mut Io, unix_s: u64, notes: &[Bytes]) -> Self {
+    pub fn new(shore: Shore, io: &mut Io, unix_s: u64, notes: &[Bytes], upkeep: Upkeep) -> Self {
         let now = io.now;
         Self {
             shore,
             musters: Musters::new(now),
-            clerk: Clerk::new(now, unix_s, notes),
+            clerk: Clerk::new(now, unix_s, notes, upkeep.audit_volumes.get()),
             logbook: Logbook::new(io.rng.u32(1..)),
             trial: None,
             recovered: false,
@@ -86,6 +86,10 @@ impl Autopilot {
 
     pub fn handle_note_saved(&mut self, io: &mut Io, result: Result<(), JobError>) {
         self.clerk.handle_saved(io, result);
+    }
+
+    pub fn handle_archived(&mut self, io: &mut Io, result: Result<(), JobError>) {
+        self.clerk.handle_archived(io, result);
     }
 
     /// The boats on the roster that a stage includes.
@@ -125,6 +129,7 @@ impl Autopilot {
         self.met_at = (context.io.degree > 0).then(|| self.met_at.unwrap_or(now));
         let listened = self.met_at.map_or(Duration::ZERO, |at| now - at);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
+        self.clerk.tidy(context.io);
         if !self.clerk.is_idle() || !context.submissions.is_idle() {
             return;
         }

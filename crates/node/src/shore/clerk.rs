@@ -1,13 +1,16 @@
 //! Writes the audit log. An order takes effect, and is confirmed, only once its entry is synced.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use driftnet_release::Version;
 use driftnet_store::{Job, JobError};
 
 use super::audit::{Audit, Deed, Entry};
-use crate::{Event, Ticket, Time, io::Io, submissions::answer};
+use crate::{Event, Ticket, Time, io::Io, submissions::answer, time::seconds};
+
+/// After the disk has refused a volume.
+const ARCHIVE_AGAIN: Duration = seconds(60);
 
 pub(super) struct Clerk {
     pub audit: Audit,
@@ -15,13 +18,25 @@ pub(super) struct Clerk {
     /// One moment, on the node's clock and the wall's.
     started: (Time, u64),
     saving: VecDeque<(Entry, Option<Ticket>)>,
+    volumes_kept: u32,
+    /// How many entries are on their way to a file.
+    archiving: Option<usize>,
+    archive_at: Time,
 }
 
 impl Clerk {
-    pub fn new(now: Time, unix_s: u64, notes: &[Bytes]) -> Self {
+    pub fn new(now: Time, unix_s: u64, notes: &[Bytes], volumes_kept: u32) -> Self {
         let audit = Audit::from_notes(notes);
-        let serial = audit.entries.back().map_or(0, |entry| entry.serial);
-        Self { audit, serial, started: (now, unix_s), saving: VecDeque::new() }
+        let serial = audit.last().map_or(0, |entry| entry.serial);
+        Self {
+            audit,
+            serial,
+            started: (now, unix_s),
+            saving: VecDeque::new(),
+            volumes_kept,
+            archiving: None,
+            archive_at: now,
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -34,6 +49,31 @@ impl Clerk {
         let entry = Entry { serial: self.serial, unix_s, version, deed };
         io.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
+    }
+
+    /// Begins a new volume, or puts an old one away.
+    pub fn tidy(&mut self, io: &mut Io) {
+        // A heading must sum up all that comes before it.
+        if !self.is_idle() {
+            return;
+        }
+        if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
+            self.write(io, last.version, Deed::Heading(heading), None);
+        } else if self.archiving.is_none()
+            && io.now >= self.archive_at
+            && let Some(volume) = self.audit.to_archive()
+        {
+            self.archiving = Some(volume.notes.len());
+            io.job(Job::Archive(volume));
+        }
+    }
+
+    pub fn handle_archived(&mut self, io: &mut Io, result: Result<(), JobError>) {
+        let count = self.archiving.take().expect("each volume was sent from here");
+        match result.inspect_err(|error| io.disk_error(error)) {
+            Ok(()) => self.audit.drop_oldest(count),
+            Err(_) => self.archive_at = io.now + ARCHIVE_AGAIN,
+        }
     }
 
     /// What shore did by itself has happened, even if the disk will not say so.

@@ -22,7 +22,7 @@ mod verdict;
 mod view;
 
 pub use self::{
-    audit::{Author, Deed, Ending, Entry, Plan, Rollout},
+    audit::{Author, Deed, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, cohort_size, one_boat_wider},
     evidence::{Evidence, Group, Place, Witness},
     logbook::{Heard, LATELY},

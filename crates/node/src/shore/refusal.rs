@@ -12,6 +12,11 @@ pub enum Refusal {
     UnknownBase,
     #[error("version {0} is so old that shore can no longer build on it; publish again from a newer base")]
     BaseGone(Version),
+    #[error(
+        "there have been {0} releases, and each adds to what stations keep for good; see what that costs in \
+         docs/disk.md, and raise `disk.releases` at shore"
+    )]
+    TooManyReleases(usize),
     #[error("version {0} is rolled back, for good; publish a new version from another base")]
     RolledBack(Version),
     #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]

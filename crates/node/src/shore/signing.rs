@@ -89,10 +89,11 @@ pub fn base_for(ledger: &Ledger, version: Version, base: Option<Version>) -> Res
 }
 
 /// Whether a signed release may still be published: the records may have moved on while it was packed.
+/// `vet` is given the base of one that is new.
 pub(crate) fn check_release(
     ledger: &Ledger,
     release: &Release,
-    is_gone: impl Fn(&Release) -> bool,
+    vet: impl Fn(&Release) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
     // It is published already, and only its delta is being handed over.
     if ledger.releases().contains(&release) {
@@ -100,7 +101,7 @@ pub(crate) fn check_release(
     }
     let base = ledger.base_of(release).ok_or(Refusal::UnknownBase)?;
     base_for(ledger, release.version, Some(base.version))?;
-    if is_gone(base) { Err(Refusal::BaseGone(base.version)) } else { Ok(()) }
+    vet(base)
 }
 
 pub(super) fn check_percent(percent: f64) -> Result<(), Refusal> {

@@ -64,7 +64,7 @@ impl Autopilot {
             rollout: self.clerk.audit.rollout.clone(),
             trial,
             boats: boats.collect(),
-            audit: self.clerk.audit.entries.iter().cloned().collect(),
+            audit: self.clerk.audit.shown(),
         }
     }
 }

@@ -1,0 +1,68 @@
+//! Shore's audit log goes to files of which only so many are kept, and its releases have a limit.
+
+mod shore_alone;
+
+use std::{collections::BTreeSet, path::Path};
+
+use driftnet_node::shore::*;
+use driftnet_store::{AUDIT, Disk, Kind, RECORDS};
+use shore_alone::{
+    fleet::{noise, one_file},
+    *,
+};
+
+fn len(shore: &Station, file: &Path) -> u64 {
+    let Ok(Kind::File { len, .. }) = shore.disk.kind(file) else { panic!("{file:?} is no file") };
+    len
+}
+
+fn volumes(shore: &Station) -> Vec<Vec<Entry>> {
+    let read = |name: &String| {
+        let file = Path::new(AUDIT).join(name);
+        let text = shore.disk.read(&file, 0..len(shore, &file)).unwrap();
+        serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect()
+    };
+    let names = shore.disk.list(Path::new(AUDIT)).unwrap_or_default();
+    names.iter().filter(|name| name.ends_with(".jsonl")).map(read).collect()
+}
+
+#[test]
+fn thousands_of_orders_and_power_cuts_lose_only_what_the_log_says_is_gone() {
+    let mut shore = Station::new();
+    let plan = Plan { gate: true, ..Plan::default() };
+    assert_eq!(shore.order(Order::Begin(NEW, plan.clone())), Some(Ok(())));
+    let (mut confirmed, mut archived) = (BTreeSet::new(), BTreeSet::new());
+    for count in 0..3200 {
+        // Each heading, and the archiving that follows it, meets a cut at one job or another.
+        if shore.view().audit.last().unwrap().serial % 500 == 499 {
+            shore.jobs_until_cut = count / 500 % 3;
+        }
+        shore.order(if count % 2 == 0 { Order::Resume(NEW) } else { Order::Pause(NEW) });
+        confirmed.extend(shore.view().audit.iter().map(|entry| entry.serial));
+        if count % 100 == 0 {
+            archived.extend(volumes(&shore).concat().iter().map(|entry| entry.serial));
+            assert!(volumes(&shore).len() <= VOLUMES_KEPT as usize + 1);
+            assert!(len(&shore, Path::new(RECORDS[0])) < 1_700_000);
+        }
+    }
+    shore.restart();
+    assert_eq!(shore.view().rollout, Some(Rollout { version: NEW, plan, paused: true }));
+    assert!(archived.len() >= 2500 && archived.iter().eq(confirmed.iter().take(archived.len())));
+
+    let heading = |entry: &Entry| if let Deed::Heading(it) = &entry.deed { Some(it.clone()) } else { None };
+    let (newest, volumes) = (shore.view().audit.iter().rev().find_map(heading).unwrap(), volumes(&shore));
+    assert_eq!(volumes.len(), VOLUMES_KEPT as usize);
+    assert_eq!(heading(&volumes[0][0]).unwrap().volume, newest.oldest_kept);
+}
+
+#[test]
+fn at_the_limit_a_release_is_refused_and_a_rollback_is_not() {
+    let (mut shore, mut base) = (Station::new(), RELEASE.clone());
+    for number in 3..=MOST_RELEASES {
+        base = FLEET.publish(&base, one_file(&noise(number as u64, 2000)));
+        assert_eq!(shore.publish(&base), Some(Ok(())));
+    }
+    let refusal = shore.publish(&FLEET.publish(&base, one_file(&noise(99, 2000))));
+    assert_eq!(refusal, Some(Err(Refusal::TooManyReleases(MOST_RELEASES).to_string())));
+    assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
+}
