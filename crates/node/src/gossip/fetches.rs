@@ -27,6 +27,8 @@ const PATIENCE: Duration = millis(250);
 const TRIES: u8 = 8;
 /// Wants before they are rationed, until a record comes. The largest takes about a dozen.
 const FREE_WANTS: u32 = 32;
+/// On a channel one answer serves all, so a crowd has about as many of those as this many boats.
+const SHARERS: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct Fetches {
@@ -105,11 +107,12 @@ impl Fetches {
         let due: Vec<_> = due.map(|(&record, fetch)| (record, self.places_of(fetch.provider))).collect();
         let fewest = self.open.values().map(|fetch| self.places_of(fetch.provider)).min();
         // On a channel, every neighbour of a liar is asking too.
-        let cost = PATIENCE * if io.radio.kind == RadioKind::Channel { io.degree.max(1) } else { 1 };
+        let crowd = if io.radio.kind == RadioKind::Channel { io.degree.max(1) } else { 1 };
+        let cost = PATIENCE * crowd;
         for (record, places) in due {
             let fetch = self.open.get_mut(&record).expect("it is due");
             if self.asked < FREE_WANTS || Some(places) == fewest && self.wants.take(io.now, cost) {
-                self.asked = self.asked.saturating_add(1);
+                self.asked = self.asked.saturating_add(1 + crowd / SHARERS);
                 let have = fetch.pieces.keys().map(|&number| number.into()).collect();
                 io.send(Some(fetch.provider), &[Message::WantRecord { from: fetch.provider, record, have }]);
             }

@@ -45,6 +45,10 @@ const STIR_EVERY: Duration = seconds(8);
 /// On a channel one inventory serves all, so a hello stirs only about this many of those who hear it.
 const STIRRED: u32 = 8;
 
+/// Anyone can provoke inventories and replies, and each spoils a symbol or two for every boat under a hidden sender.
+/// So they wait for a beat's pauses, except for this long after a new record.
+const LIVELY_FOR: Duration = seconds(10);
+
 /// How long a record is pushed unasked, and how many are at once.
 const NEWS_FOR: Duration = seconds(3);
 const MAX_NEWS: usize = 4;
@@ -65,6 +69,8 @@ pub(crate) struct Gossip {
     trickle: Trickle,
     stirs: Allowance,
     listings: Allowance,
+    list_at: Time,
+    lively_until: Time,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
     alarm: Option<Alarm>,
     next_listed: usize,
@@ -85,6 +91,8 @@ impl Gossip {
             trickle,
             stirs: Allowance::new(STIR_EVERY * STIRS),
             listings: Allowance::default(),
+            list_at: Time::NEVER,
+            lively_until: io.now,
             news: Recent::default(),
             alarm: None,
             next_listed: 0,
@@ -108,6 +116,7 @@ impl Gossip {
         self.neighbours.outgrow(ledger.digest());
         self.fetches.learnt(record.id.into());
         self.stirs.refill();
+        self.lively_until = io.now + LIVELY_FOR;
         let is_rollback = matches!(record.content, Content::Rollback(_));
         // A push costs air for every neighbour. Under a cap, only a rollback is worth that.
         if record.bytes.len() <= PIECE_SIZE && (is_rollback || !io.radio.is_capped()) {
@@ -181,6 +190,7 @@ impl Gossip {
         let alarm = self.alarm.as_ref().map_or(Time::NEVER, Alarm::deadline);
         self.hello_at
             .min(alarm)
+            .min(self.list_at)
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
             .min(self.replies.deadline())
@@ -195,20 +205,25 @@ impl Gossip {
         greetings: impl Iterator<Item = Message>,
     ) {
         let hello = Message::Hello(ledger.digest());
+        let is_lively = io.now < self.lively_until;
         if self.trickle.poll(io) {
             self.news.retain(|&(_, until)| io.now < until);
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
                 io.send(None, &[replies::piece(record, 0), hello.clone()]);
             }
             if self.listings.take(io.now, io.crowd_gap()) {
-                let lists = [
-                    Some(hello.clone()),
-                    chain::listing(io, ledger),
-                    shelved::listing(ledger, shelf),
-                    Some(self.inventory(ledger)),
-                ];
-                io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());
+                self.list_at = self.list_at.min(if is_lively { io.now } else { io.next_pause() });
             }
+        }
+        if io.now >= self.list_at {
+            self.list_at = Time::NEVER;
+            let lists = [
+                Some(hello.clone()),
+                chain::listing(io, ledger),
+                shelved::listing(ledger, shelf),
+                Some(self.inventory(ledger)),
+            ];
+            io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());
         }
         if io.now >= self.hello_at {
             self.neighbours.forget_the_silent(io);
@@ -220,7 +235,7 @@ impl Gossip {
         }
         self.alarm.take_if(|alarm| !alarm.poll(io));
         self.fetches.poll(io);
-        self.replies.poll(io, ledger);
+        self.replies.poll(io, ledger, is_lively);
     }
 
     pub fn try_to_wake(&mut self, io: &Io) {
