@@ -12,6 +12,7 @@ mod boats_recover_from_faults;
 mod channel_keeps_a_beat;
 mod health_decides_a_rollout;
 mod keys_change_over_the_mesh;
+mod lies_do_not_hold_up_a_crowd;
 mod links_are_kept_busy;
 mod one_boat_cannot_recall_a_release;
 mod radio_follows_the_contract;

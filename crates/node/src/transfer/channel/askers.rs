@@ -17,6 +17,8 @@ const FREE: u32 = 12;
 /// After those, the wait from one to the next doubles. The longest is many times the longest burst.
 const FIRST_WAIT: Duration = millis(500);
 const LONGEST_WAIT: Duration = seconds(90);
+/// A beat would serve it anyway, and each answer wrecks a round.
+const LONGEST_WAIT_IN_BEAT: Duration = seconds(900);
 /// Rot or a lost disk can set an honest boat back, so its best is forgotten after this much silence.
 const FORGET_AFTER: Duration = seconds(30);
 const MAX_ASKERS: usize = 64;
@@ -30,21 +32,30 @@ struct Asker {
     least: (u16, u16),
     /// Asks heeded since then.
     heeded: u32,
-    next_at: Time,
+    heeded_at: Time,
     heard_at: Time,
 }
 
 impl Askers {
-    pub fn heeds(&mut self, now: Time, boat: BoatId, stream: StreamId, lacks: (u16, u16)) -> bool {
+    pub fn heeds(
+        &mut self,
+        now: Time,
+        boat: BoatId,
+        stream: StreamId,
+        lacks: (u16, u16),
+        in_beat: bool,
+    ) -> bool {
         let of = (boat, stream);
         let known = self.0.take(|asker| asker.of == of);
         let stuck = known.filter(|asker| lacks >= asker.least && now - asker.heard_at < FORGET_AFTER);
-        let mut asker = stuck.unwrap_or(Asker { of, least: lacks, heeded: 0, next_at: now, heard_at: now });
-        let heeds = now >= asker.next_at;
-        if heeds && let Some(excess) = asker.heeded.checked_sub(FREE) {
-            asker.next_at = now + doubled(FIRST_WAIT, excess, LONGEST_WAIT);
+        let mut asker = stuck.unwrap_or(Asker { of, least: lacks, heeded: 0, heeded_at: now, heard_at: now });
+        let longest = if in_beat { LONGEST_WAIT_IN_BEAT } else { LONGEST_WAIT };
+        let wait = asker.heeded.checked_sub(FREE + 1).map(|excess| doubled(FIRST_WAIT, excess, longest));
+        let heeds = wait.is_none_or(|wait| now >= asker.heeded_at + wait);
+        if heeds {
+            (asker.heeded, asker.heeded_at) = (asker.heeded + 1, now);
         }
-        (asker.heeded, asker.heard_at) = (asker.heeded + u32::from(heeds), now);
+        asker.heard_at = now;
         self.0.push(asker);
         heeds
     }

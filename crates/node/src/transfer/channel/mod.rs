@@ -28,11 +28,13 @@ pub(super) struct Channel {
 
 impl Transfer for Channel {
     fn handle_message(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, message: &Message) {
-        if let Message::Ask { chunk, missing, more, .. } = *message
-            && !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing))
+        if let Message::Ask { chunk, missing, more, .. } = *message {
+            let in_beat = self.beat.carries(chunk.stream);
+            if !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing), in_beat)
                 && self.beat.has_room_for(io, holdings, chunk, missing))
-        {
-            return;
+            {
+                return;
+            }
         }
         if self.beat.handle_message(io, holdings, sender, message) {
             self.pull.stop();

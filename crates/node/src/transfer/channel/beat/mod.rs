@@ -6,9 +6,10 @@
 //! the [`schedule`]: each boat tells its [`outlook`], makes a [`plan`] for its [`neighbourhood`], and bids.
 //! A neighbour counts for more the further it lags, and the larger its [`following`].
 //!
-//! Nothing in a ballot is signed. So a name must show its [`presence`], a neighbour has a [`reputation`], and
-//! no figure that it has [`said`] is believed from one frame.
+//! Nothing in a ballot is signed. So a name must show its [`presence`], a neighbour is judged by its [`appetite`]
+//! and its [`reputation`], and no figure that it has [`said`] is believed from one frame.
 
+mod appetite;
 mod blending;
 mod bursts;
 mod conductor;
@@ -18,6 +19,7 @@ mod hearsay;
 mod neighbour;
 mod neighbourhood;
 mod outlook;
+mod pings;
 mod plan;
 mod presence;
 mod pulse;
@@ -252,7 +254,7 @@ impl Keeper {
         self.sounding.is_some() || now < self.quiet_until
     }
 
-    fn carries(&self, stream: StreamId) -> bool {
+    pub fn carries(&self, stream: StreamId) -> bool {
         self.rounds.as_ref().is_some_and(|rounds| rounds.stream() == stream)
     }
 

@@ -3,8 +3,8 @@
 use driftnet_release::{BitSet, BoatId, Layout};
 
 use super::{
-    following::Standing, presence::Presence, reception::Reception, reputation::Reputation, said::Said,
-    weather,
+    appetite::Appetite, following::Standing, presence::Presence, reception::Reception,
+    reputation::Reputation, said::Said, weather,
 };
 use crate::{
     Time,
@@ -38,7 +38,9 @@ pub(super) struct Scale {
     pub symbols: u16,
     /// Frames in a round.
     pub slots: u32,
+    /// The chunks that this boat lacks, and those that it lacked when it joined the beat.
     pub own_lack: f64,
+    pub first_lack: f64,
     delivery: f64,
     /// The frames to spare for a whole chunk.
     margin: f64,
@@ -54,9 +56,14 @@ impl Scale {
             symbols,
             slots: tempo.frames.into(),
             own_lack: own_lack as f64,
+            first_lack: own_lack as f64,
             delivery,
             margin,
         }
+    }
+
+    pub fn next_round(&self, tempo: Tempo, own_lack: usize) -> Self {
+        Self { first_lack: self.first_lack, ..Self::new(self.layout, tempo, own_lack) }
     }
 
     /// How many frames bring this many symbols. Chance grows with the root of the count, and so does the margin.
@@ -86,6 +93,7 @@ pub(super) struct Neighbour {
     /// Rounds since its last ballot.
     pub silent: u8,
     pub presence: Presence,
+    pub appetite: Appetite,
     pub reputation: Reputation,
     pub weather: Said<Fraction>,
     pub reception: Reception,
@@ -107,6 +115,7 @@ impl Neighbour {
             bid: 0,
             silent: 0,
             presence: Presence::default(),
+            appetite: Appetite::default(),
             reputation: Reputation::default(),
             weather: Said::new(weather::CLEAR),
             reception: Reception::default(),
@@ -146,11 +155,11 @@ impl Neighbour {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.needs.chunks.is_empty() && !self.reputation.is_greedy()
+        !self.needs.chunks.is_empty() && !self.appetite.is_greedy()
     }
 
-    pub fn is_deaf(&self) -> bool {
-        self.hears_little || self.reputation.is_slow()
+    pub fn is_deaf(&self, scale: &Scale) -> bool {
+        self.hears_little || self.appetite.is_slow(scale)
     }
 
     /// Forgets any earlier beat. Until it speaks, and not for long, it is taken to lack these.
@@ -176,7 +185,10 @@ impl Neighbour {
             self.needs.chunks = ballot.needs.chunks.common(&BitSet::full(scale.chunks)).collect();
             self.needs.partial = ballot.needs.partial.iter().take(MAX_PARTIAL).copied().collect();
         }
-        self.reputation.says_it_lacks(self.needs.chunks.len());
+        if self.appetite.is_new() {
+            self.reputation.was_met(scale.own_lack - self.needs.chunks.len() as f64);
+        }
+        self.appetite.says_it_lacks(self.needs.chunks.len(), scale);
         self.weather.hear(ballot.weather);
         self.silent = 0;
         self.weigh(scale);
@@ -198,8 +210,9 @@ impl Neighbour {
     /// It is held to what it was due only if the sender `showed`, or a liar's claims would make others seem greedy.
     pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool) {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
-            self.reputation.was_sent(chunks);
+            self.appetite.was_sent(chunks);
         }
+        self.appetite.end_round();
         self.reputation.end_round();
         self.reception.end_round();
         self.weather = self.weather.map(weather::a_round_later);
@@ -216,9 +229,9 @@ impl Neighbour {
     }
 
     fn weigh(&mut self, scale: &Scale) {
-        let lacks = self.lacks(scale).min(self.reputation.most_lacked());
-        let weight = match self.is_deaf() {
-            _ if self.reputation.is_greedy() => 0.0,
+        let lacks = self.lacks(scale).min(self.appetite.most_lacked());
+        let weight = match self.is_deaf(scale) {
+            _ if self.appetite.is_greedy() => 0.0,
             true => DEAF_WEIGHT * scale.weight(lacks.min(scale.own_lack + 1.0)),
             false => scale.weight(lacks),
         };

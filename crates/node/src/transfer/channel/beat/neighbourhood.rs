@@ -40,6 +40,8 @@ const LIST_THRIFT: u32 = 5;
 const CHANGED_LIST_THRIFT: u32 = 2;
 /// A sender is taken to have sent if one witness in this many says so.
 const FEW_WITNESSES: u32 = 5;
+/// Rounds in which no neighbour sends, before the air counts as idle: twice what a chunk usually takes.
+const IDLE_AFTER: u8 = 6;
 
 #[derive(Default)]
 pub(super) struct Neighbourhood {
@@ -47,6 +49,8 @@ pub(super) struct Neighbourhood {
     boats: Vec<Neighbour>,
     /// Names that have not shown their [presence](super::presence).
     strangers: BTreeMap<BoatId, Neighbour>,
+    /// Rounds since any of them was heard to use one.
+    idle_rounds: u8,
     changes: usize,
     /// Periods since the list last changed.
     age: u8,
@@ -73,7 +77,7 @@ impl Neighbourhood {
     }
 
     pub fn has_a_say(&self, boat: BoatId) -> bool {
-        self.get(boat).is_none_or(|boat| boat.reputation.has_a_say())
+        self.get(boat).is_none_or(|boat| boat.reputation.has_a_say(self.idle_rounds > IDLE_AFTER))
     }
 
     /// Whether two boats are known to hear each other.
@@ -127,17 +131,22 @@ impl Neighbourhood {
         }
     }
 
-    pub fn presume(&mut self, lacks: &BitSet, scale: &Scale) {
+    /// A beat begins, after a sounding by its `conductor`.
+    pub fn presume(&mut self, lacks: &BitSet, scale: &Scale, conductor: BoatId) {
         self.boats.iter_mut().for_each(|boat| boat.presume(lacks, scale));
+        self.get_mut(conductor).into_iter().for_each(|boat| boat.reputation.used_a_round());
+        self.idle_rounds = 0;
     }
 
     /// A round begins, with `others` sending what they claimed, and perhaps this boat its `own` plan. A neighbour in
     /// range of exactly one sender will get what it sends. Counting on that saves waiting to be told.
     pub fn foresee(&mut self, others: &[(BoatId, Claim)], own: Option<&Plan>, scale: &Scale) {
         let good: f64 = own.iter().flat_map(|plan| &plan.good).sum();
-        for (at, boat) in self.boats.iter_mut().enumerate() {
-            let mut heard = others.iter().filter(|&&(sender, _)| sender == boat.id || boat.hears(sender));
-            let (by, main, blend) = match (own, heard.next(), heard.next()) {
+        for at in 0..self.boats.len() {
+            let id = self.boats[at].id;
+            let mut heard = others.iter().filter(|&&(sender, _)| sender == id || self.adjacent(id, sender));
+            let (first, second, boat) = (heard.next(), heard.next(), &mut self.boats[at]);
+            let (by, main, blend) = match (own, first, second) {
                 (None, Some(&(sender, claim)), None) => {
                     (Some(sender), (claim.chunk, scale.slots), claim.blend)
                 }
@@ -147,7 +156,7 @@ impl Neighbourhood {
                 }
                 (Some(plan), Some(_), _) => {
                     // It will be jammed, but the round was for its sake.
-                    boat.reputation.was_sent(plan.good[at] / good);
+                    boat.appetite.was_sent(plan.good[at] / good);
                     continue;
                 }
                 _ => continue,
@@ -174,19 +183,13 @@ impl Neighbourhood {
         heard * FEW_WITNESSES < all
     }
 
-    /// This boat has gained a chunk.
-    pub fn overtake(&mut self) {
-        self.boats
-            .iter_mut()
-            .filter(|boat| boat.silent <= GONE_AFTER)
-            .for_each(|boat| boat.reputation.was_overtaken());
-    }
-
     /// `showed` is whether a boat was heard to use the round.
     pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool) {
+        self.idle_rounds = self.idle_rounds.saturating_add(1);
         for boat in &mut self.boats {
             boat.end_round(&showed);
             if showed(boat.id) {
+                self.idle_rounds = 0;
                 boat.reputation.used_a_round();
             }
         }

@@ -124,7 +124,8 @@ impl Rounds {
     /// A boat that is only starting takes its neighbours to be starting too, so it can bid before they speak.
     pub fn presume(&self, holdings: &Holdings, around: &mut Neighbourhood) {
         let starting = holdings.stream(self.stream()).is_some_and(|stream| stream.have.len() < 2);
-        around.presume(&BitSet::full(if starting { self.scale.chunks } else { 0 }), &self.scale);
+        let lacks = BitSet::full(if starting { self.scale.chunks } else { 0 });
+        around.presume(&lacks, &self.scale, self.pulse.beat.conductor);
     }
 
     pub fn pulse(&self) -> &Pulse {
@@ -293,10 +294,7 @@ impl Rounds {
         let (Some(()), Some(stream)) = (self.pulse.advance(io), holdings.stream(self.stream())) else {
             return false;
         };
-        if (stream.want.len() as f64) < self.scale.own_lack {
-            around.overtake();
-        }
-        self.scale = Scale::new(stream.layout, self.pulse.schedule.tempo, stream.want.len());
+        self.scale = self.scale.next_round(self.pulse.schedule.tempo, stream.want.len());
         self.open_election(io);
         self.since.giving.iter().any(|&rounds| rounds <= COLD_AFTER)
     }
@@ -307,10 +305,12 @@ impl Rounds {
             .all()
             .iter()
             .any(|burst| burst.is_steady() && burst.span() > self.pulse.schedule.slots / 2);
-        // If another boat filled the round, the promised ones may have given way to it.
-        for &boat in self.promised.iter().filter(|_| !filled) {
-            if !bursts.of(boat).is_some_and(Burst::is_steady) && around.went_unheard(boat, &self.promised) {
-                around.get_mut(boat).into_iter().for_each(|boat| boat.reputation.wasted_a_round());
+        for &boat in self.promised.iter().filter(|&&boat| !bursts.of(boat).is_some_and(Burst::is_steady)) {
+            let unheard = around.went_unheard(boat, &self.promised);
+            match around.get_mut(boat) {
+                Some(boat) if filled => boat.reputation.left_a_round_to_another(),
+                Some(boat) if unheard => boat.reputation.wasted_a_round(),
+                _ => {}
             }
         }
         around
@@ -366,7 +366,7 @@ impl Rounds {
         self.election.decide(around, &self.plan, &self.scale, &self.reserve, may_claim);
         for (boat, _) in around.boats().iter().zip(&self.plan.good).filter(|&(_, &good)| good > 0.0) {
             self.since.giving[0] = 0;
-            self.since.serving *= u8::from(boat.is_deaf());
+            self.since.serving *= u8::from(boat.is_deaf(&self.scale));
         }
     }
 
@@ -413,8 +413,8 @@ impl Rounds {
         ballot.lesson.into_iter().for_each(|lesson| self.reserve.hear(lesson));
         let Some(boat) = around.get_mut(sender) else { return };
         boat.told(ballot, &self.scale);
-        if boat.reputation.has_a_say() && self.pulse.schedule.span.contains(&ballot.sent_at()) {
-            boat.bid = ballot.own.score;
+        if around.has_a_say(sender) && self.pulse.schedule.span.contains(&ballot.sent_at()) {
+            around.get_mut(sender).into_iter().for_each(|boat| boat.bid = ballot.own.score);
             for &(boat, claim) in [(sender, ballot.own)].iter().chain(&ballot.echoes).chain(&ballot.rumours) {
                 if around.has_a_say(boat) {
                     self.election.learn(around, boat, claim);

@@ -1,13 +1,13 @@
 //! Measures the radio before a beat is started on it. Nothing is assumed from a data sheet.
 //!
-//! Pings to the boat that asked give the latency. Then the chunk it asked for goes out in batches that fill
+//! [`Pings`] to the boat that asked give the latency. Then the chunk it asked for goes out in batches that fill
 //! the radio's queue, so the pace at which listeners hear them is the radio's own.
 
 use std::time::Duration;
 
 use driftnet_release::{BoatId, Code, Part};
 
-use super::{bursts::Bursts, conductor::Conductor, pulse::Pulse};
+use super::{bursts::Bursts, conductor::Conductor, pings::Pings, pulse::Pulse};
 use crate::{
     Time,
     holdings::Holdings,
@@ -22,12 +22,6 @@ pub(super) const BATCH: u8 = 40;
 const TIMERS: u32 = 3;
 
 const PING_EVERY: Duration = millis(6);
-/// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
-const PONGS: u32 = 30;
-const MAX_PINGS: u32 = 300;
-/// In microseconds: twice the slowest radio that was tried. More means that every trip waited in a queue. A beat on
-/// that figure would find every ballot early, and its clock would leap past the start of every turn.
-const LONGEST_LATENCY: u32 = 200_000;
 
 /// A straggler's last chunks are left to pull, and so is a delta too small to time the radio with.
 const FEWEST_CHUNKS: usize = 3;
@@ -63,13 +57,10 @@ pub(super) fn ask_for_timing(io: &mut Io, last: u16) {
 }
 
 pub(super) struct Sounding {
-    asker: BoatId,
     chunk: ChunkId,
     code: Code,
     conductor: Conductor,
-    pings: u32,
-    /// Each ping's way out and back, as the two clocks show them.
-    trips: Vec<(i32, i32)>,
+    pings: Pings,
     /// When the first batch went, and how many symbols have.
     began: Time,
     sent: u16,
@@ -81,25 +72,13 @@ impl Sounding {
         let code = holdings.code(chunk).expect("an offered chunk has a code");
         let needed = holdings.code(ChunkId { number: 0, ..chunk }).unwrap_or(code).needed();
         let conductor = Conductor::new(needed, io.radio.airtime(MAX_DATAGRAM));
-        Self {
-            asker,
-            chunk,
-            code,
-            conductor,
-            pings: 0,
-            trips: Vec::new(),
-            began: io.now,
-            sent: 0,
-            wake_at: io.now,
-        }
+        Self { chunk, code, conductor, pings: Pings::new(asker), began: io.now, sent: 0, wake_at: io.now }
     }
 
     pub fn handle(&mut self, io: &Io, sender: BoatId, message: &Message) {
         match *message {
-            Message::Pong { to, sent, heard } if (to, sender) == (io.id, self.asker) => {
-                self.trips
-                    .push((heard.wrapping_sub(sent) as i32, (io.now.0 as u32).wrapping_sub(heard) as i32));
-                self.trips.truncate(MAX_PINGS as usize);
+            Message::Pong { to, sent, heard } if to == io.id => {
+                self.pings.handle_pong(io, sender, sent, heard)
             }
             Message::Timing { to, frame_time, delivery } if to == io.id => {
                 self.conductor.timed(frame_time);
@@ -124,10 +103,10 @@ impl Sounding {
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
         let late = self.sent + 2 * u16::from(BATCH) >= self.code.needed();
         let between_batches = self.sent.is_multiple_of(BATCH.into());
-        if late && between_batches && self.trips.len() < PONGS as usize && self.pings < MAX_PINGS {
+        if late && between_batches && !self.pings.are_enough() {
             self.began += PING_EVERY;
-            io.send(None, &[Message::Ping { to: self.asker, sent: io.now.0 as u32 }]);
-            (self.pings, self.wake_at) = (self.pings + 1, io.now + PING_EVERY);
+            self.pings.send(io);
+            self.wake_at = io.now + PING_EVERY;
             return true;
         }
         let whole = self.conductor.frames_for_a_chunk().min(self.code.length());
@@ -144,7 +123,7 @@ impl Sounding {
     /// The beat to start, if the neighbours answered, and promptly.
     pub fn finish(mut self, io: &Io) -> Option<Pulse> {
         self.conductor.begin();
-        let (latency, delay) = self.latency().filter(|&(latency, _)| latency <= LONGEST_LATENCY)?;
+        let (latency, delay) = self.pings.latency()?;
         let tempo = self.conductor.tempo(0, delay)?;
         let beat = Beat { stream: self.chunk.stream, conductor: io.id, latency, tempo, next: None };
         Pulse::conduct(io, beat, self.conductor)
@@ -169,22 +148,5 @@ impl Sounding {
         let time_for = |frames: usize| self.conductor.frame_time().mul_f64(frames as f64 * 1.01);
         self.wake_at = (io.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
         self.sent = batch.end;
-    }
-
-    /// The least time that a small frame takes, and the most. The clocks' offset cancels out.
-    fn latency(&self) -> Option<(u32, u32)> {
-        let &(out, back) = self.trips.first().filter(|_| self.trips.len() >= 4)?;
-        let way = |pick: &dyn Fn(&(i32, i32)) -> i32| {
-            let mut times: Vec<_> = self.trips.iter().map(|trip| i64::from(pick(trip))).collect();
-            times.sort_unstable();
-            (times[0], 3 * (times[times.len() / 3] - times[0]))
-        };
-        let (least_out, jitter_out) = way(&|trip| trip.0.wrapping_sub(out));
-        let (least_back, jitter_back) = way(&|trip| trip.1.wrapping_sub(back));
-        let jitter = (jitter_out + jitter_back) / 2;
-        // The least of n samples lies about 1/n of the jitter above the floor.
-        let least = (i64::from(out.wrapping_add(back)) + least_out + least_back) / 2
-            - (jitter / self.trips.len() as i64).min(700);
-        Some((u32::try_from(least.max(0)).ok()?, u32::try_from(least.max(0) + jitter).ok()?))
     }
 }
