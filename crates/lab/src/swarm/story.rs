@@ -10,10 +10,15 @@ const SETTLE_MINUTES: u64 = 30;
 /// If the attackers stay. They may double a delivery, but after an hour shore forgets their reports, and may then
 /// rightly sign something new.
 const SETTLE_MINUTES_UNDER_ATTACK: u64 = 45;
+/// What the run's limit allows for a `when` to fire.
+const AMBUSH_MILLIS: u64 = 10 * 60_000;
 
-/// Each with the event that ends it. A story has a few of these kinds, and often: mixing all of them every
+/// An event, and the one that ends it.
+type Fault = (&'static str, Option<&'static str>);
+
+/// A story has a few of these kinds, and often: mixing all of them every
 /// time would hide the bugs that need one thing to happen many times.
-const FAULTS: [(&str, Option<&str>); 14] = [
+const FAULTS: [Fault; 14] = [
     ("'kill'", Some("'start'")),
     ("'power-cut'", Some("'start'")),
     ("'pause'", Some("'resume'")),
@@ -56,10 +61,10 @@ pub fn tell(fleet: &Fleet, dice: Dice) -> String {
         Story { fleet, dice, events: String::new(), clock: 0, staged: Vec::new(), endings: Vec::new() };
     let faults: Vec<_> = FAULTS.into_iter().filter(|_| story.dice.random_ratio(2, 5)).collect();
     (1..=fleet.pirates).for_each(|pirate| story.capture(pirate));
-    story.publish();
+    story.publish(&faults);
     for _ in 0..story.dice.random_range(5..60) {
         match story.dice.random_range(0..20) {
-            0..3 => story.publish(),
+            0..3 => story.publish(&[]),
             3..5 => story.stage(),
             5 => story.roll_back(),
             6..14 if !faults.is_empty() => story.fault(&faults),
@@ -105,7 +110,8 @@ impl Story<'_> {
         pick(&mut self.dice, &[&*boat, &boat, &boat, "group:near", "group:far", "all", "shore"]).to_owned()
     }
 
-    fn publish(&mut self) {
+    /// One of `faults` may strike as the delta arrives. That could not be waited for in a fleet that had others.
+    fn publish(&mut self, faults: &[Fault]) {
         let (delta, base) =
             (self.dice.random_range(self.fleet.deltas.clone()), self.dice.random_range(1..=self.newest()));
         let quirk = match self.dice.random_range(0..8) {
@@ -115,6 +121,9 @@ impl Story<'_> {
         };
         self.staged.push(0);
         self.then(&format!("'publish', version = {}, delta = '{delta}kB'{quirk}", self.newest()));
+        if !faults.is_empty() && self.dice.random_ratio(1, 4) {
+            self.ambush(faults);
+        }
         if self.dice.random_ratio(2, 3) {
             self.stage();
         }
@@ -135,12 +144,27 @@ impl Story<'_> {
         self.then(&format!("'rollback', version = {version}, via = '{via}'"));
     }
 
-    fn fault(&mut self, faults: &[(&str, Option<&str>)]) {
-        let ((fault, ending), named) = (pick(&mut self.dice, faults), self.boats());
-        // An ending could not name the same boats again.
-        let unnamed = pick(&mut self.dice, &["random:1", "random:50%", "busiest:2"]);
-        let boats = if ending.is_none() && self.dice.random_ratio(1, 4) { unnamed } else { &named };
-        self.then(&format!("{fault}, boats = '{boats}'"));
+    fn fault(&mut self, faults: &[Fault]) {
+        let (fault, ending) = pick(&mut self.dice, faults);
+        if self.dice.random_ratio(1, 4) {
+            let boats = pick(&mut self.dice, &["random:1", "random:50%", "busiest:2", "canaries"]);
+            self.then(&format!("{fault}, boats = '{boats}'"));
+            // Only the very next event can name the same boats again.
+            ending.into_iter().for_each(|ending| self.then(&format!("{ending}, boats = 'same'")));
+        } else {
+            let boats = self.boats();
+            self.then(&format!("{fault}, boats = '{boats}'"));
+            self.endings.extend(ending.map(|ending| format!("{ending}, boats = '{boats}'")));
+        }
+    }
+
+    fn ambush(&mut self, faults: &[Fault]) {
+        let ((fault, ending), boats) = (pick(&mut self.dice, faults), self.boats());
+        let watched = pick(&mut self.dice, &["boat1", "all", "group:far", "random:1"]);
+        let hold = pick(&mut self.dice, &[0.01, 0.5, 0.9, 1.0]);
+        let when = format!("{{ version = {}, boats = '{watched}', hold = {hold} }}", self.newest());
+        self.clock += AMBUSH_MILLIS;
+        self.events += &format!("    {{ when = {when}, do = {fault}, boats = '{boats}' }},\n");
         self.endings.extend(ending.map(|ending| format!("{ending}, boats = '{boats}'")));
     }
 
