@@ -39,6 +39,8 @@ pub(crate) struct State {
     pub rotten: BTreeSet<Version>,
     /// If it has a snapshot, the models that are rotten in that.
     pub snapshot: Option<BTreeSet<Version>>,
+    /// Once the lab has rotted its records: the versions whose manifests it is without. Such a model is only bytes.
+    pub orphans: Option<BTreeSet<Version>>,
     last_ran: Option<Version>,
     memory: Memory,
     /// When it last lost its records. What it said before then no longer holds, however late the line comes.
@@ -122,6 +124,7 @@ impl Knowledge {
                 state.running.take_if(|running| versions.contains(running));
                 state.rotten.extend(versions);
             }
+            Happening::Rot { what: Rot::Records, .. } => _ = state.orphans.get_or_insert_default(),
             Happening::Rot { ref versions, .. } => state.holds.retain(|held| !versions.contains(held)),
             _ => {}
         }
@@ -170,6 +173,16 @@ impl Knowledge {
         }
     }
 
+    /// Nor does it say which manifests rot has taken. One that it gets again from a neighbour counts again.
+    pub fn find_orphans(&mut self, lacks_manifest: impl Fn(Station, Version) -> bool) {
+        for (station, state) in self.stations.iter_mut().enumerate() {
+            let lacking = self.releases.keys().copied().filter(|&version| lacks_manifest(station, version));
+            if let Some(orphans) = &mut state.orphans {
+                *orphans = lacking.collect();
+            }
+        }
+    }
+
     /// Whether so few releases have followed it that stations must still pass on its stages.
     pub fn is_recent(&self, version: Version) -> bool {
         self.releases.range(version + 1..).count() < Charter::HISTORY.into()
@@ -182,8 +195,8 @@ impl Knowledge {
         {
             handed.retain(|&via| via != station);
         }
-        let State { life, rotten, snapshot, .. } = std::mem::take(state);
-        *state = State { life, rotten, snapshot, forgot_at: at, ..State::default() };
+        let State { life, rotten, snapshot, orphans, .. } = std::mem::take(state);
+        *state = State { life, rotten, snapshot, orphans, forgot_at: at, ..State::default() };
         if station == SHORE {
             (self.rollout, self.confirming) = (None, false);
         }

@@ -84,6 +84,11 @@ pub trait Fleet {
 
     fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()>;
 
+    /// Whether a station that is up is known to be without the version's manifest.
+    fn lacks_manifest(&self, _station: Station, _version: Version) -> bool {
+        false
+    }
+
     /// The share of the version's delta that an awake station holds.
     fn holds(&mut self, station: Station, version: Version) -> f64;
 }
@@ -212,6 +217,7 @@ impl<'a> Director<'a> {
     fn review(&mut self, now: Micros, fleet: &mut impl Fleet) {
         let disks: Vec<_> = (0..self.knowledge.stations.len()).map(|station| fleet.disk(station)).collect();
         self.knowledge.clear_old_deltas(|station| disks::deltas_on(&*disks[station]));
+        self.knowledge.find_orphans(|station, version| fleet.lacks_manifest(station, version));
         let review = fleet.with_medium(|medium| {
             let review = settled::review(&self.knowledge, medium, &disks);
             medium.set_counting(review.delta_moving);

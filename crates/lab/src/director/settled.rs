@@ -90,9 +90,12 @@ fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
     pooled
 }
 
-/// The sound models on an island's disks.
+/// The sound models on an island's disks, each with the manifest that proves it.
 fn models(knowledge: &Knowledge, island: &[Station], disks: &[Arc<dyn Disk>]) -> BTreeSet<Version> {
-    let sound = |&station: &Station| &models_on(&*disks[station]) - &knowledge.stations[station].rotten;
+    let sound = |&station: &Station| {
+        let State { rotten, orphans, .. } = &knowledge.stations[station];
+        &(&models_on(&*disks[station]) - rotten) - orphans.as_ref().unwrap_or(&BTreeSet::new())
+    };
     island.iter().flat_map(sound).collect()
 }
 

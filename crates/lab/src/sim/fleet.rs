@@ -217,6 +217,10 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn lacks_manifest(&self, station: Station, version: u32) -> bool {
+        self.boats[station].ledger().is_some_and(|ledger| ledger.release(Version(version)).is_none())
+    }
+
     fn holds(&mut self, station: Station, version: u32) -> f64 {
         self.boats[station].holds(Version(version))
     }
