@@ -83,3 +83,29 @@ fn a_nearer_guide_is_given_up_if_it_lies_or_does_not_hear_and_not_if_it_is_only_
         assert_eq!(last_said(&mut bench).map(|lead| (lead.guide, lead.asks)), Some((Some(guide), true)));
     }
 }
+
+#[test]
+fn a_guide_that_says_for_ever_that_it_is_being_asked_is_given_up() {
+    let (near, far) = (BoatId(3), BoatId(4));
+    let (mut bench, second) = bystander();
+    for _ in 0..40 {
+        tell(&mut bench, SEEKER, vec![ask(&second)]);
+        tell(&mut bench, near, vec![Lead { hops: Some(1), is_asked: true, ..lead(&second) }]);
+        tell(&mut bench, far, vec![Lead { hops: Some(5), is_asked: true, ..lead(&second) }]);
+        bench.pass(10);
+    }
+    assert_eq!(last_said(&mut bench).map(|lead| lead.guide), Some(Some(far)));
+}
+
+#[test]
+fn a_favour_ends_as_soon_as_the_last_neighbour_stops_asking() {
+    let (mut bench, second) = bystander();
+    let (other, guide) = (BoatId(3), BoatId(4));
+    tell(&mut bench, guide, vec![Lead { hops: Some(0), ..lead(&second) }]);
+    [SEEKER, other].into_iter().for_each(|asker| tell(&mut bench, asker, vec![ask(&second)]));
+    for (asker, still_asks) in [(SEEKER, true), (other, false)] {
+        tell(&mut bench, asker, vec![Lead { asks: false, ..ask(&second) }]);
+        bench.pass(20);
+        assert_eq!(last_said(&mut bench).map(|lead| lead.asks), Some(still_asks));
+    }
+}

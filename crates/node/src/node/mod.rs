@@ -188,6 +188,7 @@ impl Node {
                 holdings.handle_assembled(io, &chunk, &result);
                 if result.is_ok() {
                     builder.handle_fetched(now, &chunk);
+                    self.search.handle_fetched(now);
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
@@ -317,7 +318,7 @@ impl Node {
             if builder.is_starving() {
                 shelf.give_up_on_forgotten(ledger);
             }
-            let goals = Goals::of(io.id, shelf, &stock, builder.is_starving());
+            let goals = Goals::of(io.now, io.id, shelf, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
             activator.poll(io, ledger, shelf, next, gossip.in_doubt(io.now));
             goals

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use driftnet_release::{BitSet, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{Goals, Search, Shelf, route::Route};
+use super::{Goals, Search, Shelf, freight::Freight, route::Route};
 use crate::{
     Event, Ledger, RadioKind, Time,
     holdings::{Holdings, Want},
@@ -17,7 +17,7 @@ use crate::{
 const STARVED_AFTER: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
 const LOOK_AGAIN: Duration = seconds(180);
-/// After each chunk of a delta, so that nobody's asking can slow a release that is moving.
+/// After each chunk of a delta that is due, so that nobody's asking can slow a release that is moving.
 const FAVOURS_WAIT: Duration = seconds(30);
 /// After the disk fails a build.
 const RETRY: Duration = seconds(30);
@@ -27,9 +27,14 @@ pub(crate) struct Builder {
     building: Option<(Release, Option<Release>)>,
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
+    /// The releases that this station's own goals need, and when a chunk of one last arrived. Others may go on
+    /// arriving for an hour while these are nowhere to be had.
+    awaited: Vec<ReleaseId>,
     fed_at: Time,
+    /// Those, and all that other boats may be waiting for.
+    due: Vec<ReleaseId>,
     favours_at: Time,
-    /// Whether it has waited in vain since a chunk of a delta last arrived.
+    /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
     starving: bool,
     retry_at: Time,
 }
@@ -67,7 +72,9 @@ impl Builder {
         Self {
             building: None,
             lacks: BTreeMap::new(),
+            awaited: Vec::new(),
             fed_at: now,
+            due: Vec::new(),
             favours_at: now,
             starving: false,
             retry_at: now,
@@ -80,36 +87,24 @@ impl Builder {
 
     /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
     pub fn plan(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, goals: Goals) -> Plan {
-        let Stock { holdings, search, in_demand, .. } = *stock;
         if goals.to_build.iter().all(|goal| shelf.has(goal)) {
             (self.fed_at, self.starving) = (io.now, false);
         } else if io.now - self.fed_at >= io.radio.patience(STARVED_AFTER) {
             self.starving = true;
         }
         let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
-        let (mut backlog, mut last_resort) = (Vec::new(), Vec::new());
-        for goal in &goals.to_build {
-            let route = Route::to(goal, shelf, stock);
-            self.build_from_delta(io, shelf, holdings, &route, &mut plan);
-            if let Some(shortcut) = route.shortcut.filter(|_| route.by_blocks || self.starving) {
-                plan.sought.extend([goal.clone(), shortcut.clone()]);
-                let model = self.choose(search, goal, shortcut);
-                let wants = if route.by_blocks { &mut plan.wants } else { &mut last_resort };
-                wants.extend(self.fetch_blocks(io, shelf, model));
-            }
-            plan.ingredients.extend(route.shortcut.cloned());
-            let deltas = if route.by_blocks { &mut backlog } else { &mut plan.wants };
-            deltas.extend(route.chain.iter().map(|(release, _)| delta(holdings, release)));
-        }
-        // Bytes go to every boat, since the boats that are to run them need relays.
-        let mut deltas = in_demand.iter().map(|release| delta(holdings, release));
-        plan.wants.extend(deltas.next());
-        backlog.extend(deltas);
-        // No boat is waiting to run what is newer than every stage.
-        let staged = stock.ledger.on_trial().map(|(release, _)| release.version);
-        backlog.sort_by_key(|want| Some(want.release.version) > staged);
+        let last_resort: Vec<_> =
+            goals.to_build.iter().filter_map(|goal| self.pursue(io, shelf, stock, goal, &mut plan)).collect();
+        self.awaited = plan.wants.iter().chain(&last_resort).map(|want| want.release.id()).collect();
+
+        let Freight { due, spare } = Freight::of(shelf, stock);
+        plan.wants.extend(due.iter().map(|release| delta(stock.holdings, release)));
         self.do_favours(io, shelf, stock, &mut plan);
-        plan.wants.extend(backlog.into_iter().map(|want| Want { can_wait: true, ..want }).chain(last_resort));
+        self.due = plan.wants.iter().map(|want| want.release.id()).collect();
+        plan.wants.extend(last_resort);
+        plan.wants
+            .extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.holdings, release) }));
+
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
         plan.ingredients.splice(..0, in_hand.cloned());
         // The shelf clears away the loose blocks of any other.
@@ -117,11 +112,32 @@ impl Builder {
         plan
     }
 
+    /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
+    fn pursue(
+        &mut self,
+        io: &mut Io,
+        shelf: &mut Shelf,
+        stock: &Stock,
+        goal: &Release,
+        plan: &mut Plan,
+    ) -> Option<Want> {
+        let route = Route::to(goal, shelf, stock);
+        self.build_from_delta(io, shelf, stock.holdings, &route, plan);
+        plan.ingredients.extend(route.shortcut.cloned());
+        if !route.by_blocks {
+            plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
+        }
+        let shortcut = route.shortcut.filter(|_| route.by_blocks || self.starving)?;
+        plan.sought.extend([goal.clone(), shortcut.clone()]);
+        let mut blocks = self.fetch_blocks(io, shelf, self.choose(stock.search, goal, shortcut));
+        plan.wants.extend(blocks.take_if(|_| route.by_blocks));
+        blocks
+    }
+
     /// One at a time. The other is kept, for a neighbour that has nearly all of it.
     fn do_favours(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, plan: &mut Plan) {
-        let favours: Vec<_> = stock.search.favours(io.now).collect();
-        plan.ingredients.extend(favours.iter().copied().cloned());
-        let Some(favour) = favours.into_iter().find(|favour| !shelf.has(favour)) else { return };
+        plan.ingredients.extend(stock.search.kept(io.now).cloned());
+        let Some(favour) = stock.search.favours(io.now).find(|favour| !shelf.has(favour)) else { return };
         let route = Route::to(favour, shelf, stock);
         self.build_from_delta(io, shelf, stock.holdings, &route, plan);
         if route.shortcut.is_some() && io.now >= self.favours_at {
@@ -147,13 +163,13 @@ impl Builder {
         }
     }
 
-    /// Whose blocks to ask for. Of those that have been found: the one that has begun to arrive, or else the nearer,
-    /// or else the shortcut, which boats with other goals may share.
+    /// Whose blocks to ask for. Of those that have been found, and not asked for in vain: the one that has begun to
+    /// arrive, or else the nearer, or else the shortcut, which boats with other goals may share.
     fn choose<'a>(&self, search: &Search, goal: &'a Release, shortcut: &'a Release) -> &'a Release {
         let fetched = |model: &Release| self.lacks.get(&model.id()).map_or(0, |lacks| lacks.fetched.len());
         let found = [shortcut, goal].into_iter().filter_map(|model| Some((model, search.hops_to(model)?)));
         found
-            .min_by_key(|&(model, hops)| (Reverse(fetched(model)), hops))
+            .min_by_key(|&(model, hops)| (search.is_in_vain(model), Reverse(fetched(model)), hops))
             .map_or(shortcut, |(model, _)| model)
     }
 
@@ -163,10 +179,15 @@ impl Builder {
     }
 
     pub fn handle_fetched(&mut self, now: Time, chunk: &ChunkRef) {
-        self.fed_at = now;
-        if chunk.part == Part::Delta {
-            (self.starving, self.favours_at) = (false, now + FAVOURS_WAIT);
-        } else if let Some(lacks) = self.lacks.get_mut(&chunk.release.id()).filter(|l| l.part == chunk.part) {
+        let id = chunk.release.id();
+        if self.awaited.contains(&id) {
+            self.fed_at = now;
+            self.starving &= chunk.part != Part::Delta;
+        }
+        if chunk.part == Part::Delta && self.due.contains(&id) {
+            self.favours_at = now + FAVOURS_WAIT;
+        }
+        if let Some(lacks) = self.lacks.get_mut(&id).filter(|lacks| lacks.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
             if chunk.part == Part::Model {
                 lacks.fetched.insert(chunk.number);

@@ -5,10 +5,7 @@ use std::iter::successors;
 use driftnet_release::{BoatId, Release};
 
 use super::{Shelf, Stock, route};
-use crate::Ledger;
-
-/// Models to fetch at once. Each may take a model's room on the disk.
-const MAX_FOUND: usize = 3;
+use crate::{Ledger, Time};
 
 #[derive(Default)]
 pub(crate) struct Goals {
@@ -27,6 +24,7 @@ impl Goals {
     }
 
     pub fn of(
+        now: Time,
         boat: BoatId,
         shelf: &Shelf,
         &Stock { ledger, holdings, search, in_demand, .. }: &Stock,
@@ -39,11 +37,7 @@ impl Goals {
         let mut older: Vec<_> = targets.filter(|_| starving).collect();
         let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, shelf, holdings));
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
-        let found =
-            target.into_iter().chain(older.iter().copied()).filter(|model| search.hops_to(model).is_some());
-        // A liar may be all that has the newest, so each one that is asked for in vain brings in the next.
-        let in_vain = found.clone().take_while(|model| search.is_in_vain(model)).count();
-        let found = found.take((in_vain + 1).min(MAX_FOUND));
+        let found = search.worth_asking_for(now, target.into_iter().chain(older.iter().copied()));
 
         // The rest is for the sake of neighbours, who may be canaries with no other way to shore.
         let heads = [in_demand.first().copied(), ledger.on_trial().map(|(release, _)| release)];

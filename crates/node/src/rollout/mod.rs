@@ -2,6 +2,7 @@
 
 mod activator;
 mod builder;
+mod freight;
 mod goals;
 mod route;
 mod search;

@@ -17,6 +17,7 @@ use super::builder::Plan;
 use crate::{
     Ledger, Time,
     io::Io,
+    recent::Recent,
     time::seconds,
     trickle::Trickle,
     wire::{Lead, Message, StreamId},
@@ -33,9 +34,17 @@ const MAX_HOPS: u8 = 64;
 /// A guide is doubted if for this long it claims to have the model and no block comes, or does not say that it is
 /// being asked. One further off may rightly be slow. Any other way is then preferred, for a while.
 const PATIENCE: Duration = seconds(180);
+/// But a liar can say for ever that it is being asked, so on idle air that excuses it only for so long. A hop is
+/// given time for a block on a bad radio, and so the boat beside the liar is the first to look elsewhere.
+const EXCUSE_LASTS: Duration = seconds(120);
+const EXCUSE_A_HOP: Duration = seconds(30);
 const DOUBT_LASTS: Duration = seconds(900);
+/// For each of the models that have all been asked for in vain.
+const TURN: Duration = seconds(180);
 /// Each takes a model's room on the disk.
 const MAX_FAVOURS: usize = 2;
+/// One that is crowded out soon asks again.
+const MAX_ASKERS: usize = 8;
 /// In one message: under 1,000 bytes.
 const MAX_LEADS: usize = 64;
 
@@ -52,12 +61,15 @@ struct Trail {
     guide: Option<Guide>,
     /// A guide that is doubted, and until when.
     doubted: Option<(BoatId, Time)>,
-    /// Whether a guide has been doubted since a block last came.
+    /// Whether a guide has been doubted on idle air since a block last came.
     in_vain: bool,
     /// While we ask for it: when the guide last gave a good sign, and how many blocks were lacking.
     asking: Option<(Time, usize)>,
-    /// A neighbour asks it of us.
-    asked_until: Time,
+    /// Since when we have been asking, and nothing at all has come.
+    idle_since: Time,
+    /// The neighbours that ask it of us, and when each last said so.
+    askers: Recent<(BoatId, Time), MAX_ASKERS>,
+    kept_until: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -86,10 +98,34 @@ impl Search {
         self.trails.get(&key(release)).is_some_and(|trail| trail.in_vain)
     }
 
+    /// Two at most of these `models`, which come best first. A liar may be all that has the best, so each that is
+    /// asked for in vain brings in the next, and stays a while to try another guide. After the last they take turns.
+    pub fn worth_asking_for<'a>(
+        &self,
+        now: Time,
+        models: impl Iterator<Item = &'a Release>,
+    ) -> Vec<&'a Release> {
+        let found: Vec<_> = models.filter(|model| self.hops_to(model).is_some()).collect();
+        let turn = (now.0 / TURN.as_micros() as u64) as usize % found.len().max(1);
+        let next = found.iter().position(|model| !self.is_in_vain(model)).unwrap_or(turn);
+        found.into_iter().take(next + 1).skip(next.saturating_sub(1)).collect()
+    }
+
     /// The models to get for neighbours, newest first. All go by that order, so two favours never wait for each other.
     pub fn favours(&self, now: Time) -> impl Iterator<Item = &Release> {
-        let asked = self.trails.values().rev().filter(move |trail| now < trail.asked_until);
+        let asked = self.trails.values().rev().filter(move |trail| trail.is_asked(now));
         asked.take(MAX_FAVOURS).map(|trail| &trail.release)
+    }
+
+    /// The favours, and as far as there is room those that were lately asked for, and may be again.
+    pub fn kept(&self, now: Time) -> impl Iterator<Item = &Release> {
+        let lapsed = self.trails.values().rev().filter(move |t| now < t.kept_until && !t.is_asked(now));
+        self.favours(now).chain(lapsed.map(|trail| &trail.release)).take(MAX_FAVOURS)
+    }
+
+    /// Any chunk has come, so a guide that has yet to bring its model may only be busy.
+    pub fn handle_fetched(&mut self, now: Time) {
+        self.trails.values_mut().for_each(|trail| trail.idle_since = now);
     }
 
     pub fn handle(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, message: &Message) {
@@ -142,7 +178,9 @@ impl Trail {
             doubted: None,
             in_vain: false,
             asking: None,
-            asked_until: Time::default(),
+            idle_since: Time::default(),
+            askers: Recent::default(),
+            kept_until: Time::default(),
         }
     }
 
@@ -150,8 +188,10 @@ impl Trail {
     fn hear(&mut self, io: &Io, sender: BoatId, lead: &Lead) -> bool {
         let before = self.news();
         let through_us = lead.guide == Some(io.id);
+        self.askers.retain(|&(asker, _)| asker != sender);
         if through_us && lead.asks {
-            self.asked_until = io.now + WORD_HOLDS;
+            self.askers.push((sender, io.now));
+            self.kept_until = io.now + WORD_HOLDS;
         }
         let offer = lead.hops.filter(|&hops| hops < MAX_HOPS && !through_us);
         let offer = offer.map(|hops| Guide { boat: sender, hops, via: lead.guide, heard_at: io.now });
@@ -159,7 +199,11 @@ impl Trail {
         let doubts = |boat| self.doubted.is_some_and(|(doubted, _)| Some(doubted) == boat);
         let rank = |guide: &Guide| (doubts(Some(guide.boat)), doubts(guide.via), guide.hops);
         self.guide = others.into_iter().chain(offer).min_by_key(rank);
-        if lead.is_asked && self.guide.is_some_and(|guide| guide.boat == sender && guide.hops > 0) {
+        let is_excused = |guide: Guide| {
+            let excuse_lasts = io.radio.patience(EXCUSE_LASTS + EXCUSE_A_HOP * guide.hops.into());
+            guide.boat == sender && guide.hops > 0 && io.now - self.idle_since < excuse_lasts
+        };
+        if lead.is_asked && self.guide.is_some_and(is_excused) {
             self.asking = self.asking.map(|(_, lacking)| (io.now, lacking));
         }
         self.news() != before
@@ -174,13 +218,20 @@ impl Trail {
         self.doubted.take_if(|(_, until)| now >= *until || in_a_circle);
         self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
         let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
+        if unchanged.is_none() {
+            self.idle_since = now;
+        }
         self.asking = self.guide.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
         if self.asking.take_if(|(since, _)| now - *since > PATIENCE).is_some() {
             self.doubted = self.guide.map(|guide| (guide.boat, now + DOUBT_LASTS));
-            self.in_vain = true;
+            self.in_vain |= now - self.idle_since > PATIENCE;
         }
         // The blocks themselves drown most frames, and a favour that lapsed would lose those fetched for it.
-        self.news() != before || self.asking.is_some() || now < self.asked_until
+        self.news() != before || self.asking.is_some() || self.is_asked(now)
+    }
+
+    fn is_asked(&self, now: Time) -> bool {
+        self.askers.iter().any(|&(_, asked_at)| now - asked_at < WORD_HOLDS)
     }
 
     /// What our lead says, but for what depends on the time.
@@ -197,7 +248,7 @@ impl Trail {
             hops: if self.at_hand { Some(0) } else { guide.map(|guide| guide.hops + 1) },
             guide: guide.map(|guide| guide.boat),
             asks: self.asking.is_some(),
-            is_asked: now < self.asked_until,
+            is_asked: self.is_asked(now),
         }
     }
 }

@@ -1,0 +1,35 @@
+//! The deltas that a station fetches for the fleet's sake. Bytes go to every boat, since those that are to run them
+//! need relays. No boat is told what the others lack, so each takes them to be as far behind as it is itself.
+
+use driftnet_release::Release;
+
+use super::{Shelf, Stock, route::Route};
+
+pub(super) struct Freight<'a> {
+    /// Most urgent first: the way to each version that some boat may be waiting to run, and the newest release.
+    pub due: Vec<&'a Release>,
+    /// The rest, in case a rollback or a stage comes to need them.
+    pub spare: Vec<&'a Release>,
+}
+
+impl<'a> Freight<'a> {
+    pub fn of(shelf: &Shelf, stock: &Stock<'a>) -> Self {
+        let Stock { ledger, in_demand, .. } = *stock;
+        let mut due = Vec::new();
+        for staged in ledger.live().filter(|live| !ledger.stages(live).is_empty() && !shelf.has_failed(live))
+        {
+            let route = Route::to(staged, shelf, stock);
+            due.extend(route.chain.iter().map(|&(release, _)| release).filter(|_| !route.by_blocks));
+            if ledger.staged_percent(staged) == 100.0 {
+                break;
+            }
+        }
+        due.extend(in_demand.first());
+
+        let mut spare: Vec<_> = in_demand.iter().copied().filter(|release| !due.contains(release)).collect();
+        // No boat is waiting to run what is newer than every stage.
+        let on_trial = ledger.on_trial().map(|(release, _)| release.version);
+        spare.sort_by_key(|release| Some(release.version) > on_trial);
+        Self { due, spare }
+    }
+}
