@@ -146,7 +146,7 @@ pub enum Happening {
         version: Version,
     },
     /// In `sim`: it sent a symbol of a version that some station knows to be rolled back. At most one line a second.
-    SentRecalled {
+    SentRolledBack {
         version: Version,
     },
     NoFallback,

@@ -64,8 +64,10 @@ impl Records {
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = notes.iter().collect();
-        let is_spent = |entry: &Bytes| matches!(postcard::from_bytes(entry), Ok(Entry::Note(note)) if spent.contains(&note));
-        self.log.retain(drafts, |entry| !is_spent(entry))
+        self.log.retain(drafts, |entry| match postcard::from_bytes(entry) {
+            Ok(Entry::Note(note)) => !spent.contains(&note),
+            _ => true,
+        })
     }
 
     /// Drops these records, their releases' marks, and every mark that a newer one has replaced.

@@ -333,7 +333,7 @@ impl Boat {
         let mut frame = Frame::open(daemon.node.keyring(), &datagram).expect("a node sends sound frames");
         let findings = [
             self.inspector.frame(&mut frame, world),
-            self.inspector.recalled(self.disk_time(), &frame, world),
+            self.inspector.rolled_back(self.disk_time(), &frame, world),
         ];
         self.note(findings.into_iter().flatten());
         let (to, length) = (to.map(|to| to.0.into()), datagram.len());

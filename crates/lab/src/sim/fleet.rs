@@ -116,7 +116,7 @@ impl SimFleet {
             self.sent.append(&mut boat.sent);
             for (at, event) in boat.lines.drain(..) {
                 if let Happening::HeardRollback { version } = event {
-                    self.world.recalled.insert(version);
+                    self.world.rolled_back.insert(version);
                 }
                 record(at, boat.station, event);
             }

@@ -19,7 +19,7 @@ pub(super) struct Inspector {
     may_forget: bool,
     sent_bad: bool,
     /// The last second in which it sent a symbol of a rolled-back version.
-    sent_recalled: Option<u64>,
+    sent_rolled_back: Option<u64>,
 }
 
 impl Inspector {
@@ -30,7 +30,7 @@ impl Inspector {
             rotted: BTreeSet::new(),
             may_forget: false,
             sent_bad: false,
-            sent_recalled: None,
+            sent_rolled_back: None,
         }
     }
 
@@ -39,11 +39,11 @@ impl Inspector {
         world.codewords.check(frame, &*world.math).filter(|_| !std::mem::replace(&mut self.sent_bad, true))
     }
 
-    pub fn recalled(&mut self, now: Duration, frame: &Frame, world: &World) -> Option<Happening> {
-        let version = world.recalled.first().and_then(|_| world.codewords.version_of(frame))?;
+    pub fn rolled_back(&mut self, now: Duration, frame: &Frame, world: &World) -> Option<Happening> {
+        let version = world.rolled_back.first().and_then(|_| world.codewords.version_of(frame))?;
         let second = now.as_secs();
-        (world.recalled.contains(&version) && self.sent_recalled.replace(second) != Some(second))
-            .then_some(Happening::SentRecalled { version })
+        (world.rolled_back.contains(&version) && self.sent_rolled_back.replace(second) != Some(second))
+            .then_some(Happening::SentRolledBack { version })
     }
 
     /// The history's line for an event, and a finding if the disk does not bear it out.

@@ -36,7 +36,7 @@ pub(super) struct World {
     /// The versions that the detector fails to load.
     pub duds: BTreeSet<Version>,
     /// The versions that some station has heard a rollback of.
-    pub recalled: BTreeSet<u32>,
+    pub rolled_back: BTreeSet<u32>,
     pub sicknesses: BTreeMap<Version, Sickness>,
     /// For the names of boats.
     pub chart: Chart,
@@ -59,7 +59,7 @@ impl World {
             math: Arc::default(),
             load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,
             duds: BTreeSet::new(),
-            recalled: BTreeSet::new(),
+            rolled_back: BTreeSet::new(),
             sicknesses: BTreeMap::new(),
             chart: scenario.chart.clone(),
             releases: BTreeMap::new(),

@@ -144,7 +144,7 @@ fn a_stale_island_spreads_nothing_when_it_rejoins() {
         assert!(delivered.all(|line| island.contains(&&line.boat)));
 
         let healed = history.iter().find(|line| line.event == Happening::Heal).unwrap().t;
-        let mut sent = history.iter().filter(|line| line.event == Happening::SentRecalled { version: 2 });
+        let mut sent = history.iter().filter(|line| line.event == Happening::SentRolledBack { version: 2 });
         assert!(sent.all(|line| island.contains(&&line.boat) && line.t < healed + 10.0));
     }
 }
@@ -162,11 +162,11 @@ fn the_bytes_of_a_rolled_back_version_stop_at_the_first_contact() {
             event("after = '0s'", "wipe", "boats = ['boat4', 'boat5', 'boat6']"),
         ];
         let run = Run::passing(radio, &events, "running = 1\nsettled_within = '30s'");
-        let sent = run.times(None, |event| *event == Happening::SentRecalled { version: 2 });
+        let sent = run.times(None, |event| *event == Happening::SentRolledBack { version: 2 });
         assert!(sent.iter().any(|&at| at < 906.0), "{radio}: no bytes were moving");
         for boat in (1..=12).map(|number| format!("boat{number}")) {
             let heard = run.times(Some(&boat), |event| *event == Happening::HeardRollback { version: 2 });
-            let sent = run.times(Some(&boat), |event| *event == Happening::SentRecalled { version: 2 });
+            let sent = run.times(Some(&boat), |event| *event == Happening::SentRolledBack { version: 2 });
             assert!(
                 sent.last() < heard.last() && sent.last() < Some(&916.0),
                 "{radio}, {boat}: {sent:?}, {heard:?}"

@@ -76,8 +76,8 @@ export function showOrders(fleet) {
   const { release } = subject(fleet);
   // A newer release may be published while the one on trial still runs, and goes wrong.
   const onTrial = fleet.releases.find(({ version }) => version === fleet.trial?.version);
-  const recalls = [...new Set([onTrial ?? release, release])].map(rollBack);
-  offered = [...(fleet.rollout ? [pause(fleet.rollout), promote(fleet, release)] : []), ...recalls].filter(Boolean);
+  const rollbacks = [...new Set([onTrial ?? release, release])].map(rollBack);
+  offered = [...(fleet.rollout ? [pause(fleet.rollout), promote(fleet, release)] : []), ...rollbacks].filter(Boolean);
   const buttons = offered.map(({ label, tone }) => el(tone ? `button.${tone}` : "button", label));
   fill($("#orders"), token() ? buttons : el("span.faint", "View only. To act, open the address from: driftnet dashboard"));
 }

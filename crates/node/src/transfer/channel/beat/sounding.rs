@@ -1,7 +1,7 @@
 //! Measures the radio before a beat is started on it. Nothing is assumed from a data sheet.
 //!
-//! [`Pings`] to the boat that asked give the latency. Then the chunk it asked for goes out in batches that fill
-//! the radio's queue, so the pace at which listeners hear them is the radio's own.
+//! The chunk that was asked for goes out in batches that fill the radio's queue, so the pace at which listeners hear
+//! them is the radio's own. Near its end, [`Pings`] to the boat that asked give the latency.
 
 use std::time::Duration;
 
