@@ -88,17 +88,13 @@ pub fn base_for(ledger: &Ledger, version: Version, base: Option<Version>) -> Res
     }
 }
 
-/// Whether a signed release may still be published: the records may have moved on while it was packed.
-/// `vet` is given the base of one that is new.
+/// Whether a new release may still be published: the records may have moved on while it was packed.
+/// `vet` is given its base.
 pub(crate) fn check_release(
     ledger: &Ledger,
     release: &Release,
     vet: impl Fn(&Release) -> Result<(), Refusal>,
 ) -> Result<(), Refusal> {
-    // It is published already, and only its delta is being handed over.
-    if ledger.releases().contains(&release) {
-        return live(ledger, release).map(drop);
-    }
     let base = ledger.base_of(release).ok_or(Refusal::UnknownBase)?;
     base_for(ledger, release.version, Some(base.version))?;
     vet(base)
