@@ -49,6 +49,12 @@ struct Codeword {
     symbols: OnceLock<Vec<Symbol>>,
 }
 
+impl Codeword {
+    fn symbols(&self, math: &dyn Math) -> &[Symbol] {
+        self.symbols.get_or_init(|| math.encode(self.code, &self.chunk, 0..self.code.length()))
+    }
+}
+
 impl Codewords {
     pub fn add(&mut self, release: &Release, part: Part, chunks: impl IntoIterator<Item = Bytes>) {
         let layout = release.layout(part);
@@ -56,6 +62,16 @@ impl Codewords {
             |(chunk, number)| Codeword { chunk, code: layout.code(number), symbols: OnceLock::new() };
         let codewords = chunks.into_iter().zip(0..).map(codeword).collect();
         self.streams.insert(StreamId::new(release.id(), part), (release.version.0, codewords));
+    }
+
+    pub fn append(&mut self, other: &mut Self) {
+        self.streams.append(&mut other.streams);
+    }
+
+    /// Works out the symbols of all that has been added, so that no check of them will take long.
+    pub fn work_out(&self, math: &dyn Math) {
+        let codewords = self.streams.values().flat_map(|(_, codewords)| codewords);
+        codewords.for_each(|codeword| _ = codeword.symbols(math));
     }
 
     /// The version that the frame carries a symbol of.
@@ -74,8 +90,7 @@ impl Codewords {
             return Some(Happening::SentBad { version: 0 });
         };
         let truth = |chunk: u16| {
-            let Codeword { chunk, code, symbols } = codewords.get(usize::from(chunk))?;
-            let symbols = symbols.get_or_init(|| math.encode(*code, chunk, 0..code.length()));
+            let symbols = codewords.get(usize::from(chunk))?.symbols(math);
             symbols.get(usize::from(symbol.number)).map(|symbol| symbol.bytes.clone())
         };
         let blend_in = |sum: Bytes, &chunk: &u16| {

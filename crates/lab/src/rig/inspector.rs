@@ -51,14 +51,20 @@ pub struct Inspector {
 pub struct Truth {
     release: Release,
     delta: Vec<Bytes>,
-    index: Bytes,
     model: Model,
+    /// Until the inspector takes them.
+    codewords: Codewords,
 }
 
 impl Truth {
     pub fn new(release: &Release, delta: Vec<Bytes>, model: &Model) -> Result<Self> {
-        let index = Index::of(&model.as_file(), &Direct)?.bytes().clone();
-        Ok(Self { release: release.clone(), delta, index, model: model.clone() })
+        let mut codewords = Codewords::default();
+        codewords.add(release, Part::Delta, delta.iter().cloned());
+        // The wiretap is on the radio's thread. Encoding a chunk there would make the start of a turn late.
+        codewords.work_out(&Direct);
+        codewords.add(release, Part::Index, [Index::of(&model.as_file(), &Direct)?.bytes().clone()]);
+        codewords.add(release, Part::Model, model.blocks().iter().cloned());
+        Ok(Self { release: release.clone(), delta, model: model.clone(), codewords })
     }
 }
 
@@ -106,13 +112,10 @@ impl Inspector {
     }
 
     /// Learns a release that may be published at any time.
-    pub fn foresee(&self, truth: Truth) {
-        let Truth { release, delta, index, model } = &truth;
+    pub fn foresee(&self, mut truth: Truth) {
         let mut published = self.published.write().expect(UNPOISONED);
-        published.codewords.add(release, Part::Delta, delta.iter().cloned());
-        published.codewords.add(release, Part::Index, [index.clone()]);
-        published.codewords.add(release, Part::Model, model.blocks().iter().cloned());
-        published.releases.insert(release.version.0, Arc::new(truth));
+        published.codewords.append(&mut truth.codewords);
+        published.releases.insert(truth.release.version.0, Arc::new(truth));
     }
 
     pub fn supersede(&self, by: Version) {
