@@ -74,8 +74,7 @@ impl Station {
             return answer.into_iter().for_each(|answer| self.udp.answer_probe(from, &answer));
         }
         match Frame::open(self.node.keyring(), datagram) {
-            // The kernel hands a broadcast back to its sender.
-            Ok(frame) if frame.sender == self.id => {}
+            Ok(frame) if frame.sender == self.id && self.udp.is_echo(datagram) => {}
             Ok(frame) => {
                 self.udp.learn(frame.sender, from);
                 self.node.handle_frame(self.clock.now(), &frame);

@@ -2,7 +2,7 @@
 //! protocol, a frame that could not be sent is one more lost frame.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     io,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
     os::fd::{AsFd, BorrowedFd},
@@ -20,6 +20,8 @@ use crate::{config, control::Traffic};
 const RECEIVE_BUFFER: usize = 1 << 20;
 /// Far more than any boat has in range. A captured boat can send under every name, so there must be a bound.
 const MAX_ADDRESSES: usize = 1024;
+/// More than is ever sent between two readings of the socket.
+const MAX_ECHOES: usize = 256;
 /// Two hellos.
 const MOVES_AFTER: Duration = Duration::from_secs(10);
 /// Soon enough for a rollback, and seldom enough for the log.
@@ -32,6 +34,8 @@ pub struct Udp {
     /// Where a frame for everyone goes.
     everyone: Vec<SocketAddr>,
     addresses: BTreeMap<BoatId, Heard>,
+    /// The ends of the last datagrams sent, oldest first. A frame ends in its tag.
+    sent: VecDeque<[u8; 16]>,
     failed: Option<Instant>,
 }
 
@@ -48,6 +52,7 @@ impl Udp {
             radio: radio.clone(),
             everyone: radio.everyone(),
             addresses: BTreeMap::new(),
+            sent: VecDeque::new(),
             failed: None,
         })
     }
@@ -64,6 +69,12 @@ impl Udp {
             Err(error) => self.recover(&error),
         }
         None
+    }
+
+    /// The kernel hands a broadcast back to its sender, once. Any other frame in our name has been on the air.
+    pub fn is_echo(&mut self, datagram: &[u8]) -> bool {
+        let place = self.sent.iter().position(|end| datagram.ends_with(end));
+        place.and_then(|at| self.sent.remove(at)).is_some()
     }
 
     /// Call this only for a frame that passed its MAC. Even that may be a replay, so a boat's address does not
@@ -91,6 +102,10 @@ impl Udp {
             failure = self.socket.send_to(datagram, address).err().or(failure);
             self.traffic.sent += 1;
             self.traffic.sent_bytes += datagram.len() as u64;
+        }
+        self.sent.extend(datagram.last_chunk());
+        if self.sent.len() > MAX_ECHOES {
+            self.sent.pop_front();
         }
         if let Some(error) = failure {
             self.recover(&error);

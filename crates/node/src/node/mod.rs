@@ -114,6 +114,7 @@ impl Node {
         node
     }
 
+    /// For each frame from the air. One in this boat's own name is taken to be a copy or a forgery.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
         self.io.now = now;
         self.transfer.overhear(&mut self.io, frame.sender, &frame.body);

@@ -182,7 +182,7 @@ impl Keeper {
     }
 
     pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
-        self.rounds.iter_mut().for_each(|rounds| rounds.overhear(io, sender, body));
+        self.rounds.iter_mut().for_each(|rounds| rounds.overhear(io, body));
         if let Body::Messages(messages) = body
             && sender != io.id
         {

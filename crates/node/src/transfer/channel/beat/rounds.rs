@@ -165,14 +165,8 @@ impl Rounds {
     }
 
     /// Talk in a silence costs a turn nothing, and nor does the end of the last round. Any other frame took its air.
-    pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
+    pub fn overhear(&mut self, io: &Io, body: &Body) {
         let Some(turn) = &mut self.turn else { return };
-        // The kernel hands our own broadcasts back. A symbol that we have yet to send is someone else's.
-        let is_ahead =
-            |number| turn.is_ahead(&self.pulse.schedule, number, self.scale.layout.code(0).length());
-        if sender == io.id && !matches!(body, Body::Symbol(_, symbol) if is_ahead(symbol.number)) {
-            return;
-        }
         let was_free = matches!(body, Body::Messages(_)) && self.pulse.may_be_from_a_silence(io);
         if !was_free && !self.pulse.may_be_from_the_last_round(io) {
             let airtime = io.radio.bare_airtime(body.datagram_size()).as_micros() as f64;

@@ -73,11 +73,6 @@ impl Turn {
         f64::from(late) > SHARING * f64::from(since)
     }
 
-    /// Whether this symbol is one of the next to be sent.
-    pub fn is_ahead(&self, schedule: &Schedule, number: u16, code_length: u16) -> bool {
-        (self.slot..self.slot + MAX_BACKLOG).contains(&schedule.slot_of(number, code_length))
-    }
-
     /// A neighbour's frame took so many slots of the air. Leaving as many empty keeps the radio's queue short.
     pub fn give_way(&mut self, slots: f64) {
         self.owed += slots * UNHEARD;
