@@ -104,6 +104,36 @@ impl Bench {
         self.receive(NEIGHBOUR, Body::Messages(vec![Message::Piece(piece)]));
     }
 
+    /// Three neighbours keep a beat for the delta, in rounds of 2.7 s, and say that so much of this one has arrived.
+    pub fn hear_ballots(&mut self, version: &Published, delivery: Fraction) {
+        let stream = StreamId::new(version.release.id(), Part::Delta);
+        let tempo = Tempo {
+            from: 0,
+            frame_time: 6000,
+            delay: 30_000,
+            delivery: Fraction(204),
+            frames: 400,
+            overhead: 0,
+        };
+        let beat = Beat { stream, conductor: BoatId::SHORE, latency: 0, tempo, next: None };
+        let ballot = Ballot {
+            tag: beat.tag(),
+            clock: self.now.0 / Ballot::TICK,
+            warmth: 2,
+            delivery,
+            weather: Fraction::ONE,
+            needs: Needs { chunks: BitSet::full(1), partial: Vec::new() },
+            own: Claim::default(),
+            echoes: Vec::new(),
+            rumours: Vec::new(),
+            lesson: None,
+            beat: Some(beat),
+        };
+        for boat in [2, 3, 4] {
+            self.receive(BoatId(boat), Body::Messages(vec![Message::Ballot(Box::new(ballot.clone()))]));
+        }
+    }
+
     /// Symbols enough for the whole part. The boat takes them only if it wants them.
     pub fn hear_part(&mut self, version: &Published, part: Part) {
         let chunks = match part {
