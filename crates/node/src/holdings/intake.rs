@@ -30,7 +30,7 @@ impl Holdings {
         }
         if !self.is_wary(io) {
             self.take(io, chunk, symbol, None)
-        } else if self.wariness.clears(io.now, sender, chunk, symbol) {
+        } else if self.wariness.clears(io, sender, chunk, symbol) {
             self.take(io, chunk, symbol, Some(sender))
         } else {
             // A link stalls without receipts, and its next voucher comes only with more symbols.

@@ -13,10 +13,11 @@ use driftnet_release::{BoatId, Fingerprint, Symbol, Trust, Verified, Voucher};
 
 use crate::{
     Event, Time,
+    allowance::Allowance,
     io::Io,
     recent::Recent,
     time::{doubled, seconds},
-    wire::{ChunkId, Message},
+    wire::{ChunkId, MAX_DATAGRAM, Message},
 };
 
 /// Each time that it lapses beside a polluter costs a chunk.
@@ -28,9 +29,12 @@ const MAX_WAITING: usize = 128;
 /// Each ban is four times the last.
 const FIRST_BAN: Duration = seconds(3);
 const LONGEST_BAN: Duration = seconds(600);
-/// A stranger that gave less than one symbol in so many is not missed, and stays out until the chunk is whole.
-const MINOR: usize = 4;
+/// A stranger that shared the chunk with a credible signer is not missed, and stays out until the chunk is whole.
 const STRANGERS_BAN: Duration = seconds(45);
+/// A polluter that is not simply jamming keeps to about a tenth of the air. A signer is credible once it has outrun
+/// this share, with these savings. That only orders the suspects.
+const OUTRUN_SHARE: f64 = 0.15;
+const OUTRUN_SAVINGS: Duration = seconds(1);
 /// For proven guilt. It ends, since failing memory could do the same.
 const SENTENCE: Duration = seconds(3600);
 
@@ -44,14 +48,21 @@ pub(super) struct Wariness {
     signers: BTreeMap<BoatId, Signer>,
 }
 
-#[derive(Clone, Copy, Default)]
 struct Signer {
-    /// It has had a part in a sound chunk.
-    is_proven: bool,
+    /// It has had a part in a sound chunk, or has outrun its `pace`.
+    is_credible: bool,
+    pace: Allowance,
     /// Spoilt chunks that it had a part in.
     spoilt: u32,
     bans: u32,
     banned_until: Time,
+}
+
+impl Default for Signer {
+    fn default() -> Self {
+        let pace = Allowance::new(OUTRUN_SAVINGS);
+        Self { is_credible: false, pace, spoilt: 0, bans: 0, banned_until: Time::default() }
+    }
 }
 
 impl Wariness {
@@ -72,14 +83,18 @@ impl Wariness {
     }
 
     /// Whether `sender` has vouched for the symbol. If not, it waits for a voucher.
-    pub fn clears(&mut self, now: Time, sender: BoatId, chunk: ChunkId, symbol: &Symbol) -> bool {
-        if self.bans(now, sender) {
+    pub fn clears(&mut self, io: &Io, sender: BoatId, chunk: ChunkId, symbol: &Symbol) -> bool {
+        if self.bans(io.now, sender) {
             return false;
         }
         let fingerprint = Fingerprint::of(chunk.stream.0, chunk.number, symbol);
         let vouched =
             self.vouchers.iter().any(|(signer, v)| *signer == sender && v.symbols.contains(&fingerprint));
-        if !vouched {
+        if vouched {
+            let (signer, airtime) =
+                (self.signers.entry(sender).or_default(), io.radio.bare_airtime(MAX_DATAGRAM));
+            signer.is_credible |= !signer.pace.take(io.now, airtime.div_f64(OUTRUN_SHARE));
+        } else {
             self.waiting.push((fingerprint, chunk, symbol.clone()));
         }
         vouched
@@ -115,8 +130,9 @@ impl Wariness {
     }
 
     pub fn acquit(&mut self, signers: impl Iterator<Item = BoatId>) {
-        let sound = Signer { is_proven: true, ..Signer::default() };
-        signers.for_each(|signer| _ = self.signers.insert(signer, sound));
+        signers.for_each(|signer| {
+            _ = self.signers.insert(signer, Signer { is_credible: true, ..Signer::default() })
+        });
     }
 
     /// It has signed for a wrong symbol, beyond doubt.
@@ -130,16 +146,16 @@ impl Wariness {
         let signers: Vec<_> =
             shares.iter().map(|(signer, &count)| Some(((*signer)?, count))).collect::<Option<_>>()?;
         signers.iter().for_each(|&(signer, _)| self.signers.entry(signer).or_default().spoilt += 1);
-        let total: usize = shares.values().sum();
-        let is_minor_stranger = |boat: BoatId, count| count * MINOR < total && !self.signers[&boat].is_proven;
-        // Of equal suspects, a minor stranger; then one not yet tried; then the one that costs least to fetch again.
+        let any_credible = signers.iter().any(|(boat, _)| self.signers[boat].is_credible);
+        let is_stranger = |signer: &Signer| any_credible && !signer.is_credible && signer.bans == 0;
+        // A stranger, once. Then the most often in a spoilt chunk; one not yet tried; the cheapest to fetch again.
         let rank = |&(boat, count): &(BoatId, usize)| {
-            let Signer { spoilt, bans, .. } = self.signers[&boat];
-            (spoilt, is_minor_stranger(boat, count), Reverse(bans), Reverse(count))
+            let signer = &self.signers[&boat];
+            (is_stranger(signer), signer.spoilt, Reverse(signer.bans), Reverse(count))
         };
-        let (boat, count) = signers.into_iter().max_by_key(rank)?;
-        let first = if is_minor_stranger(boat, count) { STRANGERS_BAN } else { FIRST_BAN };
+        let (boat, _) = signers.into_iter().max_by_key(rank)?;
         let signer = self.signers.get_mut(&boat)?;
+        let first = if is_stranger(signer) { STRANGERS_BAN } else { FIRST_BAN };
         let ban = doubled(first, 2 * signer.bans, LONGEST_BAN);
         signer.bans += 1;
         self.ban(io, boat, ban);
