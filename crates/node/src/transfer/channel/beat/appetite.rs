@@ -38,14 +38,19 @@ impl Appetite {
         self.least.is_none()
     }
 
+    /// A boat that is busy with another stream says that it lacks nothing of this one, and has gained nothing by that.
     pub fn says_it_lacks(&mut self, chunks: usize, scale: &Scale) {
+        if chunks == 0 {
+            return;
+        }
         let twice = self.said.replace(chunks).map(|before| before.max(chunks));
         match self.least.zip(twice) {
             None => (self.least, self.level) = (twice, scale.first_lack.min(twice.unwrap_or(chunks) as f64)),
             Some((least, lacks)) if lacks < least => {
                 let credit = CREDIT * (least - lacks) as f64;
                 self.level = (self.level - credit).max(scale.own_lack);
-                (self.least, self.wasted, self.rest) = (Some(lacks), (self.wasted - credit).max(0.0), 0.0);
+                self.wasted = (self.wasted.min(GREEDY_AFTER) - credit).max(0.0);
+                (self.least, self.rest) = (Some(lacks), 0.0);
             }
             Some(_) => {}
         }

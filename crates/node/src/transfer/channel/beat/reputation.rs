@@ -22,7 +22,7 @@ pub(super) struct Reputation {
 
 impl Reputation {
     pub fn was_met(&mut self, chunks_ahead: f64) {
-        self.boasts = chunks_ahead > FAR_AHEAD;
+        self.boasts |= chunks_ahead > FAR_AHEAD;
     }
 
     /// A doubted boat is given its chance only when the air `is_idle`, so that there is no round to lose.
