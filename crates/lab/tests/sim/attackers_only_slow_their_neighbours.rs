@@ -79,6 +79,21 @@ fn a_polluter_cannot_cut_a_boat_off_from_its_only_provider() {
     }
 }
 
+/// Its vouchers used to drown shore's, and its first frames every short turn. One release in six then took over 80 s.
+#[test]
+fn a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender() {
+    let mut events = vec![event("at = '0s'", "hostile", "boats = 'boat3'\ntactic = 'pollute'")];
+    events.extend([2, 3, 4].map(|version| release("after = '3m'", version, "")));
+    for seed in 1..=8 {
+        let mut scenario = common::scenario(&STRAIT, &format!("[radio]\n{}\n{}", RADIOS[0], events.concat()));
+        scenario.seed = seed;
+        let report = sim::run(&scenario, Default::default()).unwrap().report;
+        // The first goes to finding it out. Of 96 later ones, none took over 57 s.
+        let later: Vec<_> = report.releases[1..].iter().map(|release| release.last_s.unwrap()).collect();
+        assert!(later.iter().all(|&took| took < 80.0), "seed {seed}: {later:?}");
+    }
+}
+
 /// It used to be shunned for 20 s whenever a voucher was lost, which made this three times as slow as in peace.
 #[test]
 fn an_honest_provider_is_not_taken_for_slow_beside_a_polluter() {

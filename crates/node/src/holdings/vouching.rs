@@ -1,7 +1,7 @@
 //! The sender's side of the defence against wrong symbols: while a neighbour is [wary](super::wariness), a signed
 //! voucher goes out among every few symbols. That takes 3% of the air, and nothing in peace.
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 use driftnet_release::{Blend, BoatId, Fingerprint, FleetId, Secret, Symbol, Voucher, role};
@@ -17,12 +17,13 @@ use crate::{
 
 /// Many times the gap between a wary boat's reminders, which in a beat is a round.
 const LASTS: Duration = seconds(60);
-/// A frame holds the fingerprints of this many symbols on each side of the one being sent. So each symbol is in
-/// four vouchers, and at 20% loss one in 600 is in none that arrives.
+/// A frame holds the fingerprints of this many symbols on each side of the one being sent.
 const REACH: u16 = 72;
-const EVERY: u16 = REACH / 2;
+/// So each symbol is in about four vouchers, and at 20% loss one in 600 is in none that arrives. The gaps are drawn at
+/// random, or a hidden sender that kept the same ones would drown every voucher with its own.
+const GAP: RangeInclusive<u16> = 26..=46;
 /// A short broadcast would otherwise hang on one voucher, sent just as other senders start too.
-const FIRST_GAP: u16 = 12;
+const FIRST_GAP: RangeInclusive<u16> = 8..=20;
 /// More than any transfer has going at once.
 const MAX_RUNS: usize = 16;
 
@@ -63,8 +64,8 @@ impl Vouching {
         let last = self.runs.iter().find(|last| last.0 == run && number.wrapping_sub(last.1) < REACH);
         let gap = match last {
             Some(&(_, at, gap)) if number.wrapping_sub(at) < gap => return false,
-            None if to.is_none() => FIRST_GAP,
-            _ => EVERY,
+            None if to.is_none() => io.rng.u16(FIRST_GAP),
+            _ => io.rng.u16(GAP),
         };
         self.runs.retain(|last| last.0 != run);
         self.runs.push((run, number, gap));

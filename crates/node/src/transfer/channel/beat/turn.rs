@@ -13,6 +13,10 @@ use crate::{
 /// Symbols are prepared this many slots before they are due.
 const PREPARE_AHEAD: u32 = 48;
 
+/// All turns begin together, so one of a few slots can be drowned in every round. Nor would it show that this boat
+/// keeps its word. A plan for fewer slots than this is repeated.
+const SHORTEST: u32 = 40;
+
 /// The conductor leaves this many slots between the batches that it has timed.
 const TIME_EVERY: u32 = 80;
 /// A backlog that grows by more than this for each slot means that the radio is sharing the air with another
@@ -45,8 +49,10 @@ pub(super) struct Turn {
 impl Turn {
     pub fn new(stream: StreamId, plan: &Plan, timed: bool) -> Self {
         let shares = plan.top_ups.iter().map(|&share| (share, Blend::NONE)).chain([(plan.main, plan.blend)]);
+        let planned: u32 = shares.clone().map(|((_, frames), _)| frames).sum();
+        let stretch = SHORTEST.div_ceil(planned.max(1)).max(1);
         let ends = shares.scan(0, |end, ((chunk, frames), blend)| {
-            *end += frames;
+            *end += frames * stretch;
             Some((chunk, *end, blend))
         });
         Self {
