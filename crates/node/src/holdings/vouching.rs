@@ -1,7 +1,10 @@
 //! The sender's side of the defence against wrong symbols: while a neighbour is [wary](super::wariness), a signed
 //! voucher goes out among every few symbols. That takes 3% of the air, and nothing in peace.
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use driftnet_release::{Blend, BoatId, Fingerprint, FleetId, Secret, Symbol, Voucher, role};
@@ -32,8 +35,8 @@ pub(super) struct Vouching {
     licence: Bytes,
     fleet: FleetId,
     until: Time,
-    /// Each with the symbol at which it was last vouched for, and the gap to the next time.
-    runs: Recent<(Run, u16, u16), MAX_RUNS>,
+    /// Each with the symbols still to come before its next voucher is due.
+    runs: Recent<(Run, Range<u16>), MAX_RUNS>,
 }
 
 type Run = (Option<BoatId>, ChunkId, Blend);
@@ -61,14 +64,17 @@ impl Vouching {
         if io.now >= self.until {
             return false;
         }
-        let last = self.runs.iter().find(|last| last.0 == run && number.wrapping_sub(last.1) < REACH);
-        let gap = match last {
-            Some(&(_, at, gap)) if number.wrapping_sub(at) < gap => return false,
+        // A run that goes back has begun again, perhaps because its voucher was lost.
+        let rest = self.runs.take(|last| last.0 == run).map(|last| last.1);
+        let gap = match rest.filter(|rest| (rest.start..rest.start + REACH).contains(&number)) {
+            Some(rest) if number < rest.end => {
+                self.runs.push((run, number + 1..rest.end));
+                return false;
+            }
             None if to.is_none() => io.rng.u16(FIRST_GAP),
             _ => io.rng.u16(GAP),
         };
-        self.runs.retain(|last| last.0 != run);
-        self.runs.push((run, number, gap));
+        self.runs.push((run, number + 1..number + gap));
         let near = (number.saturating_sub(REACH)..number + REACH)
             .filter_map(|n| supply.ready(chunk, symbol.blend, n));
         let symbols = near.map(|symbol| Fingerprint::of(chunk.stream.0, chunk.number, symbol)).collect();
