@@ -285,6 +285,15 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | Boats between two senders then passed for a storm | The main job took up to 1,104 s in peace | A boat's best round counts | `only_lasting_loss_is_weather` |
 | A boat that wanted a chunk said so only every 8 s, whoever came by. Found when its test failed after an unrelated change | A passing boat went unused for up to 18 s | A new name hastens the adverts: 3 to 6 s on ten seeds | `a_passing_boat_is_noticed_within_seconds` |
 | A short turn had one voucher, sent just as a hidden polluter began its own | A chunk waited sixteen rounds for twelve symbols | A second voucher follows soon | `no_tactic_doubles_the_time_or_recalls_a_good_release` |
+| Each boat forgave a liar at its own time, and one echo spreads a claim. This and the next eight were [found in traces](43-deceit.md) | Liars won some 20 rounds of 140 | Only sending restores a say, and a boat met far ahead must earn one | `boats_that_claim_everything_and_send_nothing_cost_no_rounds` |
+| A greedy boat had a clean slate with every boat that had just met it | It had an island's rounds for 150 s | Earlier gains count too | `a_greedy_boat_gains_nothing_by_coming_late` |
+| Anyone could draw records and inventories into the middle of a burst | Thousands of spoilt symbols | They wait for a pause | `only_a_rollback_breaks_into_a_beat` |
+| Pings waited behind the sounding's own symbols | A wrong latency, and a clock that kept leaping | They go on until the trips settle | None: no small fleet showed it |
+| Copies of a sender's frames passed for the kernel's echo, and the daemon dropped every frame in its own name | Backlogs, blamed on rivals | The daemon drops only what it has just sent | None: it changes no time that a test could see |
+| All senders vouched at the same slots, and began short turns together | A hidden polluter stalled a boat for minutes | Random gaps, and turns of at least 40 slots | `a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender` |
+| The signer of the smaller share was the first suspect, twice running | An only provider was banned for 45 and 180 s | One that outruns any polluter is credible | `a_polluter_cannot_cut_a_boat_off_from_its_only_provider` |
+| A boat that had once said it lacked nothing was never seen to gain | A conductor that was still downloading seemed greedy | Such a ballot is not counted | `a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender`, a weak guard |
+| An upload that began again was not vouched for again | One lost voucher held a boat up for 15 minutes, on `links` | A run that goes back is a new one | `a_lost_voucher_is_sent_again` |
 
 ## A reader's doubts
 
