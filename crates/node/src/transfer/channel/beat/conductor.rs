@@ -21,6 +21,9 @@ const SPARE_FRAMES: f64 = 14.0;
 const ASSUMED_DELIVERY: f64 = 0.8;
 /// Frames are paced this much slower than measured, so that the radio's queue stays empty.
 const SLACK: f64 = 0.001;
+/// A timing below this share of the nominal, and of the median, has been altered. Too slow a tempo only wastes air,
+/// but too quick a one fills every queue, drowns the elections, and leaves no way to take a better timing.
+const TOO_QUICK: f64 = 0.9;
 /// The error of one timing, with 10 ms of jitter.
 const TIMING_ERROR: f64 = 0.006;
 /// A frame time above the nominal by more than noise is put down to a longer preamble, as far as 802.11b's.
@@ -55,6 +58,8 @@ pub(super) struct Conductor {
     deliveries: Recent<(Option<BoatId>, f64), KEPT>,
     /// The worst delivery that has been told of.
     weather: f64,
+    /// The share of the air that others took from our last turn.
+    crowding: f64,
 }
 
 impl Conductor {
@@ -66,12 +71,20 @@ impl Conductor {
             delays: Recent::default(),
             deliveries: Recent::default(),
             weather: 1.0,
+            crowding: 0.0,
         }
     }
 
     pub fn timed(&mut self, frame_time: u32) {
         let nominal = self.nominal.as_secs_f64() * 1e6;
-        self.frame_times.push(f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0));
+        let measured = f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0);
+        self.frame_times.push((measured * (1.0 - self.crowding)).max(measured.min(nominal)));
+    }
+
+    /// Others are taking this share of the air from our turn. That stretches the batches that are timed here, but
+    /// it is no reason to slow the whole fleet: each sender makes room for what it hears.
+    pub fn crowded(&mut self, share: f64) {
+        self.crowding = share;
     }
 
     /// A listener's figure for this round so far. It replaces its earlier one.
@@ -103,8 +116,11 @@ impl Conductor {
     }
 
     pub fn frame_time(&self) -> Duration {
+        let Some(median) = quantile(self.frame_times.iter().copied(), 0.5) else { return self.nominal };
+        let least = median.min(self.nominal.as_secs_f64() * 1e6) * TOO_QUICK;
         // Other traffic can only stretch a batch, so those far above the quickest quarter are left out.
-        let Some(quick) = quantile(self.frame_times.iter().copied(), 0.25) else { return self.nominal };
+        let quick =
+            quantile(self.frame_times.iter().copied().filter(|&time| time >= least), 0.25).unwrap_or(median);
         let clean = self.frame_times.iter().filter(|&&time| (time / quick - 1.0).abs() < 4.0 * TIMING_ERROR);
         let (sum, count) = clean.fold((quick, 1.0), |(sum, count), time| (sum + time, count + 1.0));
         Duration::from_secs_f64(sum / count * (1.0 + SLACK + TIMING_ERROR / f64::sqrt(count)) / 1e6)
@@ -174,4 +190,29 @@ fn quantile(samples: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
     samples.sort_by(f64::total_cmp);
     let at = share * samples.len().checked_sub(1)? as f64;
     Some(samples[at as usize] + at.fract() * (samples[at.ceil() as usize] - samples[at as usize]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The frame time that these timings give on a radio that should take 6,300 microseconds, in whole hundreds.
+    fn pace(crowding: f64, timings: &[u32]) -> u128 {
+        let mut conductor = Conductor::new(500, Duration::from_micros(6300));
+        conductor.crowded(crowding);
+        timings.iter().for_each(|&timing| conductor.timed(timing));
+        conductor.frame_time().as_micros() / 100 * 100
+    }
+
+    #[test]
+    fn a_few_altered_timings_do_not_quicken_the_pace() {
+        assert_eq!(pace(0.0, &[0, 127, 6300, 6310, 6320]), 6300);
+        assert_eq!(pace(0.0, &[4800, 4810, 4820]), 4800);
+    }
+
+    #[test]
+    fn air_that_others_take_from_the_conductor_does_not_slow_it() {
+        assert_eq!(pace(0.2, &[7400, 7900, 7950]), 6300);
+        assert_eq!(pace(0.0, &[7900, 7910, 7920]), 7900);
+    }
 }

@@ -15,6 +15,7 @@ use super::{
     neighbourhood::Neighbourhood,
     plan::Plan,
     reserve::Reserve,
+    schedule::STEPS,
 };
 use crate::wire::Claim;
 
@@ -31,6 +32,9 @@ const STICKINESS: u16 = 4;
 const SAME_SCORE: u16 = 3;
 /// A boat claims once fewer than `IMPATIENCE^(step - 1)` free neighbours have bid more.
 const IMPATIENCE: f64 = 2.0;
+/// A late withdrawal frees a whole crowd at once. So a boat also waits while this many bid more, to the power of
+/// the steps that are left to sort them out.
+const SORTED_A_STEP: f64 = 3.0;
 
 /// For this many steps a change is news. It is then told by its owner this often a step, and echoed this often
 /// by all of the owner's neighbours together; two claims that clash, this often by all who hear both.
@@ -205,7 +209,8 @@ impl Election {
                 && !stronger.iter().any(|known| boat.hears(known.boat))
                 && !self.known.iter().any(|known| known.boat == boat.id)
         });
-        (rivals.count() as f64) < IMPATIENCE.powi(self.step as i32 - 1)
+        let steps_left = (STEPS - 1 - self.step) as i32;
+        (rivals.count() as f64) < IMPATIENCE.powi(self.step as i32 - 1).min(SORTED_A_STEP.powi(steps_left))
     }
 
     fn rank(&self) -> (u16, BoatId) {

@@ -231,6 +231,11 @@ impl Rounds {
         {
             Turn::new(self.stream(), &self.plan, false).prepare(io, holdings, &next, 0);
         }
+        if let Some(conductor) = &mut self.pulse.conductor
+            && let Some(share) = self.turn.as_ref().and_then(Turn::crowding)
+        {
+            conductor.crowded(share);
+        }
         let air_free_at = io.air_free_at();
         self.turn.take_if(|turn| !turn.poll(io, holdings, &self.pulse.schedule, now));
         if io.air_free_at() != air_free_at || io.is_hushed() {
@@ -366,8 +371,11 @@ impl Rounds {
 
     fn send_ballot(&mut self, io: &mut Io, around: &Neighbourhood) {
         let roll_call = self.election.step == 0;
-        let describe =
-            self.pulse.is_news() || roll_call && io.rng.f64() * (around.boats().len() as f64) < DESCRIBED;
+        // One strait that misses a change of tempo cuts off all that is behind it.
+        let warn = self.pulse.beat.next.is_some() && (roll_call || self.election.own.is_made());
+        let describe = self.pulse.is_news()
+            || warn
+            || roll_call && io.rng.f64() * (around.boats().len() as f64) < DESCRIBED;
         let [echoes, rumours] = self.election.echoes(around);
         let ballot = Ballot {
             tag: self.pulse.beat.tag(),

@@ -43,6 +43,8 @@ pub(super) struct Turn {
     resumed: u32,
     /// The part of a slot that is still to be left empty.
     owed: f64,
+    /// All that others have taken.
+    taken: f64,
     wake_at: u64,
 }
 
@@ -63,6 +65,7 @@ impl Turn {
             batch_end: 0,
             resumed: 0,
             owed: 0.0,
+            taken: 0.0,
             wake_at: 0,
         }
     }
@@ -82,8 +85,14 @@ impl Turn {
     /// A neighbour's frame took so many slots of the air. Leaving as many empty keeps the radio's queue short.
     pub fn give_way(&mut self, slots: f64) {
         self.owed += slots * UNHEARD;
+        self.taken += slots * UNHEARD;
         self.skip_to(self.slot + self.owed as u32);
         self.owed = self.owed.fract();
+    }
+
+    /// The share of the round so far that others have taken, once there is enough of it to tell.
+    pub fn crowding(&self) -> Option<f64> {
+        (self.slot > TIME_EVERY).then(|| self.taken / f64::from(self.slot))
     }
 
     /// On the beat's clock.
