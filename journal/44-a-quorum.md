@@ -45,6 +45,13 @@ Fewer are held because a stage must now stand out from the others' rate by two s
 reached everyone 4 times in 1,000, where it had once. No other row of [the first table](18-the-verdict.md#error-rates) got worse by more than one rollout, counting
 recalls of good releases and sick ones that reached everyone, except the island of 14: 247 against 245.
 
+In whole simulations, with the default plan and 5% of the boats captured at random, half of the runs on each radio:
+
+| All of them | Fleet | Runs | Result |
+|---|---|--:|---|
+| slander a good release | bay, isles, Kestrel | 30, 4, 2 | It reached every honest boat. The stage of 100% was signed after 602 to 769 s |
+| flatter one that scores 0.05 less | bay | 60 | Rolled back every time. At most three honest boats ran it in 59 runs, 11 of which drew a fresh canary. **In one it reached the stage of 25%**, and 22 ran it |
+
 ## What we got wrong
 
 | First version | Seen | Now |
