@@ -10,6 +10,10 @@ use crate::{
     wire::{Message, RecordTag},
 };
 
+/// Kept apart from the rest, since a boat that is behind is offered any number of records that it cannot verify yet.
+/// Only one is honest at a time, and the other places are for liars to waste.
+pub(super) type AmendmentFetches = Fetches<4>;
+
 /// What fits in a frame beside a full inventory.
 const LISTED: usize = 100;
 
@@ -26,7 +30,7 @@ pub(super) fn listing(io: &mut Io, ledger: &Ledger) -> Option<Message> {
 pub(super) fn follow(
     io: &mut Io,
     ledger: &Ledger,
-    fetches: &mut Fetches,
+    fetches: &mut AmendmentFetches,
     sender: BoatId,
     first: u32,
     tags: &[RecordTag],

@@ -16,8 +16,6 @@ use crate::{
     wire::{Message, PIECE_SIZE, Piece, RecordTag},
 };
 
-/// With the largest records, 5 MB.
-const MAX_FETCHES: usize = 16;
 const MAX_PIECES: usize = MAX_RECORD_SIZE.div_ceil(PIECE_SIZE);
 /// Spreads out the boats that heard the same inventory, so that one asks for all.
 const SPREAD: Duration = millis(100);
@@ -31,7 +29,7 @@ const FREE_WANTS: u32 = 32;
 const SHARERS: u32 = 12;
 
 #[derive(Default)]
-pub(super) struct Fetches {
+pub(super) struct Fetches<const PLACES: usize> {
     open: BTreeMap<RecordTag, Fetch>,
     /// No later than any fetch's own.
     ask_at: Option<Time>,
@@ -46,9 +44,13 @@ struct Fetch {
     tries: u8,
 }
 
-impl Fetches {
+impl<const PLACES: usize> Fetches<PLACES> {
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
+    }
+
+    pub fn awaits(&self, record: RecordTag) -> bool {
+        self.open.contains_key(&record)
     }
 
     pub fn learnt(&mut self, record: RecordTag) {
@@ -128,8 +130,8 @@ impl Fetches {
     }
 
     fn entry(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) -> Option<&mut Fetch> {
-        if self.open.len() >= MAX_FETCHES && !self.open.contains_key(&record) {
-            let own = Some(self.places_of(provider)).filter(|own| own * 2 < MAX_FETCHES)?;
+        if self.open.len() >= PLACES && !self.open.contains_key(&record) {
+            let own = Some(self.places_of(provider)).filter(|own| own * 2 < PLACES)?;
             let crowding =
                 |(&tag, fetch): (&RecordTag, &Fetch)| (self.places_of(fetch.provider), fetch.tries, tag);
             let (places, _, tag) = self.open.iter().map(crowding).max()?;

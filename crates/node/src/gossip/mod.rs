@@ -16,7 +16,10 @@ use std::{cmp::Reverse, time::Duration};
 
 use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
-use self::{alarm::Alarm, fetches::Fetches, neighbours::Neighbours, replies::Replies, shelved::Shelved};
+use self::{
+    alarm::Alarm, chain::AmendmentFetches, fetches::Fetches, neighbours::Neighbours, replies::Replies,
+    shelved::Shelved,
+};
 use crate::{
     Ledger, RadioKind, Time,
     allowance::Allowance,
@@ -49,6 +52,9 @@ const STIRRED: u32 = 8;
 /// So they wait for a beat's pauses, except for this long after a new record.
 const LIVELY_FOR: Duration = seconds(10);
 
+/// With the largest records, 5 MB.
+const MAX_FETCHES: usize = 16;
+
 /// How long a record is pushed unasked, and how many are at once.
 const NEWS_FOR: Duration = seconds(3);
 const MAX_NEWS: usize = 4;
@@ -63,7 +69,8 @@ const GIVE_UP: Duration = seconds(20);
 
 pub(crate) struct Gossip {
     neighbours: Neighbours,
-    fetches: Fetches,
+    fetches: Fetches<MAX_FETCHES>,
+    amendments: AmendmentFetches,
     replies: Replies,
     shelved: Shelved,
     trickle: Trickle,
@@ -86,6 +93,7 @@ impl Gossip {
         Self {
             neighbours: Neighbours::new(ledger.digest()),
             fetches: Fetches::default(),
+            amendments: Fetches::default(),
             replies: Replies::default(),
             shelved: Shelved::default(),
             trickle,
@@ -108,13 +116,14 @@ impl Gossip {
 
     /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
     pub fn in_doubt(&self, now: Time) -> bool {
-        !self.fetches.is_empty() || self.neighbours.may_know_more(now)
+        !self.fetches.is_empty() || !self.amendments.is_empty() || self.neighbours.may_know_more(now)
     }
 
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, io: &mut Io, ledger: &Ledger, record: &Verified<Record>) {
         self.neighbours.outgrow(ledger.digest());
         self.fetches.learnt(record.id.into());
+        self.amendments.learnt(record.id.into());
         self.stirs.refill();
         self.lively_until = io.now + LIVELY_FOR;
         let is_rollback = matches!(record.content, Content::Rollback(_));
@@ -152,18 +161,23 @@ impl Gossip {
                 self.shelved.answer(io, ledger, &mut self.replies, sender, versions)
             }
             Message::Chain { first, tags } => {
-                chain::follow(io, ledger, &mut self.fetches, sender, *first, tags)
+                chain::follow(io, ledger, &mut self.amendments, sender, *first, tags)
             }
             Message::WantRecord { from, record, have } => match ledger.record(*record) {
                 Some(record) if *from == io.id => self.replies.add(io, sender, record, have),
                 Some(_) => {}
+                None if self.amendments.awaits(*record) => self.amendments.overheard_want(io, *record),
                 None => self.fetches.overheard_want(io, *record),
             },
             Message::Piece(piece) if ledger.record(piece.record).is_some() => {
                 self.replies.overheard(io, piece)
             }
             Message::Piece(piece) => {
-                let record = ledger.trust().verify(self.fetches.piece(io, sender, piece)?).ok()?;
+                let bytes = match self.amendments.awaits(piece.record) {
+                    true => self.amendments.piece(io, sender, piece),
+                    false => self.fetches.piece(io, sender, piece),
+                };
+                let record = ledger.trust().verify(bytes?).ok()?;
                 if ledger.is_worth_having(&record) {
                     return Some(record);
                 }
@@ -193,6 +207,7 @@ impl Gossip {
             .min(self.list_at)
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
+            .min(self.amendments.deadline())
             .min(self.replies.deadline())
     }
 
@@ -234,6 +249,7 @@ impl Gossip {
             self.hello_at = io.between(period * 3 / 4, period * 5 / 4);
         }
         self.alarm.take_if(|alarm| !alarm.poll(io));
+        self.amendments.poll(io);
         self.fetches.poll(io);
         self.replies.poll(io, ledger, is_lively);
     }
