@@ -148,10 +148,11 @@ impl Wariness {
         signers.iter().for_each(|&(signer, _)| self.signers.entry(signer).or_default().spoilt += 1);
         let any_credible = signers.iter().any(|(boat, _)| self.signers[boat].is_credible);
         let is_stranger = |signer: &Signer| any_credible && !signer.is_credible && signer.bans == 0;
-        // A stranger, once. Then the most often in a spoilt chunk; one not yet tried; the cheapest to fetch again.
+        // First the stranger that sent the most, since an honest one would soon have been credible. Then the signer
+        // most often in a spoilt chunk, one not yet tried, and the cheapest to fetch again.
         let rank = |&(boat, count): &(BoatId, usize)| {
             let signer = &self.signers[&boat];
-            (is_stranger(signer), signer.spoilt, Reverse(signer.bans), Reverse(count))
+            (is_stranger(signer).then_some(count), signer.spoilt, Reverse(signer.bans), Reverse(count))
         };
         let (boat, _) = signers.into_iter().max_by_key(rank)?;
         let signer = self.signers.get_mut(&boat)?;
