@@ -69,7 +69,17 @@ That a sounding beside three garbling boats failed for altered pongs. It fails, 
 
 ## Where it stands
 
-On the branch, with every tactic live, the first four seeds went from 995 s to 827, and all eight take 865. Noise alone takes 692, and peace 387.
+| The branch, 20 MB | Mean | Seeds |
+|---|---|---|
+| Every tactic, before | 1,021 | 803 to 1,274 |
+| After the first two parts above, and other work that came in meanwhile | 863 | 758 to 1,097 |
+| After the five faults | 865 | 784 to 1,002 |
+| After one more change, which cut bans of honest boats from 227 to 139: of two strangers, the one that sent more is suspected | 891 | 784 to 1,071 |
+| Every hostile frame made meaningless | 683 | 633 to 800 |
+| Peace: 18 seeds before, and 18 partway through the faults | 392, 386 | 375 to 421, and 371 to 412 |
 
-**What is left.** A liar that takes care still gets its rounds. It can claim to be just one chunk ahead, and win back its say with
+So what is said costs about 1.3 times, where it cost 1.5. The second, third and fourth rows cannot be told apart. With oracles for both forged
+names and wrong symbols it took 718, so little is left to lies in a boat's own name, and the rest is spread thinly.
+
+**What is left.** A greedy boat is still sent rounds that nobody else wants, and now and then one jams a relay. A liar that takes care still gets its rounds. It can claim to be just one chunk ahead, and win back its say with
 a burst of 21 symbols. A greedy boat that fakes a gain for every three chunks keeps its priority. No tactic of the lab's does either.
