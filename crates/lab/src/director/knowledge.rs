@@ -39,8 +39,10 @@ pub(crate) struct State {
     pub rotten: BTreeSet<Version>,
     /// If it has a snapshot, the models that are rotten in that.
     pub snapshot: Option<BTreeSet<Version>>,
-    /// Once the lab has rotted its records: the versions whose manifests it is without. Such a model is only bytes.
-    pub orphans: Option<BTreeSet<Version>>,
+    /// The versions whose manifests rot has taken from it. Such a model is only bytes.
+    pub orphans: BTreeSet<Version>,
+    /// The newest version there was when the lab last rotted its records.
+    rotted_up_to: Version,
     last_ran: Option<Version>,
     memory: Memory,
     /// When it last lost its records. What it said before then no longer holds, however late the line comes.
@@ -124,7 +126,9 @@ impl Knowledge {
                 state.running.take_if(|running| versions.contains(running));
                 state.rotten.extend(versions);
             }
-            Happening::Rot { what: Rot::Records, .. } => _ = state.orphans.get_or_insert_default(),
+            Happening::Rot { what: Rot::Records, .. } => {
+                state.rotted_up_to = self.releases.keys().next_back().copied().unwrap_or(FACTORY)
+            }
             Happening::Rot { ref versions, .. } => state.holds.retain(|held| !versions.contains(held)),
             _ => {}
         }
@@ -176,10 +180,8 @@ impl Knowledge {
     /// Nor does it say which manifests rot has taken. One that it gets again from a neighbour counts again.
     pub fn find_orphans(&mut self, lacks_manifest: impl Fn(Station, Version) -> bool) {
         for (station, state) in self.stations.iter_mut().enumerate() {
-            let lacking = self.releases.keys().copied().filter(|&version| lacks_manifest(station, version));
-            if let Some(orphans) = &mut state.orphans {
-                *orphans = lacking.collect();
-            }
+            let at_risk = self.releases.range(..=state.rotted_up_to).map(|(&version, _)| version);
+            state.orphans = at_risk.filter(|&version| lacks_manifest(station, version)).collect();
         }
     }
 
@@ -195,8 +197,8 @@ impl Knowledge {
         {
             handed.retain(|&via| via != station);
         }
-        let State { life, rotten, snapshot, orphans, .. } = std::mem::take(state);
-        *state = State { life, rotten, snapshot, orphans, forgot_at: at, ..State::default() };
+        let State { life, rotten, snapshot, rotted_up_to, .. } = std::mem::take(state);
+        *state = State { life, rotten, snapshot, rotted_up_to, forgot_at: at, ..State::default() };
         if station == SHORE {
             (self.rollout, self.confirming) = (None, false);
         }

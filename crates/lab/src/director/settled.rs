@@ -94,7 +94,7 @@ fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
 fn models(knowledge: &Knowledge, island: &[Station], disks: &[Arc<dyn Disk>]) -> BTreeSet<Version> {
     let sound = |&station: &Station| {
         let State { rotten, orphans, .. } = &knowledge.stations[station];
-        &(&models_on(&*disks[station]) - rotten) - orphans.as_ref().unwrap_or(&BTreeSet::new())
+        &(&models_on(&*disks[station]) - rotten) - orphans
     };
     island.iter().flat_map(sound).collect()
 }
