@@ -27,11 +27,11 @@ pub(crate) struct Builder {
     building: Option<(Release, Option<Release>)>,
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
-    /// The releases that this station's own goals need, and when a chunk of one last arrived. Others may go on
+    /// The releases that this station's own goals need next, and when a chunk of one last arrived. Others may go on
     /// arriving for an hour while these are nowhere to be had.
     awaited: Vec<ReleaseId>,
     fed_at: Time,
-    /// Those, and all that other boats may be waiting for.
+    /// All that this boat or another may be waiting for.
     due: Vec<ReleaseId>,
     favours_at: Time,
     /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
@@ -95,7 +95,9 @@ impl Builder {
         let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
         let last_resort: Vec<_> =
             goals.to_build.iter().filter_map(|goal| self.pursue(io, shelf, stock, goal, &mut plan)).collect();
-        self.awaited = plan.wants.iter().chain(&last_resort).map(|want| want.release.id()).collect();
+        let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
+        let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
+        self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
 
         let Freight { due, spare } = Freight::of(shelf, stock);
         plan.wants.extend(due.iter().map(|release| delta(stock.holdings, release)));
@@ -105,6 +107,7 @@ impl Builder {
         plan.wants
             .extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.holdings, release) }));
 
+        plan.ingredients.extend(shelf.runner_up(stock.ledger, io.id, &goals.to_build).cloned());
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
         plan.ingredients.splice(..0, in_hand.cloned());
         // The shelf clears away the loose blocks of any other.

@@ -24,6 +24,8 @@ impl<'a> Freight<'a> {
                 break;
             }
         }
+        // An older delta may be here by chance, and must not stay for that.
+        due.retain(|release| in_demand.contains(release));
         due.extend(in_demand.first());
 
         let mut spare: Vec<_> = in_demand.iter().copied().filter(|release| !due.contains(release)).collect();

@@ -69,6 +69,7 @@ struct Trail {
     idle_since: Time,
     /// The neighbours that ask it of us, and when each last said so.
     askers: Recent<(BoatId, Time), MAX_ASKERS>,
+    /// A favour is kept for as long as the search is heard of, since another boat may come to ask.
     kept_until: Time,
 }
 
@@ -191,6 +192,8 @@ impl Trail {
         self.askers.retain(|&(asker, _)| asker != sender);
         if through_us && lead.asks {
             self.askers.push((sender, io.now));
+        }
+        if through_us && lead.asks || lead.lasts_s > 0 && io.now < self.kept_until {
             self.kept_until = io.now + WORD_HOLDS;
         }
         let offer = lead.hops.filter(|&hops| hops < MAX_HOPS && !through_us);

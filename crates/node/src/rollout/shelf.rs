@@ -102,6 +102,16 @@ impl Shelf {
         newer.filter(move |release| ledger.allows(release, boat) && !self.has_failed(release))
     }
 
+    /// The newest model that the boat may run but passed by, as a base or a favour, since it last loaded one that
+    /// the whole fleet runs. A rollback would have it fetched again.
+    pub fn runner_up(&self, ledger: &Ledger, boat: BoatId, goals: &[Release]) -> Option<&Release> {
+        let live = self.built.values().rev().filter(|built| !ledger.is_rolled_back(&built.release));
+        live.take_while(|built| !(built.loaded && ledger.staged_percent(&built.release) == 100.0))
+            .filter(|built| !built.loaded && !built.damaged)
+            .map(|built| &built.release)
+            .find(|model| ledger.allows(model, boat) && !self.has_failed(model) && !goals.contains(model))
+    }
+
     /// Fallbacks that need mending, oldest first, since the older may be an ingredient of the newer.
     pub fn damaged(&self, ledger: &Ledger) -> Vec<Release> {
         self.fallbacks(ledger)
