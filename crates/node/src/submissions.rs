@@ -115,7 +115,6 @@ impl Submissions {
         release: &Release,
         vet: impl Fn(&Release) -> Result<(), Refusal>,
     ) -> Result<(), String> {
-        // It is published already, and only its delta is being handed over.
         if ledger.releases().contains(&release) {
             return Ok(());
         }
