@@ -2,13 +2,12 @@
 
 use std::{collections::VecDeque, mem::discriminant, ops::Range, time::Duration};
 
-use driftnet_release::{BoatId, FleetId, Symbol, Verified};
+use driftnet_release::{BoatId, Symbol, Verified};
 use driftnet_store::Job;
 
 use crate::{
     Event, Keyring, Output, Radio, RadioKind, Settings, Time,
-    names::Names,
-    wire::{self, ChunkId, Message, Sealer, Signature},
+    wire::{self, ChunkId, Message, Sealer},
 };
 
 /// Frames that a radio can hold.
@@ -28,8 +27,6 @@ pub(crate) struct Io {
     pub symbol_at: Option<Time>,
     pub outputs: VecDeque<Output>,
     pub sealer: Sealer,
-    /// Only on a channel. On links, the owner of a name does not hear it forged.
-    pub names: Option<Names>,
     air_free_at: Time,
     /// While this boat keeps a beat: when it is safe to speak, when that is for ballots, and what waits for its next ballot.
     silences: Option<Vec<Range<Time>>>,
@@ -39,7 +36,7 @@ pub(crate) struct Io {
 }
 
 impl Io {
-    pub fn new(settings: &Settings, fleet: FleetId, now: Time) -> Self {
+    pub fn new(settings: &Settings, now: Time) -> Self {
         let mut rng = fastrand::Rng::with_seed(settings.seed);
         Self {
             now,
@@ -49,7 +46,6 @@ impl Io {
             symbol_at: None,
             outputs: VecDeque::new(),
             sealer: Sealer::new(Keyring::new(&settings.frame_key), settings.id, rng.u32(..)),
-            names: (settings.radio.kind == RadioKind::Channel).then(|| Names::new(settings, fleet)),
             rng,
             air_free_at: now,
             silences: None,
@@ -61,11 +57,7 @@ impl Io {
 
     /// Sends at once, ahead of any symbols still to come. On a channel, everyone hears it whatever `to` is.
     pub fn send(&mut self, to: Option<BoatId>, messages: &[Message]) {
-        let signature = self.names.as_mut().and_then(|names| names.say(self.now, messages));
-        let signed = signature.map(|signature| [messages, &[signature]].concat());
-        // A licence that has been damaged could be any length.
-        let datagram =
-            self.sealer.seal_messages(signed.as_deref().filter(|all| wire::fits(all)).unwrap_or(messages));
+        let datagram = self.sealer.seal_messages(messages);
         self.transmit(to, datagram);
     }
 
@@ -85,7 +77,7 @@ impl Io {
         let mut messages = vec![ballot];
         while welcome && let Some(rider) = self.riders.pop() {
             messages.push(rider);
-            if wire::size(&messages) + Signature::SIZE > wire::MAX_DATAGRAM {
+            if !wire::fits(&messages) {
                 messages.pop();
             }
         }

@@ -4,7 +4,6 @@
 //! - `ledger`, `gossip`: the signed records, and how neighbours come to hold the same ones.
 //! - `holdings`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `transfer`: who sends what when, for each kind of radio.
-//! - `names`: what a boat does when its name is forged.
 //! - `rollout`: building, activating and reverting versions.
 //! - `scrubber`: the slow search for rot.
 //! - `health`, `homeward`: what a boat tells shore, and how it gets there.
@@ -17,7 +16,6 @@ mod holdings;
 mod homeward;
 mod io;
 mod ledger;
-mod names;
 mod node;
 mod output;
 mod radio;

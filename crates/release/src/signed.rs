@@ -53,7 +53,6 @@ pub(crate) mod kind {
     pub const LICENCE: u8 = 18;
     pub const VOUCHER: u8 = 19;
     pub const MUSTER: u8 = 20;
-    pub const TALK: u8 = 21;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

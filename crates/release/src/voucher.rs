@@ -44,7 +44,7 @@ impl Licence {
     }
 
     /// A rotation cannot reach the licences at sea, so any root that the fleet has had will do.
-    pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Self, VerifyError> {
+    pub(crate) fn verify(bytes: &[u8], trust: &Trust) -> Result<Self, VerifyError> {
         let mut roots = [trust.charter().root].into_iter().chain(trust.rotations().map(|r| r.keys.root));
         let found = roots.find_map(|root| signed::verify::<Self>(bytes, &root, trust.fleet()).ok());
         let standing = found.map(|(licence, _)| licence).filter(|licence| !trust.is_revoked(licence.station));

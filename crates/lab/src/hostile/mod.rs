@@ -62,8 +62,6 @@ impl Tactic {
     fn lets_out(self, message: &Message) -> bool {
         match message {
             Message::Piece(_) | Message::Reports(_) | Message::Muster(_) | Message::Shout(_) => false,
-            // It has more to gain from being believed whatever it sends.
-            Message::Signature(_) => false,
             Message::Bearing(_) => self != Self::Lure,
             Message::Hello(_) | Message::Inventory(_) | Message::Chain { .. } => true,
             Message::WantRecord { .. } | Message::Taken { .. } => true,

@@ -23,7 +23,6 @@ use crate::{
     holdings::Holdings,
     homeward::Courier,
     io::Io,
-    names::rests_on_the_name,
     rollout::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
     scrubber::Scrubber,
     shore::{Context, FleetView, Order, Refusal},
@@ -80,7 +79,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
-        let mut io = Io::new(&settings, contents.trust.fleet(), now);
+        let mut io = Io::new(&settings, now);
         let duty = Duty::new(&mut io, &settings, &contents.notes);
         let shelf = Shelf::new(&contents, settings.upkeep.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
@@ -118,13 +117,7 @@ impl Node {
     /// For each frame from the air. One in this boat's own name is taken to be a copy or a forgery.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
         self.io.now = now;
-        let believed = match (&mut self.io.names, &frame.body) {
-            (Some(names), Body::Messages(messages)) => {
-                names.believes(now, self.ledger.trust(), frame.sender, messages)
-            }
-            _ => true,
-        };
-        self.transfer.overhear(&mut self.io, believed.then_some(frame.sender), &frame.body);
+        self.transfer.overhear(&mut self.io, frame.sender, &frame.body);
         match &frame.body {
             _ if frame.sender == self.io.id => {}
             Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
@@ -157,9 +150,7 @@ impl Node {
                     }
                     self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
                     self.holdings.handle_message(&mut self.io, self.ledger.trust(), message);
-                    if believed || !rests_on_the_name(message) {
-                        self.transfer.handle_message(&mut self.io, &self.holdings, frame.sender, message);
-                    }
+                    self.transfer.handle_message(&mut self.io, &self.holdings, frame.sender, message);
                 }
             }
         }

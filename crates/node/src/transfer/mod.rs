@@ -17,8 +17,8 @@ use crate::{
 pub(crate) trait Transfer: Send {
     fn handle_message(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, message: &Message);
 
-    /// Any frame of the fleet's, before what it holds is handled. It has no sender if its name is not believed.
-    fn overhear(&mut self, _io: &mut Io, _sender: Option<BoatId>, _body: &Body) {}
+    /// Any frame of the fleet's, before what it holds is handled.
+    fn overhear(&mut self, _io: &mut Io, _sender: BoatId, _body: &Body) {}
 
     /// The symbol is already kept, if it was wanted.
     fn handle_symbol(

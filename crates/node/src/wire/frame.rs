@@ -85,15 +85,10 @@ impl Body {
             MESSAGES => {
                 let (mut rest, mut messages) = (&bytes[..], Vec::new());
                 while !rest.is_empty() {
-                    let before = bytes.len() - rest.len();
                     let message: &[u8];
                     (message, rest) = postcard::take_from_bytes(rest).ok()?;
                     // Each has its length in front, so one from a later format can be skipped.
-                    let Ok(mut message) = postcard::from_bytes(message) else { continue };
-                    if let Message::Signature(signature) = &mut message {
-                        signature.covers = bytes.slice(..before);
-                    }
-                    messages.push(message);
+                    messages.extend(postcard::from_bytes::<Message>(message).ok());
                 }
                 Some(Self::Messages(messages))
             }
@@ -112,17 +107,6 @@ pub fn size(messages: &[Message]) -> usize {
     let size =
         |message| postcard::experimental::serialized_size(message).map_or(MAX_DATAGRAM, |size| size + 2);
     HEADER_SIZE + 1 + messages.iter().map(size).sum::<usize>() + TAG_SIZE
-}
-
-/// As they are in a frame.
-pub fn encode(messages: &[Message]) -> Vec<u8> {
-    const FITS: &str = "a message fits in a frame";
-    let (mut bytes, mut scratch) = (Vec::with_capacity(128), [0; MAX_DATAGRAM]);
-    for message in messages {
-        let message: &[u8] = postcard::to_slice(message, &mut scratch).expect(FITS);
-        bytes = postcard::to_extend(message, bytes).expect(FITS);
-    }
-    bytes
 }
 
 /// Makes one station's frames.
@@ -148,8 +132,12 @@ impl Sealer {
     }
 
     pub fn seal_messages(&mut self, messages: &[Message]) -> Bytes {
-        let mut frame = self.begin(MESSAGES, 128);
-        frame.extend(encode(messages));
+        const FITS: &str = "a message fits in a frame";
+        let (mut frame, mut scratch) = (self.begin(MESSAGES, 128), [0; MAX_DATAGRAM]);
+        for message in messages {
+            let message: &[u8] = postcard::to_slice(message, &mut scratch).expect(FITS);
+            frame = postcard::to_extend(message, frame).expect(FITS);
+        }
         finish(frame, self.keyring.for_messages(messages))
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, Part, Record, RecordId, ReleaseId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Batch, Bearing, Following, Fraction, Shout, Signature};
+use super::{Ballot, Batch, Bearing, Following, Fraction, Shout};
 
 /// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -131,8 +131,6 @@ pub enum Message {
     Following(Following),
     /// The versions that I run or might, and know no rollback of.
     Shelved(Vec<Version>),
-    /// On a channel: last in its frame.
-    Signature(Signature),
 }
 
 /// What the sender knows of the way to one model.

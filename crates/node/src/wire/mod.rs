@@ -6,14 +6,12 @@ mod frame;
 mod keyring;
 mod message;
 mod reports;
-mod signature;
 
 pub use beat::{Ballot, Beat, Claim, Following, Lesson, Needs, Tempo};
 pub use fraction::Fraction;
-pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM, Sealer, encode, fits, size};
+pub use frame::{BadFrame, Body, Frame, MAX_DATAGRAM, Sealer, fits, size};
 pub use keyring::Keyring;
 pub use message::{
     Advert, ChunkId, Digest, Lead, Message, Offer, PIECE_SIZE, Piece, Receipt, RecordTag, StreamId,
 };
 pub use reports::{Batch, Bearing, Haste, Letter, Shout, UNREACHABLE};
-pub use signature::Signature;

@@ -51,10 +51,8 @@ impl Transfer for Channel {
         }
     }
 
-    fn overhear(&mut self, io: &mut Io, sender: Option<BoatId>, body: &Body) {
-        if matches!(body, Body::Messages(_))
-            && sender.is_some_and(|boat| boat != io.id && !self.beat.knows(boat))
-        {
+    fn overhear(&mut self, io: &mut Io, sender: BoatId, body: &Body) {
+        if matches!(body, Body::Messages(_)) && sender != io.id && !self.beat.knows(sender) {
             self.pull.meet(io);
         }
         self.beat.overhear(io, sender, body);

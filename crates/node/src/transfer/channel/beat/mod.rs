@@ -181,10 +181,10 @@ impl Keeper {
         self.around.get(boat).is_some()
     }
 
-    pub fn overhear(&mut self, io: &Io, sender: Option<BoatId>, body: &Body) {
+    pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
         self.rounds.iter_mut().for_each(|rounds| rounds.overhear(io, body));
         if let Body::Messages(messages) = body
-            && let Some(sender) = sender.filter(|&sender| sender != io.id)
+            && sender != io.id
         {
             let dating = self.rounds.as_ref().map_or(Dating::Unknown, |rounds| rounds.date(io, messages));
             self.around.heard(io, sender, dating);
