@@ -294,6 +294,9 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | The signer of the smaller share was the first suspect, twice running | An only provider was banned for 45 and 180 s | One that outruns any polluter is credible | `a_polluter_cannot_cut_a_boat_off_from_its_only_provider` |
 | A boat that had once said it lacked nothing was never seen to gain | A conductor that was still downloading seemed greedy | Such a ballot is not counted | `a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender`, a weak guard |
 | An upload that began again was not vouched for again | One lost voucher held a boat up for 15 minutes, on `links` | A run that goes back is a new one | `a_lost_voucher_is_sent_again` |
+| A claim withdrawn in an election's last steps set a whole crowd claiming | Two rounds lost on that island | [Patience comes back as the steps run out](42-the-floor-under-noise.md) | None of its own |
+| Altered timings set the frame time to a quarter | Every queue full, and the beat four times as slow | A timing far below the median and the nominal is left out | `a_few_altered_timings_do_not_quicken_the_pace` |
+| Air taken from the conductor counted as a slow radio | The whole fleet up to 15% slower | It is taken out of the timings | `air_that_others_take_from_the_conductor_does_not_slow_it` |
 
 ## A reader's doubts
 
