@@ -155,12 +155,6 @@ impl Io {
         self.symbol_at.is_some_and(|at| self.now - at < span)
     }
 
-    /// Puts off the next symbol.
-    pub fn rest(&mut self, span: Duration) {
-        self.air_free_at = self.air_free_at.max(self.now) + span;
-        self.bound_backlog();
-    }
-
     pub fn job(&mut self, job: Job) {
         self.outputs.push_back(Output::Job(job));
     }

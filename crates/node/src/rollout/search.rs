@@ -16,6 +16,7 @@ use driftnet_release::{BoatId, Part, Release, Version};
 use super::builder::Plan;
 use crate::{
     Ledger, Time,
+    allowance::Allowance,
     io::Io,
     recent::Recent,
     time::seconds,
@@ -51,6 +52,7 @@ const MAX_LEADS: usize = 64;
 pub(crate) struct Search {
     trails: BTreeMap<(Version, StreamId), Trail>,
     trickle: Trickle,
+    leads: Allowance,
 }
 
 /// The search for one model.
@@ -84,7 +86,11 @@ struct Guide {
 
 impl Default for Search {
     fn default() -> Self {
-        Self { trails: BTreeMap::new(), trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX) }
+        Self {
+            trails: BTreeMap::new(),
+            trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX),
+            leads: Allowance::default(),
+        }
     }
 }
 
@@ -153,7 +159,7 @@ impl Search {
                 self.trickle.disagree(io);
             }
         }
-        if self.trickle.poll(io) && !self.trails.is_empty() {
+        if self.trickle.poll(io) && !self.trails.is_empty() && self.leads.take(io.now, io.crowd_gap()) {
             let leads = self.trails.values().rev().take(MAX_LEADS).map(|trail| trail.lead(io.now)).collect();
             io.piggyback(&[Message::Search(leads)]);
         }

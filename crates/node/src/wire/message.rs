@@ -131,6 +131,19 @@ pub enum Message {
     Following(Following),
     /// The versions that I run or might, and know no rollback of.
     Shelved(Vec<Version>),
+    /// On a channel under a cap: I hear symbols from so many senders.
+    Crowded {
+        senders: u8,
+    },
+    /// On a channel under a cap: `sender`'s volley with this symbol took longer than it would alone.
+    DrawnOut {
+        sender: BoatId,
+        number: u16,
+    },
+    /// On a channel under a cap: I send slowly for so many more seconds, since a volley was drawn out.
+    Cautious {
+        for_s: u16,
+    },
 }
 
 /// What the sender knows of the way to one model.

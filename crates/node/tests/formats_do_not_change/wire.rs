@@ -73,6 +73,9 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("shout", Message::Shout(Shout { licence: "licence".into(), report: "report".into() })),
         ("following", Message::Following(Following { share: 400, importance: 50 })),
         ("shelved", Message::Shelved(vec![Version(2), Version(300)])),
+        ("crowded", Message::Crowded { senders: 3 }),
+        ("drawn-out", Message::DrawnOut { sender: BoatId(300), number: 700 }),
+        ("cautious", Message::Cautious { for_s: 360 }),
     ]
 }
 

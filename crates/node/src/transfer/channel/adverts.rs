@@ -12,6 +12,8 @@ use crate::{
 
 /// Longer than the gap between a wanting neighbour's adverts, with a few lost.
 const DEMAND_LASTS: Duration = seconds(20);
+/// Far behind, a boat advertises only the stream that is moving. So the others are remembered for this much longer.
+const REMEMBERED: Duration = seconds(100);
 /// A boat that is far behind fetches a few streams at a time.
 const MAX_WANTED: usize = 4;
 const MAX_ADVERTS: usize = 8;
@@ -26,11 +28,16 @@ impl Demand {
             && self.0.insert(stream, now + DEMAND_LASTS).is_none_or(|until| until <= now)
     }
 
+    /// Whether no neighbour has lately wanted any other.
+    pub fn is_only_for(&self, stream: StreamId) -> bool {
+        self.0.keys().all(|&other| other == stream)
+    }
+
     pub fn adverts(&mut self, now: Time, holdings: &Holdings) -> Vec<Advert> {
-        self.0.retain(|_, until| now < *until);
+        self.0.retain(|_, until| now - *until < REMEMBERED);
         let mut streams: Vec<_> = holdings.wanted().map(|(id, _)| id).take(MAX_WANTED).collect();
         let wanted = streams.len();
-        for &id in self.0.keys() {
+        for (&id, _) in self.0.iter().filter(|(_, until)| now < **until) {
             if !streams.contains(&id) && holdings.offered(id).is_some_and(|have| !have.is_empty()) {
                 streams.push(id);
             }

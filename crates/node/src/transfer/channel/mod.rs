@@ -6,6 +6,8 @@
 mod adverts;
 mod askers;
 mod beat;
+mod caution;
+mod crowding;
 mod pull;
 
 use driftnet_release::BoatId;
@@ -45,7 +47,8 @@ impl Transfer for Channel {
             && from == io.id
             && holdings.offers(chunk)
             && !self.beat.is_busy(now, chunk.stream)
-            && (self.pull.is_sending() || !self.beat.try_to_start(io, holdings, sender, chunk, more))
+            && (self.pull.rules_out_a_beat(io, chunk.stream, more)
+                || !self.beat.try_to_start(io, holdings, sender, chunk, more))
         {
             self.pull.answer(io, holdings, chunk, missing);
         }
@@ -54,6 +57,18 @@ impl Transfer for Channel {
     fn overhear(&mut self, io: &mut Io, sender: BoatId, body: &Body) {
         if matches!(body, Body::Messages(_)) && sender != io.id && !self.beat.knows(sender) {
             self.pull.meet(io);
+        }
+        if let Body::Symbol(chunk, symbol) = body
+            && sender != io.id
+            && io.radio.is_capped()
+        {
+            self.pull.share_the_cap(
+                io,
+                sender,
+                *chunk,
+                symbol.number,
+                self.beat.displaces(io.now, chunk.stream),
+            );
         }
         self.beat.overhear(io, sender, body);
     }

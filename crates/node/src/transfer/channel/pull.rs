@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use super::adverts::Demand;
+use super::{
+    adverts::Demand,
+    crowding::{Crowding, volley_from},
+};
 use crate::{
     Time,
     allowance::Allowance,
@@ -15,7 +18,7 @@ use crate::{
     io::Io,
     time::{millis, seconds},
     trickle::Trickle,
-    wire::{Advert, ChunkId, MAX_DATAGRAM, Message, StreamId},
+    wire::{Advert, ChunkId, Message, StreamId},
 };
 
 const SHORTEST_ADVERT: Duration = millis(300);
@@ -37,14 +40,15 @@ const TRIES: u8 = 2;
 const MARGIN: f64 = 1.3;
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
-/// Pulls keep no common time, so under a cap each leaves room for this many that it cannot hear.
-const HIDDEN_SENDERS: u32 = 2;
+/// Under a cap, a delta with fewer chunks to go than this is pulled if other streams are wanted too.
+const FEW_CHUNKS: u16 = 7;
 
 pub(super) struct Pull {
     trickle: Trickle,
     adverts: Allowance,
     meetings: Allowance,
     demand: Demand,
+    crowding: Crowding,
     /// How much was held and wanted when the holdings last changed.
     summary: (usize, usize),
     changed_at: Time,
@@ -78,6 +82,7 @@ impl Default for Pull {
             adverts: Allowance::default(),
             meetings: Allowance::new(MEET_EVERY),
             demand: Demand::default(),
+            crowding: Crowding::default(),
             summary: (0, 0),
             changed_at: Time::default(),
             withheld: None,
@@ -108,15 +113,20 @@ impl Pull {
                 self.stir(io);
                 self.heard_traffic(io, holdings, chunk);
             }
-            _ => {}
+            _ => self.crowding.handle_message(io, message),
+        }
+    }
+
+    /// Takes note of a neighbour's symbol, of any stream.
+    pub fn share_the_cap(&mut self, io: &mut Io, sender: BoatId, chunk: ChunkId, number: u16, resting: bool) {
+        self.crowding.heard_symbol(io, sender, number, !resting);
+        if let Some(burst) = self.burst.as_mut().filter(|burst| burst.chunk == chunk) {
+            // Two neighbours who were asked for one chunk share its listeners, and so its symbols.
+            burst.left = burst.left.saturating_sub(1);
         }
     }
 
     pub fn handle_symbol(&mut self, io: &mut Io, holdings: &Holdings, chunk: ChunkId, resting: bool) {
-        if io.radio.is_capped() && self.is_sending() {
-            // Senders that hear each other share one allowance.
-            io.rest(io.radio.airtime(MAX_DATAGRAM) * (HIDDEN_SENDERS + 1));
-        }
         if !resting {
             self.stir(io);
         }
@@ -159,6 +169,11 @@ impl Pull {
         self.burst.is_some()
     }
 
+    /// A beat keeps to a cap only while it has the air to itself. Many short ones do not, and are no quicker than pulls.
+    pub fn rules_out_a_beat(&self, io: &Io, stream: StreamId, lacking: u16) -> bool {
+        self.is_sending() || io.radio.is_capped() && lacking < FEW_CHUNKS && !self.demand.is_only_for(stream)
+    }
+
     pub fn ask_for(&mut self, io: &mut Io, provider: BoatId, chunk: ChunkId) {
         if self.asking.is_none() {
             self.asking = Some(Asking { provider, chunk, tries: 0, at: io.between(Duration::ZERO, BACKOFF) });
@@ -193,7 +208,7 @@ impl Pull {
             }
         }
         self.ask(io, holdings);
-        self.send_symbols(io, holdings);
+        self.send_symbols(io, holdings, in_beat);
     }
 
     fn heard_advert(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, advert: &Advert) {
@@ -209,7 +224,9 @@ impl Pull {
         } else if advert.have == stream.have && advert.wants != stream.want.is_empty() && io.degree > FEW {
             self.trickle.agree();
         }
-        let free = self.asking.is_none() && self.burst.is_none() && io.now - self.earlier_at > DEFER;
+        let free = self.asking.is_none()
+            && self.burst.is_none()
+            && io.now - self.earlier_at > DEFER.mul_f64(io.radio.slowdown());
         let due = holdings.wanted().any(|(id, _)| id == advert.stream);
         if let Some(chunk) = next.filter(|_| free && due && !holdings.bans(io.now, sender)) {
             self.ask_for(io, sender, chunk);
@@ -219,7 +236,7 @@ impl Pull {
     fn heard_traffic(&mut self, io: &mut Io, holdings: &Holdings, chunk: ChunkId) {
         let Some(stream) = holdings.stream(chunk.stream) else { return };
         let next = stream.want.iter().next().unwrap_or(u16::MAX);
-        if chunk.number < next && io.now - self.changed_at > PATIENCE {
+        if chunk.number < next && io.now - self.changed_at > io.radio.patience(PATIENCE) {
             return;
         }
         if chunk.number <= next {
@@ -256,7 +273,7 @@ impl Pull {
         io.send(None, &[Message::Ask { from: asking.provider, chunk: asking.chunk, missing, more }]);
     }
 
-    fn send_symbols(&mut self, io: &mut Io, holdings: &mut Holdings) {
+    fn send_symbols(&mut self, io: &mut Io, holdings: &mut Holdings, in_beat: bool) {
         while let Some(burst) = &mut self.burst {
             let Some(code) =
                 holdings.code(burst.chunk).filter(|_| burst.left > 0 && holdings.offers(burst.chunk))
@@ -267,18 +284,21 @@ impl Pull {
             // A pull that ran through a beat's silences would wreck its elections, and so cause more pulls.
             let ready =
                 io.clear_for_symbols_at().max(io.now + (io.air_free_at() - io.now).saturating_sub(LEAD));
+            let ready = ready.max(self.crowding.next_at());
             if ready > io.now {
                 burst.at = ready;
                 return;
             }
             burst.at = Time::NEVER;
-            let Some(symbol) = holdings.symbol(io, burst.chunk, burst.next) else { return };
-            holdings.send(io, None, burst.chunk, &symbol);
-            burst.next = (burst.next + 1) % code.length();
-            burst.left -= 1;
+            let numbers = volley_from(&io.radio, burst.next).take_while(|&number| number < code.length());
+            let ready = numbers.take(burst.left as usize).map_while(|n| holdings.symbol(io, burst.chunk, n));
+            let symbols: Vec<_> = ready.collect();
+            let Some(end) = symbols.last().map(|last| last.number + 1) else { return };
+            symbols.iter().for_each(|symbol| _ = holdings.send(io, None, burst.chunk, symbol));
             if io.radio.is_capped() {
-                io.rest(io.radio.airtime(MAX_DATAGRAM) * HIDDEN_SENDERS);
+                self.crowding.fired(io, burst.next..end, in_beat);
             }
+            (burst.next, burst.left) = (end % code.length(), burst.left - symbols.len() as u32);
         }
     }
 }

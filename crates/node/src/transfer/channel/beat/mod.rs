@@ -34,7 +34,7 @@ mod sounding;
 mod thrift;
 mod turn;
 mod voice;
-mod volley;
+pub(super) mod volley;
 mod weather;
 
 use std::{ops::Range, time::Duration};

@@ -12,9 +12,14 @@ use crate::{Radio, io::Io, time::millis, wire::MAX_DATAGRAM};
 /// Long beside jitter and the errors of the beat's clocks, and short for whoever else needs the radio.
 const LENGTH: Duration = millis(50);
 /// A symbol that leaves the air this much later than it would alone has waited for another sender.
-const LATE: Duration = millis(25);
+pub const LATE: Duration = millis(25);
 /// In slots.
 const MOST_PENALTY: u32 = 32;
+
+/// In symbols.
+pub fn size(radio: &Radio) -> u16 {
+    (LENGTH.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM)).round() as u16).clamp(1, BATCH.into())
+}
 
 /// When the volley that has this slot is fired.
 pub(super) fn fired_at(radio: &Radio, schedule: &Schedule, slot: u32) -> u64 {
@@ -31,7 +36,6 @@ pub(super) fn penalty(io: &mut Io, schedule: &Schedule, slot: u32, left_the_air:
 
 /// How many symbols go before this slot's in its volley. None spans a silence.
 fn place(radio: &Radio, schedule: &Schedule, slot: u32) -> u32 {
-    let symbols = LENGTH.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM)).round() as u32;
     let (due, run_begins) = schedule.slot(slot);
-    ((due - run_begins) / u64::from(schedule.tempo.frame_time)) as u32 % symbols.clamp(1, BATCH.into())
+    ((due - run_begins) / u64::from(schedule.tempo.frame_time)) as u32 % u32::from(size(radio))
 }
