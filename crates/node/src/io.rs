@@ -7,6 +7,7 @@ use driftnet_store::Job;
 
 use crate::{
     Event, Keyring, Output, Radio, RadioKind, Settings, Time,
+    circulars::Circulars,
     wire::{self, ChunkId, Message, Sealer},
 };
 
@@ -23,6 +24,9 @@ pub(crate) struct Io {
     pub rng: fastrand::Rng,
     /// How many boats a broadcast reaches, as far as we know.
     pub degree: u32,
+    /// Who they are.
+    neighbours: Vec<BoatId>,
+    circulars: Circulars,
     /// When a symbol was last sent or heard.
     pub symbol_at: Option<Time>,
     pub outputs: VecDeque<Output>,
@@ -43,6 +47,8 @@ impl Io {
             id: settings.id,
             radio: settings.radio,
             degree: 0,
+            neighbours: Vec::new(),
+            circulars: Circulars::default(),
             symbol_at: None,
             outputs: VecDeque::new(),
             sealer: Sealer::new(Keyring::new(&settings.frame_key), settings.id, rng.u32(..)),
@@ -59,6 +65,29 @@ impl Io {
     pub fn send(&mut self, to: Option<BoatId>, messages: &[Message]) {
         let datagram = self.sealer.seal_messages(messages);
         self.transmit(to, datagram);
+    }
+
+    /// Broadcasts something that can wait, and that only the neighbours already known need.
+    pub fn circulate(&mut self, messages: &[Message]) {
+        if self.radio.kind == RadioKind::Links && self.radio.is_capped() {
+            self.circulars.add(self.sealer.seal_messages(messages), self.neighbours.clone());
+        } else {
+            self.send(None, messages);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.circulars.deadline()
+    }
+
+    pub fn poll(&mut self) {
+        if let Some((to, datagram)) = self.circulars.poll(self.now, &self.radio, &mut self.rng) {
+            self.transmit(Some(to), datagram);
+        }
+    }
+
+    pub fn set_neighbours(&mut self, neighbours: Vec<BoatId>) {
+        (self.degree, self.neighbours) = (neighbours.len() as u32, neighbours);
     }
 
     /// Broadcasts something small that can wait. During a beat it rides on this boat's next ballot, where it

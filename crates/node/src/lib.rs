@@ -10,6 +10,7 @@
 //! - [`shore`]: what may be signed, and the rollout that runs itself.
 
 mod allowance;
+mod circulars;
 mod gossip;
 mod health;
 mod holdings;

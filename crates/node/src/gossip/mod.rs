@@ -238,7 +238,7 @@ impl Gossip {
                 shelved::listing(ledger, shelf),
                 Some(self.inventory(ledger)),
             ];
-            io.send(None, &lists.into_iter().flatten().collect::<Vec<_>>());
+            io.circulate(&lists.into_iter().flatten().collect::<Vec<_>>());
         }
         if io.now >= self.hello_at {
             self.neighbours.forget_the_silent(io);

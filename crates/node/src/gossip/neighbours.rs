@@ -29,15 +29,15 @@ impl Neighbours {
     }
 
     pub fn heard(&mut self, io: &mut Io, boat: BoatId, digest: Digest) {
-        if self.heard.len() < MAX_NEIGHBOURS || self.heard.contains_key(&boat) {
-            self.heard.insert(boat, (digest, io.now));
-            io.degree = self.heard.len() as u32;
+        let has_room = self.heard.len() < MAX_NEIGHBOURS || self.heard.contains_key(&boat);
+        if has_room && self.heard.insert(boat, (digest, io.now)).is_none() {
+            io.set_neighbours(self.heard.keys().copied().collect());
         }
     }
 
     pub fn forget_the_silent(&mut self, io: &mut Io) {
         self.heard.retain(|_, &mut (_, at)| io.now - at < FORGET_AFTER);
-        io.degree = self.heard.len() as u32;
+        io.set_neighbours(self.heard.keys().copied().collect());
     }
 
     pub fn outgrow(&mut self, own: Digest) {

@@ -19,7 +19,7 @@ use crate::{
 
 /// Of a neighbourhood, about this many answer a boat that holds another muster.
 const VOICES: u32 = 4;
-/// Names are free, so a crowd is believed only up to this size.
+/// Names are free, so a crowd is believed only up to this size, unless a cap is at stake.
 const CROWD: u32 = 64;
 
 pub(super) struct Flood {
@@ -103,7 +103,7 @@ impl Flood {
             Some(held) if std::mem::take(&mut self.owes_muster) => vec![Message::Muster(held.bytes.clone())],
             _ => self.shouts.next(pace(io).room).into_iter().map(Message::Shout).collect(),
         };
-        io.send(None, &messages);
+        io.circulate(&messages);
         let rest = turn(io, wire::size(&messages));
         (self.rested_at, self.speak_at) = (io.between(rest / 2, rest * 3 / 2), None);
     }
@@ -126,7 +126,7 @@ fn turn(io: &Io, size: usize) -> Duration {
 }
 
 fn crowd(io: &Io) -> u32 {
-    io.degree.clamp(1, CROWD)
+    if io.radio.is_capped() { io.degree.max(1) } else { io.degree.clamp(1, CROWD) }
 }
 
 fn pace(io: &Io) -> &'static Pace {

@@ -161,6 +161,7 @@ impl Node {
 
     pub fn handle_timeout(&mut self, now: Time) {
         self.io.now = now;
+        self.io.poll();
         if now >= self.gossip.deadline() {
             let greetings = [self.courier.bearing()].into_iter().chain(self.transfer.greeting());
             self.gossip.poll(&mut self.io, &self.ledger, &self.shelf, greetings);
@@ -267,6 +268,7 @@ impl Node {
 
     pub fn poll_timeout(&self) -> Time {
         self.review_at
+            .min(self.io.deadline())
             .min(self.gossip.deadline())
             .min(self.courier.deadline())
             .min(self.transfer.deadline())

@@ -33,6 +33,8 @@ const LIST_REPEATS: u8 = 4;
 const LIST_SHARE: f64 = 0.002;
 const SHORTEST_LIST: Duration = seconds(10);
 const LONGEST_LIST: Duration = seconds(30);
+/// Under a cap the period is also at least this many of the gaps between usual talk, since a list is long in a crowd.
+const LIST_GAPS: u32 = 6;
 /// Any list is told again after this many periods, for boats that have restarted.
 const REFRESH_AFTER: u8 = 16;
 /// During a beat lists share the roll call with the ballots, so they go this much more rarely.
@@ -212,7 +214,8 @@ impl Neighbourhood {
         }
         self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);
         let all_lists = io.radio.airtime(30 + self.boats.len()) * self.boats.len() as u32;
-        let period = all_lists.div_f64(LIST_SHARE).clamp(SHORTEST_LIST, LONGEST_LIST);
+        let period =
+            all_lists.div_f64(LIST_SHARE).clamp(SHORTEST_LIST, LONGEST_LIST).max(io.crowd_gap() * LIST_GAPS);
         let thrift = if self.age < LIST_REPEATS { CHANGED_LIST_THRIFT } else { LIST_THRIFT };
         let period = period * if in_beat { thrift } else { 1 };
         self.list_at = io.between(period / 2, period * 3 / 2);
