@@ -13,6 +13,7 @@ use crate::{
     Radio, Time,
     io::Io,
     recent::Recent,
+    time::millis,
     wire::{MAX_DATAGRAM, Message},
 };
 
@@ -28,6 +29,10 @@ const MEMORY: u32 = 8;
 const TELLERS: f64 = 2.0;
 /// Each rest is longer or shorter by up to this share, or two hidden senders that collided would go on colliding.
 const JITTER: f64 = 0.3;
+/// Senders that defer to each other take turns, so a gap of more frames than this, and the radio's jitter, is put
+/// down to a busy computer.
+const LONGEST_GAP: u32 = 3;
+const RADIO_JITTER: Duration = millis(10);
 
 #[derive(Default)]
 pub(super) struct Crowding {
@@ -43,10 +48,24 @@ pub(super) struct Crowding {
 
 struct Volley {
     sender: BoatId,
-    /// The first of its symbols that came, and when.
+    /// The first of its symbols that came; the latest, and when.
     first: u16,
+    latest: u16,
     heard_at: Time,
+    /// From the one to the other, but for any stall.
+    took: Duration,
     drawn_out: bool,
+}
+
+impl Volley {
+    /// Returns whether this symbol is the first to show it drawn out.
+    fn goes_on(&mut self, io: &Io, number: u16) -> bool {
+        let alone = |from: u16| io.radio.bare_airtime(MAX_DATAGRAM) * number.saturating_sub(from).into();
+        self.took += (io.now - self.heard_at).min(alone(self.latest) * LONGEST_GAP + RADIO_JITTER);
+        let late = self.took > alone(self.first) + volley::LATE;
+        (self.latest, self.heard_at) = (number, io.now);
+        late && !std::mem::replace(&mut self.drawn_out, true)
+    }
 }
 
 impl Crowding {
@@ -54,21 +73,25 @@ impl Crowding {
     pub fn heard_symbol(&mut self, io: &mut Io, sender: BoatId, number: u16, pulled: bool) {
         self.undisturbed = None;
         self.forget(io);
-        let known = self.heard.take(|volley| volley.sender == sender);
-        let (volley, news) =
-            match known.filter(|volley| volley_from(&io.radio, volley.first).contains(&number)) {
-                Some(volley) => {
-                    let alone = io.radio.bare_airtime(MAX_DATAGRAM) * (number - volley.first).into();
-                    let late = !volley.drawn_out && io.now - volley.heard_at > alone + volley::LATE;
-                    let drawn_out = volley.drawn_out || late;
-                    (Volley { drawn_out, ..volley }, late.then_some(Message::DrawnOut { sender, number }))
-                }
-                None => {
-                    let senders = self.heard.len() as u8 + 1;
-                    let volley = Volley { sender, first: number, heard_at: io.now, drawn_out: false };
-                    (volley, (senders > 1).then_some(Message::Crowded { senders }))
-                }
-            };
+        let (known, size) = (self.heard.take(|volley| volley.sender == sender), size(&io.radio));
+        let (volley, news) = match known.filter(|volley| volley.first / size == number / size) {
+            Some(mut volley) => {
+                let late = volley.goes_on(io, number);
+                (volley, late.then_some(Message::DrawnOut { sender, number }))
+            }
+            None => {
+                let (senders, took) = (self.heard.len() as u8 + 1, Duration::ZERO);
+                let volley = Volley {
+                    sender,
+                    first: number,
+                    latest: number,
+                    heard_at: io.now,
+                    took,
+                    drawn_out: false,
+                };
+                (volley, (senders > 1).then_some(Message::Crowded { senders }))
+            }
+        };
         self.heard.push(volley);
         if let Some(news) = news.filter(|_| pulled && io.rng.f64() * f64::from(io.degree) < TELLERS) {
             io.send(None, &[news]);

@@ -160,8 +160,11 @@ impl Keeper {
         match message {
             Message::Ballot(ballot) => joined = self.consider_joining(io, holdings, ballot),
             Message::Ping { .. } | Message::TimeBatch { .. } if self.rounds.is_none() => {
-                let until = io.now + SOUNDING_LASTS.mul_f64(io.radio.slowdown());
-                let cost = (until - self.quiet_until.max(io.now)).div_f64(io.radio.slowdown()) * 2;
+                let lasts = io.radio.patience(SOUNDING_LASTS);
+                let until = io.now + lasts;
+                let cost = (until - self.quiet_until.max(io.now))
+                    .div_f64(lasts.div_duration_f64(SOUNDING_LASTS))
+                    * 2;
                 if !self.soundings.take(io.now, cost) {
                     return false;
                 }
