@@ -132,6 +132,8 @@ impl Builder {
         }
         let shortcut = route.shortcut.filter(|_| route.by_blocks || self.starving)?;
         plan.sought.extend([goal.clone(), shortcut.clone()]);
+        // A version that the detector refused has most of the blocks of the one before.
+        plan.ingredients.extend(shelf.sound().find(|built| shelf.has_failed(built)).cloned());
         let mut blocks = self.fetch_blocks(io, shelf, self.choose(stock.search, goal, shortcut));
         plan.wants.extend(blocks.take_if(|_| route.by_blocks));
         blocks
