@@ -109,3 +109,21 @@ fn a_favour_ends_as_soon_as_the_last_neighbour_stops_asking() {
         assert_eq!(last_said(&mut bench).map(|lead| lead.asks), Some(still_asks));
     }
 }
+
+#[test]
+fn a_refused_model_is_kept_for_its_blocks_only_while_an_older_one_is_sought() {
+    let older = publish(3, &publish(2, &FLEET.factory));
+    let (mut bench, refused) = (Bench::new(), publish(4, &FLEET.factory));
+    bench.pass(20);
+    bench.deliver(&refused);
+    bench.work(&Lane::ALL);
+    bench.deliver(&older);
+    bench.answer(false);
+    bench.pass(5);
+    assert!(bench.holds(version_folder(&refused.release), &refused));
+    for part in [Part::Index, Part::Model] {
+        bench.hear_part(&older, part);
+        bench.pass(2);
+    }
+    assert!(bench.runs(&older) && !bench.path(version_folder(&refused.release)).exists());
+}

@@ -88,3 +88,30 @@ fn a_rollback_does_not_wait_for_the_cap() {
         assert!(report.rollbacks[0].last_heard_s.unwrap() < 5.0, "{radio}\n{report:#?}");
     }
 }
+
+/// Ten columns of three boats, and a first delta that is gone before anybody has it.
+fn whole_models(sense: f64) -> Report {
+    let boats: Vec<_> = (0..30u8).map(|n| [f64::from(n / 3 + 1) / 1.5, f64::from(n % 3) / 1.5]).collect();
+    let radio = format!("[radio]\nkind = 'channel'\nrate = '4Mbps'\nshare = 0.3\nsense = {sense:?}\n");
+    let events = [release("at = '0s'", 2, ""), release("at = '1s'", 3, "").replace("2MB", "20kB")];
+    let mut scenario = common::scenario(&boats, &format!("keep.deltas = 1\n{radio}{}", events.concat()));
+    scenario.limit.0 *= 3;
+    let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+    assert!(report.passed() && report.settled_s.is_some(), "{report:#?}");
+    report
+}
+
+#[test]
+fn a_whole_model_crosses_ten_hops_in_a_quarter_of_an_hour() {
+    assert!(whole_models(1.0).settled_s.unwrap() < 900.0);
+}
+
+#[test]
+fn a_cap_holds_while_a_whole_model_moves_among_senders_that_sense_each_other_from_afar() {
+    whole_models(3.0);
+}
+
+#[test]
+fn a_cap_holds_while_a_crowd_on_slow_links_passes_on_musters_and_shouts() {
+    capped("kind = 'links'\nrate = '500kbps'", 15, 0.04, &[small_release("200kB")]);
+}

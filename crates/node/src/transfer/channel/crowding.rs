@@ -103,10 +103,12 @@ impl Crowding {
             Message::Crowded { senders } => {
                 self.told.insert(MOST_SENDERS.min(senders.into()), io.now + memory(&io.radio));
             }
-            Message::DrawnOut { sender, number } if sender == io.id => {
-                if self.undisturbed.take_if(|volley| volley.contains(&number)).is_some() {
-                    self.caution.raise(io.now);
-                }
+            Message::DrawnOut { sender, number }
+                if sender == io.id
+                    && self.undisturbed.as_ref().is_some_and(|volley| volley.contains(&number)) =>
+            {
+                self.undisturbed = None;
+                self.caution.raise(io.now);
             }
             Message::Cautious { for_s } => self.caution.catch(io.now, for_s),
             _ => {}
