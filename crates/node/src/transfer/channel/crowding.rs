@@ -8,12 +8,14 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use driftnet_release::BoatId;
 
-use super::{beat::volley, caution::Caution};
+use super::{
+    caution::Caution,
+    volleys::{Volley, size},
+};
 use crate::{
     Radio, Time,
     io::Io,
     recent::Recent,
-    time::millis,
     wire::{MAX_DATAGRAM, Message},
 };
 
@@ -29,10 +31,6 @@ const MEMORY: u32 = 8;
 const TELLERS: f64 = 2.0;
 /// Each rest is longer or shorter by up to this share, or two hidden senders that collided would go on colliding.
 const JITTER: f64 = 0.3;
-/// Senders that defer to each other take turns, so a gap of more frames than this, and the radio's jitter, is put
-/// down to a busy computer.
-const LONGEST_GAP: u32 = 3;
-const RADIO_JITTER: Duration = millis(10);
 
 #[derive(Default)]
 pub(super) struct Crowding {
@@ -46,50 +44,20 @@ pub(super) struct Crowding {
     next_at: Time,
 }
 
-struct Volley {
-    sender: BoatId,
-    /// The first of its symbols that came; the latest, and when.
-    first: u16,
-    latest: u16,
-    heard_at: Time,
-    /// From the one to the other, but for any stall.
-    took: Duration,
-    drawn_out: bool,
-}
-
-impl Volley {
-    /// Returns whether this symbol is the first to show it drawn out.
-    fn goes_on(&mut self, io: &Io, number: u16) -> bool {
-        let alone = |from: u16| io.radio.bare_airtime(MAX_DATAGRAM) * number.saturating_sub(from).into();
-        self.took += (io.now - self.heard_at).min(alone(self.latest) * LONGEST_GAP + RADIO_JITTER);
-        let late = self.took > alone(self.first) + volley::LATE;
-        (self.latest, self.heard_at) = (number, io.now);
-        late && !std::mem::replace(&mut self.drawn_out, true)
-    }
-}
-
 impl Crowding {
     /// A beat's symbols count too, but only the sender of one that was `pulled` is told anything.
     pub fn heard_symbol(&mut self, io: &mut Io, sender: BoatId, number: u16, pulled: bool) {
         self.undisturbed = None;
         self.forget(io);
-        let (known, size) = (self.heard.take(|volley| volley.sender == sender), size(&io.radio));
-        let (volley, news) = match known.filter(|volley| volley.first / size == number / size) {
+        let known = self.heard.take(|volley| volley.sender == sender);
+        let (volley, news) = match known.filter(|volley| volley.has(&io.radio, number)) {
             Some(mut volley) => {
-                let late = volley.goes_on(io, number);
-                (volley, late.then_some(Message::DrawnOut { sender, number }))
+                let drawn_out = volley.goes_on(io, number);
+                (volley, drawn_out.then_some(Message::DrawnOut { sender, number }))
             }
             None => {
-                let (senders, took) = (self.heard.len() as u8 + 1, Duration::ZERO);
-                let volley = Volley {
-                    sender,
-                    first: number,
-                    latest: number,
-                    heard_at: io.now,
-                    took,
-                    drawn_out: false,
-                };
-                (volley, (senders > 1).then_some(Message::Crowded { senders }))
+                let senders = self.heard.len() as u8 + 1;
+                (Volley::new(io.now, sender, number), (senders > 1).then_some(Message::Crowded { senders }))
             }
         };
         self.heard.push(volley);
@@ -136,16 +104,6 @@ impl Crowding {
         self.heard.retain(|volley| io.now - volley.heard_at < memory(&io.radio));
         self.told.retain(|_, until| io.now < *until);
     }
-}
-
-/// The symbols that go at once, from this one on. Volleys end at round numbers, so listeners can tell them apart.
-pub(super) fn volley_from(radio: &Radio, first: u16) -> Range<u16> {
-    first..first.saturating_add(size(radio) - first % size(radio))
-}
-
-/// It takes two symbols to show a delay.
-fn size(radio: &Radio) -> u16 {
-    if radio.is_capped() { volley::size(radio).max(2) } else { 1 }
 }
 
 fn memory(radio: &Radio) -> Duration {

@@ -9,6 +9,7 @@ mod beat;
 mod caution;
 mod crowding;
 mod pull;
+mod volleys;
 
 use driftnet_release::BoatId;
 

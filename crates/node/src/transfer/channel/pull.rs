@@ -7,10 +7,7 @@ use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use super::{
-    adverts::Demand,
-    crowding::{Crowding, volley_from},
-};
+use super::{adverts::Demand, crowding::Crowding, volleys};
 use crate::{
     Time,
     allowance::Allowance,
@@ -290,7 +287,7 @@ impl Pull {
                 return;
             }
             burst.at = Time::NEVER;
-            let numbers = volley_from(&io.radio, burst.next).take_while(|&number| number < code.length());
+            let numbers = volleys::from(&io.radio, burst.next).take_while(|&number| number < code.length());
             let ready = numbers.take(burst.left as usize).map_while(|n| holdings.symbol(io, burst.chunk, n));
             let symbols: Vec<_> = ready.collect();
             let Some(end) = symbols.last().map(|last| last.number + 1) else { return };
