@@ -60,7 +60,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Wary,
         Message::Crowded { senders: 3 },
         Message::DrawnOut { sender: BoatId(1), number: 7 },
-        Message::Cautious { for_s: 120 },
+        Message::Cautious { number: 7, for_s: 120 },
         voucher(stream),
         Message::Neighbours(vec![1, 2]),
         Message::Advert(Advert { stream, have: all.clone(), wants: false }),

@@ -140,8 +140,9 @@ pub enum Message {
         sender: BoatId,
         number: u16,
     },
-    /// On a channel under a cap: I send slowly for so many more seconds, since a volley was drawn out.
+    /// On a channel under a cap, after my volley with this symbol: I send slowly for so many more seconds.
     Cautious {
+        number: u16,
         for_s: u16,
     },
 }

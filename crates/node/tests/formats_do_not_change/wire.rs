@@ -75,7 +75,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("shelved", Message::Shelved(vec![Version(2), Version(300)])),
         ("crowded", Message::Crowded { senders: 3 }),
         ("drawn-out", Message::DrawnOut { sender: BoatId(300), number: 700 }),
-        ("cautious", Message::Cautious { for_s: 360 }),
+        ("cautious", Message::Cautious { number: 700, for_s: 360 }),
     ]
 }
 

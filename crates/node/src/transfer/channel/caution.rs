@@ -33,9 +33,9 @@ impl Caution {
             self.until.max(now + seconds(for_s.into()).min(EASE.mul_f64(MOST - 1.0)).mul_f64(CAUGHT));
     }
 
-    pub fn spread(&self, io: &mut Io) {
+    pub fn spread(&self, io: &mut Io, number: u16) {
         if io.now < self.until {
-            io.send(None, &[Message::Cautious { for_s: (self.until - io.now).as_secs() as u16 }]);
+            io.send(None, &[Message::Cautious { number, for_s: (self.until - io.now).as_secs() as u16 }]);
         }
     }
 }

@@ -66,7 +66,9 @@ impl Crowding {
         }
     }
 
-    pub fn handle_message(&mut self, io: &Io, message: &Message) {
+    pub fn handle_message(&mut self, io: &Io, sender: BoatId, message: &Message) {
+        // Or a replay could keep a neighbourhood cautious for ever.
+        let is_fresh = |number| self.heard.iter().any(|it| it.sender == sender && it.has(&io.radio, number));
         match *message {
             Message::Crowded { senders } => {
                 self.told.insert(MOST_SENDERS.min(senders.into()), io.now + memory(&io.radio));
@@ -78,7 +80,7 @@ impl Crowding {
                 self.undisturbed = None;
                 self.caution.raise(io.now);
             }
-            Message::Cautious { for_s } => self.caution.catch(io.now, for_s),
+            Message::Cautious { number, for_s } if is_fresh(number) => self.caution.catch(io.now, for_s),
             _ => {}
         }
     }
@@ -95,9 +97,9 @@ impl Crowding {
         let slower = if in_beat { slower.max(BESIDE_A_BEAT) } else { slower };
         let slots = symbols.len() as f64 * slower * (1.0 + JITTER * (2.0 * io.rng.f64() - 1.0));
         self.next_at = io.now + io.radio.airtime(MAX_DATAGRAM).mul_f64(slots);
+        self.caution.spread(io, symbols.start);
         // What is left of a volley that the disk cut short is late by itself.
         self.undisturbed = (symbols.len() == usize::from(size(&io.radio))).then_some(symbols);
-        self.caution.spread(io);
     }
 
     fn forget(&mut self, io: &Io) {

@@ -110,7 +110,7 @@ impl Pull {
                 self.stir(io);
                 self.heard_traffic(io, holdings, chunk);
             }
-            _ => self.crowding.handle_message(io, message),
+            _ => self.crowding.handle_message(io, sender, message),
         }
     }
 
