@@ -31,6 +31,8 @@ const MEMORY: u32 = 8;
 const TELLERS: f64 = 2.0;
 /// Each rest is longer or shorter by up to this share, or two hidden senders that collided would go on colliding.
 const JITTER: f64 = 0.3;
+/// A station that was handed a volley too fast cannot time them, and does not try until so many have come in good order.
+const IN_ORDER: u8 = 16;
 
 #[derive(Default)]
 pub(super) struct Crowding {
@@ -40,6 +42,8 @@ pub(super) struct Crowding {
     told: BTreeMap<usize, Time>,
     /// Our last volley, unless a neighbour's symbols may be what drew it out.
     undisturbed: Option<Range<u16>>,
+    /// Volleys to be heard before their timing is believed again.
+    doubts: u8,
     caution: Caution,
     next_at: Time,
 }
@@ -52,10 +56,12 @@ impl Crowding {
         let known = self.heard.take(|volley| volley.sender == sender);
         let (volley, news) = match known.filter(|volley| volley.has(&io.radio, number)) {
             Some(mut volley) => {
-                let drawn_out = volley.goes_on(io, number);
+                let drawn_out = volley.goes_on(io, number) && self.doubts == 0;
+                self.doubts = if volley.is_hasty() { IN_ORDER } else { self.doubts };
                 (volley, drawn_out.then_some(Message::DrawnOut { sender, number }))
             }
             None => {
+                self.doubts = self.doubts.saturating_sub(1);
                 let senders = self.heard.len() as u8 + 1;
                 (Volley::new(io.now, sender, number), (senders > 1).then_some(Message::Crowded { senders }))
             }

@@ -39,6 +39,10 @@ impl Volley {
         self.first / size(radio) == number / size(radio)
     }
 
+    pub fn is_hasty(&self) -> bool {
+        self.haste > JITTER
+    }
+
     /// Returns whether this symbol shows it drawn out, which only one does.
     pub fn goes_on(&mut self, io: &Io, number: u16) -> bool {
         let alone = |since: u16| io.radio.bare_airtime(MAX_DATAGRAM) * number.saturating_sub(since).into();
@@ -46,7 +50,7 @@ impl Volley {
         self.took += gap.min(due * LONGEST_GAP + JITTER);
         self.haste = (self.haste + due).saturating_sub(gap);
         (self.latest, self.heard_at) = (self.latest.max(number), io.now);
-        self.judged |= self.haste > JITTER;
+        self.judged |= self.is_hasty();
         // Haste comes after a delay, so only the last quarter can tell.
         let near_the_end = number % size(&io.radio) >= size(&io.radio) * 3 / 4;
         let drawn_out = !self.judged && near_the_end && self.took > alone(self.first) + volley::LATE;
