@@ -20,6 +20,10 @@ pub const LEAST_SHARE: f64 = 0.2;
 /// whose frames miss the first one's. journal/31 has the measurements.
 const LINKS_HEADROOM: f64 = 1.3;
 const CHANNEL_HEADROOM: f64 = 2.4;
+/// A cap that leaves fewer bits a second than this needs that much more room: talk takes more of it, and ten
+/// seconds hold too few symbols to even out.
+const SCANT: f64 = 400e3;
+const SCANT_HEADROOM: f64 = 1.2;
 
 /// Symbols in a chunk, for each root of the symbols in the delta: 46 and 760 for 45 MB.
 const LINKS_CHUNK: f64 = 0.26;
@@ -57,10 +61,11 @@ impl Radio {
 
     /// A cap works by making the radio seem this many times slower, to all that paces itself by it.
     pub fn slowdown(&self) -> f64 {
+        let more = if self.share * (self.bits_per_second as f64) < SCANT { SCANT_HEADROOM } else { 1.0 };
         match self.kind {
             _ if !self.is_capped() => 1.0,
-            RadioKind::Links => LINKS_HEADROOM / self.share,
-            RadioKind::Channel => CHANNEL_HEADROOM / self.share,
+            RadioKind::Links => more * LINKS_HEADROOM / self.share,
+            RadioKind::Channel => more * CHANNEL_HEADROOM / self.share,
         }
     }
 
