@@ -127,3 +127,33 @@ fn a_refused_model_is_kept_for_its_blocks_only_while_an_older_one_is_sought() {
     }
     assert!(bench.runs(&older) && !bench.path(version_folder(&refused.release)).exists());
 }
+
+#[test]
+fn a_guide_that_is_at_work_gives_way_only_to_a_much_nearer_one() {
+    let (first, other) = (BoatId(3), BoatId(4));
+    let (mut bench, second) = bystander();
+    tell(&mut bench, SEEKER, vec![ask(&second)]);
+    tell(&mut bench, first, vec![Lead { hops: Some(6), is_asked: true, ..lead(&second) }]);
+    bench.pass(5);
+    for (hops, guide) in [(5, first), (2, other)] {
+        tell(&mut bench, other, vec![Lead { hops: Some(hops), ..lead(&second) }]);
+        bench.pass(5);
+        assert_eq!(last_said(&mut bench).map(|lead| lead.guide), Some(Some(guide)));
+    }
+}
+
+#[test]
+fn a_pause_in_the_asking_does_not_lose_a_favour_to_earlier_ones() {
+    let mut bench = Bench::new();
+    let versions = [4, 3, 2].map(|version| publish(version, &FLEET.factory));
+    for version in &versions {
+        bench.hear(&version.records[0]);
+        bench.pass(1);
+        bench.hear_part(version, Part::Delta);
+        for lead in [ask(version), lead(version)] {
+            tell(&mut bench, SEEKER, vec![lead]);
+            bench.pass(10);
+        }
+    }
+    assert_eq!(versions.each_ref().map(|v| bench.holds(version_folder(&v.release), v)), [false, true, true]);
+}

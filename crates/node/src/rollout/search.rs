@@ -71,6 +71,7 @@ struct Trail {
     idle_since: Time,
     /// The neighbours that ask it of us, and when each last said so.
     askers: Recent<(BoatId, Time), MAX_ASKERS>,
+    asked_at: Time,
     /// A favour is kept for as long as the search is heard of, since another boat may come to ask.
     kept_until: Time,
 }
@@ -124,10 +125,12 @@ impl Search {
         asked.take(MAX_FAVOURS).map(|trail| &trail.release)
     }
 
-    /// The favours, and as far as there is room those that were lately asked for, and may be again.
+    /// The favours, and as far as there is room those that were last asked for, and may be again.
     pub fn kept(&self, now: Time) -> impl Iterator<Item = &Release> {
-        let lapsed = self.trails.values().rev().filter(move |t| now < t.kept_until && !t.is_asked(now));
-        self.favours(now).chain(lapsed.map(|trail| &trail.release)).take(MAX_FAVOURS)
+        let mut lapsed: Vec<_> =
+            self.trails.values().filter(|t| now < t.kept_until && !t.is_asked(now)).collect();
+        lapsed.sort_by_key(|trail| trail.asked_at);
+        self.favours(now).chain(lapsed.into_iter().rev().map(|trail| &trail.release)).take(MAX_FAVOURS)
     }
 
     /// Any chunk has come, so a guide that has yet to bring its model may only be busy.
@@ -187,6 +190,7 @@ impl Trail {
             asking: None,
             idle_since: Time::default(),
             askers: Recent::default(),
+            asked_at: Time::default(),
             kept_until: Time::default(),
         }
     }
@@ -198,6 +202,7 @@ impl Trail {
         self.askers.retain(|&(asker, _)| asker != sender);
         if through_us && lead.asks {
             self.askers.push((sender, io.now));
+            self.asked_at = io.now;
         }
         if through_us && lead.asks || lead.lasts_s > 0 && io.now < self.kept_until {
             self.kept_until = io.now + WORD_HOLDS;
@@ -206,7 +211,10 @@ impl Trail {
         let offer = offer.map(|hops| Guide { boat: sender, hops, via: lead.guide, heard_at: io.now });
         let others = self.guide.filter(|guide| guide.boat != sender);
         let doubts = |boat| self.doubted.is_some_and(|(doubted, _)| Some(doubted) == boat);
-        let rank = |guide: &Guide| (doubts(Some(guide.boat)), doubts(guide.via), guide.hops);
+        // Every count changes as each relay finishes. A guide that is at work gives way only to one twice as near.
+        let is_at_work = |guide: &Guide| self.asking.is_some() && guide.boat != sender;
+        let hops = |guide: &Guide| if is_at_work(guide) { guide.hops.div_ceil(2) } else { guide.hops };
+        let rank = |guide: &Guide| (doubts(Some(guide.boat)), doubts(guide.via), hops(guide));
         self.guide = others.into_iter().chain(offer).min_by_key(rank);
         let is_excused = |guide: Guide| {
             let excuse_lasts = io.radio.patience(EXCUSE_LASTS + EXCUSE_A_HOP * guide.hops.into());
