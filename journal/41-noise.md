@@ -1,8 +1,8 @@
 # Fifty captured boats on one channel
 
 **The problem.** With 5% captured, `channel` took 2.0 to 2.9 times as long on `isles`, and Kestrel's fleet was never seen to finish.
-The aim is twice. This is the first attempt; [the second](42-the-floor-under-noise.md) found its figure for noise too high.
- We got `isles` there and Kestrel's fleet to the finish, but **not within twice**: the figures are at the end.
+The aim is twice. We got `isles` there and Kestrel's fleet to the finish, but **not within twice**: the figures are at the end.
+This was the first attempt, and [the second](42-the-floor-under-noise.md) found its figure for noise too high.
 
 ## What is the air's, and what is ours
 

@@ -17,7 +17,7 @@ the other way round, so nothing is built and removed in a loop.
 | Keep the entries of that rollout as well | Two rules for what stays, and old entries can still not be read. |
 | **Volumes of 500, each under a heading that repeats the rollout** (chosen) | One more kind of entry. |
 
-Old volumes become files that people can read, which entries past the last 500 never were. I first named them by number alone. But an order that the disk
+Old volumes become files that people can read, which entries past the last 500 never were. We first named them by number alone. But an order that the disk
 refused can reach it later, turn up alone after a restart, and would then have been written over its whole volume. The name now has a hash too.
 An append no longer goes through the whole log. On a disk that refuses every write, entries still pile up in memory until it is mended.
 
