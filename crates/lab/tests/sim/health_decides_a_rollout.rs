@@ -20,8 +20,8 @@ fn staged_at(run: &Run, wanted: f64) -> f64 {
 fn a_good_release_soaks_at_each_stage_and_reaches_every_boat() {
     for radio in RADIOS {
         let run = Run::passing(radio, &[rollout("")], EVERYWHERE);
-        assert!(staged_at(&run, 50.0) - staged_at(&run, 25.0) > 50.0);
-        assert!(staged_at(&run, 100.0) - staged_at(&run, 50.0) > 50.0);
+        assert!(staged_at(&run, 50.0) - staged_at(&run, 25.0) >= 60.0);
+        assert!(staged_at(&run, 100.0) - staged_at(&run, 50.0) >= 60.0);
     }
 }
 

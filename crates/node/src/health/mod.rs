@@ -46,6 +46,8 @@ pub(crate) struct Reporter {
     sample_at: Time,
     /// The version that the `health` command is now being asked about.
     sampling: Option<Version>,
+    /// The version that runs, and the moment up to which samples have stood for it.
+    covered: Option<(Version, Time)>,
     boot: u16,
     serial: u32,
     news: Option<News>,
@@ -73,6 +75,7 @@ impl Reporter {
             sample_every,
             sample_at: io.now,
             sampling: None,
+            covered: None,
             boot: io.rng.u16(..),
             serial: 0,
             news: None,
@@ -87,6 +90,10 @@ impl Reporter {
         self.gauge.set_trial(ledger.on_trial().map(|(release, stage)| (release.version, stage.watch.drop)));
         let Some(release) = activator.running() else { return };
         self.gauge.set_running(release.version);
+        self.covered = self
+            .covered
+            .filter(|&(version, _)| version == release.version)
+            .or(Some((release.version, io.now)));
         if let Some(period) = self.sample_every
             && io.now >= self.sample_at
             && self.sampling.is_none()
@@ -105,12 +112,16 @@ impl Reporter {
     }
 
     /// A sample that a change of version overtook says nothing about either.
-    pub fn handle_sample(&mut self, activator: &Activator, score: Option<f64>) {
+    pub fn handle_sample(&mut self, now: Time, activator: &Activator, score: Option<f64>) {
         let running = activator.running().filter(|_| !activator.is_changing());
         if let (Some(asked), Some(period)) = (self.sampling.take(), self.sample_every)
             && running.is_some_and(|running| running.version == asked)
+            && let Some((_, until)) = &mut self.covered
         {
-            self.gauge.sample(score.filter(|score| (0.0..=1.0).contains(score)), period);
+            // The first may come just after the switch, and a soak must not end early.
+            let covers = period.min(now - *until);
+            *until += covers;
+            self.gauge.sample(score.filter(|score| (0.0..=1.0).contains(score)), covers);
         }
     }
 

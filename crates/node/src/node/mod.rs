@@ -235,7 +235,7 @@ impl Node {
     pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
         self.io.now = now;
         if let Duty::Boat(reporter) = &mut self.duty {
-            reporter.handle_sample(&self.activator, score);
+            reporter.handle_sample(now, &self.activator, score);
         }
         self.review();
     }
