@@ -95,7 +95,7 @@ kinds of it to a scratch copy of `sim`: 15 MB, three seeds each.
 
 So the beat bears small noise, and not long stalls. A host makes those: its boats are neighbours, up to 17 of them decode a chunk in the same half second, and
 that is just when the election is held. One protocol thread had waited 11.7 s for a core, and run for 3.1. That is the likeliest cause, so now only a daemon's worker threads give way on such
-a host. With that, more cores and a later protocol, which were not tried apart, the gap was 5%. The table also warns of a real boat whose processor and disk take most of a second over a chunk of 1 MB.
+a host. With that, more cores and a later protocol, which were not tried apart, the gap was 5%. [Most of that was the rig's own](47-what-real-processes-lost.md), we found later. The table also warns of a real boat whose processor and disk take most of a second over a chunk of 1 MB.
 
 **Raising the radio's priority did little** for its lag on 2 cores: with a third of the hosts each at normal priority, `nice -15` and real-time
 priority, their median p99 was 6.4, 5.9 and 5.2 ms.

@@ -1,0 +1,63 @@
+# What real processes lost
+
+**The problem.** On `channel`, real daemons took 4 to 5% longer than `sim`, and 30 canaries cost another 2%. That was all the slack that the
+900 s had. [We had blamed](37-many-machines.md#what-went-wrong) slow decodes on crowded machines. A scratch build now logged every job, turn and complaint, in both.
+"The branch" is the 234 boats between shore and `island11`, with 45 MB.
+
+## The rig was the largest part
+
+On nine machines the branch took **889 s**, against 816 to 824 in `sim`, although no sender began its turn late. But a round had 3.4 senders, not 3.8,
+and 31 turns of 458 were cut short, against one or two.
+
+In a third of the turns, listeners complained that the very first symbols were 25 to 50 ms late. The rig checks each symbol against the true one, and
+it encoded the whole chunk when it first saw one: on the radio's thread. A sender takes a backlog so early for a rival that its radio defers to. It stops, and
+teaches the fleet to keep senders further apart. Small chunks encode quickly, which is why 15 MB had agreed with `sim`.
+
+| Option | On the machines | |
+|---|---|---|
+| Blame a rival only after two backlogs in a row | 3.8 senders | But `isles` with 20 MB and `sense = 1.5` took 481 s, not 432 (`sim`, mean of eight seeds). |
+| The same, until the fleet has once been slowed | not run | 456 s. |
+| **The rig encodes a delta when it packs it** | 3.8 senders, and **829 s** | The same frames get the same check. A host needs half a gigabyte more from the start. |
+
+So the protocol is unchanged, and still has this weakness: a computer that stalls for 25 ms in the first twelve slots of its turn teaches a false lesson. That happened once in 465 turns.
+
+Wrong guesses on the way: that the machines' latency had been measured 1 ms too long (in `sim`, 1 ms either way costs nothing), and that our own logging was blocking.
+
+## A relay has 0.4 s
+
+That is what is left of a round when the last symbol that it needs has come. It must decode, sync and encode in that time, or the next hop falls short.
+
+| A chunk of 1 MB, on one core, ms | Decode | Encode |
+|---|---|---|
+| Before | 38 | 17 |
+| Only as much of the code as the symbols reach, in one work space | 7 to 21 | 2 to 8 |
+
+A turn's symbols were also made only in the election's last two steps, 75 ms ahead. Now that starts as soon as a boat has both a claim and the chunk. With encodes
+slowed to 150 ms in `sim`, the branch took 833 to 866 s before, and 814 to 826 after. A decode of 150 ms cost nothing even before, and one of 300 ms cost 14%. Relaying
+a chunk before it is synced would save the disk's part. We left that: it needs a second meaning of "held", and on those machines a decode and its sync took 50 ms (median).
+
+A thousand daemons on 32 cores still run out of time: a decode waits up to 0.8 s, and a tenth of the turns begin 9 to 37 slots late. A real-time class for the radio, with the protocol's
+threads out of the idle class, was worse: 6,232 chunks held after three minutes, against 6,573 (medians of three runs, timed alternately).
+
+## Five slots of every turn
+
+A sender leaves a slot empty for each frame that it hears during its turn. It did so for the previous sender's last symbols, which had long left the air. That was a tenth of the
+margin. On the branch the gain is within the noise of three seeds.
+
+## Canaries
+
+In one run of `canary-channel`, boats sent 80,000 frames of reports and 14,000 receipts, ever more as the release went on. A receipt waits for the beat's next pause, and the
+repeat went in that same pause. Twelve tries later the batch went to another neighbour as well. Senders gave way to all this, and the conductor took it for loss and lengthened the rounds by 2%.
+
+Now a repeat waits out the receipt's pause, and longer each time. And a canary that is still downloading, which has no score to tell, reports each quarter of the delta and not each minute.
+
+| `canary-channel`, seed 9011, 46 MB model | Reports in 100 s, mid-run | Control | Median boat | Last boat |
+|---|---|---|---|---|
+| Before | 6,162 | 1.8% | 805 s | 857 s |
+| After | 397 | 1.1% | 784 s | 810 s |
+
+One seed's last boat is good only to about 20 s.
+
+## Left alone
+
+The first rounds are 1 to 4% too long, until the tempo settles: about 4 s. Shore's 7 s of syncing on `links` is the simulated disk's; a real shore had saved the delta for `channel` in a second.
