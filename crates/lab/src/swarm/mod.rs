@@ -23,7 +23,11 @@ use crate::{
     scenario::{Chart, FACTORY, Rot, Scenario},
     seed::dice,
     sim,
+    units::seconds,
 };
+
+/// A fleet that needs more than this share of its time is shown, since the next like it may fail.
+const NEAR_MISS: f64 = 0.5;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -80,7 +84,12 @@ impl Draw {
     fn try_out(self) -> Result<Option<Failure>> {
         let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
         let scenario = scenario.with_context(|| format!("seed {} is no scenario", self.seed))?;
-        let complaints = complaints(&sim::play(&scenario, false, |_| {})?);
+        let outcome = sim::play(&scenario, false, |_| {})?;
+        let allowed = scenario.expect.settled_within.map_or(f64::MAX, |limit| seconds(limit.0));
+        if let Some(took) = outcome.report.settled_s.filter(|&took| took > allowed * NEAR_MISS) {
+            eprintln!("seed {}: settled after {took:.0} s of {allowed:.0}", self.seed);
+        }
+        let complaints = complaints(&outcome);
         complaints.iter().take(1).for_each(|complaint| eprintln!("seed {}: {complaint}", self.seed));
         Ok((!complaints.is_empty()).then_some(Failure { draw: self, complaints }))
     }
