@@ -21,6 +21,7 @@ mod neighbourhood;
 mod outlook;
 mod pings;
 mod plan;
+mod precedent;
 mod presence;
 mod pulse;
 mod reception;
@@ -42,8 +43,8 @@ use std::{ops::Range, time::Duration};
 use driftnet_release::BoatId;
 
 use self::{
-    bursts::Bursts, hearsay::Hearsay, neighbourhood::Neighbourhood, presence::Dating, pulse::Pulse,
-    rounds::Rounds, sounding::Sounding,
+    bursts::Bursts, hearsay::Hearsay, neighbourhood::Neighbourhood, precedent::Precedent, presence::Dating,
+    pulse::Pulse, rounds::Rounds, sounding::Sounding,
 };
 use crate::{
     Time,
@@ -72,6 +73,7 @@ pub(super) struct Keeper {
     quiet_until: Time,
     sound_at: Time,
     hearsay: Hearsay,
+    precedent: Precedent,
     soundings: Allowance,
     pulls: Allowance,
 }
@@ -86,6 +88,7 @@ impl Default for Keeper {
             quiet_until: Time::default(),
             sound_at: Time::default(),
             hearsay: Hearsay::default(),
+            precedent: Precedent::default(),
             soundings: Allowance::new(SOUNDINGS),
             pulls: Allowance::default(),
         }
@@ -119,7 +122,7 @@ impl Keeper {
     /// Answers an ask by starting a beat, if that is worth it. The asker lacks `more` chunks.
     pub fn try_to_start(
         &mut self,
-        io: &Io,
+        io: &mut Io,
         holdings: &Holdings,
         asker: BoatId,
         chunk: ChunkId,
@@ -130,6 +133,9 @@ impl Keeper {
             && !self.is_engaged()
             && sounding::is_worth_a_beat(holdings, chunk, more)
         {
+            if let Some(pulse) = self.precedent.follow(io, holdings, chunk.stream) {
+                return self.keep(io, holdings, pulse);
+            }
             self.sounding = Some(Sounding::new(io, holdings, asker, chunk));
         }
         self.sounding.is_some()
@@ -242,6 +248,9 @@ impl Keeper {
         let rounds = self.rounds.as_mut()?;
         let mut wish = None;
         if rounds.is_over(io) {
+            if rounds.is_engaged() {
+                self.precedent.note(io.now, rounds.pulse().beat);
+            }
             wish = rounds.wish(io, &self.around);
             if !rounds.begin_next(io, holdings, &mut self.around, &mut self.bursts, may_send) {
                 self.rounds = None;
