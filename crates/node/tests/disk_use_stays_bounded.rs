@@ -13,7 +13,7 @@ use driftnet_node::{
     Frame, Hook, Upkeep,
     wire::{Body, Message},
 };
-use driftnet_release::Part;
+use driftnet_release::{BitSet, Content, Part, Stage};
 use driftnet_store::{CHUNKS, Lane, VERSIONS, version_folder};
 
 fn names(folder: &Path, ending: &str) -> usize {
@@ -101,4 +101,23 @@ fn while_activate_hangs_and_a_chain_of_deltas_is_built() {
     }
     bench.pass(5);
     assert!(bench.runs(&base));
+}
+
+#[test]
+fn though_an_old_release_is_still_staged_for_other_boats() {
+    let mut bench = Bench::new();
+    bench.pass(20);
+    for number in 2..=16 {
+        let version = publish(number, &FLEET.factory);
+        bench.hear(&version.records[0]);
+        bench.pass(1);
+        bench.hear_part(&version, Part::Delta);
+        if let Content::Stage(stage) = FLEET.stage(&version.release, 1.0).content.clone() {
+            let for_others = Stage { boats: Some(BitSet::from_iter([7])), ..stage };
+            bench.hear(&for_others.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+        }
+        bench.pass(2);
+    }
+    assert!(bench.runs(&FLEET.factory));
+    assert_eq!(names(&bench.path(CHUNKS), ".delta.0"), Upkeep::BOAT.deltas);
 }

@@ -3,6 +3,7 @@
 mod common;
 mod simulated;
 
+mod a_backlog_keeps_its_tempo;
 mod a_cap_leaves_air_for_others;
 mod a_change_of_tempo_is_known_in_time;
 mod a_rotten_fallback_does_not_delay_a_revert;
