@@ -7,7 +7,7 @@ and builds went on meanwhile. The first fix let clearing go on during `check`, a
 either: two anchors, a stopgap and a mending could all come at once.
 
 So the shelf now has nine places, and a build that finds none waits. If all nine are still wanted, the least urgent gives way to a more urgent one, and never
-the other way round, so nothing is built and removed in a loop.
+the other way round, so nothing is built and removed in a loop. Seed 331 of the check, which had failed twice, then passed.
 
 ## Shore's audit log
 

@@ -374,12 +374,24 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | In a beat, a report was repeated in the pause that its receipt needed | Reports multiplied, and rounds grew by 2% | The repeat waits out that pause | `canaries_that_are_still_downloading_add_little_talk` |
 | A sender gave way to the last round's symbols | Five slots of every turn were empty | Those are not counted | None: 0.5% is within the noise of a seed |
 
+## Under a cap
+
+[31](31-the-cap.md) has the measurements. The tests are in `a_cap_leaves_air_for_others`, but for the last.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A lone pull used a seventh of the cap | A model took 1,200 to 1,600 s over ten hops | Senders share by what listeners hear | `a_whole_model_crosses_ten_hops_in_a_quarter_of_an_hour` |
+| Musters and shouts ignored the cap in a crowd | 68% of a slow radio under a cap of 20% | One neighbour at a time | `a_cap_holds_while_a_crowd_on_slow_links_passes_on_musters_and_shouts` |
+| On a slow radio, pulls began in the middle of a sounding | 27% for 20% | Its claim on the air lasts longer | None that is quick: `anchorage` at 500 kbps, seed 2 |
+| A refused model was cleared away at once | The version before was fetched whole, though it differed by a block | It stays meanwhile | `a_refused_model_is_kept_for_its_blocks_only_while_an_older_one_is_sought` |
+
 ## Open faults in the outside check
 
 A second reader went over four changes that were each made after a run had failed. One is sound: a rollback is demanded only if some surviving disk saw it.
 
 - **`capped` was given a lighter load, which is not as strict.** The heavy load, in which whole models cross many hops under a cap, has never passed: seed 304 missed
   a guessed 900 s, and a longer run was stopped with boats still behind. That failure is **open**, and the later passes do not cover it. The heavy load
-  is back as `capped`, with its limit unchanged, and the light one is `capped-light`.
+  is back as `capped`, with its limit unchanged, and the light one is `capped-light`. [Pulls are now some three times quicker](31-the-cap.md#whole-models-under-a-cap).
+  Seed 306 passes, and **304 still fails**: two boats of 30 are behind after 900 s, each waiting for an older model after its detector refused the newest.
 - The count of busy air can miss a frame that falls in a gap, and does not charge frames to neighbours that are cut off. So its figures may be low.
 - A delta outside the newest few is excused for losing chunks even when it is the newest live one.
