@@ -61,3 +61,25 @@ One seed's last boat is good only to about 20 s.
 ## Left alone
 
 The first rounds are 1 to 4% too long, until the tempo settles: about 4 s. Shore's 7 s of syncing on `links` is the simulated disk's; a real shore had saved the delta for `channel` in a second.
+
+## Measured afterwards
+
+At `256a6fb`. Every run is listed.
+
+**The bay**, on a quiet machine with 32 cores: first the baseline, then this code, each on three fresh seeds (7101 to 7103) and both radios at once. `warm_up` was 40 s.
+
+| | `channel`, baseline | `channel` | `links`, baseline | `links` |
+|---|---|---|---|---|
+| Last boat, s | 330, 325, 349 | **190, 193, 191** | 99, 98, 98 | **86, 84, 84** |
+| Busiest link, copies | 2.20, 2.02, 2.16 | 1.43, 1.60, 1.44 | 0.60, 0.65, 0.64 | 0.88, 0.87, 0.86 |
+| Worst daemon: MB, and seconds of CPU | 29, 2.4 | 25, 2.0 | 21, 2.6 | 21, 2.7 |
+| Radio late, p99, ms | 1.4, 1.5, 1.5 | 1.7, 1.8, 2.3 | 3.3, 3.3, 3.2 | 4.9, **11.9**, 4.4 |
+
+No promise broke, and the new code met every `[expect]`. But one `links` run **failed** the rig's bound of 10 ms, with six rigs on the machine. It was not run again.
+
+**[The race](16-peers-and-sweeps.md#the-race)**, on the same machine, with all 24 runs at once:
+
+| 9 MB, seconds | Peer | `links` | `channel` | Baseline: `links`; `channel` |
+|---|---|---|---|---|
+| 30 boats, five hops | libtorrent: 93.2, 90.1, 89.3 | 68.4, 67.3, 66.4 | | 72.1, 69.7, 78.4 |
+| One hop | uftp: 47.6, 48.3, 47.5 | 49.4, 49.2, 49.9 | 55.8, 55.9, 54.0 | 72.5, 71.9, 74.8; 64.2, 67.0, 64.2 |
