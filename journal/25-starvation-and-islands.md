@@ -21,3 +21,6 @@ only of boats outside the island, which have heard the rollback or have nobody t
 
 That test saw only whole deltas. The simulator now notes every symbol of a rolled-back version: in `bay` the island sent its last one 1.0 s
 after contact, and nobody outside sent any.
+
+Run again on `links` with 1,000 boats, at `4ebdda3`, both passed: the outpost was done 6.9 s after the ferry came, and the stale island
+had settled 13 s after contact.

@@ -206,20 +206,21 @@ None of the six broke a promise.
 |---|---|---|
 | The newest staged version was lost with shore's disk, and a captured boat said that it had it. Boats fetch only the newest model that has been found, so two never asked for the older one that their neighbour ran (203532) | Each model that is asked for in vain brings in the next, up to three. It settles in 435 s | `only-a-liar-has-the-newest`, 203532 |
 
-### Still open
+The other five, and what the next seeds found. [Backlogs](45-backlogs.md) has the figures. None broke a promise.
 
-The fix above has two limits, worked out and not run. A liar still holds a boat up if its three newest versions are all lost. And only the liar's
-neighbours doubt it: a boat further off waits for as long as its own guide says that it is being asked.
-
-| Seed | Settled after (limit 1,800 s) | Who lacked what, and why |
+| Bug | Fix | Test |
 |---|---|---|
-| 206095 | Never, by the lab's measure | **The lab's fault.** It rotted the only manifest of version 5, at shore, and cut the power. The stage survived, and the model's folder, so the lab says that 5 can reach the boats. But no station can verify it. Shore still refuses 5 as a base ten minutes later, and once shore is wiped the fleet counts as settled. The lab should count a model only if its manifest is known. |
-| 205855 | 2,704 s | Canaries for version 13 waited for delta 3, its base. Relays fetch spare deltas newest first, and 12 were on their way, 30 MB at 1 Mbps, so 3 came last. A boat does not starve, and so does not search for the model, while *any* delta is arriving. Oldest first was [tried before](33-strictly-settled.md), with no gain in the mean. |
-| 207322 | 1,890 s | 26 boats with 30% loss had a chain of 12 deltas to fetch, 32 MB. The canaries ran sick version 14 from 1,677 s, and shore recalled it at 1,888 s. |
-| 205663 | 1,865 s | A string of 26 boats at 1 Mbps that keep one delta, so versions 4, 5 and 6 had to travel as 5 MB models. Shore recalled version 6 at 1,448 s, and two of its canaries then had to fetch version 5. |
-| 209078 | 1,811 s | 20 boats, 19 MB of deltas at 1 Mbps with 40% loss. The last canary ran sick version 5 at 1,722 s, and shore recalled it at 1,804 s. |
-
-The four slow ones are all on `channel`, with 20 boats or more. That is one seed in 2,500, where the guess had been one in 5,000 to 10,000.
+| The lab counted a model as within reach after it had rotted the only manifest (206095) | Not while its station lacks a manifest that was there to rot | 206095 |
+| Relays fetched last the deltas that canaries needed (205855, 209078) | The way to a staged version goes first | `base-comes-last` |
+| Spare deltas kept a boat from searching for a model whose delta was lost (207322) | Only the delta that it needs next counts | `spare-deltas-hide-a-lost-one` |
+| A model was cleared away, and fetched again after a rollback (205663) | It is kept during the trial | `a-base-is-fetched-again` |
+| A favour went on for 150 s a hop after the asking had stopped | It ends at once | `a_favour_ends_as_soon_as_the_last_neighbour_stops_asking` |
+| A guide that said it was being asked held a boat up for ever (311347) | It is doubted after idle minutes | `a_guide_that_says_for_ever_that_it_is_being_asked_is_given_up`, 311347 |
+| A liar held a boat up for ever if its three newest versions were lost | It tries them all in turn | `only-a-liar-has-the-newest-four` |
+| Boats changed guides whenever a relay finished, and a favour that paused was cleared away for older ones. Found by the outside check, whose 157 s of silence this may not wholly explain | A working guide is kept, and so is the last favour | `a_guide_that_is_at_work_gives_way_only_to_a_much_nearer_one`, `a_pause_in_the_asking_does_not_lose_a_favour_to_earlier_ones` |
+| The fix for 205855 kept a staged release's delta past `disk.deltas`. Found when a new test passed too easily | Only deltas in demand are due | `though_an_old_release_is_still_staged_for_other_boats` |
+| A beat that was sounded amid other releases ran at half speed or less (501068) | It follows the last beat | `a_backlog_keeps_its_tempo` |
+| The swarm ran a story with attackers past shore's hour (504385) | It does not lengthen those | None |
 
 ## The outside check, on the final code
 
