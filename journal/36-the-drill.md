@@ -18,7 +18,7 @@ The tutorial worked as written. The runbook's commands did too, once they were c
 
 - **It did not say that a stolen rollout key can still roll back every release so far.** The threat model did. In the drill the thief recalled the fleet's model
   after the rotation. The cure is to publish the same model again, which the page now says.
-- A new shore that is told a shorter `--soak` keeps the signed stage's. The drill waited for what would have been an hour.
+- A new shore that is told a shorter `--soak` keeps the signed stage's. The drill waited for what would have been an hour. The command now warns of that.
 - `import` needs `--withdraw` too when `rotate` had it, and files were said to be "at shore" with no word of how they got there.
 - A verdict read `Others: 0 of 0 down, score - (was -). p = 1.0e0`.
 

@@ -386,13 +386,64 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | On a slow radio, pulls began in the middle of a sounding | 27% for 20% | Its claim on the air lasts longer | None that is quick: `anchorage` at 500 kbps, seed 2 |
 | A refused model was cleared away at once | The version before was fetched whole, though it differed by a block | It stays meanwhile | `a_refused_model_is_kept_for_its_blocks_only_while_an_older_one_is_sought` |
 
+## The fourth independent check
+
+Someone who had written none of it listed the promises once more. The outside check went from 23 checks to 29. It now opens frames, and has
+two captured boats that speak on the air. Four bugs were planted in the daemon (no hash check, no check of a stage's signature, talk under
+a stolen key, and moving rolled-back deltas), and it caught each. The checks of stale islands, bans and memory were not tried in that way.
+
+It was also made stricter. Busy air is an exact union over any ten seconds, and a frame to a cut-off neighbour costs its sender. The newest live delta may lose
+only chunks that rotted. A stage must have the share and the boats that shore signed. And a thread that died had not stopped a run that was started with `&`.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A boat with a blank disk, many changes of keys behind, spent all its wants on records that it could not verify yet (keys 434) | After four minutes beside six neighbours it had no record, and so no rollback | The next amendment has places and a ration of its own | `the_next_amendment_is_not_crowded_out` |
+| The first sample after a switch stood for a whole `health_every` (captured rollouts 456) | A soak ended up to one period early: 9.4 s for 10 | A sample covers no time from before the switch | `a_good_release_soaks_at_each_stage_and_reaches_every_boat` |
+| Relays went on with favours that nobody asked for any more (keys 405 and forgetting 400, within their limits) | A boat that refused a version waited three minutes for each older one | A favour ends when the asking does | `a_favour_ends_as_soon_as_the_last_neighbour_stops_asking` |
+| Guides changed whenever a relay finished, and a paused favour was cleared away (forgetting 430) | A model had not crossed seven hops in 285 s | A guide at work is kept. That does not explain all of the silence in that run | `a_guide_that_is_at_work_gives_way_only_to_a_much_nearer_one` |
+| `rollout --soak 5s` was accepted and audited, while a signed stage kept its hour. The drill had been changed to avoid that | The operator waited, and nothing said why | The command says so | `a_rollout_says_so_if_a_signed_stage_keeps_another_soak` |
+
+### Every run of it
+
+Odd seeds are on `links`. A seed was repeated only on changed code, except where two people ran it at once. The seed does not fix the timing, so a later pass is weak evidence.
+
+| Code | Kept | Failed |
+|---|---|---|
+| 5b97d82 | capped light 401 and 402, captured 403 and 404, keys 405, captured rollouts 406 and 407. A first start of 403 and 404 was stopped by a mistake in the check | **forgetting 400:** the check was wrong, see below |
+| 5dd2a5c to b133ece | by hand 415 and 422, rollouts 416 and 425, captured 418 and 421, forgetting 419 and 426, keys 420, capped 423, captured rollouts 424 | |
+| 7601480 | captured rollouts 427 | **captured 428:** open |
+| 4ebdda3 | captured 432 | **forgetting 430:** above |
+| 64c9b99 | captured 428 | **keys 434:** above |
+| aaeeb18, b2d92a9 | keys 434 and 435, captured 436 and 440, forgetting 437 and 438 | |
+| 256a6fb: every work on both radios | by hand 331 (twice) and 450, capped 304 and 451, forgetting 452 and 453, captured 454 and 455, captured rollouts 457, capped light 458 and 459, keys 460 and 461, rollouts 462 and 463 | **captured rollouts 456:** above. **capped 304,** run a second time alongside: open |
+| The same, and a beat takes its tempo from the last | by hand 470, forgetting 472, keys 476 | **capped 304** and **captured 474:** open |
+| 61aee1b, with the whole soak | captured rollouts 456 and 481, rollouts 482 and 483, keys 485, forgetting 486, by hand 487 and 488 | |
+
+The last three rows had over 3,600 kills, 570 pauses, 1,000 rotten files, 630 old or blank disks, 450 releases and 220 rollbacks by hand. No daemon took more than 32 MB.
+[31](31-the-cap.md#whole-models-under-a-cap) has the runs of `capped` that were made while the cap was being changed.
+
+### Its changes to tests, reviewed
+
+Each was read by someone who had not made it.
+
+| Change | As strict? |
+|---|---|
+| The outside check no longer demands the newest live delta if shore had rightly cleared it away before rollbacks made it the newest, and no station has it (forgetting 400) | It demands less, but only what nothing promises and no boat could do. Boats do go on asking for that delta |
+| The drill's thief signs before the rotation | Yes. The stolen shore had heard the rotation, and its own honest program refused to sign. A thief's would not |
+| The drill expects a stolen rollout key to roll back old releases | Yes: the threat model says so |
+| The drill no longer shortens a signed soak | **No:** it hid the last bug above |
+| A polluter's ban is awaited where it is the only provider | Yes. Beside an honest one it may never sign for a wrong symbol, and `sim` covers that case |
+| The lab does not count a model whose manifest it rotted | At first it also excused versions from after the rot. Now yes |
+| The store's life has one more job; `records_stay_bounded` has a setting | Yes |
+| A swarm story in which attackers stay gets no ten minutes more for a `when` (504385) | As strict as before it drew any. It stops short of the hour after which shore rolled a sick release back in that seed |
+| From the third check: a rollback is demanded only if some surviving disk saw it | Yes |
+| From the third check: `capped` was given a lighter load | **No.** The heavy load is back with its limit, and the light one is `capped-light` |
+
 ## Open faults in the outside check
 
-A second reader went over four changes that were each made after a run had failed. One is sound: a rollback is demanded only if some surviving disk saw it.
+In both, a boat's detector refuses the newest version, and the older model that it then needs is too slow to come. It runs a sound, older version meanwhile.
 
-- **`capped` was given a lighter load, which is not as strict.** The heavy load, in which whole models cross many hops under a cap, has never passed: seed 304 missed
-  a guessed 900 s, and a longer run was stopped with boats still behind. That failure is **open**, and the later passes do not cover it. The heavy load
-  is back as `capped`, with its limit unchanged, and the light one is `capped-light`. [Pulls are now some three times quicker](31-the-cap.md#whole-models-under-a-cap).
-  Seed 306 passes, and **304 still fails**: two boats of 30 are behind after 900 s, each waiting for an older model after its detector refused the newest.
-- The count of busy air can miss a frame that falls in a gap, and does not charge frames to neighbours that are cut off. So its figures may be low.
-- A delta outside the newest few is excused for losing chunks even when it is the newest live one.
+- **`capped` 304 on `channel`:** two boats of 30 are behind after 900 s, in two of the last three runs. The run that passed had time for only 14 releases, and the
+  others for 18 and 19. [Pulls are now some three times quicker](31-the-cap.md#whole-models-under-a-cap), and the cap held.
+- **`captured` on `channel`** (428 and 474; the other seven runs there passed): one boat is behind after 480 s. Both captured boats had the model, and each such liar on the way costs
+  three minutes or more. That is the likely cause, and was not traced.
