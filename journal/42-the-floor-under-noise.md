@@ -63,3 +63,17 @@ kind of signature into every frame's path for a hint. It is where we would start
 defence that we know of against a forger who takes more care than the lab's.
 
 **Wrong guesses.** That noise was the half to work on. That a central scheduler, written in a hurry, would show what the election loses: it took 560 s in peace, where the election takes 389.
+
+## Where it stands
+
+| Kestrel's fleet, 45 MB, last boat in `sim` | Peace | 5% captured | |
+|---|---|---|---|
+| `channel`, the two draws above: a scratch build, and a 46 MB model | 826 | 1,785 and 2,100 | 2.2 and 2.5 times |
+| `channel`, `captured-kestrel-channel` whole, a fresh seed | | 2,153 | **2.6 times** |
+| `links`, `captured-kestrel-links` whole, the same seed | 342 | 350 | 1.0 times |
+
+No promise of safety broke. The busiest link on `channel` carried 2.5 copies. **Twice is still missed on `channel`.**
+
+In peace, ten seeds took 810 to 844 s, except one that took 896. We traced it: no tempo went wrong and no weather was reported. The island behind the
+longest path fell behind a chunk at a time, and ended five behind the rest. Elsewhere we have seen a strait settle into four rounds a chunk where three
+will do, and suspect the same here.

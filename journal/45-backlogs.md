@@ -58,6 +58,8 @@ It now draws `when`, `canaries` and `same`, so its seeds mean something new. It 
 
 504385 had settled in minutes. But I had added ten minutes to the limit for a `when`, which ran a story with attackers past the hour
 after which shore forgets a silent boat. Shore then rightly rolled a sick release back. Those stories have their old limit again.
+That is a limit changed after a failure. An independent check found it as strict as before, and pointed out that what the run saw is real and **open**: in that
+fleet of three, a sick release ran for an hour because the captured boat was silent.
 So no one build has yet run all 10,000 clean.
 
 **The slack is thin.** Of the 10,000, eleven fleets needed over half of their time, and the slowest 1,644 s. That suggests one failure for slowness in every 10,000 to 20,000 seeds, which is a guess from the tail.
