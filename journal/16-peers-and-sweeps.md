@@ -148,7 +148,7 @@ memory a boat more than doubles. At `9ae933e` the same run took 57 s and 111 kB.
 
 ## Measured again
 
-At `0943a60`, on the same seeds. `bench/results/sweep-cove.*` are from this run; the other files there are from the first.
+At `0943a60`, on the same seeds. `bench/results/sweep-cove.*` are from this run, and `race.csv` from [a later one](47-what-real-processes-lost.md#measured-afterwards); the other files there are from the first.
 
 | | `c0f4a5a` | `0943a60` | Baseline |
 |---|---|---|---|
