@@ -83,3 +83,12 @@ No promise broke, and the new code met every `[expect]`. But one `links` run **f
 |---|---|---|---|---|
 | 30 boats, five hops | libtorrent: 93.2, 90.1, 89.3 | 68.4, 67.3, 66.4 | | 72.1, 69.7, 78.4 |
 | One hop | uftp: 47.6, 48.3, 47.5 | 49.4, 49.2, 49.9 | 55.8, 55.9, 54.0 | 72.5, 71.9, 74.8; 64.2, 67.0, 64.2 |
+
+**`kestrel-channel` whole**, seed 1, on a hub of 8 cores and 32 virtual machines of 4, over tunnels with an MTU of 1,500. Every boat built and ran the 600 MB model. `settled_for` was 2 s.
+
+| | Median, last boat, last running, s | Radio late: p99, worst, ms | Worst daemon | Result |
+|---|---|---|---|---|
+| The machines | 797, **829**, 831 | 4.2, 285 | 30 MB, 16 s of CPU | pass |
+| `sim` | 787, 813 | | | pass |
+
+They now agree within 2%, where it [was 5%](37-many-machines.md#measured).
