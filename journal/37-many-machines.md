@@ -75,7 +75,7 @@ So the fleet met its `[expect]`, and the rig failed its own bound. Frames that w
 ### Not yet shown
 
 Machines were not to be had for more. `kestrel-links` and the fault run are from before the protocol's last changes, and the fault run is a failure until
-it passes on hosts with more cores. No fault run was made on `channel`.
+it passes on hosts with more cores. No fault run was made on `channel`. [Later runs](47-what-real-processes-lost.md#measured-afterwards) add that one, and repeat both main jobs.
 
 ## What went wrong
 

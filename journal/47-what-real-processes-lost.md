@@ -92,3 +92,22 @@ No promise broke, and the new code met every `[expect]`. But one `links` run **f
 | `sim` | 787, 813 | | | pass |
 
 They now agree within 2%, where it [was 5%](37-many-machines.md#measured).
+
+**`kestrel-links` whole**, on as many machines of the same kind, with a `warm_up` of 45 s: median 313 s, last boat **341**, last running 368. The radio was 5.3 ms late at p99, and the
+worst daemon took 23 MB. It passed. It was not simulated on this code.
+
+**Machines that fail, on `channel`** (`own/hosts-fail-channel.toml`, with a `warm_up` of 20 s). For 520 s one of the 32 hosts after another lost power, was frozen for 12 s or was cut off
+for 15. Across the rollback three were cut off for 45 s and one was frozen as long. Four lost power 12 to 15 s after it was signed, which was later than we meant, and after the reverts.
+Two more did as the next release arrived. In all: 18 power losses, 12 pauses and 13 cuts.
+
+| | With the faults | `sim` without, on slightly earlier code |
+|---|---|---|
+| Promises broken | none | none |
+| Last boat: 15 MB, then 9 MB | 392 s, 247 s; all 1,000 ended on the second | 313 s, 205 s |
+| The rollback was heard | by 875 boats in 3 s, and by the 125 that were away in 42 to 44 s | 3.1 s |
+| Slowest revert | 1.2 s | 0.8 s |
+| Radio late, p99 | 9.98 ms to the boats, and **10.2 ms to the hub: fail**, as 10 is allowed | |
+
+So the fleet met its `[expect]`, and the rig again failed its own bound. It was not run again. The history has 32 more `cut` lines than `heal`, probably for the host that lost power while it was cut off.
+
+**Not shown.** The fault run on `links` was not repeated, and stays a failure: its data needs about 40 hosts, and three times we could not get that many.
