@@ -111,3 +111,9 @@ Two more did as the next release arrived. In all: 18 power losses, 12 pauses and
 So the fleet met its `[expect]`, and the rig again failed its own bound. It was not run again. The history has 32 more `cut` lines than `heal`, probably for the host that lost power while it was cut off.
 
 **Not shown.** The fault run on `links` was not repeated, and stays a failure: its data needs about 40 hosts, and three times we could not get that many.
+
+**1,000 daemons on one quiet machine** with 32 cores, at `ed503d8`, on a fresh seed (9061). Their data was in memory.
+
+| | Median, last boat, s | `sim` | Radio late: p99, worst, ms | Median and worst daemon | Result |
+|---|---|---|---|---|---|
+| `canary-channel` | 800, **851** | 779, 818 | 2.1, 42 | 25 and 30 MB; 7 and 11 s of CPU | pass |
