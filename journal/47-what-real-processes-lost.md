@@ -117,3 +117,6 @@ So the fleet met its `[expect]`, and the rig again failed its own bound. It was 
 | | Median, last boat, s | `sim` | Radio late: p99, worst, ms | Median and worst daemon | Result |
 |---|---|---|---|---|---|
 | `canary-channel` | 800, **851** | 779, 818 | 2.1, 42 | 25 and 30 MB; 7 and 11 s of CPU | pass |
+| `canary-links` | 339, **370** | 319, 336 | 3.1, 383 | 20 and 27 MB; 9 and 13 s of CPU | **fail**: the target is 360 |
+
+The `links` run is 10% over `sim`, where 33 machines were not, and we have not found why. A simulation ran beside part of it, at low priority on two cores.
