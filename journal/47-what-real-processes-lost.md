@@ -120,3 +120,13 @@ So the fleet met its `[expect]`, and the rig again failed its own bound. It was 
 | `canary-links` | 339, **370** | 319, 336 | 3.1, 383 | 20 and 27 MB; 9 and 13 s of CPU | **fail**: the target is 360 |
 
 The `links` run is 10% over `sim`, where 33 machines were not, and we have not found why. A simulation ran beside part of it, at low priority on two cores.
+
+**The targets in `sim`**, on fresh seeds 9041 and 9042: `channel` at `049cb6e`, and `links` at `65c495a`.
+
+| Last boat, s | `kestrel` | `open-water` | `bay` | `line` | `slow-radio` | `rough` | `wide-sense` |
+|---|---|---|---|---|---|---|---|
+| `channel` | 824, **896** | 794, 798 | 192, 191 | 870, 847 | 899, 887 | 1,041, 1,027 | 1,003, 1,026 |
+| `links` | 343, 342 | 324, 324 | 86, 87 | | | | |
+
+Eight more seeds of `kestrel-channel`, six of them fresh, took 844, 824, 840, 818, 826, 824, 810 and 824. They had a 60 MB model and two staged boats, and
+code from before the last changes to vouchers and short turns.
