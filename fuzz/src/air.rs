@@ -103,12 +103,13 @@ fn voucher(stream: StreamId) -> Message {
 fn ballot(stream: StreamId, milliseconds: u64) -> Message {
     let tempo =
         Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: Fraction(200), frames: 100, overhead: 0 };
-    let beat = Beat { stream, conductor: BoatId(2), latency: 20_000, tempo, next: None };
+    let beat = Beat { stream, conductor: BoatId(2), latency: 20_000, expires: 70_000_000, tempo, next: None };
     let own = Claim { score: 9, chunk: 4, blend: Blend::NONE, revision: 1 };
     Message::Ballot(Box::new(Ballot {
         tag: beat.tag(),
         clock: milliseconds * 1000 / Ballot::TICK,
         warmth: 2,
+        idle: 0,
         weather: Fraction(170),
         delivery: Fraction(200),
         needs: Needs { chunks: BitSet::full(4), partial: vec![(1, 9)] },

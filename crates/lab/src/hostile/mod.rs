@@ -4,10 +4,12 @@
 //! A `puppet` speaks the real protocol for it, so that it stays a plausible neighbour as the protocol changes.
 //! Its [`Tactic`] decides which of the puppet's frames go out, and which `tricks` are played besides.
 
+mod edges;
 mod forgery;
 mod lure;
 mod puppet;
 mod tricks;
+mod usurp;
 
 use std::time::Duration;
 
@@ -39,10 +41,13 @@ pub enum Tactic {
     Flatter,
     Garbage,
     Lure,
+    Edges,
+    Usurp,
 }
 
 impl Tactic {
-    pub const ALL: [Self; 9] = [
+    /// Those that must not double the time of a release. A usurper can, for as long as it goes on.
+    pub const ALL: [Self; 10] = [
         Self::Pollute,
         Self::Forge,
         Self::Replay,
@@ -52,6 +57,7 @@ impl Tactic {
         Self::Flatter,
         Self::Garbage,
         Self::Lure,
+        Self::Edges,
     ];
 
     fn claims_everything(self) -> bool {

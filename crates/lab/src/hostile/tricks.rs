@@ -16,7 +16,7 @@ use driftnet_node::{
 use driftnet_release::{BitSet, BoatId, Muster, Part, Record, Secret, Symbol, role};
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{Shot, Tactic, forgery, lure::Lure};
+use super::{Shot, Tactic, edges::Edges, forgery, lure::Lure, usurp::Usurper};
 use crate::seed::{Dice, dice};
 
 /// Of the newest frames, and of all frames ever heard.
@@ -50,6 +50,8 @@ pub(super) struct Tricks {
     /// The latest heard.
     muster: Muster,
     lure: Lure,
+    edges: Edges,
+    usurper: Usurper,
 }
 
 impl Tricks {
@@ -69,6 +71,8 @@ impl Tricks {
             serial: 0,
             muster: Muster::default(),
             lure: Lure::default(),
+            edges: Edges::default(),
+            usurper: Usurper::new(&mut dice(settings.seed, "usurper", 0)),
         }
     }
 
@@ -77,7 +81,9 @@ impl Tricks {
             Body::Symbol(chunk, symbol) => {
                 self.last_symbol = Some((now, frame.sender, *chunk, symbol.clone()))
             }
-            Body::Messages(messages) => messages.iter().for_each(|message| self.note(frame.sender, message)),
+            Body::Messages(messages) => {
+                messages.iter().for_each(|message| self.note(now, frame.sender, message))
+            }
         }
         if matches!(self.tactic, Tactic::Replay | Tactic::Garbage) {
             self.keep(frame);
@@ -109,11 +115,15 @@ impl Tricks {
                 return Some(Shot::Noise(forgery::noise(&mut self.dice, length)));
             }
             Tactic::Garbage => self.mutate()?,
+            Tactic::Edges => {
+                self.edges.lie(&mut self.dice).map(|(name, lie)| (name, Body::Messages(vec![lie])))?
+            }
+            Tactic::Usurp => (name, Body::Messages(vec![self.usurper.lie(now, name)?])),
         };
         Some(Shot::Frame { name, to: Some(to), body })
     }
 
-    fn note(&mut self, sender: BoatId, message: &Message) {
+    fn note(&mut self, now: Time, sender: BoatId, message: &Message) {
         match message {
             Message::Bearing(bearing) => _ = self.neighbours.insert(sender, bearing.hops),
             Message::Muster(bytes) => {
@@ -123,8 +133,11 @@ impl Tricks {
             }
             _ => {}
         }
-        if self.tactic == Tactic::Lure {
-            self.lure.hear(sender, message, &mut self.dice);
+        match self.tactic {
+            Tactic::Lure => self.lure.hear(sender, message, &mut self.dice),
+            Tactic::Edges => self.edges.hear(sender, message),
+            Tactic::Usurp => self.usurper.hear(now, message),
+            _ => {}
         }
     }
 

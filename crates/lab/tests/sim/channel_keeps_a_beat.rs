@@ -58,10 +58,9 @@ fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
 }
 
 #[test]
-fn bad_weather_far_from_the_conductor_lengthens_the_rounds() {
+fn bad_weather_far_from_the_conductor_costs_little_more_than_its_loss() {
     let took = last(&play("", "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.33\nboats = 'group:east'\n"), "");
-    // Eight seeds gave 1.63 to 1.74, and 1.84 to 1.97 with rounds fitted only to the conductor's neighbours.
-    assert!(took < 1.8, "{took}");
+    assert!(took < 1.4 * 0.8 / 0.67, "{took}");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod simulated;
 mod a_backlog_keeps_its_tempo;
 mod a_cap_leaves_air_for_others;
 mod a_change_of_tempo_is_known_in_time;
+mod a_lie_does_not_outlast_its_liar;
 mod a_rotten_fallback_does_not_delay_a_revert;
 mod attackers_only_slow_their_neighbours;
 mod boats_outlive_their_disks;

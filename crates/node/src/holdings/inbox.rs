@@ -10,7 +10,7 @@ use crate::wire::ChunkId;
 /// Six chunks of a 45 MB delta, which is as many as a ballot can list, and a quarter of the daemon's 32 MB.
 const MAX_SYMBOLS: usize = 7_000_000 / SYMBOL_SIZE;
 
-/// Taking each blend out of a chunk's symbols costs an encoding.
+/// Taking each blend out of a chunk's symbols costs an encoding. Another one displaces the blend with the fewest.
 const MAX_BLENDS: usize = 8;
 
 #[derive(Default)]
@@ -54,13 +54,10 @@ impl Inbox {
             self.remove(self.least_useful(chunk)?);
         }
         let partial = self.partials.entry(chunk).or_insert_with(|| Partial::new(code()));
-        if partial.is_full()
-            || symbol.number >= partial.length
-            || !partial.admits(blend)
-            || !partial.seen.insert(symbol.number)
-        {
+        if partial.is_full() || symbol.number >= partial.length || !partial.seen.insert(symbol.number) {
             return None;
         }
+        self.total -= partial.make_room_for(blend);
         partial.symbols.push((signer, Symbol { blend, ..symbol.clone() }));
         self.total += 1;
         partial.is_full().then(|| partial.symbols.iter().map(|(_, symbol)| symbol.clone()).collect())
@@ -133,16 +130,26 @@ impl Partial {
         }
     }
 
-    fn admits(&mut self, blend: Blend) -> bool {
-        if !blend.is_empty() && !self.blends.contains(&blend) && self.blends.len() < MAX_BLENDS {
-            self.blends.push(blend);
+    /// Returns how many symbols that cost.
+    fn make_room_for(&mut self, blend: Blend) -> usize {
+        if blend.is_empty() || self.blends.contains(&blend) {
+            return 0;
         }
-        blend.is_empty() || self.blends.contains(&blend)
+        let count = |blend: &Blend| self.symbols.iter().filter(|(_, symbol)| symbol.blend == *blend).count();
+        let fewest =
+            self.blends.iter().copied().filter(|_| self.blends.len() == MAX_BLENDS).min_by_key(count);
+        let removed = fewest.map_or(0, |fewest| self.remove(|(_, symbol)| symbol.blend == fewest));
+        self.blends.push(blend);
+        removed
     }
 
     /// Returns how many symbols that was.
     fn remove_share(&mut self, signer: Option<BoatId>) -> usize {
-        let share = self.symbols.extract_if(.., |(other, _)| *other == signer);
+        self.remove(|(other, _)| *other == signer)
+    }
+
+    fn remove(&mut self, matches: impl FnMut(&mut (Option<BoatId>, Symbol)) -> bool) -> usize {
+        let share = self.symbols.extract_if(.., matches);
         let removed = share.map(|(_, symbol)| self.seen.remove(symbol.number)).count();
         self.blends.retain(|&blend| self.symbols.iter().any(|(_, symbol)| symbol.blend == blend));
         removed

@@ -26,9 +26,9 @@ const REMIND_EVERY: Duration = seconds(2);
 /// Several seconds of vouchers, and the symbols that the next few may yet cover.
 const MAX_VOUCHERS: usize = 64;
 const MAX_WAITING: usize = 128;
-/// Each ban is four times the last.
+/// Each ban is four times the last. It may fall on an honest signer, so it never outlasts the polluter by long.
 const FIRST_BAN: Duration = seconds(3);
-const LONGEST_BAN: Duration = seconds(600);
+const LONGEST_BAN: Duration = seconds(100);
 /// A stranger that shared the chunk with a credible signer is not missed, and stays out until the chunk is whole.
 const STRANGERS_BAN: Duration = seconds(45);
 /// A polluter that is not simply jamming keeps to about a tenth of the air. A signer is credible once it has outrun

@@ -26,8 +26,8 @@ use crate::{
 
 const SHORTEST_GAP: Duration = seconds(2);
 const LONGEST_GAP: Duration = seconds(16);
-/// A neighbour's word holds for a dozen of the longest gaps.
-const WORD_HOLDS: Duration = seconds(150);
+/// A neighbour's word holds for about nine of the longest gaps.
+const WORD_HOLDS: Duration = seconds(110);
 /// Each hop takes a gap or two to pass on that a search is still alive, so this carries it some thirty.
 const LASTS: Duration = seconds(600);
 /// Boats that have lost their way to a model guide each other in a circle, counting up to this.

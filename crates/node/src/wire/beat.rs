@@ -14,9 +14,11 @@ pub struct Ballot {
     pub clock: u64,
     /// Hops to spare before the beat stops mattering: 2 from a boat with something to give, 1 from its neighbours.
     pub warmth: u8,
+    /// Rounds since any boat is known to have had something to give.
+    pub idle: u8,
     /// The share of the last round's symbols that arrived. Zero if there is no clear figure.
     pub delivery: Fraction,
-    /// The same in the worst place that the sender knows of.
+    /// The same in the worst place that the sender knows of, there or further from shore.
     pub weather: Fraction,
     /// What the sender expects to lack when this round ends.
     pub needs: Needs,
@@ -95,6 +97,8 @@ pub struct Beat {
     pub conductor: BoatId,
     /// The least time that a ballot takes to arrive.
     pub latency: u32,
+    /// When it ends, on its own clock, unless the conductor renews it. Of two descriptions the later counts.
+    pub expires: u64,
     pub tempo: Tempo,
     /// A change, announced some rounds ahead.
     pub next: Option<Tempo>,

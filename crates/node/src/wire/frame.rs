@@ -88,7 +88,8 @@ impl Body {
                     let message: &[u8];
                     (message, rest) = postcard::take_from_bytes(rest).ok()?;
                     // Each has its length in front, so one from a later format can be skipped.
-                    messages.extend(postcard::from_bytes::<Message>(message).ok());
+                    let message = postcard::from_bytes::<Message>(message).ok();
+                    messages.extend(message.filter(|message| message.may_follow(&messages)));
                 }
                 Some(Self::Messages(messages))
             }

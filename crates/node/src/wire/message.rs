@@ -2,6 +2,8 @@
 //!
 //! New kinds go at the end of [`Message`], and new fields at the end of their message.
 
+use std::mem::discriminant;
+
 use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, Part, Record, RecordId, ReleaseId, Version};
 use serde::{Deserialize, Serialize};
@@ -86,10 +88,9 @@ pub enum Message {
         sent: u32,
         heard: u32,
     },
-    /// On a channel: I queued a batch that ends with symbol `last`. One in so many of you, time it.
+    /// On a channel: I queued a batch that ends with symbol `last`. A few of you, time it.
     TimeBatch {
         last: u16,
-        one_in: u16,
     },
     /// The batch's microseconds for each symbol, and the share of the burst that arrived.
     Timing {
@@ -145,6 +146,14 @@ pub enum Message {
         number: u16,
         for_s: u16,
     },
+}
+
+impl Message {
+    /// Most kinds count only once in a frame, or one frame could draw a hundred answers, or be its own witness.
+    pub(super) fn may_follow(&self, earlier: &[Self]) -> bool {
+        matches!(self, Self::Advert(_) | Self::Shout(_))
+            || earlier.iter().all(|other| discriminant(other) != discriminant(self))
+    }
 }
 
 /// What the sender knows of the way to one model.

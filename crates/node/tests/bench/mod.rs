@@ -115,11 +115,13 @@ impl Bench {
             frames: 400,
             overhead: 0,
         };
-        let beat = Beat { stream, conductor: BoatId::SHORE, latency: 0, tempo, next: None };
+        let expires = self.now.0 + 60_000_000;
+        let beat = Beat { stream, conductor: BoatId::SHORE, latency: 0, expires, tempo, next: None };
         let ballot = Ballot {
             tag: beat.tag(),
             clock: self.now.0 / Ballot::TICK,
             warmth: 2,
+            idle: 0,
             delivery,
             weather: Fraction::ONE,
             needs: Needs { chunks: BitSet::full(1), partial: Vec::new() },

@@ -28,6 +28,7 @@ fn ballot() -> Ballot {
         tag: 1,
         clock: 70_000,
         warmth: 2,
+        idle: 0,
         delivery: Fraction(200),
         weather: Fraction(170),
         needs: Needs { chunks: set(), partial: vec![(3, 150)] },
@@ -35,7 +36,14 @@ fn ballot() -> Ballot {
         echoes: vec![(TO, claim)],
         rumours: vec![],
         lesson: Some(Lesson { limit: Fraction(30), age: 4 }),
-        beat: Some(Beat { stream: STREAM, conductor: TO, latency: 20_000, tempo, next: None }),
+        beat: Some(Beat {
+            stream: STREAM,
+            conductor: TO,
+            latency: 20_000,
+            expires: 90_000_000,
+            tempo,
+            next: None,
+        }),
     }
 }
 
@@ -58,7 +66,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("neighbours", Message::Neighbours(vec![1, 200])),
         ("ping", Message::Ping { to: TO, sent: 1000 }),
         ("pong", Message::Pong { to: TO, sent: 1000, heard: 2000 }),
-        ("time batch", Message::TimeBatch { last: 30, one_in: 4 }),
+        ("time batch", Message::TimeBatch { last: 30 }),
         ("timing", Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }),
         ("ballot", Message::Ballot(Box::new(ballot()))),
         ("backlog", Message::Backlog { sender: TO, slot: 400, slots: 3 }),

@@ -17,9 +17,7 @@ const FREE: u32 = 12;
 /// After those, the wait from one to the next doubles. The longest is many times the longest burst.
 const FIRST_WAIT: Duration = millis(500);
 const LONGEST_WAIT: Duration = seconds(90);
-/// A beat would serve it anyway, and each answer wrecks a round.
-const LONGEST_WAIT_IN_BEAT: Duration = seconds(900);
-/// Rot or a lost disk can set an honest boat back, so its best is forgotten after this much silence.
+/// A boat's best is forgotten after this much silence.
 const FORGET_AFTER: Duration = seconds(30);
 const MAX_ASKERS: usize = 64;
 
@@ -37,20 +35,14 @@ struct Asker {
 }
 
 impl Askers {
-    pub fn heeds(
-        &mut self,
-        now: Time,
-        boat: BoatId,
-        stream: StreamId,
-        lacks: (u16, u16),
-        in_beat: bool,
-    ) -> bool {
+    pub fn heeds(&mut self, now: Time, boat: BoatId, stream: StreamId, lacks: (u16, u16)) -> bool {
         let of = (boat, stream);
         let known = self.0.take(|asker| asker.of == of);
-        let stuck = known.filter(|asker| lacks >= asker.least && now - asker.heard_at < FORGET_AFTER);
+        // A boat that lacks more chunks than before starts afresh, since the earlier ask may have been forged.
+        let is_stuck = |asker: &Asker| lacks.0 == asker.least.0 && lacks.1 >= asker.least.1;
+        let stuck = known.filter(|asker| is_stuck(asker) && now - asker.heard_at < FORGET_AFTER);
         let mut asker = stuck.unwrap_or(Asker { of, least: lacks, heeded: 0, heeded_at: now, heard_at: now });
-        let longest = if in_beat { LONGEST_WAIT_IN_BEAT } else { LONGEST_WAIT };
-        let wait = asker.heeded.checked_sub(FREE + 1).map(|excess| doubled(FIRST_WAIT, excess, longest));
+        let wait = asker.heeded.checked_sub(FREE + 1).map(|excess| doubled(FIRST_WAIT, excess, LONGEST_WAIT));
         let heeds = wait.is_none_or(|wait| now >= asker.heeded_at + wait);
         if heeds {
             (asker.heeded, asker.heeded_at) = (asker.heeded + 1, now);

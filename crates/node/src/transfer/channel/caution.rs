@@ -9,8 +9,8 @@ use crate::{Time, io::Io, time::seconds, wire::Message};
 /// Each sign makes a sender this many times slower, up to the second figure. A liar can do no more.
 const STEP: f64 = 4.0;
 const MOST: f64 = 10.0;
-/// It wears off by one in this time.
-const EASE: Duration = seconds(40);
+/// The slowdown falls by 1.0 in this time, so that it is gone within two minutes of the last sign.
+const EASE: Duration = seconds(12);
 /// The share that a neighbour catches, so that it fades with distance.
 const CAUGHT: f64 = 0.9;
 

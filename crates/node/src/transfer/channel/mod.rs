@@ -32,8 +32,7 @@ pub(super) struct Channel {
 impl Transfer for Channel {
     fn handle_message(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, message: &Message) {
         if let Message::Ask { chunk, missing, more, .. } = *message {
-            let in_beat = self.beat.carries(chunk.stream);
-            if !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing), in_beat)
+            if !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing))
                 && self.beat.has_room_for(io, holdings, chunk, missing))
             {
                 return;

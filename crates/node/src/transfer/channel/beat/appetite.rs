@@ -14,9 +14,8 @@ const LEFT_BEHIND: f64 = 6.0;
 /// Each chunk that it gains makes up for this many, by either count: the rounds that a chunk usually takes.
 const CREDIT: f64 = 3.0;
 /// A polluter can make an honest boat seem so. So a greedy boat is only passed over for a while: a round for the
-/// first chunk too many, and this many times as long for each further one.
+/// first chunk too many, and this many times as long for each further one, up to a lease.
 const BACKOFF: f64 = 1.7;
-const LONGEST_REST: f64 = 100.0;
 /// A boat foretells where a round will leave it, so what it lacks can seem to grow by this many chunks.
 const SETBACK: usize = 1;
 
@@ -31,6 +30,8 @@ pub(super) struct Appetite {
     level: f64,
     /// Rounds for which it is passed over.
     rest: f64,
+    /// For how many rounds it has said that it lacks more than can be believed.
+    rounds_behind: f64,
 }
 
 impl Appetite {
@@ -64,8 +65,7 @@ impl Appetite {
     pub fn was_sent(&mut self, chunks: f64) {
         self.wasted += chunks;
         if self.wasted > GREEDY_AFTER {
-            self.rest = (self.rest + chunks * BACKOFF.powf(self.wasted - GREEDY_AFTER).min(LONGEST_REST))
-                .min(LONGEST_REST);
+            self.rest += chunks * BACKOFF.powf(self.wasted - GREEDY_AFTER);
         }
     }
 
@@ -77,7 +77,13 @@ impl Appetite {
         self.rest > 0.0
     }
 
-    pub fn end_round(&mut self) {
-        self.rest = (self.rest - 1.0).max(0.0);
+    pub fn end_round(&mut self, scale: &Scale) {
+        self.rest = (self.rest.min(scale.lease) - 1.0).max(0.0);
+        // What we took for its least was said by somebody else, or it has lost chunks since.
+        let is_behind = self.said.is_some_and(|said| said as f64 > self.most_lacked());
+        self.rounds_behind = if is_behind { self.rounds_behind + 1.0 } else { 0.0 };
+        if self.rounds_behind > scale.lease / 2.0 {
+            *self = Self { least: self.said, level: scale.own_lack, ..Self::default() };
+        }
     }
 }

@@ -41,6 +41,10 @@ impl Standing {
         }
     }
 
+    pub fn hops(&self) -> u8 {
+        self.hops.get()
+    }
+
     pub fn importance(&self) -> f64 {
         f64::from(self.importance.get().max(1)) / f64::from(Following::ONE)
     }

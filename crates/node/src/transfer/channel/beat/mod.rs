@@ -1,12 +1,12 @@
 //! While a release moves, neighbours keep a common beat and elect a few senders for each round of one chunk.
 //!
 //! A holder that is asked for a lot takes a [`sounding`] of the radio and starts a beat, of which it is the
-//! [`conductor`]. Boats join it by ear ([`pulse`]), and leave when nothing moves near them. In each of its
+//! [`conductor`]. Boats join it by ear ([`pulse`]), and leave when nothing moves anywhere. In each of its
 //! [`rounds`], the winners take their [`turn`], while everyone holds the next [`election`] in the silences of
 //! the [`schedule`]: each boat tells its [`outlook`], makes a [`plan`] for its [`neighbourhood`], and bids.
 //! A neighbour counts for more the further it lags, and the larger its [`following`].
 //!
-//! Nothing in a ballot is signed. So a name must show its [`presence`], a neighbour is judged by its [`appetite`]
+//! Nothing in a ballot is signed. So a beat must keep within its [`limits`], a name must show its [`presence`], a neighbour is judged by its [`appetite`]
 //! and its [`reputation`], and no figure that it has [`said`] is believed from one frame.
 
 mod appetite;
@@ -16,6 +16,7 @@ mod conductor;
 mod election;
 mod following;
 mod hearsay;
+mod limits;
 mod neighbour;
 mod neighbourhood;
 mod outlook;
@@ -29,6 +30,7 @@ mod reputation;
 mod reserve;
 mod rounds;
 mod said;
+mod samples;
 mod schedule;
 mod slew;
 mod sounding;
@@ -43,8 +45,8 @@ use std::{ops::Range, time::Duration};
 use driftnet_release::BoatId;
 
 use self::{
-    bursts::Bursts, hearsay::Hearsay, neighbourhood::Neighbourhood, precedent::Precedent, presence::Dating,
-    pulse::Pulse, rounds::Rounds, sounding::Sounding,
+    bursts::Bursts, hearsay::Hearsay, limits::Limits, neighbourhood::Neighbourhood, precedent::Precedent,
+    presence::Dating, pulse::Pulse, rounds::Rounds, sounding::Sounding,
 };
 use crate::{
     Time,
@@ -75,6 +77,7 @@ pub(super) struct Keeper {
     hearsay: Hearsay,
     precedent: Precedent,
     soundings: Allowance,
+    answers: Allowance,
     pulls: Allowance,
 }
 
@@ -90,6 +93,7 @@ impl Default for Keeper {
             hearsay: Hearsay::default(),
             precedent: Precedent::default(),
             soundings: Allowance::new(SOUNDINGS),
+            answers: Allowance::new(sounding::ANSWERS),
             pulls: Allowance::default(),
         }
     }
@@ -133,10 +137,7 @@ impl Keeper {
             && !self.is_engaged()
             && sounding::is_worth_a_beat(holdings, chunk, more)
         {
-            if let Some(pulse) = self.precedent.follow(io, holdings, chunk.stream) {
-                return self.keep(io, holdings, pulse);
-            }
-            self.sounding = Some(Sounding::new(io, holdings, asker, chunk));
+            self.sounding = Sounding::new(io, holdings, asker, chunk, self.precedent.tempo(io.now));
         }
         self.sounding.is_some()
     }
@@ -158,7 +159,7 @@ impl Keeper {
             return self.handle_message(io, holdings, sender, &rest);
         }
         self.around.handle_message(sender, message, self.rounds.is_some());
-        sounding::assist(io, &self.bursts, sender, message);
+        sounding::assist(io, &self.bursts, &mut self.answers, sender, message);
         if let Some(sounding) = &mut self.sounding {
             sounding.handle(io, sender, message);
         }
@@ -271,13 +272,15 @@ impl Keeper {
     }
 
     fn consider_joining(&mut self, io: &mut Io, holdings: &Holdings, ballot: &Ballot) -> bool {
-        let Some(beat) = ballot.beat.filter(|_| ballot.warmth > 0) else { return false };
+        let Some(beat) = ballot.beat.filter(|_| ballot.idle < rounds::IDLE_AFTER) else { return false };
         let better = |rounds: &Rounds| match rounds.stream() == beat.stream {
             true => rounds.pulse().is_younger_than(io, &beat, ballot),
-            false => !rounds.is_engaged(),
+            false => ballot.warmth > 0 && !rounds.is_engaged(),
         };
         self.rounds.as_ref().is_none_or(better)
-            && Pulse::follow(io, beat, ballot).is_some_and(|pulse| self.keep(io, holdings, pulse))
+            && Limits::new(io, holdings, beat.stream)
+                .and_then(|limits| Pulse::follow(io, beat, limits, ballot))
+                .is_some_and(|pulse| self.keep(io, holdings, pulse))
     }
 
     fn keep(&mut self, io: &mut Io, holdings: &Holdings, pulse: Pulse) -> bool {

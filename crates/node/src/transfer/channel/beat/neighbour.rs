@@ -3,12 +3,12 @@
 use driftnet_release::{BitSet, BoatId, Layout};
 
 use super::{
-    appetite::Appetite, following::Standing, presence::Presence, reception::Reception,
-    reputation::Reputation, said::Said, weather,
+    appetite::Appetite, following::Standing, presence::Presence, pulse::Pulse, reception::Reception,
+    reputation::Reputation,
 };
 use crate::{
     Time,
-    wire::{Ballot, Fraction, Needs, Tempo},
+    wire::{Ballot, Needs},
 };
 
 /// The most partial chunks that a ballot lists.
@@ -27,6 +27,9 @@ pub(super) const GONE_AFTER: u8 = 6;
 /// chance explains.
 const WORST_PLANNED: f64 = 0.6;
 const CHANCE: f64 = 1.03;
+/// The margin for part of a chunk is this power of the part. Chance alone would make it a half, but a top-up that
+/// falls short holds the chunk back for three more rounds.
+const MARGIN_POWER: f64 = 0.2;
 /// A list of neighbours that drops more than this share of the last may have been altered.
 const DROPPED: f64 = 0.15;
 
@@ -41,13 +44,16 @@ pub(super) struct Scale {
     /// The chunks that this boat lacks, and those that it lacked when it joined the beat.
     pub own_lack: f64,
     pub first_lack: f64,
+    /// Rounds in a [lease](super::limits): the longest that anything is held against a neighbour.
+    pub lease: f64,
     delivery: f64,
     /// The frames to spare for a whole chunk.
     margin: f64,
 }
 
 impl Scale {
-    pub fn new(layout: Layout, tempo: Tempo, own_lack: usize) -> Self {
+    pub fn new(layout: Layout, pulse: &Pulse, own_lack: usize) -> Self {
+        let tempo = pulse.schedule.tempo;
         let (symbols, delivery) = (layout.code(0).needed(), tempo.delivery.get());
         let margin = (f64::from(tempo.frames) - f64::from(symbols) / delivery).max(0.0);
         Self {
@@ -57,19 +63,20 @@ impl Scale {
             slots: tempo.frames.into(),
             own_lack: own_lack as f64,
             first_lack: own_lack as f64,
+            lease: pulse.rounds_in_a_lease(),
             delivery,
             margin,
         }
     }
 
-    pub fn next_round(&self, tempo: Tempo, own_lack: usize) -> Self {
-        Self { first_lack: self.first_lack, ..Self::new(self.layout, tempo, own_lack) }
+    pub fn next_round(&self, pulse: &Pulse, own_lack: usize) -> Self {
+        Self { first_lack: self.first_lack, ..Self::new(self.layout, pulse, own_lack) }
     }
 
-    /// How many frames bring this many symbols. Chance grows with the root of the count, and so does the margin.
+    /// How many frames bring this many symbols.
     fn frames(&self, symbols: u16, delivery: f64) -> f64 {
         let symbols = f64::from(symbols);
-        symbols / delivery + self.margin * (symbols / f64::from(self.symbols)).sqrt()
+        symbols / delivery + self.margin * (symbols / f64::from(self.symbols)).powf(MARGIN_POWER)
     }
 
     fn weight(&self, lack: f64) -> f64 {
@@ -95,7 +102,6 @@ pub(super) struct Neighbour {
     pub presence: Presence,
     pub appetite: Appetite,
     pub reputation: Reputation,
-    pub weather: Said<Fraction>,
     pub reception: Reception,
     hears_little: bool,
     /// Who should be sending it how many chunks in this round. `None` is this boat.
@@ -117,7 +123,6 @@ impl Neighbour {
             presence: Presence::default(),
             appetite: Appetite::default(),
             reputation: Reputation::default(),
-            weather: Said::new(weather::CLEAR),
             reception: Reception::default(),
             hears_little: false,
             due: None,
@@ -189,7 +194,6 @@ impl Neighbour {
             self.reputation.was_met(scale.own_lack - self.needs.chunks.len() as f64);
         }
         self.appetite.says_it_lacks(self.needs.chunks.len(), scale);
-        self.weather.hear(ballot.weather);
         self.silent = 0;
         self.weigh(scale);
     }
@@ -198,6 +202,7 @@ impl Neighbour {
     pub fn is_sent(&mut self, by: Option<BoatId>, chunk: u16, frames: u32, scale: &Scale) {
         let missing = self.missing(chunk, scale);
         let brought = missing.min((f64::from(frames) * self.reception.usual().unwrap_or(1.0)) as u16);
+        self.reception.expect_a_clear_round(by.is_none());
         self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(scale.symbols);
         self.needs.partial.retain(|partial| partial.0 != chunk);
         match missing - brought {
@@ -208,14 +213,13 @@ impl Neighbour {
     }
 
     /// It is held to what it was due only if the sender `showed`, or a liar's claims would make others seem greedy.
-    pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool) {
+    pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool, scale: &Scale) {
+        self.reception.end_round();
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.appetite.was_sent(chunks);
         }
-        self.appetite.end_round();
+        self.appetite.end_round(scale);
         self.reputation.end_round();
-        self.reception.end_round();
-        self.weather = self.weather.map(weather::a_round_later);
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         if self.silent > GONE_AFTER {
             (self.needs, self.weight) = (Needs::default(), 0.0);

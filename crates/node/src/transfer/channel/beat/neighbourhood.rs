@@ -20,7 +20,7 @@ use crate::{
 
 /// As many as one frame can list.
 const MAX_NEIGHBOURS: usize = 600;
-const FORGET_AFTER: Duration = seconds(150);
+const FORGET_AFTER: Duration = seconds(100);
 
 /// A roll call has failed if fewer than one in this many were heard, of at most as many as it has room for.
 const FEW_HEARD: usize = 8;
@@ -35,11 +35,11 @@ const SHORTEST_LIST: Duration = seconds(10);
 const LONGEST_LIST: Duration = seconds(30);
 /// Under a cap the period is also at least this many of the gaps between usual talk, since a list is long in a crowd.
 const LIST_GAPS: u32 = 6;
-/// Any list is told again after this many periods, for boats that have restarted.
+/// Any list is told again after this many periods, for boats that have restarted. In a beat it is told in every
+/// period, which puts right one that was forged.
 const REFRESH_AFTER: u8 = 16;
 /// During a beat lists share the roll call with the ballots, so they go this much more rarely.
-const LIST_THRIFT: u32 = 5;
-const CHANGED_LIST_THRIFT: u32 = 2;
+const LIST_THRIFT: u32 = 2;
 /// A sender is taken to have sent if one witness in this many says so.
 const FEW_WITNESSES: u32 = 5;
 /// Rounds in which no neighbour sends, before the air counts as idle: twice what a chunk usually takes.
@@ -80,6 +80,13 @@ impl Neighbourhood {
 
     pub fn has_a_say(&self, boat: BoatId) -> bool {
         self.get(boat).is_none_or(|boat| boat.reputation.has_a_say(self.idle_rounds > IDLE_AFTER))
+    }
+
+    /// Whether this neighbour is further from shore than we are.
+    pub fn is_further_out(&self, io: &Io, boat: BoatId) -> bool {
+        let hops = self.get(boat).map_or(0, |boat| boat.standing.hops());
+        io.id == BoatId::SHORE
+            || self.boats.iter().any(|other| other.standing.hops().saturating_add(1) < hops)
     }
 
     /// Whether two boats are known to hear each other.
@@ -185,11 +192,16 @@ impl Neighbourhood {
         heard * FEW_WITNESSES < all
     }
 
+    /// Our symbols came late, so this round says nothing of the weather.
+    pub fn turn_was_slowed(&mut self) {
+        self.boats.iter_mut().for_each(|boat| boat.reception.expect_a_clear_round(false));
+    }
+
     /// `showed` is whether a boat was heard to use the round.
-    pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool) {
+    pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool, scale: &Scale) {
         self.idle_rounds = self.idle_rounds.saturating_add(1);
         for boat in &mut self.boats {
-            boat.end_round(&showed);
+            boat.end_round(&showed, scale);
             if showed(boat.id) {
                 self.idle_rounds = 0;
                 boat.reputation.used_a_round();
@@ -207,7 +219,9 @@ impl Neighbourhood {
         if self.changes * CHANGE > self.boats.len() {
             (self.changes, self.age) = (0, 0);
         }
-        if !self.boats.is_empty() && (self.age < LIST_REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
+        if !self.boats.is_empty()
+            && (in_beat || self.age < LIST_REPEATS || self.age.is_multiple_of(REFRESH_AFTER))
+        {
             let gaps =
                 self.boats.iter().scan(0, |last, boat| Some(boat.id.0 - std::mem::replace(last, boat.id.0)));
             io.piggyback(&[Message::Neighbours(gaps.collect())]);
@@ -216,8 +230,7 @@ impl Neighbourhood {
         let all_lists = io.radio.airtime(30 + self.boats.len()) * self.boats.len() as u32;
         let period =
             all_lists.div_f64(LIST_SHARE).clamp(SHORTEST_LIST, LONGEST_LIST).max(io.crowd_gap() * LIST_GAPS);
-        let thrift = if self.age < LIST_REPEATS { CHANGED_LIST_THRIFT } else { LIST_THRIFT };
-        let period = period * if in_beat { thrift } else { 1 };
+        let period = period * if in_beat { LIST_THRIFT } else { 1 };
         self.list_at = io.between(period / 2, period * 3 / 2);
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use driftnet_release::BoatId;
 
+use super::limits::LONGEST_LATENCY;
 use crate::{io::Io, recent::Recent, wire::Message};
 
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
@@ -11,9 +12,6 @@ const PONGS: usize = 30;
 const MAX_PINGS: u32 = 300;
 /// Those, and the ones that were still on their way.
 const TRIPS_KEPT: usize = 48;
-/// In microseconds: twice the slowest radio that was tried. More means that the trip waited in a queue. A beat on
-/// that figure would find every ballot early, and its clock would leap past the start of every turn.
-const LONGEST_LATENCY: u32 = 200_000;
 /// An answer that a third boat has copied takes half as long again as the true one, and a usual trip less than this.
 const SLOWEST: f64 = 1.25;
 
@@ -49,6 +47,7 @@ impl Pings {
     /// Only the first answer to a ping counts. Any other is a copy, and may have been altered.
     pub fn handle_pong(&mut self, io: &Io, sender: BoatId, sent: u32, heard: u32) {
         let now = io.now.0 as u32;
+        // A longer trip has waited in a queue. A beat on that figure would find every ballot early.
         if sender == self.to && self.unanswered.remove(&sent) && now.wrapping_sub(sent) <= 2 * LONGEST_LATENCY
         {
             self.trips.push((heard.wrapping_sub(sent) as i32, now.wrapping_sub(heard) as i32));

@@ -1,23 +1,18 @@
-//! What the beats of other releases knew of the radio, so that the next needs no [sounding](super::sounding).
+//! What the last beats knew of the radio, so that the next [sounding](super::sounding) need only measure latency.
 //!
-//! With several releases on their way the air is never quiet. A sounding then fails, or finds the radio half as fast
-//! as it is, and its beat crawls to the end. Noise only ever adds time, so the quickest beat is believed.
+//! With several releases on their way the air is never quiet. Timing symbols then fails, or finds the radio half as
+//! fast as it is, and the beat crawls to the end. Noise only ever adds time, so the quickest beat is believed.
 
 use std::time::Duration;
 
-use super::{conductor::Conductor, pulse::Pulse};
 use crate::{
     Time,
-    holdings::Holdings,
-    io::Io,
     time::seconds,
-    wire::{Beat, ChunkId, MAX_DATAGRAM, StreamId},
+    wire::{Beat, Tempo},
 };
 
-/// A guess. After this long without a beat the air is quiet enough to sound, and any false figure is forgotten.
+/// A guess. After this long without a beat the air is quiet enough to sound.
 const HOLDS: Duration = seconds(600);
-/// It counts as half of a sounding's timings, so that a few fresh ones can put it right.
-const TIMINGS: usize = 8;
 
 /// The beat, and until when it holds.
 #[derive(Default)]
@@ -31,15 +26,8 @@ impl Precedent {
         self.0 = Some((self.beat(now).filter(is_quicker).unwrap_or(beat), now + HOLDS));
     }
 
-    /// A new beat for `stream`. None if the precedent carried that very stream: it has not served the asker.
-    pub fn follow(&self, io: &Io, holdings: &Holdings, stream: StreamId) -> Option<Pulse> {
-        let Beat { latency, tempo, .. } = self.beat(io.now).filter(|beat| beat.stream != stream)?;
-        let needed = holdings.code(ChunkId { stream, number: 0 })?.needed();
-        let mut conductor = Conductor::new(needed, io.radio.airtime(MAX_DATAGRAM));
-        (0..TIMINGS).for_each(|_| conductor.timed(tempo.frame_time));
-        conductor.delivered(io.id, tempo.delivery);
-        let tempo = conductor.tempo(0, tempo.delay)?;
-        Pulse::conduct(io, Beat { stream, conductor: io.id, latency, tempo, next: None }, conductor)
+    pub fn tempo(&self, now: Time) -> Option<Tempo> {
+        self.beat(now).map(|beat| beat.tempo)
     }
 
     fn beat(&self, now: Time) -> Option<Beat> {

@@ -2,11 +2,15 @@
 //!
 //! No ballot is quicker than the radio's latency, so if one seems to be, our clock is behind and is put
 //! forward. That keeps every boat within a millisecond of the fastest clock nearby, with no leader to lose.
+//!
+//! The tempo is on lease. The conductor renews it with its own figures, whatever others have said in its name, and
+//! a beat that nobody renews ends. So neither a false tempo nor a false conductor outlasts its liar by long.
 
 use std::{ops::Range, time::Duration};
 
 use super::{
     conductor::Conductor,
+    limits::Limits,
     schedule::{STEPS, Schedule},
     slew::Slew,
 };
@@ -23,6 +27,10 @@ const NEWS_FOR: u8 = 4;
 const SHORTEST_NOTICE: u64 = 3;
 const LONGEST_NOTICE: u64 = 10;
 const ROUNDS_FOR_MORE_NOTICE: u64 = 4;
+/// But the notice is no more than this part of a lease, and a lease is renewed once this part of it has gone.
+const LEASE_PARTS: u64 = 3;
+/// One change is under way at a time, so the first waits this many rounds for news from the second hop.
+const FIRST_CHANGE: u64 = 3;
 /// A ballot this much later than usual, in microseconds, is taken for a replay.
 const STALE: u64 = 100_000;
 
@@ -32,6 +40,7 @@ pub(super) struct Pulse {
     pub schedule: Schedule,
     /// If this boat began the beat.
     pub conductor: Option<Conductor>,
+    pub limits: Limits,
     /// The beat's clock, less ours.
     offset: u64,
     slew: Slew,
@@ -52,17 +61,19 @@ impl Pulse {
     /// Begins just ahead of an election, with time for the neighbours to hear of it.
     pub fn conduct(io: &Io, beat: Beat, conductor: Conductor) -> Option<Self> {
         let roll_call = Schedule::at(&beat, 0)?.step(0)?.start;
-        Self::new(io, beat, roll_call.saturating_sub(3 * u64::from(beat.tempo.delay)), Some(conductor))
+        let now = roll_call.saturating_sub(3 * u64::from(beat.tempo.delay));
+        let limits = conductor.limits.clone();
+        Self::new(io, Beat { expires: limits.expiry(now), ..beat }, limits, now, Some(conductor))
     }
 
-    pub fn follow(io: &Io, beat: Beat, ballot: &Ballot) -> Option<Self> {
-        Self::new(io, beat, earliest_arrival(ballot, &beat), None)
+    pub fn follow(io: &Io, beat: Beat, limits: Limits, ballot: &Ballot) -> Option<Self> {
+        Self::new(io, beat, limits, earliest_arrival(ballot, &beat), None)
     }
 
-    fn new(io: &Io, beat: Beat, now: u64, conductor: Option<Conductor>) -> Option<Self> {
-        let schedule = Schedule::at(&beat, now)?;
+    fn new(io: &Io, beat: Beat, limits: Limits, now: u64, conductor: Option<Conductor>) -> Option<Self> {
+        let schedule = limits.allow(&beat, now).then(|| Schedule::at(&beat, now))??;
         let (offset, slew) = (now.wrapping_sub(io.now.0), Slew::new(beat.tempo.delay.into()));
-        Some(Self { beat, schedule, conductor, offset, slew, news: NEWS_FOR })
+        Some(Self { beat, schedule, conductor, limits, offset, slew, news: NEWS_FOR })
     }
 
     pub fn now(&self, io: &Io) -> u64 {
@@ -96,12 +107,14 @@ impl Pulse {
             return Hearing::Strange;
         }
         self.offset = self.offset.wrapping_add(lead);
-        let newest = |beat: &Beat| beat.next.unwrap_or(beat.tempo).from;
-        let Some(beat) = ballot.beat.filter(|beat| newest(beat) != newest(&self.beat)) else {
+        let Some(beat) = ballot.beat.filter(|beat| beat.expires != self.beat.expires) else {
             return Hearing::InStep;
         };
         self.news = NEWS_FOR;
-        match Schedule::at(&beat, self.now(io)).filter(|_| newest(&beat) > newest(&self.beat)) {
+        let now = self.now(io);
+        let believed =
+            self.conductor.is_none() && beat.expires > self.beat.expires && self.limits.allow(&beat, now);
+        match believed.then(|| Schedule::at(&beat, now)).flatten() {
             Some(schedule) if schedule.tempo != self.schedule.tempo => {
                 (self.beat, self.schedule) = (beat, schedule);
                 return Hearing::Realigned;
@@ -112,23 +125,35 @@ impl Pulse {
         Hearing::InStep
     }
 
-    /// Moves on to the round that the clock is now in.
+    pub fn rounds_in_a_lease(&self) -> f64 {
+        self.limits.lease.as_micros() as f64 / (self.schedule.span.end - self.schedule.span.start) as f64
+    }
+
+    /// When this round ends, or the lease if that is sooner.
+    pub fn round_ends(&self) -> u64 {
+        self.schedule.span.end.min(self.beat.expires)
+    }
+
+    /// Moves on to the round that the clock is now in, if the beat goes on.
     pub fn advance(&mut self, io: &Io) -> Option<()> {
         self.offset = self.offset.wrapping_add(self.slew.end_round(self.beat.tempo.delay.into()));
         let now = self.now(io);
         if let Some(next) = self.beat.next.take_if(|next| now >= next.from) {
             self.beat.tempo = next;
         }
-        self.schedule = Schedule::at(&self.beat, now)?;
+        self.schedule = Schedule::at(&self.beat, now).filter(|_| now < self.beat.expires)?;
         if let Some(conductor) = &mut self.conductor {
-            conductor.end_round();
+            conductor.end_round(io.now);
             let Range { start, end } = self.schedule.span;
-            let notice =
-                (start / (end - start) / ROUNDS_FOR_MORE_NOTICE + SHORTEST_NOTICE).min(LONGEST_NOTICE);
-            if self.beat.next.is_none()
-                && let Some(next) = conductor.revise(&self.beat.tempo, end + notice * (end - start))
-            {
-                (self.beat.next, self.news) = (Some(next), NEWS_FOR);
+            let (round, part) = (end - start, self.limits.lease.as_micros() as u64 / LEASE_PARTS);
+            let notice = (start / round / ROUNDS_FOR_MORE_NOTICE + SHORTEST_NOTICE)
+                .min(LONGEST_NOTICE)
+                .min(part.div_ceil(round));
+            let may_change = self.beat.next.is_none() && start / round >= FIRST_CHANGE;
+            let change = conductor.revise(&self.beat.tempo, end + notice * round).filter(|_| may_change);
+            if change.is_some() || self.beat.expires + part < self.limits.expiry(end) {
+                self.beat.next = self.beat.next.or(change);
+                (self.beat.expires, self.news) = (self.limits.expiry(now), NEWS_FOR);
             }
         }
         Some(())

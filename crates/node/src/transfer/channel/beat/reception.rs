@@ -12,6 +12,8 @@ pub(super) struct Reception {
     earlier: [Option<Fraction>; ROUNDS],
     /// The same, worst first. Rounds that are still to come count as the best.
     ranked: [Option<Fraction>; ROUNDS],
+    is_clear: bool,
+    had_a_clear_round: bool,
 }
 
 impl Reception {
@@ -32,12 +34,21 @@ impl Reception {
     }
 
     /// The best of its last few rounds. Weather spoils them all, and two senders that meet spoil only some.
+    /// Until there are enough, it takes one that is known to have had a single sender.
     pub fn at_best(&self) -> Fraction {
-        self.ranked[ROUNDS - 1].unwrap_or(Fraction::ONE)
+        let so_far = self.ranked.iter().flatten().max().filter(|_| self.had_a_clear_round);
+        self.ranked[ROUNDS - 1].or(so_far.copied()).unwrap_or(Fraction::ONE)
+    }
+
+    /// A round is clear if this boat alone is sending to it, and at the full pace.
+    pub fn expect_a_clear_round(&mut self, is_clear: bool) {
+        self.is_clear = is_clear;
     }
 
     pub fn end_round(&mut self) {
+        let was_clear = std::mem::take(&mut self.is_clear);
         if self.is_listening() {
+            self.had_a_clear_round |= was_clear;
             self.earlier.rotate_right(1);
             self.earlier[0] = self.this_round.take();
             self.ranked = self.earlier;

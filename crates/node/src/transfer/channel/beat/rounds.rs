@@ -1,6 +1,6 @@
 //! One boat's way through a beat's rounds: its turn to send, if it won one, and the election of the next.
 
-use driftnet_release::{BitSet, BoatId, Part};
+use driftnet_release::{BitSet, BoatId};
 
 use super::{
     bursts::{Burst, Bursts},
@@ -16,27 +16,28 @@ use super::{
     thrift::Thrift,
     turn::{self, Turn},
     voice::{Reasons, Voice},
-    weather,
+    weather::Weather,
 };
 use crate::{
     Time,
     holdings::Holdings,
     io::Io,
-    wire::{Ballot, Body, ChunkId, Claim, Fraction, Message, StreamId},
+    wire::{Ballot, Body, ChunkId, Claim, Message, StreamId},
 };
 
 /// About this many ballots in a roll call describe the beat, for newcomers.
 const DESCRIBED: f64 = 8.0;
 /// A new beat is announced this many times.
 const ANNOUNCEMENTS: u64 = 4;
-/// Rounds without warmth before the beat is left.
-const COLD_AFTER: u8 = 4;
+/// Boats that have finished stay in the beat, to pass on its lease, until it has been idle everywhere for this many
+/// rounds. That news travels at least a hop a round.
+pub(super) const IDLE_AFTER: u8 = 20;
 /// How many boats in a neighbourhood claim a round although they heard next to nothing of its roll call.
 const BLIND_CLAIMS: usize = 2;
-/// A boat pulls as well after this many rounds without any symbol, or this many without a useful one. The
+/// A boat pulls as well after this many rounds without any symbol, or this many leases without a useful one. The
 /// second is long, since a beat that is busy with needier boats is doing right.
 const DESERTED_AFTER: u8 = 12;
-const HUNGRY_AFTER: u8 = 40;
+const HUNGRY_AFTER: f64 = 4.0;
 /// After this many turns in a row in which no symbol was ready, the disk is too slow for the beat. The boat then
 /// takes only one turn in so many, since a boat that has a turn answers no pull.
 const EMPTY_TURNS: u8 = 3;
@@ -54,7 +55,7 @@ pub(super) struct Rounds {
     voice: Voice,
     outlook: Outlook,
     needs_changed: bool,
-    weather: Fraction,
+    weather: Weather,
     plan: Plan,
     election: Election,
     reserve: Reserve,
@@ -71,8 +72,10 @@ pub(super) struct Rounds {
 
 /// Rounds since each thing last happened.
 struct Since {
-    /// We had something to give; a neighbour had; a neighbour's neighbour had.
-    giving: [u8; 3],
+    /// We had something to give; a neighbour had.
+    giving: [u8; 2],
+    /// Any boat had something to give, as far as we have heard.
+    idle: u8,
     /// We had something to give to a neighbour that is not deaf.
     serving: u8,
     /// A symbol came; a useful one did.
@@ -81,21 +84,21 @@ struct Since {
 }
 
 impl Since {
-    fn is_starved(&self) -> bool {
-        self.heard > DESERTED_AFTER || self.fed > HUNGRY_AFTER
+    fn is_starved(&self, scale: &Scale) -> bool {
+        self.heard > DESERTED_AFTER || f64::from(self.fed) > HUNGRY_AFTER * scale.lease
     }
 }
 
 impl Rounds {
     pub fn new(io: &mut Io, holdings: &Holdings, pulse: Pulse) -> Option<Self> {
-        let stream = holdings.stream(pulse.beat.stream).filter(|stream| stream.part == Part::Delta)?;
+        let stream = holdings.stream(pulse.beat.stream)?;
         let (now, conducting) = (pulse.now(io), pulse.conductor.is_some());
         let mut rounds = Self {
-            scale: Scale::new(stream.layout, pulse.schedule.tempo, stream.want.len()),
+            scale: Scale::new(stream.layout, &pulse, stream.want.len()),
             voice: Voice::default(),
             outlook: Outlook::default(),
             needs_changed: true,
-            weather: weather::CLEAR,
+            weather: Weather::default(),
             plan: Plan::default(),
             election: Election::new(io.id),
             reserve: Reserve::default(),
@@ -105,7 +108,8 @@ impl Rounds {
             rival: None,
             promised: Vec::new(),
             since: Since {
-                giving: [if conducting { 0 } else { u8::MAX }, u8::MAX, 0],
+                giving: [if conducting { 0 } else { u8::MAX }, u8::MAX],
+                idle: if conducting { 0 } else { IDLE_AFTER },
                 serving: 0,
                 heard: 0,
                 fed: 0,
@@ -142,7 +146,8 @@ impl Rounds {
 
     /// Whether this boat, or a neighbour that it can serve, still gains by the beat.
     pub fn is_engaged(&self) -> bool {
-        self.since.serving <= 1 || !self.outlook.needs.chunks.is_empty() && !self.since.is_starved()
+        self.since.serving <= 1
+            || !self.outlook.needs.chunks.is_empty() && !self.since.is_starved(&self.scale)
     }
 
     pub fn handle_message(
@@ -158,6 +163,7 @@ impl Rounds {
                 self.pulse.conductor.iter_mut().for_each(|conductor| conductor.timed(frame_time));
             }
             Message::Backlog { sender, slot, slots } if sender == io.id => {
+                around.turn_was_slowed();
                 self.heard_backlog(slot.into(), slots.into());
             }
             _ => {}
@@ -189,7 +195,7 @@ impl Rounds {
 
     /// As in a ballot. Above zero, every neighbour joins the beat.
     fn warmth(&self) -> u8 {
-        2 - self.since.giving.iter().take(2).take_while(|&&rounds| rounds > 1).count() as u8
+        2 - self.since.giving.iter().take_while(|&&rounds| rounds > 1).count() as u8
     }
 
     pub fn handle_symbol(&mut self, chunk: u16) {
@@ -245,13 +251,13 @@ impl Rounds {
     }
 
     pub fn is_over(&self, io: &Io) -> bool {
-        self.pulse.now(io) >= self.pulse.schedule.span.end
+        self.pulse.now(io) >= self.pulse.round_ends()
     }
 
     /// If the beat is not feeding us: a chunk that a neighbour seems to have, to pull from it.
     pub fn wish(&self, io: &mut Io, around: &Neighbourhood) -> Option<(BoatId, ChunkId)> {
         // One pull at a time in a neighbourhood is all that the air can bear on top of a beat.
-        let asks = self.since.is_starved() && io.rng.usize(..around.boats().len().max(1)) == 0;
+        let asks = self.since.is_starved(&self.scale) && io.rng.usize(..around.boats().len().max(1)) == 0;
         let givers = around.boats().iter().filter(|boat| asks && boat.bid > 0);
         let first = |lacks| self.outlook.needs.chunks.without(lacks).next();
         let offers = givers.filter_map(|boat| Some((boat.id, first(&boat.needs.chunks)?)));
@@ -275,27 +281,30 @@ impl Rounds {
         self.empty_turns = self.empty_turns.saturating_add(wins.into());
         let winners: Vec<_> = self.election.winners().collect();
         self.hold_to_promise(around, bursts, if wins { &[] } else { &winners });
-        self.weather = weather::worst(around.boats());
-        self.pulse.conductor.iter_mut().for_each(|conductor| conductor.told_of_weather(self.weather));
+        self.weather.end_round(around.boats());
+        self.pulse.conductor.iter_mut().for_each(|conductor| conductor.told_of_weather(self.weather.worst()));
         around.foresee(&winners, wins.then_some(&self.plan), &self.scale);
         self.thrift.begin_round(wins);
         if self.warmth() > 0 {
             around.count_the_absent();
         }
-        self.reserve.end_round(self.rival);
+        self.reserve.end_round(self.rival, self.scale.lease);
         self.rival = self.election.nearest_rival(around, &self.reserve).filter(|_| wins);
         // A cap holds because all senders fire their volleys together, and a timed batch would not.
         let timed = self.pulse.conductor.is_some() && !io.radio.is_capped();
         self.turn = wins.then(|| Turn::new(self.stream(), &self.plan, timed));
         bursts.clear();
-        let Since { giving, serving, heard, fed } = &mut self.since;
-        giving.iter_mut().chain([serving, heard, fed]).for_each(|rounds| *rounds = rounds.saturating_add(1));
+        let Since { giving, idle, serving, heard, fed } = &mut self.since;
+        giving
+            .iter_mut()
+            .chain([idle, serving, heard, fed])
+            .for_each(|rounds| *rounds = rounds.saturating_add(1));
         let (Some(()), Some(stream)) = (self.pulse.advance(io), holdings.stream(self.stream())) else {
             return false;
         };
-        self.scale = self.scale.next_round(self.pulse.schedule.tempo, stream.want.len());
+        self.scale = self.scale.next_round(&self.pulse, stream.want.len());
         self.open_election(io);
-        self.since.giving.iter().any(|&rounds| rounds <= COLD_AFTER)
+        self.since.idle <= IDLE_AFTER
     }
 
     /// Judges the round that is ending, and notes whom to expect of the next one's `winners`.
@@ -312,8 +321,10 @@ impl Rounds {
                 _ => {}
             }
         }
-        around
-            .end_round(|boat| bursts.of(boat).is_some_and(|burst| burst.is_steady() && burst.heard > SHOWN));
+        around.end_round(
+            |boat| bursts.of(boat).is_some_and(|burst| burst.is_steady() && burst.heard > SHOWN),
+            &self.scale,
+        );
         self.promised = winners.iter().map(|&(boat, _)| boat).collect();
     }
 
@@ -364,7 +375,7 @@ impl Rounds {
         self.outlook = outlook;
         self.election.decide(around, &self.plan, &self.scale, &self.reserve, may_claim);
         for (boat, _) in around.boats().iter().zip(&self.plan.good).filter(|&(_, &good)| good > 0.0) {
-            self.since.giving[0] = 0;
+            (self.since.giving[0], self.since.idle) = (0, 0);
             self.since.serving *= u8::from(boat.is_deaf(&self.scale));
         }
     }
@@ -381,8 +392,9 @@ impl Rounds {
             tag: self.pulse.beat.tag(),
             clock: self.pulse.now(io) / Ballot::TICK,
             warmth: self.warmth(),
+            idle: self.since.idle,
             delivery: self.outlook.delivery,
-            weather: self.weather,
+            weather: self.weather.worst(),
             needs: self.outlook.needs.clone(),
             own: self.election.own,
             echoes,
@@ -404,15 +416,19 @@ impl Rounds {
             }
         }
         self.set_deadline(io);
-        if ballot.warmth > 0 {
-            self.since.giving[3 - usize::from(ballot.warmth.min(2))] = 0;
+        if ballot.warmth > 1 {
+            self.since.giving[1] = 0;
         }
+        self.since.idle = self.since.idle.min(ballot.idle);
         let delay = self.pulse.now(io).saturating_sub(ballot.sent_at());
         self.pulse
             .conductor
             .iter_mut()
             .for_each(|conductor| conductor.heard(sender, delay, ballot.known_delivery()));
         ballot.lesson.into_iter().for_each(|lesson| self.reserve.hear(lesson));
+        if around.is_further_out(io, sender) {
+            self.weather.hear(ballot.weather);
+        }
         let Some(boat) = around.get_mut(sender) else { return };
         boat.told(ballot, &self.scale);
         if around.has_a_say(sender) && self.pulse.schedule.span.contains(&ballot.sent_at()) {
@@ -437,6 +453,6 @@ impl Rounds {
 
     fn set_deadline(&mut self, io: &Io) {
         let others = self.voice.deadline().into_iter().chain(self.turn.as_ref().map(Turn::deadline));
-        self.deadline = self.pulse.local(io, others.fold(self.pulse.schedule.span.end, u64::min));
+        self.deadline = self.pulse.local(io, others.fold(self.pulse.round_ends(), u64::min));
     }
 }

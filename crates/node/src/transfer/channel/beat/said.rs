@@ -17,8 +17,4 @@ impl<T: Copy + Ord> Said<T> {
         let [a, b, c] = self.0;
         a.min(b).max(a.max(b).min(c))
     }
-
-    pub fn map(self, change: impl Fn(T) -> T) -> Self {
-        Self(self.0.map(change))
-    }
 }

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use crate::wire::{Beat, Fraction, Tempo};
+use crate::wire::{Beat, Tempo};
 
 /// Silences in the election, the roll call included.
 pub(super) const STEPS: usize = 12;
@@ -40,13 +40,10 @@ struct Silence {
 }
 
 impl Schedule {
-    /// The round that `now` falls in. `None` if the beat makes no sense.
+    /// The round that `now` falls in, of a beat that is within its [limits](super::limits).
     pub fn at(beat: &Beat, now: u64) -> Option<Self> {
         let tempo = beat.next.filter(|next| now >= next.from).unwrap_or(beat.tempo);
-        let sane = (100..1_000_000).contains(&tempo.frame_time)
-            && tempo.delay < 2_000_000
-            && tempo.delivery > Fraction::ZERO;
-        let length = sane.then(|| Self::new(tempo, 0).span.end)?;
+        let length = Self::new(tempo, 0).span.end;
         Some(Self::new(tempo, now - now.checked_sub(tempo.from)? % length))
     }
 
@@ -54,7 +51,7 @@ impl Schedule {
         let frame = u64::from(tempo.frame_time);
         let few = u64::from(tempo.delay).div_ceil(frame) as u32;
         let body = u32::from(tempo.frames).saturating_sub(few * STEPS as u32).max(few + 1);
-        let parts = (u64::from(body) * frame).div_ceil(PAUSE_EVERY).min(64) as u32;
+        let parts = (u64::from(body) * frame).div_ceil(PAUSE_EVERY) as u32;
         let pauses = (1..parts).map(|part| (body * part / parts, PAUSE));
         let steps =
             (0..STEPS as u32).map(|step| (body + step * few, if step == 0 { ROLL_CALL } else { STEP }));

@@ -7,21 +7,27 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, Code, Part};
 
-use super::{bursts::Bursts, conductor::Conductor, pings::Pings, pulse::Pulse};
+use super::{bursts::Bursts, conductor::Conductor, limits::Limits, pings::Pings, pulse::Pulse};
 use crate::{
     Time,
+    allowance::Allowance,
     holdings::Holdings,
     io::Io,
-    time::millis,
-    wire::{Beat, ChunkId, Fraction, MAX_DATAGRAM, Message},
+    time::{millis, seconds},
+    wire::{Beat, ChunkId, Fraction, Message, Tempo},
 };
 
 /// Well inside the radio's queue of 64, even if it drains a third slower than we think.
 pub(super) const BATCH: u8 = 40;
 /// About this many listeners time each batch.
 const TIMERS: u32 = 3;
+/// A [precedent](super::precedent) counts as this many timings, so that a few fresh ones can put it right.
+const PRECEDENT_TIMINGS: usize = 8;
 
 const PING_EVERY: Duration = millis(6);
+/// A boat answers pings and batches only this often, after a burst of this many seconds' worth.
+const ANSWER_EVERY: Duration = millis(50);
+pub(super) const ANSWERS: Duration = seconds(60);
 
 /// A straggler's last chunks are left to pull, and so is a delta too small to time the radio with.
 const FEWEST_CHUNKS: usize = 3;
@@ -36,12 +42,19 @@ pub(super) fn is_worth_a_beat(holdings: &Holdings, chunk: ChunkId, lacking: u16)
 }
 
 /// A neighbour's side of a sounding.
-pub(super) fn assist(io: &mut Io, bursts: &Bursts, sender: BoatId, message: &Message) {
+pub(super) fn assist(
+    io: &mut Io,
+    bursts: &Bursts,
+    answers: &mut Allowance,
+    sender: BoatId,
+    message: &Message,
+) {
+    let mut may_answer = |io: &Io| answers.take(io.now, ANSWER_EVERY.mul_f64(io.radio.slowdown()));
     match *message {
-        Message::Ping { to, sent } if to == io.id => {
+        Message::Ping { to, sent } if to == io.id && may_answer(io) => {
             io.send(None, &[Message::Pong { to: sender, sent, heard: io.now.0 as u32 }]);
         }
-        Message::TimeBatch { last, one_in } if io.rng.u16(..one_in.max(1)) == 0 => {
+        Message::TimeBatch { last } if io.rng.u32(..(io.degree / TIMERS).max(1)) == 0 && may_answer(io) => {
             let Some(burst) = bursts.of(sender) else { return };
             let Some(spacing) = burst.spacing(last, BATCH) else { return };
             let delivery = Fraction::floor(burst.delivery());
@@ -53,7 +66,7 @@ pub(super) fn assist(io: &mut Io, bursts: &Bursts, sender: BoatId, message: &Mes
 
 /// Follows a batch that ends with symbol `last`.
 pub(super) fn ask_for_timing(io: &mut Io, last: u16) {
-    io.send(None, &[Message::TimeBatch { last, one_in: (io.degree / TIMERS) as u16 }]);
+    io.send(None, &[Message::TimeBatch { last }]);
 }
 
 pub(super) struct Sounding {
@@ -61,6 +74,7 @@ pub(super) struct Sounding {
     code: Code,
     conductor: Conductor,
     pings: Pings,
+    only_pings: bool,
     /// When the first batch went, and how many symbols have.
     began: Time,
     sent: u16,
@@ -68,11 +82,31 @@ pub(super) struct Sounding {
 }
 
 impl Sounding {
-    pub fn new(io: &Io, holdings: &Holdings, asker: BoatId, chunk: ChunkId) -> Self {
-        let code = holdings.code(chunk).expect("an offered chunk has a code");
-        let needed = holdings.code(ChunkId { number: 0, ..chunk }).unwrap_or(code).needed();
-        let conductor = Conductor::new(needed, io.radio.airtime(MAX_DATAGRAM));
-        Self { chunk, code, conductor, pings: Pings::new(asker), began: io.now, sent: 0, wake_at: io.now }
+    pub fn new(
+        io: &Io,
+        holdings: &Holdings,
+        asker: BoatId,
+        chunk: ChunkId,
+        precedent: Option<Tempo>,
+    ) -> Option<Self> {
+        let code = holdings.code(chunk)?;
+        let mut conductor = Conductor::new(io.now, Limits::new(io, holdings, chunk.stream)?);
+        if let Some(tempo) = precedent {
+            // It may be false, and a beat that is too quick cannot find that out.
+            let frame_time = tempo.frame_time.max(conductor.limits.nominal.as_micros() as u32);
+            (0..PRECEDENT_TIMINGS).for_each(|_| conductor.timed(frame_time));
+            conductor.delivered(io.id, tempo.delivery);
+        }
+        Some(Self {
+            chunk,
+            code,
+            conductor,
+            pings: Pings::new(asker),
+            only_pings: precedent.is_some(),
+            began: io.now,
+            sent: 0,
+            wake_at: io.now,
+        })
     }
 
     pub fn handle(&mut self, io: &Io, sender: BoatId, message: &Message) {
@@ -101,7 +135,7 @@ impl Sounding {
             return true;
         }
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
-        let late = self.sent + 2 * u16::from(BATCH) >= self.code.needed();
+        let late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.code.needed();
         let between_batches = self.sent.is_multiple_of(BATCH.into());
         if late && between_batches && !self.pings.are_enough() {
             self.began += PING_EVERY;
@@ -110,7 +144,7 @@ impl Sounding {
             return true;
         }
         let whole = self.conductor.frames_for_a_chunk().min(self.code.length());
-        if self.sent >= whole || !holdings.offers(self.chunk) {
+        if self.only_pings || self.sent >= whole || !holdings.offers(self.chunk) {
             return false;
         }
         self.wake_at = io.now + PING_EVERY;
@@ -122,10 +156,11 @@ impl Sounding {
 
     /// The beat to start, if the neighbours answered, and promptly.
     pub fn finish(mut self, io: &Io) -> Option<Pulse> {
-        self.conductor.begin();
+        self.conductor.begin(io.now);
         let (latency, delay) = self.pings.latency()?;
         let tempo = self.conductor.tempo(0, delay)?;
-        let beat = Beat { stream: self.chunk.stream, conductor: io.id, latency, tempo, next: None };
+        let beat =
+            Beat { stream: self.chunk.stream, conductor: io.id, latency, expires: 0, tempo, next: None };
         Pulse::conduct(io, beat, self.conductor)
     }
 
