@@ -24,7 +24,7 @@ pub fn run(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let config = "[radio]\nkind = 'links'\nrate = '2Mbps'\nbind = '0.0.0.0:7474'\ninterface = 'wlan0'\n\
-        neighbours = ['10.0.0.2:7474']\n[detector]\ncheck = ['a', 'b']\nactivate = 'c'\ncheck_limit = '5m'\n";
+        neighbours = ['10.0.0.2:7474']\n[detector]\ncheck = ['a', 'b']\nactivate = 'c'\nstop = 'd'\ncheck_limit = '5m'\n";
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
     let hold = serde_json::json!({ "boot": boot, "until": Duration::MAX }).to_string();
     let nameplate = "number = 1\nname = 'auk'".into();

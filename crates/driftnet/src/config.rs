@@ -76,6 +76,11 @@ impl Config {
             "`neighbours` is only for kind = \"links\": on a channel one broadcast reaches them all"
         );
         ensure!((LEAST_SHARE..=1.0).contains(&radio.share), "`share` must be from {LEAST_SHARE} to 1");
+        let Detector { activate, activate_folder, stop, .. } = &config.detector;
+        ensure!(
+            stop.is_some() || activate.is_none() && activate_folder.is_none(),
+            "set `stop` beside `activate`: it is what turns a rolled-back model off if no fallback loads"
+        );
         ensure!(config.detector.health_every.as_secs() > 0, "`health_every` must be a second or more");
         ensure!(
             config.disk.versions.is_none_or(|versions| versions >= 2),
@@ -149,6 +154,7 @@ impl TryFrom<String> for Rate {
 pub struct Detector {
     pub check: Option<CommandLine>,
     pub activate: Option<CommandLine>,
+    pub activate_folder: Option<CommandLine>,
     pub health: Option<CommandLine>,
     pub stop: Option<CommandLine>,
     #[serde(with = "humantime_serde")]
@@ -166,6 +172,7 @@ impl Default for Detector {
         Self {
             check: None,
             activate: None,
+            activate_folder: None,
             health: None,
             stop: None,
             // A guess: room to run a test set on a small computer.

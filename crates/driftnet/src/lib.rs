@@ -18,6 +18,7 @@ mod parcel;
 mod probe;
 mod size;
 mod status;
+mod supervisor;
 mod web;
 
 pub use commands::Cli;

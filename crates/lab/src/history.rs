@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     hostile::Tactic,
+    misbehaviour::Misbehaviour,
     scenario::{Point, Rot, Version},
     units::{Shift, Size, Span},
 };
@@ -81,6 +82,12 @@ pub enum Happening {
     FillDisk,
     #[serde(rename = "free-disk")]
     FreeDisk,
+    #[serde(rename = "read-only")]
+    ReadOnly,
+    Writable,
+    Detector {
+        misbehaviour: Misbehaviour,
+    },
     Skew {
         by: Shift,
     },
@@ -152,6 +159,10 @@ pub enum Happening {
     NoFallback,
     /// The boat said `delivered`, but the whole delta is not synced on its disk.
     FalseDelivery {
+        version: Version,
+    },
+    /// In `sim`: the boat's status named this version, and its detector had another or none.
+    FalseStatus {
         version: Version,
     },
     /// The daemon stopped, or failed to start, without being asked.

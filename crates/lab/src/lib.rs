@@ -8,6 +8,7 @@ pub mod demo;
 pub mod director;
 pub mod history;
 pub mod hostile;
+pub mod misbehaviour;
 pub mod model;
 pub mod plot;
 pub mod radio;

@@ -33,7 +33,7 @@ pub mod wire;
 
 pub use health::{Gauge, MOST_CANARIES};
 pub use ledger::Ledger;
-pub use node::{Node, ReleaseStatus, Role, Settings, Status};
+pub use node::{Node, ReleaseStatus, Role, Settings, Status, Stop};
 pub use output::{DetectorCall, Event, Hook, Output};
 pub use radio::{LEAST_SHARE, Radio, RadioKind};
 pub use submissions::{Bundle, Ticket};

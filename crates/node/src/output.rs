@@ -45,16 +45,30 @@ pub struct DetectorCall {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "snake_case")]
 pub enum Hook {
     /// Is this built model fit to load?
     Check,
-    /// Load it, and confirm that it loaded.
+    /// `current` points at it. Load it, and confirm that it loaded.
     Activate,
+    /// The disk will not move `current`. Load it from its own folder, and confirm that it loaded.
+    ActivateFolder,
     /// How well is it doing?
     Health,
-    /// Run nothing: this version is rolled back, and there is no sound one to give you yet.
+    /// Run nothing: this version is rolled back, and you have confirmed no other in time.
     Stop,
+}
+
+impl Hook {
+    pub fn loads(self) -> bool {
+        matches!(self, Self::Activate | Self::ActivateFolder)
+    }
+
+    /// The answer if there is no such command. A detector without `activate` follows `current` by itself, but none
+    /// leaves `current`, or stops, without being told.
+    pub fn passes_unset(self) -> bool {
+        matches!(self, Self::Check | Self::Activate)
+    }
 }
 
 /// Worth a line in the log. A record is "heard" once it is verified and its save has ended, which is before
@@ -103,8 +117,12 @@ pub enum Event {
     Damaged {
         version: Version,
     },
-    /// This version is rolled back, and nothing sound is left to revert to. The detector's `stop` has been run.
+    /// This version is rolled back, and no fallback was confirmed in time. The detector's `stop` has succeeded.
     NothingToRun {
+        version: Version,
+    },
+    /// The same, but `stop` failed too, so the detector may still run this version. The boat keeps trying both.
+    StopFailed {
         version: Version,
     },
     /// Symbols from the air decoded to the wrong bytes, and were dropped.
@@ -138,7 +156,10 @@ pub enum Event {
 impl Event {
     pub fn needs_operator(&self) -> bool {
         let Self::Audit { entry } = self else {
-            return matches!(self, Self::CannotSign { .. } | Self::NothingToRun { .. });
+            return matches!(
+                self,
+                Self::CannotSign { .. } | Self::NothingToRun { .. } | Self::StopFailed { .. }
+            );
         };
         let Deed::Judged { finding, .. } = &entry.deed else { return false };
         matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::FleetWideDrop))

@@ -25,7 +25,7 @@ fn pass_loading(bench: &mut Bench, seconds: u64, loads: impl Fn(u32) -> bool) ->
     for _ in 0..seconds {
         bench.work(&Lane::ALL);
         while let Some(call) = bench.call.clone() {
-            asked.extend((call.hook == Hook::Activate).then_some(call.version.0));
+            asked.extend(call.hook.loads().then_some(call.version.0));
             bench.answer(call.hook == Hook::Check || loads(call.version.0));
             bench.work(&Lane::ALL);
         }

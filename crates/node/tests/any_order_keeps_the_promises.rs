@@ -45,6 +45,8 @@ struct Voyage {
     refused: (u32, Hook),
     due: Published,
     rolled_back_at: BTreeMap<Version, Time>,
+    /// Whether the command that is running is the one that a restart began with.
+    first_call: bool,
 }
 
 impl Voyage {
@@ -67,7 +69,18 @@ impl Voyage {
         if dice.bool() {
             dice.shuffle(&mut records);
         }
-        Self { seed, dice, offered, rots, versions, records, refused, due, rolled_back_at: BTreeMap::new() }
+        Self {
+            seed,
+            dice,
+            offered,
+            rots,
+            versions,
+            records,
+            refused,
+            due,
+            rolled_back_at: BTreeMap::new(),
+            first_call: false,
+        }
     }
 
     fn sail(mut self) {
@@ -76,6 +89,7 @@ impl Voyage {
             if step < stormy_steps && self.dice.u8(..150) == 0 {
                 self.rot(&bench);
                 bench = bench.restart();
+                self.first_call = bench.call.is_some();
             }
             self.step(&mut bench, step / STEPS_PER_RECORD + 1);
             self.check(&bench);
@@ -93,6 +107,7 @@ impl Voyage {
             10..20 => bench.wait(self.dice.f64() * 7.0),
             20..25 => {
                 if let Some(call) = &bench.call {
+                    self.first_call = false;
                     bench.answer((call.version.0, call.hook) != self.refused);
                 }
             }
@@ -129,7 +144,12 @@ impl Voyage {
                     && bench.path(version_folder(&version.release)).exists()
             };
             let late = self.versions.iter().any(lingers);
-            return assert!((self.rots || late) && rolled_back, "seed {seed}: {call:?} has no cause");
+            // A restart cannot tell how much of a revert's time is left.
+            let cut_short = self.first_call && bench.path(&call.folder).exists();
+            return assert!(
+                (self.rots || late || cut_short) && rolled_back,
+                "seed {seed}: {call:?} has no cause"
+            );
         }
         let version = &self.versions[call.version.0 as usize - 1];
         assert!(bench.holds(&call.folder, version), "seed {seed}: {call:?} has no model");

@@ -32,6 +32,7 @@ pub struct Report {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
+    /// What its detector has confirmed. `None` if that is not known.
     pub running: Option<Version>,
     /// The newest version that it knows of and that is not rolled back.
     pub newest: Version,
@@ -51,6 +52,10 @@ pub enum Waiting {
     Held,
     LoadFailed,
     Mending,
+    /// A rollback found no fallback in time, so the detector was stopped. It has confirmed no version since.
+    Stopped,
+    /// The same, but `stop` failed, so the rolled-back version may still run.
+    StopFailed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,6 +23,7 @@ pub enum Kind {
 pub trait Disk: Send + Sync {
     /// Follows symlinks.
     fn kind(&self, path: &Path) -> io::Result<Kind>;
+    fn read_link(&self, link: &Path) -> io::Result<PathBuf>;
     /// The names in a folder, in order.
     fn list(&self, folder: &Path) -> io::Result<Vec<String>>;
     /// Exactly these bytes, or [`ErrorKind::UnexpectedEof`].
@@ -74,6 +75,10 @@ impl Disk for RealDisk {
             }
             _ => Err(io::Error::other("neither a file nor a folder")),
         })
+    }
+
+    fn read_link(&self, link: &Path) -> io::Result<PathBuf> {
+        self.at(link, |link| fs::read_link(link))
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<String>> {

@@ -72,6 +72,13 @@ impl Store {
     pub(crate) fn swap(&self, release: &Release) -> Result<(), JobError> {
         let (disk, current, folder) = (&*self.disk, Path::new(CURRENT), version_folder(release));
         disk.kind(&folder).map_err(damage_if_absent)?;
+        // A boat that starts on a disk which cannot be written must still be able to load what `current` has.
+        if disk.read_link(current).is_ok_and(|target| target == folder) {
+            return match disk.sync(parent(current)) {
+                Err(error) if error.kind() != ErrorKind::ReadOnlyFilesystem => Err(error.into()),
+                _ => Ok(()),
+            };
+        }
         self.drafts.with(disk, current, |draft| {
             disk.hard_link(&spare_link(release), draft).or_else(|_| disk.symlink(&folder, draft))?;
             disk.rename(draft, current)?;

@@ -23,6 +23,7 @@ use self::terminal::{Format, say};
 use crate::{
     config::{self, Config},
     daemon::{self, Role},
+    supervisor::Supervise,
 };
 
 /// Signed model updates for a fleet of boats on a lossy radio mesh.
@@ -75,6 +76,9 @@ enum Command {
     Doctor(station::Doctor),
     /// Print a script that completes these commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Run one of the detector's commands. Only the daemon calls this
+    #[command(hide = true)]
+    Supervise(Supervise),
 }
 
 impl Cli {
@@ -99,6 +103,7 @@ impl Cli {
             Command::Dashboard(station) => station::dashboard(&station.config()?, format),
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
+            Command::Supervise(command) => command.run(),
             Command::Recover(station) => station::recover(&station.config()?, format),
         }
     }

@@ -1,164 +1,183 @@
-//! Runs the detector's commands, one at a time, without blocking the protocol.
+//! Runs the detector's commands, one at a time, on a thread of their own: even starting one may wait for a disk.
 //!
-//! Every call gets exactly one answer, unless it is aborted. Nothing that a command starts outlives it.
+//! - Every call gets exactly one answer, unless it is aborted.
+//! - Nothing that a command starts outlives it, with one exception. What a successful `activate` leaves running
+//!   may be the detector itself, so it lives until the next `activate` or `stop`, or the end of the daemon.
+//! - While some process of an earlier command cannot be killed, no `activate` or `stop` counts as a success: that
+//!   process could still load a model.
 
 use std::{
-    io::{self, Read},
-    path::PathBuf,
-    process::{Command, ExitStatus, Stdio},
-    thread,
-    time::{Duration, Instant},
+    io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process, sync::mpsc, thread, time::Duration,
 };
 
 use driftnet_node::{DetectorCall, Hook};
+use driftnet_release::Version;
 use driftnet_store::CURRENT;
 
 use super::inbox::{Input, Post};
 use crate::{
-    Group,
     config::{self, CommandLine, Config},
+    supervisor::{Supervisor, kill_tagged},
 };
-
-/// Of what `health` prints, only this much is read.
-const MAX_PRINTED: u64 = 64 << 10;
 
 pub struct Detector {
     commands: config::Detector,
-    boat: String,
-    working_folder: PathBuf,
-    data: PathBuf,
-    post: Post,
+    tasks: mpsc::Sender<Task>,
     /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
     serial: u64,
-    running: Option<Running>,
+    /// The socket to the supervisor of the command that is running.
+    running: Option<UnixStream>,
 }
 
-struct Running {
+struct Task {
     call: DetectorCall,
-    group: Group,
-    /// `None` once the command has been killed for missing it.
-    deadline: Option<Instant>,
+    serial: u64,
+    line: CommandLine,
+    limit: Duration,
+    sockets: (UnixStream, UnixStream),
 }
 
 pub struct Exit {
-    pub hook: Hook,
+    pub call: DetectorCall,
     serial: u64,
-    status: io::Result<ExitStatus>,
-    /// Only by `health`.
-    printed: String,
+    /// Why it failed, or else the end of what `health` printed.
+    result: Result<String, String>,
 }
 
 impl Detector {
-    pub fn new(config: &Config, boat: &str, post: Post) -> Self {
-        Self {
-            commands: config.detector.clone(),
-            boat: boat.to_owned(),
-            working_folder: config.folder.clone(),
-            data: config.data.clone(),
-            post,
-            serial: 0,
-            running: None,
-        }
+    pub fn new(config: &Config, boat: &str, post: Post) -> io::Result<Self> {
+        let (tasks, queue) = mpsc::channel();
+        let runner = Runner::new(config, boat);
+        thread::Builder::new().name("detector".into()).spawn(move || runner.serve(queue, &post))?;
+        Ok(Self { commands: config.detector.clone(), tasks, serial: 0, running: None })
     }
 
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes by post.
     pub fn start(&mut self, call: DetectorCall) -> Option<bool> {
         assert!(self.running.is_none(), "the node makes one call at a time");
-        self.serial += 1;
         let (line, limit) = match call.hook {
             Hook::Check => (&self.commands.check, self.commands.check_limit),
             Hook::Activate => (&self.commands.activate, self.commands.activate_limit),
+            Hook::ActivateFolder => (&self.commands.activate_folder, self.commands.activate_limit),
             Hook::Health => (&self.commands.health, self.commands.health_limit),
             Hook::Stop => (&self.commands.stop, self.commands.activate_limit),
         };
-        let Some(line) = line else { return Some(true) };
-        match self.spawn(line, &call) {
-            Ok(group) => {
-                self.running = Some(Running { call, group, deadline: Instant::now().checked_add(limit) });
+        let Some(line) = line.clone() else { return Some(call.hook.passes_unset()) };
+        match UnixStream::pair().and_then(|sockets| Ok((sockets.0.try_clone()?, sockets))) {
+            Ok((socket, sockets)) => {
+                (self.serial, self.running) = (self.serial + 1, Some(socket));
+                let task = Task { call, serial: self.serial, line, limit, sockets };
+                self.tasks.send(task).expect("the thread lives as long as the daemon");
                 None
             }
             Err(error) => {
-                complain(&call, &format!("cannot run {}: {error}", line.program));
+                complain(&call, &error.to_string());
                 Some(false)
             }
         }
     }
 
-    fn spawn(&self, line: &CommandLine, call: &DetectorCall) -> io::Result<Group> {
-        let mut command = Command::new(&line.program);
+    pub fn abort(&mut self) {
+        if let Some(socket) = self.running.take() {
+            // This fails only if the command has ended already.
+            let _ = socket.shutdown(Shutdown::Both);
+        }
+    }
+
+    /// The answer for the node, unless the command was aborted.
+    pub fn finish(&mut self, exit: &Exit) -> Option<bool> {
+        self.running.take_if(|_| exit.serial == self.serial)?;
+        Some(exit.result.as_ref().inspect_err(|reason| complain(&exit.call, reason)).is_ok())
+    }
+
+    /// The last word that `health` printed, if it succeeded and that is a score.
+    pub fn score(&mut self, exit: &Exit) -> Option<f64> {
+        self.finish(exit)?;
+        let word = exit.result.as_ref().ok()?.split_whitespace().next_back();
+        let score = word.and_then(|word| word.parse().ok()).filter(|score| (0.0..=1.0).contains(score));
+        if score.is_none() {
+            complain(&exit.call, "it did not end by printing a number from 0 to 1");
+        }
+        score
+    }
+}
+
+/// Runs `stop` with no node, and so for no known version. Returns whether it succeeded.
+pub fn stop(config: &Config, boat: &str) -> bool {
+    let (Some(line), Ok(sockets)) = (config.detector.stop.clone(), UnixStream::pair()) else { return false };
+    let call = DetectorCall { hook: Hook::Stop, version: Version(0), folder: CURRENT.into() };
+    let task = Task { call, serial: 1, line, limit: config.detector.activate_limit, sockets };
+    Runner::new(config, boat).run(task).is_ok()
+}
+
+/// The thread's side.
+struct Runner {
+    boat: String,
+    working_folder: PathBuf,
+    data: PathBuf,
+    /// Of the last `activate`, if it left something running.
+    spared: Option<Supervisor>,
+    /// Those that were told to end, and have not.
+    unkilled: Vec<Supervisor>,
+}
+
+impl Runner {
+    fn new(config: &Config, boat: &str) -> Self {
+        let (working_folder, data) = (config.folder.clone(), config.data.clone());
+        Self { boat: boat.to_owned(), working_folder, data, spared: None, unkilled: Vec::new() }
+    }
+
+    fn serve(mut self, queue: mpsc::Receiver<Task>, post: &Post) {
+        for task in queue {
+            let (call, serial) = (task.call.clone(), task.serial);
+            post.send(Input::Detector(Exit { call, serial, result: self.run(task) }));
+        }
+    }
+
+    fn run(&mut self, Task { call, serial, line, limit, sockets }: Task) -> Result<String, String> {
+        let station = format!("{} in {}, run ", self.boat, self.data.display());
+        let this_run = format!("{station}{}, ", process::id());
+        if serial == 1 && call.hook != Hook::Health {
+            // An earlier daemon may have been killed together with its supervisors.
+            kill_tagged(|tag| tag.starts_with(&station) && !tag.starts_with(&this_run));
+        }
+        let changes_model = call.hook.loads() || call.hook == Hook::Stop;
+        if let Some(spared) = self.spared.take_if(|_| changes_model) {
+            self.end(spared);
+        }
+        self.unkilled.retain_mut(|supervisor| !supervisor.has_ended());
+        let may_be_undone = changes_model && !self.unkilled.is_empty();
+
+        let mut command = Supervisor::command(&line, call.hook == Hook::Health, call.hook.loads());
         command
-            .args(&line.arguments)
             .current_dir(&self.working_folder)
             .env("DRIFTNET_BOAT", &self.boat)
             .env("DRIFTNET_VERSION", call.version.to_string())
             .env("DRIFTNET_MODEL", self.data.join(&call.folder))
             .env("DRIFTNET_CURRENT", self.data.join(CURRENT))
             // Only the daemon speaks to systemd for its unit.
-            .env_remove("NOTIFY_SOCKET")
-            .stdin(Stdio::null())
-            // Stderr is the log, which programs read.
-            .stderr(io::stdout());
-        if call.hook == Hook::Health {
-            command.stdout(Stdio::piped());
+            .env_remove("NOTIFY_SOCKET");
+        let tag = format!("{this_run}{:?} {serial}", call.hook);
+        let mut supervisor = Supervisor::start(command, tag, sockets.0, sockets.1)
+            .map_err(|error| format!("cannot start its supervisor: {error}"))?;
+        let outcome = supervisor.wait(limit);
+        if !outcome.left_running {
+            supervisor.end();
+        } else if call.hook.loads() && outcome.result.is_ok() {
+            self.spared = Some(supervisor);
+        } else {
+            self.end(supervisor);
         }
-        let group = Group::new()?;
-        let mut child = group.spawn(&mut command)?;
-        let (post, serial, hook) = (self.post.clone(), self.serial, call.hook);
-        let wait = move || {
-            let printed = child.stdout.take().and_then(|out| io::read_to_string(out.take(MAX_PRINTED)).ok());
-            post.send(Input::Detector(Exit {
-                hook,
-                serial,
-                status: child.wait(),
-                printed: printed.unwrap_or_default(),
-            }));
-        };
-        thread::Builder::new().name("detector".into()).spawn(wait)?;
-        Ok(group)
-    }
-
-    pub fn abort(&mut self) {
-        self.running = None;
-    }
-
-    pub fn time_left(&self) -> Duration {
-        let deadline = self.running.as_ref().and_then(|running| running.deadline);
-        deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()))
-    }
-
-    /// Kills a command that is overdue. Its exit still decides: it may have succeeded while this daemon was
-    /// paused.
-    pub fn enforce_limit(&mut self) {
-        if let Some(running) = &mut self.running
-            && running.deadline.take_if(|deadline| *deadline <= Instant::now()).is_some()
-        {
-            running.group.kill();
+        if may_be_undone {
+            return Err("a process of an earlier command still runs, and cannot be killed".into());
         }
+        outcome.result
     }
 
-    /// The answer for the node, unless the command was aborted.
-    pub fn finish(&mut self, exit: Exit) -> Option<bool> {
-        let Running { call, deadline, .. } = self.running.take_if(|_| exit.serial == self.serial)?;
-        let failure = match exit.status {
-            Ok(status) if status.success() => return Some(true),
-            _ if deadline.is_none() => "it ran past its time limit".to_owned(),
-            Ok(status) => status.to_string(),
-            Err(error) => error.to_string(),
-        };
-        complain(&call, &failure);
-        Some(false)
-    }
-
-    /// The last word that `health` printed, if it succeeded and that is a score.
-    pub fn score(&mut self, exit: Exit) -> Option<f64> {
-        let call = self.running.as_ref()?.call.clone();
-        let word = exit.printed.split_whitespace().next_back().and_then(|word| word.parse().ok());
-        let score = word.filter(|score| (0.0..=1.0).contains(score));
-        let ok = self.finish(exit)?;
-        if ok && score.is_none() {
-            complain(&call, "it did not end by printing a number from 0 to 1");
+    fn end(&mut self, mut supervisor: Supervisor) {
+        if !supervisor.end() {
+            self.unkilled.push(supervisor);
         }
-        score.filter(|_| ok)
     }
 }
 

@@ -13,6 +13,7 @@ mod inbox;
 pub mod lease;
 mod log;
 mod memory;
+mod opening;
 mod operator;
 mod server;
 mod station;
@@ -60,7 +61,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
 
-    let Data { lock, store, contents } = Data::open(&config.data)?;
+    let Data { lock, store, contents } = opening::open(config, role)?;
     let (name, settings) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = Udp::open(&config.radio)?;
@@ -81,8 +82,8 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         clock,
         udp,
         workers: Workers::start(store, &post)?,
-        detector: Detector::new(config, &name, post.clone()),
-        sampler: Detector::new(config, &name, post),
+        detector: Detector::new(config, &name, post.clone())?,
+        sampler: Detector::new(config, &name, post)?,
         operator: Operator::new(name.clone()),
         probes,
     };

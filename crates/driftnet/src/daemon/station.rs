@@ -39,8 +39,7 @@ impl Station {
         self.carry_out();
         loop {
             watchdog.feed();
-            let commands = self.detector.time_left().min(self.sampler.time_left());
-            let timeout = self.clock.until(self.node.poll_timeout()).min(commands).min(watchdog.time_left());
+            let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
             let ready = inbox.sleep(&self.udp, timeout)?;
             if ready.datagram {
                 self.receive();
@@ -56,8 +55,6 @@ impl Station {
                 }
                 self.carry_out();
             }
-            self.detector.enforce_limit();
-            self.sampler.enforce_limit();
             let now = self.clock.now();
             if now >= self.node.poll_timeout() {
                 self.node.handle_timeout(now);
@@ -88,10 +85,10 @@ impl Station {
     }
 
     fn finish_command(&mut self, exit: Exit) {
-        let (hook, now) = (exit.hook, self.clock.now());
+        let (hook, now) = (exit.call.hook, self.clock.now());
         if hook == Hook::Health {
-            self.node.handle_sample(now, self.sampler.score(exit));
-        } else if let Some(ok) = self.detector.finish(exit) {
+            self.node.handle_sample(now, self.sampler.score(&exit));
+        } else if let Some(ok) = self.detector.finish(&exit) {
             self.node.handle_detector(now, hook, ok);
         }
     }

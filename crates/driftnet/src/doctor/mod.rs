@@ -12,7 +12,7 @@ use driftnet_store::{CURRENT, ModelFiles};
 use serde::Serialize;
 
 use crate::{
-    config::{CommandLine, Config},
+    config::{CommandLine, Config, Detector},
     control::Client,
     data::Data,
     identity::{self, Nameplate},
@@ -142,14 +142,15 @@ fn model(data: &Path, ledger: &Ledger) -> Result<String> {
 
 /// The commands are not run: `activate` would interrupt the detector.
 fn detector(config: &Config, findings: &mut Findings) {
-    let commands = [&config.detector.check, &config.detector.activate, &config.detector.health];
-    let missing = commands.into_iter().flatten().find(|command| !can_run(command, &config.folder));
-    let (grade, detail) = match (missing, commands) {
+    let Detector { check, activate, activate_folder, health, stop, .. } = &config.detector;
+    let mut commands = [check, activate, activate_folder, health, stop].into_iter().flatten();
+    let missing = commands.find(|command| !can_run(command, &config.folder));
+    let (grade, detail) = match (missing, [activate, health]) {
         (Some(command), _) => (Grade::Problem, format!("cannot run {}; correct [detector]", command.program)),
-        (_, [_, None, _]) => {
+        (_, [None, _]) => {
             (Grade::Warning, "set `activate`, or nothing tells the detector of a new model".into())
         }
-        (_, [_, _, None]) => (Grade::Warning, "set `health`, or no rollout can advance by itself".into()),
+        (_, [_, None]) => (Grade::Warning, "set `health`, or no rollout can advance by itself".into()),
         _ => (Grade::Ok, "its commands are set".into()),
     };
     findings.add("detector", grade, detail);

@@ -30,7 +30,7 @@ impl fmt::Display for StationStatus {
         match status.running {
             _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
             Some(version) => writeln!(f, "Boat {name} (number {}) runs version {version}.", status.id)?,
-            None => writeln!(f, "Boat {name} (number {}) has no model loaded yet.", status.id)?,
+            None => writeln!(f, "Boat {name} (number {}): {}.", status.id, words::unconfirmed(status.stop))?,
         }
         writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
         if status.amendments > 0 {

@@ -2,7 +2,10 @@
 
 use std::fmt::Display;
 
-use driftnet_node::shore::{Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict};
+use driftnet_node::{
+    Stop,
+    shore::{Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict},
+};
 use driftnet_release::{State, Waiting};
 use humantime_serde::re::humantime::format_duration;
 
@@ -80,9 +83,21 @@ pub fn state(boat: &BoatView) -> String {
         Some(Waiting::Held) => format!(", holding off {newest}"),
         Some(Waiting::LoadFailed) => format!(", could not load {newest}"),
         Some(Waiting::Mending) => format!(", mending {newest}"),
+        Some(Waiting::Stopped) => return unconfirmed(Some(Stop::Confirmed)).into(),
+        Some(Waiting::StopFailed) => return unconfirmed(Some(Stop::Failed)).into(),
     };
     let health = if report.health.fell_at_s.is_some() { ", health down" } else { "" };
-    format!("runs {}{next}{health}", running.map_or("nothing".into(), |version| version.to_string()))
+    let runs = running.map_or(unconfirmed(None).into(), |version| format!("runs {version}"));
+    format!("{runs}{next}{health}")
+}
+
+/// For a boat whose detector has confirmed no version.
+pub fn unconfirmed(stop: Option<Stop>) -> &'static str {
+    match stop {
+        None => "what it runs is not known",
+        Some(Stop::Confirmed) => "stopped after a rollback, and no fallback has loaded yet",
+        Some(Stop::Failed) => "ALERT: it may still run a rolled-back version, since `stop` failed",
+    }
 }
 
 pub fn stages(percents: &[f64]) -> String {

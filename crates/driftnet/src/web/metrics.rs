@@ -6,7 +6,7 @@ use std::{
 };
 
 use driftnet_node::{
-    ReleaseStatus, Status,
+    ReleaseStatus, Status, Stop,
     shore::{Doubt, FleetView, TrialView, Verdict},
 };
 use driftnet_release::Version;
@@ -30,7 +30,14 @@ impl Display for Metrics<'_> {
 }
 
 fn station(out: &mut Out, status: &Status) -> fmt::Result {
-    out.single("running_version", "The version that the detector runs.", status.running)?;
+    out.single("running_version", "What the detector has confirmed; absent if not known.", status.running)?;
+    let stop = |outcome| [u8::from(status.stop == Some(outcome))];
+    out.single(
+        "stopped",
+        "1 if a rollback stopped the detector, and nothing has loaded.",
+        stop(Stop::Confirmed),
+    )?;
+    out.single("stop_failed", "1 if a rolled-back version may still run.", stop(Stop::Failed))?;
     out.single("neighbours", "Stations in direct range.", [status.neighbours])?;
     out.single("records", "Signed records held.", [status.records])?;
     out.single("shut_out", "1 if it lacks the fleet's newest frame key.", [u8::from(status.shut_out)])?;
@@ -67,6 +74,8 @@ fn boats(out: &mut Out, fleet: &FleetView, delivery: Option<&Delivery>) -> fmt::
     let waiting = tally(reasons.filter_map(|reason| reason.as_str().map(String::from)));
     out.single("fleet_boats", "Boats enrolled.", [fleet.boats.len()])?;
     out.single("fleet_silent", "Boats that are out of contact, or were never heard.", [silent])?;
+    let unknown = states().filter(|state| state.running.is_none()).count();
+    out.single("fleet_unconfirmed", "Boats whose detector had confirmed no version.", [unknown])?;
     out.labelled("fleet_running", "Boats, by the version that they last reported.", "version", running)?;
     out.labelled("fleet_waiting", "Boats, by why they do not run the newest.", "reason", waiting)
 }

@@ -4,7 +4,7 @@ use driftnet_node::{
     ReleaseStatus, Status,
     shore::{BoatView, FleetView, Rollout, TrialView},
 };
-use driftnet_release::{BoatId, Score, Version};
+use driftnet_release::{BoatId, Score, Version, Waiting};
 use serde::Serialize;
 
 use super::delivery::{Delivery, is_silent};
@@ -42,6 +42,8 @@ struct Said<'a> {
     held_percent: u8,
     score: Option<Score>,
     down: bool,
+    /// A rollback found no fallback in time.
+    no_fallback: bool,
     hops: u8,
     neighbours: &'a [BoatId],
 }
@@ -88,6 +90,7 @@ impl<'a> Boat<'a> {
                 held_percent: report.state.held_percent,
                 score: report.health.score,
                 down: report.health.fell_at_s.is_some() || report.state.refused.is_some(),
+                no_fallback: matches!(report.state.waiting, Some(Waiting::Stopped | Waiting::StopFailed)),
                 hops: report.hops,
                 neighbours: &report.neighbours,
             }),

@@ -1,13 +1,18 @@
-use rustix::process::Signal;
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harbour::Harbour;
 
 /// Hangs in a grandchild on version 2, and leaves that process's number in `hung`.
 const HANG: &str = "'if [ $DRIFTNET_VERSION = 2 ]; then sleep 600 & echo $! > hung; wait; fi'";
 
+/// The same, but the process has left its group and session, lost its parent and emptied its environment.
+const ESCAPE: &str = r#"'if [ $DRIFTNET_VERSION = 2 ]; then (env -i setsid sh -c "echo \$\$ > hung; exec sleep 600" &); sleep 600; fi'"#;
+
 fn boat_with(detector: &str) -> Harbour {
     let mut harbour = Harbour::new(&["auk"]);
-    harbour.configure("auk", &format!("[detector]\n{detector}"));
+    harbour.configure("auk", &format!("[detector]\nstop = 'echo stop >> stops'\n{detector}"));
     harbour.start_all();
     harbour.wait_running("auk", 1);
     harbour
@@ -100,4 +105,86 @@ fn a_daemon_killed_mid_swap_leaves_no_command_behind_and_the_swap_has_not_happen
     assert!(harbour.is_current("auk", 2));
     harbour.ok("recover --config auk/driftnet.toml");
     assert!(harbour.is_current("auk", 1));
+}
+
+#[test]
+fn a_process_that_leaves_its_group_does_not_outlive_a_rollback_or_the_daemon() {
+    for rolls_back in [true, false] {
+        let mut harbour = boat_with(&format!("activate = {ESCAPE}\nactivate_limit = '1h'"));
+        harbour.release(2);
+        wait_for_hang(&harbour);
+        if rolls_back {
+            harbour.at_shore("rollback 2");
+        } else {
+            harbour.stop("auk", Signal::KILL);
+        }
+        wait_for_end_of_hang(&harbour);
+    }
+}
+
+#[test]
+fn a_check_that_leaves_its_group_does_not_outlive_its_limit() {
+    let harbour = boat_with("check = ['timeout', '100', 'sleep', '60']\ncheck_limit = '1s'");
+    harbour.release(2);
+    harbour.wait_for("auk", "load_failed", 2);
+}
+
+#[test]
+fn what_is_left_when_the_supervisor_is_killed_too_is_ended_by_the_next_daemon() {
+    let hang = "'if [ ! -f hung -a $DRIFTNET_VERSION = 2 ]; then echo $PPID > parent; setsid sleep 600 & echo $! > hung; wait; fi'";
+    let mut harbour = boat_with(&format!("activate = {hang}\nactivate_limit = '1h'"));
+    harbour.release(2);
+    wait_for_hang(&harbour);
+    let parent = Pid::from_raw(harbour.read("auk/parent").trim().parse().unwrap()).unwrap();
+    kill_process(parent, Signal::STOP).unwrap();
+    harbour.stop("auk", Signal::KILL);
+    // It is gone already if the daemon's death woke it.
+    let _ = kill_process(parent, Signal::KILL);
+    harbour.start("auk");
+    wait_for_end_of_hang(&harbour);
+}
+
+#[test]
+fn a_detector_that_activate_starts_runs_until_the_next_activate() {
+    let harbour = boat_with("check = 'true'\nactivate = 'sleep 600 & echo $! > pid$DRIFTNET_VERSION'");
+    let lives = |version: u32| {
+        let pid = harbour.read(&format!("auk/pid{version}"));
+        !harbour.read(&format!("/proc/{}/cmdline", pid.trim())).is_empty()
+    };
+    harbour.publish(2);
+    assert!(lives(1));
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_running("auk", 2);
+    assert!(!lives(1) && lives(2));
+}
+
+#[test]
+fn health_is_sampled_whatever_holds_its_output_and_however_much_it_prints() {
+    let health = "'echo >> samples; setsid sleep 600 & yes 0.9 | head -n 50000; echo 0.1'";
+    let harbour = boat_with(&format!("health = {health}\nhealth_every = '1s'"));
+    harbour.wait_until("it is sampled again", || harbour.read("auk/samples").len() >= 2);
+    harbour.release(2);
+    let score = || harbour.status("shore")["fleet"]["boats"][0]["report"]["health"]["score"].clone();
+    harbour.wait_until("shore has the score", || score() == 1000);
+}
+
+#[test]
+fn if_no_fallback_loads_it_is_stopped_and_every_status_says_so() {
+    let harbour = boat_with("activate = '[ ! -f refuse ]'");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    fs::write(harbour.path("auk/refuse"), "").unwrap();
+    harbour.at_shore("rollback 2");
+    harbour.wait_for("auk", "nothing_to_run", 2);
+    assert_eq!(harbour.read("auk/stops"), "stop\n");
+    let status = harbour.status("auk");
+    assert!(status["running"].is_null() && status["stop"] == "confirmed", "{status}");
+    harbour.wait_until("shore knows", || harbour.at_shore("status").contains("stopped after a rollback"));
+}
+
+#[test]
+fn activate_is_refused_without_stop() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nactivate = 'true'");
+    harbour.refused("recover --config auk/driftnet.toml", &["set `stop`"]);
 }

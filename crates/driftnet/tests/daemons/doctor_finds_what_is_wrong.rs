@@ -113,7 +113,7 @@ fn faults_on_board_are_named() {
     let examine = || doctor(&harbour, "--no-radio --config auk/driftnet.toml");
     ["keys", "disk", "model"].iter().for_each(|check| assert_says(&examine(), check, "ok: "));
 
-    harbour.configure("auk", "[detector]\nactivate = ['./no-such-program']");
+    harbour.configure("auk", "[detector]\nactivate = ['./no-such-program']\nstop = 'true'");
     fs::set_permissions(harbour.path("auk/identity/boat.key"), Permissions::from_mode(0o644)).unwrap();
     let name = harbour.path("auk/data/current/name");
     fs::set_permissions(&name, Permissions::from_mode(0o644)).unwrap();

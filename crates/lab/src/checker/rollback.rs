@@ -1,9 +1,12 @@
 //! Promise 2: once a boat has seen a rollback it never runs that version again, and it reverts within 30 s.
+//!
+//! If the lab has kept it from loading a fallback, it is enough that the detector is stopped in that time. What a
+//! boat says that it runs is checked here too, since that is how anyone knows of a revert.
 
 use std::collections::BTreeSet;
 
 use super::{Breach, Log};
-use crate::{history::Happening, scenario::Version};
+use crate::{history::Happening, misbehaviour::Misbehaviour, scenario::Version};
 
 /// Seconds of being up and not paused.
 const REVERT_LIMIT: f64 = 30.0;
@@ -29,6 +32,10 @@ pub(super) fn check(log: &Log) -> Vec<Breach> {
             Happening::Running { version, .. } if heard.contains(version) => {
                 breaches.push((entry.t, format!("ran version {version} after hearing its rollback")));
             }
+            Happening::FalseStatus { version } => {
+                breaches
+                    .push((entry.t, format!("said that it ran version {version}, and its detector did not")));
+            }
             _ => {}
         }
     }
@@ -36,6 +43,7 @@ pub(super) fn check(log: &Log) -> Vec<Breach> {
         reverts(log).into_iter().filter(|revert| revert.took > REVERT_LIMIT)
     {
         let what = match stopped.filter(|stopped| *stopped <= REVERT_LIMIT) {
+            Some(_) if was_hindered(log, heard) => continue,
             Some(_) => format!("stopped version {version} in time, but took {took:.1} s to run another"),
             None => format!("stayed on version {version} for {took:.1} s after hearing its rollback"),
         };
@@ -44,9 +52,29 @@ pub(super) fn check(log: &Log) -> Vec<Breach> {
     breaches
 }
 
+/// Whether the detector was made unable to load a fallback quickly, at any time in a revert that began at `heard`.
+fn was_hindered(log: &Log, heard: f64) -> bool {
+    let (mut misbehaviour, mut read_only, mut hindered) = (Misbehaviour::None, false, false);
+    for entry in log.entries.iter().take_while(|entry| entry.t <= heard + REVERT_LIMIT) {
+        match *entry.event {
+            Happening::Detector { misbehaviour: new } => misbehaviour = new,
+            Happening::ReadOnly | Happening::Writable => read_only = *entry.event == Happening::ReadOnly,
+            _ => {}
+        }
+        hindered &= entry.t > heard;
+        hindered |= match misbehaviour {
+            Misbehaviour::None | Misbehaviour::Spoils => false,
+            Misbehaviour::OnlyCurrent => read_only,
+            _ => true,
+        };
+    }
+    hindered
+}
+
 pub(crate) fn reverts(log: &Log) -> Vec<Revert> {
     let mut reverts = Vec::new();
     let (mut running, mut heard, mut since) = (None, BTreeSet::new(), None);
+    let mut is_stopped = false;
     for entry in &log.entries {
         let finished = match *entry.event {
             _ if entry.forgets => {
@@ -55,18 +83,19 @@ pub(crate) fn reverts(log: &Log) -> Vec<Revert> {
             }
             Happening::HeardRollback { version } => {
                 if heard.insert(version) && running == Some(version) {
-                    since.get_or_insert((version, entry, None));
+                    since.get_or_insert((version, entry, is_stopped.then_some(0.0)));
                 }
                 continue;
             }
             Happening::Running { version, .. } => {
-                running = Some(version);
+                (running, is_stopped) = (Some(version), false);
                 if heard.contains(&version) {
                     continue;
                 }
                 true
             }
             Happening::Stopped => {
+                is_stopped = true;
                 since = since.map(|(version, heard, stopped)| {
                     (version, heard, stopped.or(Some(entry.awake - heard.awake)))
                 });

@@ -5,6 +5,7 @@
 //! - A swap cut short has not happened. That is a kill just after the detector loaded a new version, and
 //!   before the boat said that it had synced the fact.
 //! - A boat may fall past a model that rotted, once.
+//! - In a revert, it may likewise fall past a model that a misbehaving detector would not load again.
 //! - A boat that lost its records may start on anything that a stage once allowed it.
 
 use std::collections::BTreeSet;
@@ -20,6 +21,7 @@ const SWAP_MOMENT: f64 = 2.0;
 
 pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
     let (mut breaches, mut course) = (Vec::new(), Course::new());
+    let (mut misbehaves, mut reverting) = (false, false);
     for entry in &log.entries {
         match *entry.event {
             _ if entry.forgets => course = Course { rotten: course.rotten, ..Course::new() },
@@ -34,7 +36,13 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
                 }
                 course.run(version, entry.awake);
             }
-            Happening::Activated { version } => _ = course.unfinished.take_if(|(new, ..)| *new == version),
+            Happening::Activated { version } => {
+                course.unfinished.take_if(|(new, ..)| *new == version);
+                reverting = false;
+            }
+            Happening::HeardRollback { .. } => reverting = true,
+            Happening::Detector { .. } => misbehaves = true,
+            Happening::LoadFailed { version } if misbehaves && reverting => _ = course.rotten.insert(version),
             Happening::Rot { what: Rot::Running, ref versions } => course.rotten.extend(versions),
             Happening::Kill | Happening::PowerCut => course.cut_short(entry.awake),
             _ => {}

@@ -31,6 +31,7 @@ pub enum Tamper {
     Snapshot,
     Fill,
     Free,
+    ReadOnly(bool),
     /// Flip a byte at each of these places.
     Rot(Rot, Vec<Place>),
 }

@@ -124,6 +124,12 @@ impl Director<'_> {
             Action::Wipe { .. } => return on_disks(Tamper::Wipe, Happening::Wipe),
             Action::FillDisk { .. } => return on_disks(Tamper::Fill, Happening::FillDisk),
             Action::FreeDisk { .. } => return on_disks(Tamper::Free, Happening::FreeDisk),
+            Action::ReadOnly { .. } => return on_disks(Tamper::ReadOnly(true), Happening::ReadOnly),
+            Action::Writable { .. } => return on_disks(Tamper::ReadOnly(false), Happening::Writable),
+            Action::Detector { misbehaviour, .. } => {
+                chosen.iter().try_for_each(|&at| fleet.misbehave(at, misbehaviour))?;
+                Happening::Detector { misbehaviour }
+            }
             Action::Rot { what, .. } => return self.rot(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),
             Action::Stage { version, percent } => {

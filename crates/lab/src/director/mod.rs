@@ -18,6 +18,7 @@ use self::events::Progress;
 pub(crate) use self::knowledge::Knowledge;
 use crate::{
     history::{Happening, Life, Line},
+    misbehaviour::Misbehaviour,
     model::Model,
     radio::Medium,
     report::{Ending, Report},
@@ -51,6 +52,11 @@ pub trait Fleet {
 
     /// Says what a version that is about to be published does to the boats' health.
     fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()>;
+
+    /// Sets how the boat's detector takes the commands that begin from now on.
+    fn misbehave(&mut self, _boat: Station, _misbehaviour: Misbehaviour) -> Result<()> {
+        bail!("no host can reach another's detectors")
+    }
 
     /// Orders shore to sign a stage. Shore itself says whom that includes.
     fn stage(&mut self, version: Version, percent: f64) -> Result<()>;

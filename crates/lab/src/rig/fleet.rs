@@ -23,6 +23,7 @@ use crate::{
     director::{Fleet, Tamper},
     history::{Happening, Life},
     hostile::{Attacker, Tactic},
+    misbehaviour::Misbehaviour,
     model::Model,
     radio::Medium,
     scenario::{SHORE, Scenario, Station, Version},
@@ -176,6 +177,10 @@ impl Fleet for Processes<'_> {
 
     fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()> {
         self.operator.sicken(version, &sickness)
+    }
+
+    fn misbehave(&mut self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
+        self.operator.misbehave(boat, misbehaviour)
     }
 
     fn stage(&mut self, version: Version, percent: f64) -> Result<()> {

@@ -18,6 +18,7 @@ use driftnet_store::{Contents, RealDisk, Store};
 
 use super::{health, radio::Antennas};
 use crate::{
+    misbehaviour::Misbehaviour,
     model::{MODEL_FILE, Model},
     scenario::{Chart, RadioKind, SHORE, Scenario, Station, Version},
     sickness::Sickness,
@@ -178,6 +179,13 @@ impl<'a> Operator<'a> {
 
     pub fn dashboard(&self) -> Result<String> {
         Ok(String::from_utf8(self.run_at(SHORE, &["dashboard"])?)?.trim().into())
+    }
+
+    pub fn misbehave(&self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
+        super::stand_in::misbehave(
+            self.root.join(self.config(boat)).parent().expect("it is a file"),
+            misbehaviour,
+        )
     }
 
     pub fn sicken(&self, version: Version, sickness: &Sickness) -> Result<()> {

@@ -1,17 +1,20 @@
 //! The stand-in for the detector: every boat's `activate` and `stop` commands.
 //!
-//! It opens the model that it is given and hashes it, so the history's `running` lines never rest on the
+//! It opens `current` and hashes what it finds, so the history's `running` lines never rest on the
 //! daemon's word.
 
 use std::{
     env,
-    fs::File,
+    fs::{self, File},
     io,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process,
+    process::{self, Command},
+    thread,
+    time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::{
     clock::wall_clock,
@@ -19,9 +22,13 @@ use super::{
     log::{Entry, Said},
 };
 use crate::{
+    misbehaviour::{Misbehaviour, SLOWNESS},
     model::MODEL_FILE,
     scenario::{Scenario, Version},
 };
+
+/// In the boat's folder, where its commands run.
+const MISBEHAVIOUR_FILE: &str = "misbehaviour.json";
 
 #[derive(clap::Args)]
 pub struct StandIn {
@@ -31,9 +38,12 @@ pub struct StandIn {
     /// Load nothing
     #[arg(long)]
     stop: bool,
+    /// This is the process that has left the command's group
+    #[arg(long)]
+    escaped: bool,
     #[arg(long, env = "DRIFTNET_VERSION")]
     version: Version,
-    #[arg(long, env = "DRIFTNET_MODEL")]
+    #[arg(long, env = "DRIFTNET_CURRENT")]
     model: PathBuf,
 }
 
@@ -51,18 +61,38 @@ impl StandIn {
             say(Said::Stopped)?;
             return Ok(true);
         }
-        let version = self.version;
+        let told: Option<Misbehaviour> =
+            fs::read(MISBEHAVIOUR_FILE).ok().map(|json| serde_json::from_slice(&json)).transpose()?;
+        let (version, misbehaviour) = (self.version, told.unwrap_or_default());
+        if misbehaviour == Misbehaviour::Escapes && !self.escaped {
+            let mut again = Command::new(env::current_exe()?);
+            again.args(env::args_os().skip(1)).arg("--escaped").process_group(0);
+            return Ok(again.status()?.success());
+        }
         say(Said::Loading { version, pid: process::id() as i32 })?;
-        if self.refuse.contains(&version) {
+        if misbehaviour == Misbehaviour::Hangs {
+            thread::sleep(Duration::MAX);
+        }
+        if self.refuse.contains(&version) || misbehaviour == Misbehaviour::Refuses {
             return Ok(false);
         }
         // A model that is not there is no better than a wrong one, and the checker should hear of both.
         let hash =
             hash_file(&self.model.join(MODEL_FILE)).unwrap_or_else(|error| format!("unreadable: {error}"));
+        let dawdle = |slow: bool| slow.then(|| thread::sleep(Duration::from_micros(SLOWNESS)));
+        dawdle(self.escaped);
         health::note_loaded(version)?;
         say(Said::Running { version, hash })?;
+        dawdle(misbehaviour == Misbehaviour::ConfirmsLate);
         Ok(true)
     }
+}
+
+pub(super) fn misbehave(folder: &Path, misbehaviour: Misbehaviour) -> Result<()> {
+    ensure!(misbehaviour != Misbehaviour::Spoils, "only in `sim` has the detector a `check`");
+    let draft = folder.join("misbehaviour.draft");
+    fs::write(&draft, serde_json::to_vec(&misbehaviour)?)?;
+    Ok(fs::rename(draft, folder.join(MISBEHAVIOUR_FILE))?)
 }
 
 pub fn hash_file(path: &Path) -> io::Result<String> {

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Boats, Point, Selector, Version};
 use crate::{
     hostile::Tactic,
+    misbehaviour::Misbehaviour,
     units::{Share, Shift, Size, Span},
 };
 
@@ -61,7 +62,10 @@ pub enum Action {
     Rot { boats: Boats, what: Rot },
     FillDisk { boats: Boats },
     FreeDisk { boats: Boats },
+    ReadOnly { boats: Boats },
+    Writable { boats: Boats },
     Skew { boats: Boats, by: Shift },
+    Detector { boats: Boats, misbehaviour: Misbehaviour },
 }
 
 /// Which part of a disk rots.
@@ -116,6 +120,9 @@ impl Action {
             | Self::Rot { boats, .. }
             | Self::FillDisk { boats }
             | Self::FreeDisk { boats }
+            | Self::ReadOnly { boats }
+            | Self::Writable { boats }
+            | Self::Detector { boats, .. }
             | Self::Skew { boats, .. }
             | Self::Pause { boats }
             | Self::Resume { boats } => Some(boats),

@@ -22,6 +22,7 @@ use super::{
     disk::MemoryDisk,
     inspector::Inspector,
     packet::{Incoming, Outgoing, Packet},
+    stand_in::StandIn,
     world::World,
 };
 use crate::{
@@ -66,6 +67,7 @@ pub(super) struct Boat {
     snapshot: Option<(MemoryDisk, BTreeSet<PathBuf>)>,
     rot_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
+    pub stand_in: StandIn,
     daemon: Option<Box<Daemon>>,
     attacker: Option<Box<Attacker>>,
     /// The node's deadline, and the true time at which its timer will fire.
@@ -95,6 +97,7 @@ impl Boat {
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             inspector: Inspector::new(disk.clone()),
             disk,
+            stand_in: StandIn::default(),
             snapshot: None,
             rot_due: Vec::new(),
             daemon: None,
@@ -144,6 +147,7 @@ impl Boat {
                 self.inspector.rotted.clear();
             }
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
+            Tamper::ReadOnly(read_only) => self.disk.set_read_only(read_only),
             // No program can see rot that falls between its last read and the detector's opening, so that waits.
             Tamper::Rot(Rot::Running, places)
                 if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
@@ -279,12 +283,17 @@ impl Boat {
                     }
                     daemon.node.handle_done(self.time(), done);
                 }
-                Some(Work::Detector { hook, ok, line }) => {
-                    if let Some(Happening::Running { version, .. }) = line {
+                Some(Work::Seen(line)) => {
+                    self.stand_in.has = None;
+                    if let Happening::Running { version, .. } = line {
+                        self.stand_in.has = Some(version);
                         self.loaded_at.entry(version).or_insert(self.now);
                     }
-                    self.note(line);
+                    self.note([line]);
+                }
+                Some(Work::Answer { hook, ok }) => {
                     daemon.node.handle_detector(self.time(), hook, ok);
+                    self.doubt_status(daemon);
                 }
                 None => {
                     self.timer = None;
@@ -295,6 +304,13 @@ impl Boat {
         }
     }
 
+    /// Working out a status takes long, so this is only for a boat whose detector has been made to misbehave.
+    fn doubt_status(&mut self, daemon: &Daemon) {
+        let said = self.stand_in.misbehaviour.and_then(|_| daemon.node.status().running);
+        let wrong = said.filter(|said| Some(said.0) != self.stand_in.has);
+        self.note(wrong.map(|said| Happening::FalseStatus { version: said.0 }));
+    }
+
     /// Does what the node asks for, and sets its timer.
     fn react(&mut self, daemon: &mut Daemon, world: &World) {
         self.submit(daemon);
@@ -302,7 +318,9 @@ impl Boat {
             match output {
                 Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
                 Output::Job(job) => daemon.queue(self.awake(), job),
-                Output::Detector(call) => daemon.call_detector(self.awake(), call, world),
+                Output::Detector(call) => {
+                    daemon.await_detector(self.awake(), self.stand_in.call(call, &self.disk, world))
+                }
                 Output::AbortDetector => daemon.abort_detector(),
                 Output::Sample(call) => {
                     daemon.node.handle_sample(self.time(), Some(self.score(call.version, world)))

@@ -2,10 +2,10 @@
 //!
 //! Work is timed on the boat's *awake* clock, which stands still during a pause.
 
-use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use driftnet_node::{DetectorCall, Hook, Node, Settings, Ticket, Time};
-use driftnet_store::{CURRENT, Done, Job, Lane, Store, StoreError};
+use driftnet_node::{Hook, Node, Settings, Ticket, Time};
+use driftnet_store::{Done, Job, Lane, Store, StoreError};
 
 use super::{disk::MemoryDisk, world::World};
 use crate::{history::Happening, units::Micros};
@@ -18,17 +18,18 @@ pub(super) struct Daemon {
     disk: Arc<MemoryDisk>,
     /// Jobs that wait for their lane.
     queued: VecDeque<Job>,
-    /// At most one for each lane, and one for the detector.
+    /// At most one for each lane, and what one of the detector's commands will do.
     under_way: Vec<(Micros, Work)>,
 }
 
 pub(super) enum Work {
     Job(Lane, Done),
-    /// The stand-in's answer, and the `running` line if it loaded a model.
-    Detector {
+    /// The stand-in for the detector loads a model, or stops.
+    Seen(Happening),
+    /// Its command ends.
+    Answer {
         hook: Hook,
         ok: bool,
-        line: Option<Happening>,
     },
 }
 
@@ -67,28 +68,14 @@ impl Daemon {
         let marks = matches!(job, Job::Mark(..) | Job::RemoveVersion(_));
         let is_ahead = |(_, work): &(_, Work)| match work {
             Work::Job(lane, done) => *lane == job.lane() || marks && matches!(done, Done::Forget(_)),
-            Work::Detector { .. } => false,
+            Work::Seen(_) | Work::Answer { .. } => false,
         };
         self.under_way.iter().any(is_ahead) || self.queued.iter().any(|other| other.lane() == job.lane())
     }
 
-    /// The stand-in for the detector has no `check`. To activate, it opens `current` and hashes what it finds.
-    pub fn call_detector(
-        &mut self,
-        awake: Micros,
-        DetectorCall { hook, version, .. }: DetectorCall,
-        world: &World,
-    ) {
-        if hook != Hook::Activate {
-            let line = (hook == Hook::Stop).then_some(Happening::Stopped);
-            return self.under_way.push((awake, Work::Detector { hook, ok: true, line }));
-        }
-        let opened = self.disk.model_hash(Path::new(CURRENT)).filter(|_| !world.duds.contains(&version));
-        let line = opened.map(|index| {
-            let hash = world.hashes.get(&index).cloned().unwrap_or_else(|| index.to_string());
-            Happening::Running { version: version.0, hash }
-        });
-        self.under_way.push((awake + world.load_time, Work::Detector { hook, ok: line.is_some(), line }));
+    /// Each piece of the detector's work comes with its delay.
+    pub fn await_detector(&mut self, awake: Micros, work: Vec<(Micros, Work)>) {
+        self.under_way.extend(work.into_iter().map(|(delay, work)| (awake + delay, work)));
     }
 
     /// Whether a model is being verified or swapped in, which is all that comes before the detector opens it.

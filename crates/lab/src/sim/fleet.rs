@@ -20,6 +20,7 @@ use super::{
 use crate::{
     director::{Fleet, Tamper},
     history::{Happening, Life},
+    misbehaviour::Misbehaviour,
     model::Model,
     radio::{Arrival, Medium, Radio},
     scenario::{SHORE, Scenario, Station},
@@ -168,6 +169,11 @@ impl Fleet for SimFleet {
 
     fn sicken(&mut self, version: u32, sickness: Sickness) -> Result<()> {
         self.world.sicknesses.insert(Version(version), sickness);
+        Ok(())
+    }
+
+    fn misbehave(&mut self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
+        self.boats[boat].stand_in.misbehaviour = Some(misbehaviour);
         Ok(())
     }
 

@@ -14,6 +14,7 @@ mod fleet;
 mod inspector;
 pub mod math;
 mod packet;
+mod stand_in;
 mod world;
 
 use std::num::NonZero;

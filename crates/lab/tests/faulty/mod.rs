@@ -54,6 +54,7 @@ macro_rules! forward {
 impl<D: Disk> Disk for Faulty<D> {
     forward! {
         kind(path: &Path) -> Kind;
+        read_link(link: &Path) -> std::path::PathBuf;
         list(folder: &Path) -> Vec<String>;
         read(file: &Path, range: Range<u64>) -> Bytes;
         create(file: &Path) -> ();

@@ -6,6 +6,7 @@ mod simulated;
 mod a_backlog_keeps_its_tempo;
 mod a_cap_leaves_air_for_others;
 mod a_change_of_tempo_is_known_in_time;
+mod a_misbehaving_detector_cannot_keep_a_bad_model;
 mod a_rotten_fallback_does_not_delay_a_revert;
 mod attackers_only_slow_their_neighbours;
 mod boats_outlive_their_disks;

@@ -34,6 +34,8 @@ const LATEST: Duration = seconds(20);
 const FIRST_REPEAT: Duration = seconds(60);
 /// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
 pub(crate) const HEARTBEAT: Duration = seconds(600);
+/// A score is reported for this long after its last sample, or for three periods if they are longer.
+const SCORE_LIFE: Duration = seconds(30);
 /// The boats of a stage this small may report while a release is moving.
 pub const MOST_CANARIES: usize = 64;
 
@@ -48,6 +50,8 @@ pub(crate) struct Reporter {
     sampling: Option<Version>,
     /// The version that runs, and the moment up to which samples have stood for it.
     covered: Option<(Version, Time)>,
+    /// The version that the last score was of, and when that score stops being current.
+    scored: Option<(Version, Time)>,
     boot: u16,
     serial: u32,
     news: Option<News>,
@@ -76,6 +80,7 @@ impl Reporter {
             sample_at: io.now,
             sampling: None,
             covered: None,
+            scored: None,
             boot: io.rng.u16(..),
             serial: 0,
             news: None,
@@ -121,14 +126,16 @@ impl Reporter {
             // The first may come just after the switch, and a soak must not end early.
             let covers = period.min(now - *until);
             *until += covers;
-            self.gauge.sample(score.filter(|score| (0.0..=1.0).contains(score)), covers);
+            let score = score.filter(|score| (0.0..=1.0).contains(score));
+            self.gauge.sample(score, covers);
+            self.scored = score.map(|_| (asked, now + SCORE_LIFE.max(period * 3))).or(self.scored);
         }
     }
 
     pub fn report(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &mut Courier) {
         let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(io.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
-        let news = News::new(state, &self.gauge.health(), stage, courier.prompts());
+        let news = News::new(state, &self.health(io.now, &state), stage, courier.prompts());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
         let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&io.id));
         let haste = match () {
@@ -164,11 +171,18 @@ impl Reporter {
         }
     }
 
+    /// With no score unless the version that runs has had one lately.
+    fn health(&self, now: Time, state: &State) -> Health {
+        let current = self.scored.is_some_and(|(of, until)| state.running == Some(of) && now < until);
+        let health = self.gauge.health();
+        Health { score: health.score.filter(|_| current), ..health }
+    }
+
     fn write(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &Courier) -> Bytes {
         self.serial += 1;
         let (hops, neighbours) = courier.whereabouts(io);
         let stamp = courier.muster().map(|muster| muster.stamp).unwrap_or_default();
-        let (boot, serial, health) = (self.boot, self.serial, self.gauge.health());
+        let (boot, serial, health) = (self.boot, self.serial, self.health(io.now, &state));
         let report = Report { boat: io.id, boot, serial, state, health, hops, neighbours, stamp };
         report.sign(&self.key, ledger.trust())
     }

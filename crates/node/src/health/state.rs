@@ -3,7 +3,7 @@
 use driftnet_release::{Part, Release, State, Version, Waiting};
 
 use crate::{
-    Ledger,
+    Ledger, Stop,
     holdings::Holdings,
     io::Io,
     rollout::{Activator, Shelf},
@@ -19,16 +19,19 @@ pub(crate) fn state(
     let running = activator.running().map(|release| release.version);
     let newest = ledger.newest_live();
     let held_percent = if shelf.has(newest) { 100 } else { held_percent(holdings, newest) };
+    let is_refused = |release| shelf.has_failed(release) || activator.refuses(release);
     let waiting = match () {
         () if running == Some(newest.version) => None,
-        () if shelf.has_failed(newest) => Some(Waiting::LoadFailed),
+        () if activator.stop() == Some(Stop::Confirmed) => Some(Waiting::Stopped),
+        () if activator.stop() == Some(Stop::Failed) => Some(Waiting::StopFailed),
+        () if is_refused(newest) => Some(Waiting::LoadFailed),
         () if shelf.is_damaged(newest) => Some(Waiting::Mending),
         () if held_percent < 100 => Some(Waiting::Downloading),
         () if newest.version > Version::FACTORY && !ledger.allows(newest, io.id) => Some(Waiting::NoStage),
         () if !activator.held_for(io.now).is_zero() => Some(Waiting::Held),
         () => Some(Waiting::Installing),
     };
-    let refused = ledger.on_trial().filter(|(release, _)| shelf.has_failed(release));
+    let refused = ledger.on_trial().filter(|(release, _)| is_refused(release));
     let refused = refused.map(|(release, _)| release.version);
     State { running, newest: newest.version, held_percent, waiting, refused }
 }

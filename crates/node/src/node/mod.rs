@@ -14,7 +14,7 @@ use driftnet_store::{Contents, Done, Job, Mark};
 use self::duty::Duty;
 pub use self::{
     duty::Role,
-    status::{ReleaseStatus, Status},
+    status::{ReleaseStatus, Status, Stop},
 };
 use crate::{
     Frame, Hook, Keyring, Ledger, Output, Radio, Ticket, Time, Upkeep,
@@ -90,12 +90,12 @@ impl Node {
             holdings.add(&mut io, release, chunks.iter());
         }
         let mut node = Self {
+            activator: Activator::new(&io, &ledger, &shelf),
             gossip: Gossip::new(&mut io, &ledger),
             transfer: transfer::for_radio(settings.radio.kind),
             shelf,
             builder: Builder::new(now),
             search: Search::default(),
-            activator: Activator::new(now),
             scrubber: Scrubber::new(now, settings.upkeep.scrub_bytes_per_second),
             upkeep: settings.upkeep,
             submissions: Submissions::default(),
@@ -179,7 +179,7 @@ impl Node {
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
         self.io.now = now;
-        let Self { io, ledger, holdings, shelf, builder, activator, .. } = self;
+        let Self { io, holdings, shelf, builder, activator, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
                 holdings.handle_encoded(symbols);
@@ -208,7 +208,7 @@ impl Node {
             }
             Done::Verify(release, result) => self.handle_verified(&release, result.is_ok()),
             Done::VerifyFactory(result) => self.handle_factory_verified(result.ok()),
-            Done::Swap(_, result) => activator.handle_swapped(io, ledger, result),
+            Done::Swap(_, result) => activator.handle_swapped(io, result),
             Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
             Done::RemoveVersion(_, result) => {
                 shelf.handle_removed();
@@ -224,10 +224,10 @@ impl Node {
         self.review();
     }
 
-    /// A detector command has ended. With none configured, answer `true` at once.
+    /// A detector command has ended. With none configured, answer [`Hook::passes_unset`] at once.
     pub fn handle_detector(&mut self, now: Time, hook: Hook, ok: bool) {
         self.io.now = now;
-        self.activator.handle_detector(&mut self.io, &self.ledger, &mut self.shelf, hook, ok);
+        self.activator.handle_detector(&mut self.io, &mut self.shelf, hook, ok);
         self.review();
     }
 
@@ -295,7 +295,8 @@ impl Node {
         self.review_at = self.io.now + REVIEW;
         self.save_again();
         self.gossip.try_to_wake(&self.io);
-        self.activator.interrupt(&mut self.io, &self.ledger);
+        self.activator.command(&mut self.io, &self.ledger);
+        self.review_at = self.review_at.min(self.activator.wake_at(self.io.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.io.id == BoatId::SHORE && !self.submissions.is_idle();
         if self.unheard.is_empty() && !publishing {
@@ -331,7 +332,8 @@ impl Node {
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());
-            shelf.clear_out(io, ledger, activator.running(), &plan.ingredients);
+            let in_use: Vec<_> = activator.in_use(ledger).collect();
+            shelf.clear_out(io, ledger, &in_use, &plan.ingredients);
         }
         holdings.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());
         self.transfer.handle_change(io, holdings);

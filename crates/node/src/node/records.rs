@@ -41,7 +41,7 @@ impl Node {
         if new {
             self.rekey();
             self.gossip.learnt(&mut self.io, &self.ledger, record);
-            self.activator.interrupt(&mut self.io, &self.ledger);
+            self.activator.command(&mut self.io, &self.ledger);
             self.unheard.push(record.clone());
         }
         new

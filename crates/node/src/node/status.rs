@@ -8,8 +8,10 @@ use super::Node;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub id: BoatId,
-    /// `None` at shore, and on a boat until the detector has been given a model.
+    /// What the detector has confirmed. `None` at shore, and on a boat whenever that is not known.
     pub running: Option<Version>,
+    /// Set from the end of the detector's `stop` until it confirms a version.
+    pub stop: Option<Stop>,
     /// False after a start, until records have been compared with the neighbours.
     pub awake: bool,
     pub neighbours: u32,
@@ -23,6 +25,16 @@ pub struct Status {
     pub held_for_s: u64,
     /// Newest first. The last is the factory version.
     pub releases: Vec<ReleaseStatus>,
+}
+
+/// How the `stop` command ended, in a revert that found no fallback in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stop {
+    /// The rolled-back version is off.
+    Confirmed,
+    /// The rolled-back version may still run.
+    Failed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,6 +79,7 @@ impl Node {
         Status {
             id: self.io.id,
             running: self.activator.running().map(|release| release.version),
+            stop: self.activator.stop(),
             awake: self.gossip.awake(),
             neighbours: self.io.degree,
             records: self.ledger.records().len(),

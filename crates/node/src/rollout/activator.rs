@@ -1,22 +1,28 @@
 //! Decides what the detector runs, one change at a time.
 //!
+//! ```text
+//! forward:   Verify → Check → VerifyAgain → Swap → Activate → Mark
+//! fallback:  Verify ──────────────────────→ Swap → Activate → Mark
+//! ```
+//!
 //! - It is only ever given a version that has just been verified and is not rolled back. `check` may take minutes,
 //!   so a version is verified again after it, and only then is the answer believed.
-//! - If it may have a version that is rolled back, and there is no sound one to give it in time, it is stopped.
 //! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
-//! - Only in a revert does it fall past a version that no longer loads, since the detector may still have the
-//!   forbidden one. At any other time that would be an unsigned step back, so it keeps trying.
+//! - Only in a revert does it fall past a version that no longer loads. At any other time that would be an unsigned
+//!   step back, so it keeps trying.
 //! - A hold stops it moving forward, and nothing else.
 //! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
+//!
+//! `stop` is no step of a change. [`Detector`] runs it when a revert is late, whatever step the change has reached.
 
 use std::{collections::VecDeque, time::Duration};
 
 use driftnet_release::{Release, ReleaseId, Version};
-use driftnet_store::{Job, JobError, Mark, version_folder};
+use driftnet_store::{Job, JobError, Mark};
 
-use super::Shelf;
+use super::{Shelf, detector::Detector};
 use crate::{
-    DetectorCall, Event, Hook, Ledger, Output, Time,
+    Event, Hook, Ledger, Stop, Time,
     io::Io,
     time::{doubled, seconds},
 };
@@ -28,8 +34,8 @@ const FRESH: Duration = seconds(30);
 /// Once the running version is rolled back, how long the loading of its successor may go on. It leaves
 /// two thirds of the promised 30 seconds for the revert.
 const GRACE: Duration = seconds(10);
-/// A slow disk may not verify, or mend, a fallback in time. This leaves a third of the promised 30 seconds to load it.
-const STOP_AFTER: Duration = seconds(20);
+/// A version that is found damaged after this many of its checks has failed them. Once or twice may be rot.
+const SPOILT_CHECKS: u8 = 3;
 /// After the disk fails, or the detector does not take back a version that it once ran. It doubles while that lasts.
 const RETRY: Duration = seconds(5);
 const LONGEST_RETRY: Duration = seconds(120);
@@ -40,90 +46,117 @@ const PUT_OFF: Duration = seconds(30);
 const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
 
 pub(crate) struct Activator {
-    /// What the detector runs, or was last told to fall back to.
-    running: Option<Release>,
+    detector: Detector,
+    /// The version that the last change ended on. The detector may have refused it.
+    chosen: Option<Release>,
     standing: Standing,
-    /// Whether the detector refused the last version that it had loaded before. Its word then condemns nothing.
-    ailing: bool,
-    /// Tries that have failed in a row.
-    setbacks: u32,
-    started: Time,
     change: Option<Transition>,
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
-    /// A fallback whose verifying goes on while the detector is being stopped.
-    set_aside: Option<Transition>,
+    /// A version that had loaded before, if the detector has refused it and loaded nothing since. Its word then
+    /// condemns no new one.
+    refuses: Option<Version>,
+    /// The last version that was found damaged after its `check`, and how many times.
+    spoilt: Option<(ReleaseId, u8)>,
+    /// Tries that have failed since the detector last loaded a version.
+    setbacks: u32,
+    started: Time,
     ready_since: Option<Time>,
-    /// Since when the detector may have had a version that is rolled back.
-    forbidden_since: Option<Time>,
     /// Not before then: another try at falling back, and at moving forward.
     retry_at: Time,
     advance_at: Time,
     held_until: Time,
 }
 
-/// How far `running` has taken hold.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How far `chosen` has taken hold, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
-    /// The detector was told to run nothing.
-    Stopped,
-    /// The detector may have anything, or nothing.
+    /// The detector must load it.
     Unloaded,
-    /// The detector has it, but the disk would not move `current`.
+    /// The detector has it, but `current` may point at another.
     Unswapped,
     /// It lacks only its mark.
     Unmarked,
-    Confirmed,
+    Settled,
 }
 
 struct Transition {
     release: Release,
     forward: bool,
     step: Step,
-    abort_at: Time,
-    /// Whether `current` was moved. A revert goes on without it.
-    swapped: bool,
 }
 
-/// In order. A fallback goes from `Verify` to `Swap`, and `Stop` is a change by itself.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
     Verify,
     Check,
-    VerifyAgain { passed: bool },
+    VerifyAgain {
+        passed: bool,
+    },
     Swap,
-    Activate,
-    Mark,
-    Stop,
+    /// A fallback goes on even if the disk would not move `current`.
+    Activate {
+        swapped: bool,
+    },
+    Mark {
+        swapped: bool,
+    },
 }
 
 impl Step {
     fn verifies(self) -> bool {
         matches!(self, Self::Verify | Self::VerifyAgain { .. })
     }
+
+    /// The detector's command for this step. The other steps are the disk's.
+    fn hook(self) -> Option<Hook> {
+        match self {
+            Self::Check => Some(Hook::Check),
+            Self::Activate { swapped: true } => Some(Hook::Activate),
+            // `activate` would load `current`, which is some other version, and say that all was well.
+            Self::Activate { swapped: false } => Some(Hook::ActivateFolder),
+            _ => None,
+        }
+    }
 }
 
 impl Activator {
-    pub fn new(now: Time) -> Self {
+    pub fn new(io: &Io, ledger: &Ledger, shelf: &Shelf) -> Self {
         Self {
-            running: None,
+            detector: Detector::new(io, ledger, shelf),
+            chosen: None,
             standing: Standing::Unloaded,
-            ailing: false,
-            setbacks: 0,
-            started: now,
             change: None,
             verifying: VecDeque::new(),
-            set_aside: None,
+            refuses: None,
+            spoilt: None,
+            setbacks: 0,
+            started: io.now,
             ready_since: None,
-            forbidden_since: None,
-            retry_at: now,
-            advance_at: now,
-            held_until: now,
+            retry_at: io.now,
+            advance_at: io.now,
+            held_until: io.now,
         }
     }
 
+    /// What the detector has confirmed, from the end of the change that brought it.
     pub fn running(&self) -> Option<&Release> {
-        self.running.as_ref()
+        self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
+    }
+
+    pub fn stop(&self) -> Option<Stop> {
+        self.detector.stop()
+    }
+
+    pub fn refuses(&self, release: &Release) -> bool {
+        self.refuses == Some(release.version)
+    }
+
+    /// The versions that must stay on the shelf. A rolled-back one stays until the detector is rid of it, which is
+    /// how the next run of the daemon would know that it is not.
+    pub fn in_use<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
+        let chosen = self.chosen.iter().filter(|chosen| !ledger.is_rolled_back(chosen));
+        chosen.chain(self.detector.forbidden(ledger))
     }
 
     pub fn is_changing(&self) -> bool {
@@ -139,35 +172,52 @@ impl Activator {
         self.held_until - now
     }
 
+    /// When [`command`](Self::command) must next be called, to the moment.
+    pub fn wake_at(&self, now: Time) -> Time {
+        self.detector.wake_at(now)
+    }
+
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course.
     pub fn hold(&mut self, io: &mut Io, lease: Duration) -> Result<(), Version> {
         if let Some(change) = self.change.as_ref().filter(|change| change.forward && !lease.is_zero()) {
-            match change.step {
-                Step::Verify | Step::VerifyAgain { .. } => {}
-                Step::Check => io.outputs.push_back(Output::AbortDetector),
-                _ => return Err(change.release.version),
+            if !change.step.verifies() && change.step != Step::Check {
+                return Err(change.release.version);
             }
-            self.change = None;
+            self.abandon(io);
         }
         self.held_until = io.now + lease;
         Ok(())
     }
 
-    /// Stops a detector command that a rollback has made wrong, or that stands in a revert's way.
-    pub fn interrupt(&mut self, io: &mut Io, ledger: &Ledger) {
-        let must_revert = self.must_revert(ledger);
-        let Some(change) = self.change.as_mut().filter(|c| matches!(c.step, Step::Check | Step::Activate))
-        else {
-            return;
-        };
-        if change.forward && must_revert {
-            let grace = if change.step == Step::Activate { GRACE } else { Duration::ZERO };
-            change.abort_at = change.abort_at.min(io.now + grace);
+    /// Starts and aborts the detector's commands. It needs nothing of the disk, so call it whatever that is doing.
+    pub fn command(&mut self, io: &mut Io, ledger: &Ledger) {
+        if self.detector.notice_rollbacks(io.now, ledger) {
+            self.retry_at = io.now;
         }
-        if ledger.is_rolled_back(&change.release) || io.now >= change.abort_at {
-            io.outputs.push_back(Output::AbortDetector);
-            self.change = None;
+        let unwanted =
+            |change: &Transition| change.step.hook().is_some() && self.gives_way(io, ledger, change);
+        if self.change.as_ref().is_some_and(unwanted) {
+            self.abandon(io);
         }
+        self.detector.stop_if_due(io);
+        // A command that `stop` broke into, or came before, has its turn afterwards.
+        if let Some(change) = &self.change
+            && let Some(hook) = change.step.hook()
+        {
+            self.detector.call_if_idle(io, hook, &change.release);
+        }
+    }
+
+    /// Whether a rollback has made the change wrong, or the change stands in a revert's way.
+    fn gives_way(&self, io: &Io, ledger: &Ledger, change: &Transition) -> bool {
+        let grace = if matches!(change.step, Step::Activate { .. }) { GRACE } else { Duration::ZERO };
+        ledger.is_rolled_back(&change.release)
+            || change.forward && self.detector.time_gone(io.now).is_some_and(|gone| gone >= grace)
+    }
+
+    fn abandon(&mut self, io: &mut Io) {
+        self.detector.abort(io);
+        self.change = None;
     }
 
     /// Begins the next change, if one is due. `next` is built and allowed, and `in_doubt` is the gossip's.
@@ -179,43 +229,30 @@ impl Activator {
         next: Option<&Release>,
         in_doubt: bool,
     ) {
-        self.stop_if_late(io, shelf.forbidden(ledger));
         if self.change.is_some() {
             return;
         }
-        if self.running.as_ref().is_some_and(|running| shelf.is_damaged(running)) {
-            // If there is nothing to fall back to, the detector must at least load it again once it is mended.
+        // If a damaged version has nothing to fall back to, the detector must at least load it again once it is mended.
+        let is_sure = |chosen| self.detector.surely_runs(chosen) && !shelf.is_damaged(chosen);
+        if !self.chosen.as_ref().is_some_and(is_sure) {
             self.standing = Standing::Unloaded;
         }
+        let is_urgent = self.detector.time_gone(io.now).is_some();
         match shelf.last_known_good(ledger) {
-            Some(good) if self.running.as_ref() != Some(good) => self.begin(io, good, false, Step::Verify),
-            Some(good) if self.standing != Standing::Confirmed && io.now >= self.retry_at => {
-                self.begin(
-                    io,
-                    good,
-                    false,
-                    if self.standing == Standing::Unmarked { Step::Mark } else { Step::Verify },
-                );
+            Some(good) if self.chosen.as_ref() != Some(good) => self.begin(io, good, false, Step::Verify),
+            Some(good) if self.standing != Standing::Settled && io.now >= self.retry_at => {
+                let marks = self.standing == Standing::Unmarked;
+                self.begin(io, good, false, if marks { Step::Mark { swapped: true } } else { Step::Verify });
             }
             // Verifying the factory version may mend it, long before a build would have its turn.
-            None if self.standing != Standing::Stopped && shelf.forbidden(ledger).is_some() => {
+            None if is_urgent && io.now >= self.retry_at => {
                 self.begin(io, ledger.trust().factory(), false, Step::Verify);
             }
             // While a fallback waits to be tried again, the detector may as well be offered the new version.
-            _ => self.advance(io, shelf, next, in_doubt),
+            _ if !is_urgent => self.advance(io, shelf, next, in_doubt),
+            _ => {}
         }
-    }
-
-    fn stop_if_late(&mut self, io: &mut Io, forbidden: Option<&Release>) {
-        self.forbidden_since = forbidden.map(|_| self.forbidden_since.unwrap_or(io.now));
-        if let Some((forbidden, since)) = forbidden.zip(self.forbidden_since)
-            && io.now - since >= STOP_AFTER
-            && self.standing != Standing::Stopped
-            && let Some(change) = self.change.take_if(|change| change.step == Step::Verify && !change.forward)
-        {
-            self.set_aside = Some(change);
-            self.begin(io, forbidden, false, Step::Stop);
-        }
+        self.command(io, ledger);
     }
 
     fn advance(&mut self, io: &mut Io, shelf: &Shelf, target: Option<&Release>, in_doubt: bool) {
@@ -248,73 +285,86 @@ impl Activator {
         if self.verifying.contains(&release.id()) {
             return;
         }
-        self.set_aside.take_if(|change| change.release == *release);
         let Some(change) = self.change.take_if(|change| change.step.verifies() && change.release == *release)
         else {
             return;
         };
         if !shelf.has(release) {
-            if let Some(forbidden) = shelf.forbidden(ledger).filter(|_| release.version == Version::FACTORY) {
-                self.begin(io, forbidden, false, Step::Stop);
-            }
-            return;
+            return self.handle_damaged(io, shelf, change);
         }
         match change.step {
-            Step::VerifyAgain { passed: false } => self.refuse(io, ledger, shelf, change, Hook::Check),
-            _ if change.forward && self.must_revert(ledger) => {}
-            Step::Verify if change.forward => self.go_on(io, ledger, change, Step::Check),
-            _ => self.go_on(io, ledger, change, Step::Swap),
+            Step::VerifyAgain { passed: false } => self.refuse(io, shelf, change, Hook::Check),
+            _ if self.gives_way(io, ledger, &change) => {}
+            Step::Verify if change.forward => self.go_on(io, change, Step::Check),
+            _ => self.go_on(io, change, Step::Swap),
         }
     }
 
-    pub fn handle_swapped(&mut self, io: &mut Io, ledger: &Ledger, result: Result<(), JobError>) {
-        let mut change = self.change.take().expect("a swap is never abandoned");
-        change.swapped = result.inspect_err(|error| io.disk_error(error)).is_ok();
-        if !change.swapped && change.forward {
-            self.advance_at = self.rest(io);
-        } else if !change.swapped && self.standing == Standing::Unswapped {
+    fn handle_damaged(&mut self, io: &mut Io, shelf: &mut Shelf, change: Transition) {
+        if let Step::VerifyAgain { .. } = change.step {
+            let id = change.release.id();
+            let times =
+                self.spoilt.filter(|(spoilt, _)| *spoilt == id).map_or(1, |(_, n)| n.saturating_add(1));
+            self.spoilt = Some((id, times));
+            if times >= SPOILT_CHECKS {
+                self.refuse(io, shelf, change, Hook::Check);
+            }
+        } else if change.release.version == Version::FACTORY && self.detector.time_gone(io.now).is_some() {
+            self.detector.stop_now(io.now);
             self.retry_at = self.rest(io);
-        } else {
-            self.standing = Standing::Unloaded;
-            self.go_on(io, ledger, change, Step::Activate);
         }
     }
 
-    pub fn handle_detector(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, hook: Hook, ok: bool) {
-        let step = match hook {
-            Hook::Check => Step::Check,
-            Hook::Stop => Step::Stop,
-            _ => Step::Activate,
-        };
-        let Some(change) = self.change.take_if(|change| change.step == step) else { return };
-        match hook {
-            Hook::Check => self.go_on(io, ledger, change, Step::VerifyAgain { passed: ok }),
-            Hook::Stop => {
-                io.event(Event::NothingToRun { version: change.release.version });
-                (self.running, self.standing) = (None, Standing::Stopped);
-                self.change = self.set_aside.take();
+    pub fn handle_swapped(&mut self, io: &mut Io, result: Result<(), JobError>) {
+        let change = self.change.take().expect("a swap is never abandoned");
+        let swapped = result.inspect_err(|error| io.disk_error(error)).is_ok();
+        let is_loaded = self.standing != Standing::Unloaded && self.detector.surely_runs(&change.release);
+        match (swapped, is_loaded) {
+            (false, _) if change.forward => self.advance_at = self.rest(io),
+            (false, true) => self.retry_at = self.rest(io),
+            (true, true) => self.go_on(io, change, Step::Mark { swapped }),
+            (_, false) => self.go_on(io, change, Step::Activate { swapped }),
+        }
+    }
+
+    pub fn handle_detector(&mut self, io: &mut Io, shelf: &mut Shelf, hook: Hook, ok: bool) {
+        if hook == Hook::Stop {
+            return self.detector.handle_stopped(io, ok);
+        }
+        let Some(change) = self.change.take_if(|change| change.step.hook() == Some(hook)) else { return };
+        match change.step {
+            Step::Activate { swapped } if ok => {
+                self.detector.handle_loaded(&change.release);
+                (self.refuses, self.setbacks) = (None, 0);
+                self.go_on(io, change, Step::Mark { swapped });
             }
-            _ if ok => {
-                self.ailing = false;
-                self.go_on(io, ledger, change, Step::Mark);
+            Step::Activate { .. } => {
+                self.detector.handle_ended();
+                self.refuse(io, shelf, change, hook);
             }
-            _ => self.refuse(io, ledger, shelf, change, hook),
+            _ => {
+                self.detector.handle_ended();
+                self.go_on(io, change, Step::VerifyAgain { passed: ok });
+            }
         }
     }
 
     /// The next [`poll`](Self::poll) goes back to the last-known-good.
-    fn refuse(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, change: Transition, hook: Hook) {
-        io.event(Event::LoadFailed { version: change.release.version, hook });
-        self.ailing |= !change.forward;
-        if change.forward && self.ailing {
+    fn refuse(&mut self, io: &mut Io, shelf: &mut Shelf, change: Transition, hook: Hook) {
+        let Transition { release, forward, .. } = change;
+        io.event(Event::LoadFailed { version: release.version, hook });
+        if forward && self.refuses.is_some() {
             self.advance_at = self.rest(io);
-        } else if change.forward {
-            shelf.mark(&change.release, Mark::Failed);
-            io.job(Job::Mark(change.release, Mark::Failed));
-        } else if shelf.forbidden(ledger).is_some() && change.release.version != Version::FACTORY {
-            shelf.pass_over(&change.release);
+        } else if forward {
+            shelf.mark(&release, Mark::Failed);
+            io.job(Job::Mark(release, Mark::Failed));
+        } else if self.detector.is_reverting() && release.version != Version::FACTORY {
+            self.refuses = Some(release.version);
+            shelf.pass_over(&release);
         } else {
-            self.finish(io, change.release, Standing::Unloaded);
+            self.refuses = Some(release.version);
+            self.detector.stop_now(io.now);
+            self.finish(io, release, Standing::Unloaded);
         }
     }
 
@@ -323,25 +373,20 @@ impl Activator {
         // Stepping back because the disk failed would break promise 4, so the detector keeps what it loaded.
         shelf.mark(&change.release, Mark::Loaded);
         let standing = match result.inspect_err(|error| io.disk_error(error)) {
-            _ if !change.swapped => Standing::Unswapped,
+            _ if change.step == (Step::Mark { swapped: false }) => Standing::Unswapped,
             Err(_) => Standing::Unmarked,
-            Ok(()) => Standing::Confirmed,
+            Ok(()) => Standing::Settled,
         };
         self.finish(io, change.release, standing);
     }
 
     fn finish(&mut self, io: &mut Io, release: Release, standing: Standing) {
-        if standing == Standing::Confirmed {
+        if standing == Standing::Settled {
             io.event(Event::Activated { version: release.version });
-            self.setbacks = 0;
         } else {
             self.retry_at = self.rest(io);
         }
-        (self.running, self.standing, self.ready_since) = (Some(release), standing, None);
-    }
-
-    fn must_revert(&self, ledger: &Ledger) -> bool {
-        self.running.as_ref().is_some_and(|running| ledger.is_rolled_back(running))
+        (self.chosen, self.standing, self.ready_since) = (Some(release), standing, None);
     }
 
     /// When to try again.
@@ -351,38 +396,29 @@ impl Activator {
     }
 
     fn begin(&mut self, io: &mut Io, release: &Release, forward: bool, step: Step) {
-        let swapped = step == Step::Mark;
-        self.start(
-            io,
-            Transition { release: release.clone(), forward, step, abort_at: Time::NEVER, swapped },
-        );
+        self.go_on(io, Transition { release: release.clone(), forward, step }, step);
     }
 
-    fn go_on(&mut self, io: &mut Io, ledger: &Ledger, change: Transition, step: Step) {
-        if !ledger.is_rolled_back(&change.release) {
-            self.start(io, Transition { step, ..change });
-        }
-    }
-
-    fn start(&mut self, io: &mut Io, change: Transition) {
+    /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
+    fn go_on(&mut self, io: &mut Io, change: Transition, step: Step) {
         let release = change.release.clone();
-        let call = |hook| DetectorCall { hook, version: release.version, folder: version_folder(&release) };
-        if change.step.verifies() {
-            self.verifying.push_back(release.id());
+        match step {
+            Step::Verify if release.version == Version::FACTORY => {
+                self.verifying.push_back(release.id());
+                io.job(Job::VerifyFactory);
+            }
+            Step::Verify | Step::VerifyAgain { .. } => self.verify(io, release),
+            Step::Swap => {
+                if self.chosen.as_ref() != Some(&release) {
+                    // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
+                    (self.standing, self.retry_at) = (self.standing.min(Standing::Unswapped), io.now);
+                }
+                self.detector.offer(&release);
+                io.job(Job::Swap(release));
+            }
+            Step::Mark { .. } => io.job(Job::Mark(release, Mark::Loaded)),
+            Step::Check | Step::Activate { .. } => {}
         }
-        io.outputs.push_back(match change.step {
-            Step::Verify if release.version == Version::FACTORY => Output::Job(Job::VerifyFactory),
-            Step::Verify | Step::VerifyAgain { .. } => Output::Job(Job::Verify(release)),
-            Step::Check => Output::Detector(call(Hook::Check)),
-            Step::Swap => Output::Job(Job::Swap(release)),
-            Step::Activate => Output::Detector(call(Hook::Activate)),
-            Step::Mark => Output::Job(Job::Mark(release, Mark::Loaded)),
-            Step::Stop => Output::Detector(call(Hook::Stop)),
-        });
-        if change.step == Step::Swap && self.running.as_ref() != Some(&change.release) {
-            // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
-            (self.standing, self.retry_at) = (Standing::Unloaded, io.now);
-        }
-        self.change = Some(change);
+        self.change = Some(Transition { step, ..change });
     }
 }

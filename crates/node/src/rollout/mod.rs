@@ -2,6 +2,7 @@
 
 mod activator;
 mod builder;
+mod detector;
 mod freight;
 mod goals;
 mod route;

@@ -80,10 +80,14 @@ impl Shelf {
         self.tried.get(&release.id()).copied().unwrap_or(0)
     }
 
-    /// A rolled-back version that the detector may still have. It is cleared out once the detector has not.
-    pub fn forbidden(&self, ledger: &Ledger) -> Option<&Release> {
-        let loaded = self.built.values().filter(|built| built.loaded);
-        loaded.map(|built| &built.release).rfind(|release| ledger.is_rolled_back(release))
+    /// The versions that an earlier run of the daemon may have left with the detector: those here that loaded, and
+    /// any that was tried and is newer than the last-known-good.
+    pub fn ever_offered(&self, ledger: &Ledger) -> Vec<Release> {
+        let good = self.last_known_good(ledger).map(|good| good.version);
+        let tried = |release: &Release| self.has_failed(release) || self.times_tried(release) > 0;
+        let newer = ledger.releases().into_iter().rev().filter(|release| Some(release.version) > good);
+        let loaded = self.built.values().filter(|built| built.loaded).map(|built| &built.release);
+        loaded.chain(newer.filter(|release| tried(release))).cloned().collect()
     }
 
     pub fn made_at(&self, release: &Release) -> Option<Time> {
@@ -201,20 +205,14 @@ impl Shelf {
         }
     }
 
-    /// Removes every version that is not a fallback, `running`, or an ingredient. Those come most urgent first, and
+    /// Removes every version that is not a fallback, `in_use`, or an ingredient. Those come most urgent first, and
     /// the last give way to one that is waiting for a place. A rolled-back version that once loaded goes even if it
     /// is an ingredient, so that no restart can find it; it can be built again.
-    pub fn clear_out(
-        &mut self,
-        io: &mut Io,
-        ledger: &Ledger,
-        running: Option<&Release>,
-        ingredients: &[Release],
-    ) {
+    pub fn clear_out(&mut self, io: &mut Io, ledger: &Ledger, in_use: &[&Release], ingredients: &[Release]) {
         let waiting = self.waiting.take();
         let fallbacks = self.fallbacks(ledger).take(self.kept).map(|built| &built.release);
         let mut kept: BTreeSet<_> =
-            fallbacks.chain(running).chain([ledger.trust().factory()]).map(key).collect();
+            fallbacks.chain(in_use.iter().copied()).chain([ledger.trust().factory()]).map(key).collect();
         for release in ingredients {
             let is_forbidden = self.has_loaded(release) && ledger.is_rolled_back(release);
             let takes_a_place = self.built.contains_key(&key(release)) || waiting.as_ref() == Some(release);

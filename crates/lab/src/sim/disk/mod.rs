@@ -56,6 +56,7 @@ struct State {
     /// When the running job began, and what it has cost.
     job: Option<(Duration, Usage)>,
     full: bool,
+    read_only: bool,
 }
 
 impl MemoryDisk {
@@ -79,7 +80,7 @@ impl MemoryDisk {
     /// Undoes whatever jobs had not reached by `now`.
     pub fn kill(&self, now: Duration) {
         let mut state = self.state();
-        *state = State { full: state.full, ..State::new(state.at(now)) };
+        *state = State { full: state.full, read_only: state.read_only, ..State::new(state.at(now)) };
     }
 
     /// As [`Self::kill`], and what was not synced is lost, kept, torn or reordered.
@@ -87,7 +88,7 @@ impl MemoryDisk {
         let mut state = self.state();
         let mut tree = state.at(now);
         tree.cut_power(Some(&mut dice(seed, "power cut", 0)));
-        *state = State { full: state.full, ..State::new(tree) };
+        *state = State { full: state.full, read_only: state.read_only, ..State::new(tree) };
     }
 
     /// A separate disk with only what is synced by `now`.
@@ -105,12 +106,17 @@ impl MemoryDisk {
     /// Puts a copy of `other` in place of everything here. A full disk stays full.
     pub fn restore(&self, other: &Self) {
         let mut state = self.state();
-        *state = State { full: state.full, ..other.state().clone() };
+        *state = State { full: state.full, read_only: state.read_only, ..other.state().clone() };
     }
 
     /// While it is full, whatever needs an inode or makes a file longer fails.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
+    }
+
+    /// While it is read-only, every change fails but rot.
+    pub fn set_read_only(&self, read_only: bool) {
+        self.state().read_only = read_only;
     }
 
     /// Rots one byte of a file.
@@ -120,6 +126,9 @@ impl MemoryDisk {
 
     fn change(&self, path: &Path, change: Change) -> io::Result<()> {
         let mut state = self.state();
+        if state.read_only && !matches!(change, Change::Flip(_)) {
+            return Err(ErrorKind::ReadOnlyFilesystem.into());
+        }
         if state.full && state.needs_space(path, &change) {
             return Err(ErrorKind::StorageFull.into());
         }
@@ -154,7 +163,14 @@ impl MemoryDisk {
 
 impl State {
     fn new(tree: Tree) -> Self {
-        Self { past: tree.clone(), live: tree, journal: VecDeque::new(), job: None, full: false }
+        Self {
+            past: tree.clone(),
+            live: tree,
+            journal: VecDeque::new(),
+            job: None,
+            full: false,
+            read_only: false,
+        }
     }
 
     fn settle(&mut self, now: Duration) {
@@ -188,6 +204,10 @@ impl State {
 impl Disk for MemoryDisk {
     fn kind(&self, path: &Path) -> io::Result<Kind> {
         self.state().live.kind(path)
+    }
+
+    fn read_link(&self, link: &Path) -> io::Result<PathBuf> {
+        self.state().live.read_link(link)
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<String>> {

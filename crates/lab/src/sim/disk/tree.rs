@@ -78,6 +78,13 @@ impl Tree {
         })
     }
 
+    pub fn read_link(&self, path: &Path) -> io::Result<PathBuf> {
+        match &self.nodes[&self.entry(path)?.2.ok_or(ErrorKind::NotFound)?] {
+            Node::Link(target) => Ok(target.clone()),
+            _ => Err(ErrorKind::InvalidInput.into()),
+        }
+    }
+
     pub fn list(&self, path: &Path) -> io::Result<Vec<String>> {
         Ok(self.folder(self.find(path)?)?.names.keys().map(|name| name.to_string()).collect())
     }

@@ -1,0 +1,108 @@
+//! Runs one of the detector's commands so that nothing it starts can get away.
+//!
+//! A process group would not do: `timeout`, `setsid` and a double fork all leave it. So each command runs under a
+//! supervisor, which is this program again, as `driftnet supervise`. It is a child subreaper, which needs no
+//! privilege: every process that the command starts stays its descendant. It kills them all when its socket to the
+//! daemon closes, and that happens even if the daemon dies of SIGKILL.
+//!
+//! A supervisor can be killed too. So the command's environment has a tag, by which its processes are found then.
+//!
+//! This file is the daemon's side, and `serve` is the supervisor's.
+
+mod processes;
+mod serve;
+
+use std::{
+    io::{self, BufRead, BufReader, ErrorKind},
+    net::Shutdown,
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixStream, process::CommandExt},
+    },
+    process::{Child, Command},
+    thread,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+
+pub use self::{processes::kill_tagged, serve::Supervise};
+use crate::config::CommandLine;
+
+/// Killing takes milliseconds. This is how long a supervisor is waited for, and it leaves `stop` time to run.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// The supervisor's one line to the daemon.
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    /// Why the command failed, or else the end of what it printed, if that was asked for.
+    pub result: Result<String, String>,
+    /// Whether any process that it started may still run.
+    pub left_running: bool,
+}
+
+pub struct Supervisor {
+    process: Child,
+    socket: UnixStream,
+    tag: String,
+}
+
+impl Supervisor {
+    /// The command inherits the folder and environment that this is given.
+    pub fn command(line: &CommandLine, capture: bool, spare: bool) -> Command {
+        // The file that was started may have been replaced by an upgrade.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("driftnet").arg("supervise");
+        command.args(capture.then_some("--capture")).args(spare.then_some("--spare"));
+        command.arg("--").arg(&line.program).args(&line.arguments);
+        // A signal to the daemon's group must not reach it. Stderr is the daemon's log, which programs read.
+        command.process_group(0).stderr(io::stdout());
+        command
+    }
+
+    /// Shutting down `socket`, from any thread, aborts the command.
+    pub fn start(
+        mut command: Command,
+        tag: String,
+        socket: UnixStream,
+        far_end: UnixStream,
+    ) -> io::Result<Self> {
+        let process = command.env(serve::TAG_TO_GIVE, &tag).stdin(OwnedFd::from(far_end)).spawn()?;
+        Ok(Self { process, socket, tag })
+    }
+
+    /// An answer that came while this daemon was paused still counts.
+    pub fn wait(&self, limit: Duration) -> Outcome {
+        let mut line = String::new();
+        let read = self.socket.set_read_timeout(Some(limit.max(Duration::from_millis(1))));
+        let failure = match read.and_then(|()| BufReader::new(&self.socket).read_line(&mut line)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => "it ran past its time limit".to_owned(),
+            Err(error) => error.to_string(),
+            Ok(_) => match serde_json::from_str(&line) {
+                Ok(outcome) => return outcome,
+                Err(_) => "its supervisor was killed".to_owned(),
+            },
+        };
+        Outcome { result: Err(failure), left_running: true }
+    }
+
+    /// Kills all that is left of the command. Returns whether that is done.
+    pub fn end(&mut self) -> bool {
+        // This fails only if the supervisor has gone already.
+        let _ = self.socket.shutdown(Shutdown::Both);
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE && matches!(self.process.try_wait(), Ok(None)) {
+            thread::sleep(Duration::from_millis(1).max(began.elapsed() / 4));
+        }
+        self.has_ended()
+    }
+
+    /// After [`end`](Self::end). One that has not is stuck, or waits for a process that it may not kill.
+    pub fn has_ended(&mut self) -> bool {
+        let status = self.process.try_wait().ok().flatten();
+        if !status.is_some_and(|status| status.success()) {
+            kill_tagged(|tag| tag == self.tag);
+        }
+        status.is_some()
+    }
+}

@@ -1,0 +1,181 @@
+//! The supervisor's own process. Its standard input is the socket to the daemon.
+
+use std::{
+    env,
+    ffi::OsString,
+    io::{self, Read, Write},
+    os::{
+        fd::AsFd,
+        unix::{
+            net::UnixStream,
+            process::{CommandExt, ExitStatusExt},
+        },
+    },
+    process::{ChildStdout, Command, ExitStatus, Stdio},
+};
+
+use anyhow::Result;
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::{Errno, ioctl_fionbio},
+    process::{Pid, WaitOptions, getpid, set_child_subreaper, wait},
+};
+use signal_hook::{
+    consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM},
+    low_level::pipe,
+};
+
+use super::{
+    Outcome,
+    processes::{TAG, kill_descendants},
+};
+
+/// The tag comes under another name, so that a search for the command's processes does not kill their supervisor.
+pub const TAG_TO_GIVE: &str = "DRIFTNET_SUPERVISE";
+/// Of what a command prints, only so many of the last bytes are kept.
+const TAIL: usize = 256;
+/// What a pipe can hold, at most.
+const PIPE: u64 = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Supervise {
+    /// Tell the daemon the end of what it prints
+    #[arg(long)]
+    capture: bool,
+    /// If it succeeds, let what it started run on until the daemon hangs up
+    #[arg(long)]
+    spare: bool,
+    program: OsString,
+    arguments: Vec<OsString>,
+}
+
+impl Supervise {
+    pub fn run(self) -> Result<()> {
+        // Only an emulator lacks this, and there the tag must do.
+        let is_reaper = set_child_subreaper(Some(getpid())).is_ok();
+        let watched = Watch::new().and_then(|mut watch| self.supervise(&mut watch));
+        if has_children() && !kill_descendants() {
+            // The daemon believes no other command until this one is gone.
+            while let Ok(_) | Err(Errno::INTR) = wait(WaitOptions::empty()) {}
+        }
+        if let (false, Ok(own)) = (is_reaper, env::var(TAG_TO_GIVE)) {
+            super::kill_tagged(|tag| tag == own);
+        }
+        Ok(watched?)
+    }
+
+    fn supervise(&self, watch: &mut Watch) -> io::Result<()> {
+        if !watch.sleep(Some(&Timespec::default()))? {
+            return Ok(());
+        }
+        let result = match self.command().spawn() {
+            Ok(mut child) => {
+                watch.capture(child.stdout.take())?;
+                let Some(status) = watch.until_exit(Some(Pid::from_child(&child)))? else { return Ok(()) };
+                watch.read_output();
+                let printed = String::from_utf8_lossy(&watch.printed).into_owned();
+                if status.success() { Ok(printed) } else { Err(status.to_string()) }
+            }
+            Err(error) => Err(format!("cannot run {}: {error}", self.program.display())),
+        };
+        let (spares, left_running) = (self.spare && result.is_ok(), has_children());
+        let line = serde_json::to_string(&Outcome { result, left_running })? + "\n";
+        if watch.daemon.write_all(line.as_bytes()).is_ok() && spares {
+            watch.until_exit(None)?;
+        }
+        Ok(())
+    }
+
+    fn command(&self) -> Command {
+        let mut command = Command::new(&self.program);
+        // In a group of its own, so that `kill 0` in a script spares the supervisor.
+        command.args(&self.arguments).stdin(Stdio::null()).process_group(0);
+        command.env(TAG, env::var_os(TAG_TO_GIVE).unwrap_or_default()).env_remove(TAG_TO_GIVE);
+        if self.capture {
+            command.stdout(Stdio::piped());
+        }
+        command
+    }
+}
+
+/// Everything that a supervisor waits for.
+struct Watch {
+    daemon: UnixStream,
+    /// Readable after a signal that asks it to end, and after one that says a child has ended.
+    terminated: UnixStream,
+    child_ended: UnixStream,
+    output: Option<ChildStdout>,
+    printed: Vec<u8>,
+}
+
+impl Watch {
+    fn new() -> io::Result<Self> {
+        Ok(Self {
+            daemon: io::stdin().as_fd().try_clone_to_owned()?.into(),
+            terminated: readable_on(&[SIGHUP, SIGINT, SIGTERM])?,
+            child_ended: readable_on(&[SIGCHLD])?,
+            output: None,
+            printed: Vec::new(),
+        })
+    }
+
+    fn capture(&mut self, output: Option<ChildStdout>) -> io::Result<()> {
+        self.output = output;
+        Ok(self.output.iter().try_for_each(|output| ioctl_fionbio(output, true))?)
+    }
+
+    /// Reaps children until `command` ends. Returns `None` if there are no more, or the supervisor must end.
+    fn until_exit(&mut self, command: Option<Pid>) -> io::Result<Option<ExitStatus>> {
+        loop {
+            match wait(WaitOptions::NOHANG) {
+                Ok(Some((pid, status))) if Some(pid) == command => {
+                    return Ok(Some(ExitStatus::from_raw(status.as_raw())));
+                }
+                Ok(Some(_)) => {}
+                Ok(None) if self.sleep(None)? => self.read_output(),
+                _ => return Ok(None),
+            }
+        }
+    }
+
+    /// Returns whether to go on.
+    fn sleep(&mut self, timeout: Option<&Timespec>) -> io::Result<bool> {
+        let sockets = [&self.daemon, &self.terminated, &self.child_ended].map(AsFd::as_fd);
+        let all = sockets.into_iter().chain(self.output.as_ref().map(AsFd::as_fd));
+        let mut fds: Vec<_> = all.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        match poll(&mut fds, timeout) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let [hung_up, terminated, child_ended] = [0, 1, 2].map(|at| !fds[at].revents().is_empty());
+        if child_ended {
+            _ = (&self.child_ended).read(&mut [0; 64])?;
+        }
+        Ok(!hung_up && !terminated)
+    }
+
+    /// Takes what is there, and never waits for the end: some other process may hold the pipe open.
+    fn read_output(&mut self) {
+        let Some(output) = &mut self.output else { return };
+        if output.take(PIPE).read_to_end(&mut self.printed).is_ok_and(|read| (read as u64) < PIPE) {
+            self.output = None;
+        }
+        self.printed.drain(..self.printed.len().saturating_sub(TAIL));
+    }
+}
+
+fn readable_on(signals: &[i32]) -> io::Result<UnixStream> {
+    let (reader, writer) = UnixStream::pair()?;
+    signals.iter().try_for_each(|&signal| pipe::register(signal, writer.try_clone()?).map(drop))?;
+    Ok(reader)
+}
+
+/// Reaps those that have ended.
+fn has_children() -> bool {
+    loop {
+        match wait(WaitOptions::NOHANG) {
+            Ok(Some(_)) => {}
+            result => return result.is_ok(),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! The stand-in for a simulated boat's detector. It outlives the daemon, as a real one does.
+
+use std::{path::Path, sync::Arc};
+
+use driftnet_node::{DetectorCall, Hook};
+use driftnet_store::CURRENT;
+
+use super::{daemon::Work, disk::MemoryDisk, world::World};
+use crate::{
+    history::Happening,
+    misbehaviour::{Misbehaviour, SLOWNESS},
+    model::MODEL_FILE,
+    scenario::Version,
+    units::{Micros, SECOND},
+};
+
+/// The daemon's default `activate_limit`.
+const ACTIVATE_LIMIT: Micros = 20 * SECOND;
+
+#[derive(Default)]
+pub(super) struct StandIn {
+    /// `None` unless the scenario has named this boat's detector.
+    pub misbehaviour: Option<Misbehaviour>,
+    /// What it has loaded.
+    pub has: Option<Version>,
+}
+
+impl StandIn {
+    /// What comes of a command, each thing with its delay. To load a model, it hashes what it finds.
+    pub fn call(&self, call: DetectorCall, disk: &Arc<MemoryDisk>, world: &World) -> Vec<(Micros, Work)> {
+        let (DetectorCall { hook, version, folder }, load) = (call, world.load_time);
+        let answer = |after, ok| (after, Work::Answer { hook, ok });
+        let (loads_after, answers_after) = match (hook, self.misbehaviour.unwrap_or_default()) {
+            (Hook::Stop, _) => return vec![(0, Work::Seen(Happening::Stopped)), answer(0, true)],
+            (Hook::Check, Misbehaviour::Spoils) => {
+                return vec![answer(0, disk.flip(&folder.join(MODEL_FILE), 0).is_ok())];
+            }
+            (Hook::Check | Hook::Health, _) => return vec![answer(0, true)],
+            (Hook::ActivateFolder, Misbehaviour::OnlyCurrent) => return vec![answer(0, false)],
+            (_, Misbehaviour::Refuses) => return vec![answer(load, false)],
+            (_, Misbehaviour::Hangs) => return vec![answer(ACTIVATE_LIMIT, false)],
+            (_, Misbehaviour::ConfirmsLate) => (load, load.max(SLOWNESS)),
+            (_, Misbehaviour::Escapes) => (load.max(SLOWNESS), load.max(SLOWNESS)),
+            _ => (load, load),
+        };
+        let opened = disk.model_hash(if hook == Hook::Activate { Path::new(CURRENT) } else { &folder });
+        let Some(index) = opened.filter(|_| !world.duds.contains(&version)) else {
+            return vec![answer(load, false)];
+        };
+        let hash = world.hashes.get(&index).cloned().unwrap_or_else(|| index.to_string());
+        let running = Happening::Running { version: version.0, hash };
+        vec![(loads_after, Work::Seen(running)), answer(answers_after, true)]
+    }
+}

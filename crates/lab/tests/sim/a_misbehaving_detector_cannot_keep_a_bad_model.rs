@@ -1,0 +1,99 @@
+//! One boat runs version 2, and then its detector or its disk turns against the revert.
+
+use driftnet_lab::{history::Happening, report::Outcome, scenario::Scenario, sim};
+
+use crate::common;
+
+/// The checker must find nothing wrong. Each event has its own time, from 60 s on.
+fn play(events: &[&str]) -> Outcome {
+    let events: String = events.iter().map(|event| format!("{{ {event} }},\n")).collect();
+    let text = format!(
+        "limit = '20m'
+        fleet = {{ positions = '', model = '2MB' }}
+        radio = {{ kind = 'links' }}
+        event = [
+            {{ at = '0s', do = 'publish', version = 2, delta = '50kB' }},
+            {{ at = '0s', do = 'stage', version = 2, percent = 100 }},
+            {{ at = '20s', do = 'publish', version = 3, delta = '50kB' }},
+            {events}
+        ]"
+    );
+    let scenario = Scenario::parse(&text, common::chart(&[[0.5, 0.0]])).unwrap();
+    let outcome = sim::run(&scenario, Default::default()).unwrap();
+    assert!(outcome.report.passed(), "{:#?}", outcome.report);
+    outcome
+}
+
+fn detector(at: &str, misbehaviour: &str) -> String {
+    format!("at = '{at}', do = 'detector', boats = 'all', misbehaviour = '{misbehaviour}'")
+}
+
+/// What the detector loaded from 60 s on, with 0 for a stop.
+fn loads(outcome: &Outcome) -> Vec<u32> {
+    let load = |event: &Happening| match *event {
+        Happening::Running { version, .. } => Some(version),
+        Happening::Stopped => Some(0),
+        _ => None,
+    };
+    outcome.history.iter().filter(|line| line.t >= 60.0).filter_map(|line| load(&line.event)).collect()
+}
+
+const ROLL_BACK: &str = "at = '70s', do = 'rollback', version = 2";
+const READ_ONLY: &str = "at = '60s', do = 'read-only', boats = 'all'";
+const STAGE_THIRD: &str = "at = '61s', do = 'stage', version = 3, percent = 100";
+
+#[test]
+fn one_that_loads_no_fallback_is_stopped_and_later_given_one() {
+    for misbehaviour in ["refuses", "hangs"] {
+        let outcome = play(&[&detector("60s", misbehaviour), ROLL_BACK, &detector("5m", "none")]);
+        assert_eq!(loads(&outcome), [0, 1], "{misbehaviour}");
+    }
+}
+
+#[test]
+fn a_version_that_it_loaded_and_had_not_yet_confirmed_is_stopped_too() {
+    let outcome = play(&[
+        &detector("60s", "confirms-late"),
+        STAGE_THIRD,
+        &detector("69s", "refuses"),
+        "at = '70s', do = 'rollback', version = 3",
+        &detector("5m", "none"),
+    ]);
+    assert_eq!(loads(&outcome), [3, 0, 1, 2]);
+}
+
+#[test]
+fn restarts_do_not_put_off_the_stop() {
+    let restart = ["after = '15s', do = 'kill', boats = 'all'", "after = '1s', do = 'start', boats = 'all'"];
+    let (hangs, mends) = (detector("60s", "hangs"), detector("5m", "none"));
+    let outcome = play(&[&[&*hangs, ROLL_BACK][..], &restart.repeat(4), &[&mends]].concat());
+    assert_eq!(loads(&outcome).first(), Some(&0));
+}
+
+#[test]
+fn on_a_read_only_disk_it_is_given_the_fallbacks_own_folder() {
+    assert_eq!(loads(&play(&[READ_ONLY, ROLL_BACK])), [1]);
+}
+
+#[test]
+fn one_that_can_load_only_current_is_stopped_until_that_can_move() {
+    let writable = "at = '5m', do = 'writable', boats = 'all'";
+    assert_eq!(loads(&play(&[&detector("60s", "only-current"), READ_ONLY, ROLL_BACK, writable])), [0, 1]);
+}
+
+#[test]
+fn it_still_starts_on_a_read_only_disk() {
+    let restart = ["at = '70s', do = 'kill', boats = 'all'", "at = '71s', do = 'start', boats = 'all'"];
+    assert_eq!(loads(&play(&[&detector("60s", "only-current"), READ_ONLY, restart[0], restart[1]])), [2]);
+}
+
+#[test]
+fn a_version_that_its_check_keeps_altering_is_given_up() {
+    let outcome = play(&[&detector("60s", "spoils"), STAGE_THIRD, "at = '5m', do = 'rollback', version = 3"]);
+    let count = |event: Happening| outcome.history.iter().filter(|line| line.event == event).count();
+    assert_eq!(
+        (count(Happening::Damaged { version: 3 }), count(Happening::LoadFailed { version: 3 })),
+        (3, 1)
+    );
+    assert!(loads(&outcome).is_empty());
+}

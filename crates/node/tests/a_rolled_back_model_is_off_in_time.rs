@@ -1,0 +1,120 @@
+//! Whatever the disk and the detector do, and what the boat says meanwhile. Set `SEEDS` for a longer search.
+
+mod bench;
+
+use std::{collections::BTreeMap, env};
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{DetectorCall, Hook, Time};
+use driftnet_store::Lane;
+use fastrand::Rng;
+
+fn on_second() -> (Bench, Published) {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    bench.pass(30);
+    assert!(bench.runs(&second));
+    (bench, second)
+}
+
+fn hook(bench: &Bench) -> Option<Hook> {
+    bench.call.as_ref().map(|call| call.hook)
+}
+
+#[test]
+fn on_a_disk_that_sticks_at_any_job() {
+    for jobs in 0..4 {
+        let (mut bench, second) = on_second();
+        bench.hear(&FLEET.rollback(&second.release));
+        for _ in 0..jobs {
+            assert!(bench.run_job(Lane::Records) || bench.run_job(Lane::Swaps));
+            bench.report_jobs();
+        }
+        (0..26).for_each(|_| bench.wait(1.0));
+        assert_eq!(hook(&bench), Some(Hook::Stop), "after {jobs} jobs");
+        bench.answer(true);
+        assert_eq!(bench.node.status().running, None);
+        bench.pass(1);
+        assert!(bench.runs(&FLEET.factory));
+    }
+}
+
+#[test]
+fn at_once_if_a_restart_cut_the_revert_short() {
+    let (mut bench, second) = on_second();
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&[Lane::Records]);
+    assert_eq!(hook(&bench.restart()), Some(Hook::Stop));
+}
+
+#[test]
+fn a_stop_that_fails_is_tried_again_even_after_a_restart() {
+    let (mut bench, second) = on_second();
+    bench.hear(&FLEET.rollback(&second.release));
+    for _run in 0..2 {
+        let mut stops = 0;
+        for _ in 0..600 {
+            bench.work(&Lane::ALL);
+            if let Some(hook) = hook(&bench) {
+                stops += usize::from(hook == Hook::Stop);
+                bench.answer(false);
+            }
+            bench.wait(1.0);
+        }
+        assert!((8..16).contains(&stops), "{stops}");
+        assert_eq!(bench.node.status().running, None);
+        bench = bench.restart();
+    }
+}
+
+/// The detector loads, refuses or hangs at random, and may load a version and then say that it failed.
+#[test]
+fn in_any_order() {
+    let versions: Vec<_> = (2..=5).map(|number| publish(number, &FLEET.factory)).collect();
+    for seed in 0..env::var("SEEDS").map_or(40, |seeds| seeds.parse().unwrap()) {
+        let (mut bench, mut dice) = (Bench::new(), Rng::with_seed(seed));
+        let (mut has, mut heard) = (Some(1), BTreeMap::<u32, Time>::new());
+        let (mut published, mut stuck) = (0, false);
+        for _ in 0..1500 {
+            match (dice.u32(..300), bench.call.clone()) {
+                (_, Some(DetectorCall { hook: Hook::Stop, .. })) => {
+                    has = None;
+                    bench.answer(true);
+                }
+                (0..2, _) if published < versions.len() => {
+                    bench.deliver(&versions[published]);
+                    published += 1;
+                }
+                (2, _) if published > 0 => {
+                    let release = &versions[dice.usize(..published)].release;
+                    bench.hear(&FLEET.rollback(release));
+                    heard.entry(release.version.0).or_insert(bench.now);
+                }
+                (3, _) => {
+                    // A rollback that never reached the disk is one of the promise's exceptions.
+                    bench.work(&[Lane::Records]);
+                    bench = bench.restart();
+                }
+                (4..8, _) => stuck = dice.u8(..3) == 0,
+                (8..40, Some(call)) => {
+                    let (loads, answers) = (dice.u8(..4) > 0, dice.bool());
+                    has = if loads && call.hook != Hook::Check { Some(call.version.0) } else { has };
+                    if answers {
+                        bench.answer(loads && dice.u8(..8) > 0);
+                    }
+                }
+                (40..150, _) if !stuck => {
+                    bench.run_job(Lane::ALL[dice.usize(..Lane::ALL.len())]);
+                    bench.report_jobs();
+                }
+                (150..220, _) => bench.wait(1.0),
+                _ => {}
+            }
+            let said = bench.node.status().running.map(|version| version.0);
+            assert!(said.is_none() || said == has, "seed {seed}: it says {said:?} and has {has:?}");
+            let since = has.and_then(|version| heard.get(&version));
+            let is_late = since.is_some_and(|&since| (bench.now - since).as_secs() >= 30);
+            assert!(!is_late, "seed {seed}: it still has {has:?}");
+        }
+    }
+}
