@@ -118,3 +118,19 @@ fn in_any_order() {
         }
     }
 }
+
+#[test]
+fn even_one_that_was_said_not_to_load_before_a_restart() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.pass(30);
+    bench.deliver(&second);
+    for ok in [true, false, false] {
+        bench.work(&Lane::ALL);
+        bench.answer(ok);
+    }
+    bench.work(&Lane::ALL);
+    bench = bench.restart();
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.wait(20.0);
+    assert_eq!(hook(&bench), Some(Hook::Stop));
+}

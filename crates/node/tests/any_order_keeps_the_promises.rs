@@ -128,9 +128,9 @@ impl Voyage {
     }
 
     fn check(&mut self, bench: &Bench) {
-        for event in &bench.events {
-            if let Event::HeardRollback { version } = event {
-                self.rolled_back_at.entry(*version).or_insert(bench.now);
+        for Published { release, .. } in &self.versions {
+            if bench.node.ledger().is_rolled_back(release) {
+                self.rolled_back_at.entry(release.version).or_insert(bench.now);
             }
         }
         let (seed, whole) = (self.seed, self.versions.iter().any(|version| bench.holds(CURRENT, version)));

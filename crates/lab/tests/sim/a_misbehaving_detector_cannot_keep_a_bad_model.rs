@@ -1,6 +1,6 @@
 //! One boat runs version 2, and then its detector or its disk turns against the revert.
 
-use driftnet_lab::{history::Happening, report::Outcome, scenario::Scenario, sim};
+use driftnet_lab::{director::Outcome, history::Happening, scenario::Scenario, sim};
 
 use crate::common;
 

@@ -332,6 +332,7 @@ impl Node {
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());
+            plan.ingredients.extend(activator.unconfirmed(shelf));
             let in_use: Vec<_> = activator.in_use(ledger).collect();
             shelf.clear_out(io, ledger, &in_use, &plan.ingredients);
         }

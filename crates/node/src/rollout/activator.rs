@@ -159,6 +159,12 @@ impl Activator {
         chosen.chain(self.detector.forbidden(ledger))
     }
 
+    /// The versions that the detector may have, though they never loaded. They should stay on the shelf while there is
+    /// room, in case one is rolled back after a restart.
+    pub fn unconfirmed<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = Release> {
+        self.detector.may_have().iter().rev().filter(|release| !shelf.has_loaded(release)).cloned()
+    }
+
     pub fn is_changing(&self) -> bool {
         self.change.is_some()
     }

@@ -48,15 +48,17 @@ struct Deadline {
 impl Detector {
     /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
     pub fn new(io: &Io, ledger: &Ledger, shelf: &Shelf) -> Self {
-        let may_have = shelf.ever_offered(ledger);
+        let may_have = shelf.ever_offered();
         let mut detector = Self { confirmed: None, may_have, call: None, deadline: None, stop: None };
+        // A rolled-back version stays on the shelf until the detector is rid of it. So if there is one, a revert was
+        // cut short, and nobody knows how much of its time is left.
         detector.notice_rollbacks(io.now, ledger);
-        // A rolled-back version stays on the shelf until the detector is rid of it. So this is a revert that was cut
-        // short, and nobody knows how much of its time is left.
-        if detector.forbidden(ledger).any(|release| shelf.has(release)) {
-            detector.stop_now(io.now);
-        }
+        detector.stop_now(io.now);
         detector
+    }
+
+    pub fn may_have(&self) -> &[Release] {
+        &self.may_have
     }
 
     pub fn confirmed(&self) -> Option<&Release> {

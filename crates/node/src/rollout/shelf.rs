@@ -80,14 +80,11 @@ impl Shelf {
         self.tried.get(&release.id()).copied().unwrap_or(0)
     }
 
-    /// The versions that an earlier run of the daemon may have left with the detector: those here that loaded, and
-    /// any that was tried and is newer than the last-known-good.
-    pub fn ever_offered(&self, ledger: &Ledger) -> Vec<Release> {
-        let good = self.last_known_good(ledger).map(|good| good.version);
-        let tried = |release: &Release| self.has_failed(release) || self.times_tried(release) > 0;
-        let newer = ledger.releases().into_iter().rev().filter(|release| Some(release.version) > good);
-        let loaded = self.built.values().filter(|built| built.loaded).map(|built| &built.release);
-        loaded.chain(newer.filter(|release| tried(release))).cloned().collect()
+    /// The versions here that the detector may ever have been given, oldest first.
+    pub fn ever_offered(&self) -> Vec<Release> {
+        let tried = |release| self.has_failed(release) || self.times_tried(release) > 0;
+        let offered = self.built.values().filter(|built| built.loaded || tried(&built.release));
+        offered.map(|built| built.release.clone()).collect()
     }
 
     pub fn made_at(&self, release: &Release) -> Option<Time> {
