@@ -1,7 +1,7 @@
 """A boat's detector: finds text in pictures, with ONNX Runtime.
 
-`detector.py check` tries the model in $DRIFTNET_MODEL. `detector.py serve` runs the one in data/current, and
-answers ask.py on a socket.
+`detector.py check` tries the model in $DRIFTNET_MODEL. `detector.py serve` starts on the one in data/current, and
+answers ask.py on a socket. It reloads from the folder that it is told, so it can revert even if `current` cannot move.
 """
 
 import os
@@ -49,8 +49,13 @@ class Model:
 class Question(socketserver.StreamRequestHandler):
     def handle(self):
         """An exception leaves the old model in place and the question unanswered, which ask.py reports."""
-        if self.rfile.readline() == b"activate\n":
-            self.server.model = Model("data/current")
+        word, _, folder = self.rfile.readline().decode().strip().partition(" ")
+        if word == "stop":
+            self.server.model = None
+            self.wfile.write(b"stopped\n")
+            return
+        if word == "activate":
+            self.server.model = Model(folder)
         self.wfile.write(f"{self.server.model.score():.3f}\n".encode())
 
 

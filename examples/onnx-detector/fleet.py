@@ -32,6 +32,8 @@ neighbours = {neighbours}
 [detector]
 check = ["{python}", "{here}/detector.py", "check"]
 activate = ["{python}", "{here}/ask.py", "activate"]
+activate_folder = ["{python}", "{here}/ask.py", "activate"]
+stop = ["{python}", "{here}/ask.py", "stop"]
 health = ["{python}", "{here}/ask.py", "health"]
 health_every = "2s"
 

@@ -123,13 +123,15 @@ def there_is_always_a_whole_model(story, lines):
 
 @promise
 def the_detector_is_stopped_only_as_a_last_resort(story, lines):
-    """That it is stopped in time is checked with every other revert."""
-    banned = set()
+    """That it is stopped in time is checked with every other revert. A daemon that starts in the middle of a revert
+    cannot know how much time is left, so its first command may be `stop`."""
+    banned, first = set(), False
     for line, wrecked in wrecks(lines):
         if sees_rollback(line):
             banned.add(line["version"])
-        elif line["what"] == "halted" and not (wrecked and line["version"] in banned):
+        elif line["what"] == "halted" and not ((wrecked or first) and line["version"] in banned):
             yield line, "its version is not rolled back, or it has a fallback"
+        first = line["what"] == "start" or first and line["what"] not in ("called", "halted")
 
 
 def unlogged_rollbacks(story, lines, at):

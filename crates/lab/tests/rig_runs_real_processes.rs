@@ -386,3 +386,18 @@ fn a_boat_that_sails_off_goes_deaf_or_is_cut_off_hears_nothing_until_that_ends()
         assert!(ended < last(|event| matches!(event, Happening::Delivered { .. })));
     }
 }
+
+#[test]
+fn a_detector_that_escapes_its_command_loads_nothing_after_the_rollback() {
+    let events = "event = [
+        { at = '0s', do = 'publish', version = 2, delta = '50kB' },
+        { when = { version = 2, boats = 'far', hold = 1.0 }, do = 'detector', boats = 'far', misbehaviour = 'escapes' },
+        { after = '0s', do = 'stage', version = 2, percent = 100 },
+        { after = '6s', do = 'detector', boats = 'far', misbehaviour = 'none' },
+        { after = '0s', do = 'rollback', version = 2 },
+        { after = '15s', do = 'heal' },
+    ]
+    expect.running = 1";
+    let report = Rig::start("links", "1MB", events).report();
+    assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
+}

@@ -170,7 +170,7 @@ fn health_is_sampled_whatever_holds_its_output_and_however_much_it_prints() {
 
 #[test]
 fn if_no_fallback_loads_it_is_stopped_and_every_status_says_so() {
-    let harbour = boat_with("activate = '[ ! -f refuse ]'");
+    let harbour = boat_with("activate = '[ ! -f refuse ]'\nhealth = 'echo 0.9'");
     harbour.release(2);
     harbour.wait_running("auk", 2);
     fs::write(harbour.path("auk/refuse"), "").unwrap();
@@ -180,6 +180,7 @@ fn if_no_fallback_loads_it_is_stopped_and_every_status_says_so() {
     let status = harbour.status("auk");
     assert!(status["running"].is_null() && status["stop"] == "confirmed", "{status}");
     harbour.wait_until("shore knows", || harbour.at_shore("status").contains("stopped after a rollback"));
+    assert!(harbour.status("shore")["fleet"]["boats"][0]["report"]["health"]["score"].is_null());
 }
 
 #[test]

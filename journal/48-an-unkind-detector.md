@@ -1,0 +1,74 @@
+# 48. An unkind detector
+
+An independent check ran real daemons with detectors that misbehave. The lab's stand-in always loaded what it was given, so none of
+this had shown.
+
+| The detector | Before | Now |
+|---|---|---|
+| Refuses every fallback, or hangs | Ran the rolled-back 3 after two minutes. No `stop`. Boat and shore said 1 | Stopped, once. Both say so |
+| Had loaded 4 when its rollback came, and refuses 3 | Ran 4. Both said 3 | Falls back to 2 |
+| Loads `current`, on a read-only disk | Reloaded the rolled-back 2. Both said 1 | Stopped. Both say so |
+| Is loaded under `timeout` | Loaded 2 after the revert | Stays on 1 |
+| Is checked under `timeout`, for 40 s, with a limit of 5 | Passed | Fails at 5 s |
+| Has a `check` that alters the model | Was checked without end | Checked three times, and the version fails |
+
+## What was wrong
+
+One field, `running`, meant both "what the detector has" and "what we last told it to load". And `stop` was a step of a change, so it could
+take the place of only one other step, the verifying of a fallback. It was not even considered while a record was being saved.
+
+Now `rollout/detector.rs` keeps what is known: the one version that the detector has confirmed, and all that it may have. A command that
+fails or is aborted adds to the second and empties the first. If one that it may have is rolled back, a deadline runs. It asks nothing of the disk.
+
+## When to stop
+
+| Option | |
+|---|---|
+| At 20 s, whatever is running | Aborts a fallback that took 6 s to verify and needs 15 s to load, and the revert then takes 35 s |
+| At 26 s, whatever is running | Aborts one that took 22 s to verify and needs 5 s, and the revert takes 31 s |
+| **At 20 s if the detector is idle, and at 26 s if it is loading** | Keeps both. Once it is stopped, a late fallback is in no hurry |
+
+These figures are arithmetic, not measurements. A daemon that starts in the middle of a revert stops the detector at once. The time gone
+cannot be kept on a disk that is stuck, and a daemon killed every 15 s would otherwise never reach its deadline.
+
+Our first try took every version with a `Tried` or `Failed` mark for one that the detector may have after a restart. The shuffled test
+objected, and rightly: marks outlive folders, so a slow boat would have been stopped at every start for a dud of long ago. Now the folder
+stays until the detector has confirmed another, and only marked folders count. If the shelf is full, a folder that is not rolled back gives
+way, and a restart then forgets it.
+
+Two checks said that `stop` is never run early: that test, and the outside check. Each now allows it as a daemon's first command, for a
+rolled-back version. The test also counts the 20 s from the rollback's arrival, no longer from the end of its save.
+
+## A disk that will not move `current`
+
+| Option | |
+|---|---|
+| Call `activate`, and tell people to load `$DRIFTNET_MODEL` | What we had. All four of our own recipes got it wrong, and nothing can detect that |
+| Keep `current` on a memory file system | Works for any detector, but adds a second link to every boot and every container's mounts |
+| **A command of its own, `activate_folder`; without it, `stop`** | Safe by default, and a detector that can do better says so |
+
+A swap to where `current` already points now succeeds without writing. Otherwise no boat could have started on such a disk.
+
+## Processes that get away
+
+| Option | |
+|---|---|
+| A process group | What we had |
+| A cgroup | Needs delegation, which the unit's sandbox and most containers lack |
+| A PID namespace | Needs user namespaces, which the sandbox forbids |
+| The daemon as subreaper | Cannot tell whose an orphan is, and dies with the daemon |
+| **A subreaper for each command** | Needs no privilege, and outlives the daemon long enough to clear up |
+
+A tag in the environment covers a supervisor that is killed too. A process escapes only if it also emptied its environment and lost
+its tagged parents. `/proc` is read only when something is left over, and once at a start.
+
+What a successful `activate` leaves may be the detector, so killing it would make the status false. Sparing it for good would let a late
+loader undo a revert. It lives until the next `activate` or `stop`.
+
+`health` is over when its process ends, not when its pipe closes. We also found that only the *first* 64 kB of its output were read,
+though the score comes last.
+
+## Not done
+
+The swarm does not draw these faults: it cannot yet tell which versions a refusing detector has condemned, so it would not know when a
+fleet has settled. A shuffled test of one boat draws them instead.
