@@ -12,6 +12,9 @@ this had shown.
 | Is checked under `timeout`, for 40 s, with a limit of 5 | Passed | Fails at 5 s |
 | Has a `check` that alters the model | Was checked without end | Checked three times, and the version fails |
 
+With the data folder frozen by `fsfreeze`, a running daemon stopped the detector 20 s after the rollback was signed, and one that was
+starting did so after 20.0 s. Both were on the fallback a moment after the thaw.
+
 ## What was wrong
 
 One field, `running`, meant both "what the detector has" and "what we last told it to load". And `stop` was a step of a change, so it could
@@ -72,3 +75,6 @@ though the score comes last.
 
 The swarm does not draw these faults: it cannot yet tell which versions a refusing detector has condemned, so it would not know when a
 fleet has settled. A shuffled test of one boat draws them instead.
+
+An `activate` that alters the model is found only by the scrub. The boat then falls back, mends the model and returns, twice in 150 s
+with a small one, and without end. It cannot be told from a disk that keeps rotting.

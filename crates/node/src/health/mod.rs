@@ -156,7 +156,8 @@ impl Reporter {
             };
             self.due = (self.due.0.min(io.between(soonest, latest)), haste);
             let on_trial = cohort.is_some() && state.waiting != Some(Waiting::Downloading);
-            self.repeat = if news.down || on_trial { FIRST_REPEAT } else { HEARTBEAT };
+            let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
+            self.repeat = if news.down || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
         if io.now >= self.due.0 && courier.has_way(io, self.due.1) {
             let report = self.write(io, ledger, state, courier);
