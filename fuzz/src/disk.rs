@@ -25,7 +25,7 @@ pub fn run(input: &[u8]) {
         fs::write(folder.path().join(name), rest).unwrap();
     }
     let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
-    let _ = store.recover(&contents);
+    let _ = store.recover(&contents, || false);
     store.run(Job::Build { release: FLEET.factory.release.clone(), base: None });
     store.run(Job::Forget(Past { records: contents.records.clone(), before: Version(9), kept: Vec::new() }));
     let station = Station::start(BoatId((file >> 7).into()), RadioKind::Links, contents);

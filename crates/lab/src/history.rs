@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     hostile::Tactic,
-    scenario::{Point, Rot, Version},
+    scenario::{DiskFault, Point, Rot, Version},
     units::{Shift, Size, Span},
 };
 
@@ -81,6 +81,11 @@ pub enum Happening {
     FillDisk,
     #[serde(rename = "free-disk")]
     FreeDisk,
+    #[serde(rename = "fail-disk")]
+    FailDisk {
+        what: DiskFault,
+        over: Span,
+    },
     Skew {
         by: Shift,
     },

@@ -111,7 +111,7 @@ fn check(disk: MemoryDisk, confirmed: usize) {
         assert!(disk.list(Path::new(folder)).unwrap().iter().all(|name| !name.ends_with(".draft")));
     }
 
-    let running = store.recover(&contents).unwrap();
+    let running = store.recover(&contents, || false).unwrap();
     let rolled_back = contents.records.contains(&FLEET.rollback(&THIRD.release));
     let loaded = contents.marks.iter().map(|(release, _)| release);
     assert_eq!(Some(&running), loaded.rev().find(|release| !rolled_back || **release != THIRD.release));
@@ -199,7 +199,7 @@ fn power_cut_on_real_ext4() {
         let (store, contents) = open(Arc::new(disk())).unwrap();
         let begun = &LIFE[..LIFE.len().min(confirmed + 1)];
         assert!(LIFE[..confirmed].iter().all(|job| is_kept(job, begun, &contents, &disk())), "step {step}");
-        let running = store.recover(&contents).unwrap();
+        let running = store.recover(&contents, || false).unwrap();
         assert!(running != THIRD.release || !contents.records.contains(&FLEET.rollback(&THIRD.release)));
         assert_eq!(running.model, current());
         faulty.has_failed()
@@ -218,13 +218,13 @@ fn power_cut_and_another_during_recovery() {
         }
         faulty.inner.power_cut(NOW, step as u64);
         let steps = at_every_step(&faulty.inner, usize::MAX, ErrorKind::Other, |again, step| {
-            open(again.clone()).ok().and_then(|(store, contents)| store.recover(&contents).ok());
+            open(again.clone()).ok().and_then(|(store, contents)| store.recover(&contents, || false).ok());
             again.inner.power_cut(NOW, step as u64);
             assert!(again.inner.model_hash(Path::new(CURRENT)).is_some());
             let (store, contents) = open(again.inner.clone()).unwrap();
             let begun = &LIFE[..LIFE.len().min(confirmed + 1)];
             assert!(LIFE[..confirmed].iter().all(|job| is_kept(job, begun, &contents, &*again.inner)));
-            run_all(&store, [Job::Verify(store.recover(&contents).unwrap())]);
+            run_all(&store, [Job::Verify(store.recover(&contents, || false).unwrap())]);
         });
         recoveries.set(recoveries.get() + steps);
     });
@@ -254,12 +254,13 @@ fn power_cut_while_mending_the_factory_version() {
     let disk = provisioned();
     disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();
     let steps = at_every_step(&disk, usize::MAX, ErrorKind::Other, |faulty, step| {
-        let mended = open(faulty.clone()).is_ok_and(|(store, contents)| store.recover(&contents).is_ok());
+        let mended =
+            open(faulty.clone()).is_ok_and(|(store, contents)| store.recover(&contents, || false).is_ok());
         for disk in crashes(&faulty.inner, step).skip(1).take(2).map(Arc::new) {
             let whole = || disk.model_hash(Path::new(CURRENT)) == Some(FLEET.factory.release.model.index);
             assert!(whole() || !mended);
             let (store, contents) = open(disk.clone()).unwrap();
-            assert!(store.recover(&contents).is_ok() && whole());
+            assert!(store.recover(&contents, || false).is_ok() && whole());
         }
     });
     println!("{steps} steps");
@@ -346,5 +347,46 @@ fn mending_writes_only_the_rotten_block_and_needs_no_space() {
     disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();
     disk.set_full(true);
     let (done, usage) = disk.timed(NOW, || store.run(Job::VerifyFactory));
-    assert!(matches!(done, Done::VerifyFactory(Ok(1))) && usage.written == BLOCK_SIZE as u64);
+    assert!(
+        matches!(done, Done::VerifyFactory(Ok(Repairs { blocks: 1, .. })))
+            && usage.written == BLOCK_SIZE as u64
+    );
+}
+
+/// Three in a row outlast the store's own second tries.
+#[test]
+fn errors_that_pass_lose_no_record_and_no_chunk() {
+    let disk = Arc::new(provisioned());
+    let (store, _) = open(disk.clone()).unwrap();
+    run_all(
+        &store,
+        [download(&SECOND), vec![Job::SaveRecords(vec![FLEET.rollback(&THIRD.release)])]].concat(),
+    );
+    let sound = open(disk.clone()).unwrap().1;
+    for (error, lasting) in [(ErrorKind::Other, 3), (ErrorKind::Other, 30), (ErrorKind::OutOfMemory, 3)] {
+        at_every_step(&disk, lasting, error, |faulty, step| {
+            let Ok((store, contents)) = open(faulty.clone()) else { return };
+            assert_eq!(contents.records, sound.records, "step {step}");
+            let scrub = Scrub::Chunks(SECOND.release.clone(), Part::Delta, sound.deltas[0].1.clone());
+            for job in [Job::Scrub(scrub), build(&SECOND, Some(&FLEET.factory))] {
+                let result = outcome(store.run(job));
+                assert!(
+                    !matches!(result, Err(JobError::Damaged | JobError::Lacks(_))),
+                    "step {step}: {result:?}"
+                );
+            }
+            assert_eq!(open(faulty.inner.clone()).unwrap().1.deltas, sound.deltas, "step {step}");
+        });
+    }
+}
+
+#[test]
+fn a_recovery_does_not_step_back_for_errors_that_pass() {
+    let disk = Arc::new(provisioned());
+    run_all(&open(disk.clone()).unwrap().0, upgrade(&SECOND, &FLEET.factory));
+    at_every_step(&disk, 6, ErrorKind::Other, |faulty, step| {
+        let Ok((store, contents)) = open(faulty.clone()) else { return };
+        let chosen = store.recover(&contents, || true);
+        assert!(chosen.ok().is_none_or(|chosen| chosen == SECOND.release), "step {step}");
+    });
 }

@@ -5,7 +5,7 @@
 //! - `holdings`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `transfer`: who sends what when, for each kind of radio.
 //! - `rollout`: building, activating and reverting versions.
-//! - `scrubber`: the slow search for rot.
+//! - `scrubber`: the slow search for rot. `read_errors`: when an error from the disk counts as rot.
 //! - `health`, `homeward`: what a boat tells shore, and how it gets there.
 //! - [`shore`]: what may be signed, and the rollout that runs itself.
 
@@ -20,6 +20,7 @@ mod ledger;
 mod node;
 mod output;
 mod radio;
+mod read_errors;
 mod recent;
 mod rollout;
 mod scrubber;

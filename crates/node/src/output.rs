@@ -103,6 +103,10 @@ pub enum Event {
     Damaged {
         version: Version,
     },
+    /// Something unsigned was found in this version's folder, and removed, or a file's mode was set back.
+    Tampered {
+        version: Version,
+    },
     /// This version is rolled back, and nothing sound is left to revert to. The detector's `stop` has been run.
     NothingToRun {
         version: Version,

@@ -6,9 +6,16 @@
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
 use driftnet_release::{BitSet, Part, Release};
-use driftnet_store::{Job, Scrub};
+use driftnet_store::{Job, JobError, Repairs, Scrub};
 
-use crate::{Time, holdings::Holdings, io::Io, rollout::Shelf, time::seconds};
+use crate::{
+    Time,
+    holdings::Holdings,
+    io::Io,
+    read_errors::{LASTING, ReadErrors},
+    rollout::Shelf,
+    time::seconds,
+};
 
 /// So that a small disk is not read all the time. The first round waits as long, since a start checks enough.
 const SHORTEST_ROUND: Duration = seconds(60);
@@ -19,9 +26,17 @@ const STRETCH: usize = 10;
 /// While symbols are in the air the disk has better things to do. It only slows, or a liar could stop it.
 const BUSY_FOR: Duration = seconds(10);
 const BUSY_SLOWDOWN: u32 = 4;
+/// After a piece could not be read.
+const READ_AGAIN: Duration = seconds(10);
+/// Any more are left for their turn in a round.
+const MOST_DOUBTS: usize = 8;
 
 pub(crate) struct Scrubber {
     bytes_per_second: NonZero<u64>,
+    /// What there is cause to look at now. These go first, and as fast as the disk can.
+    doubts: VecDeque<Scrub>,
+    doubts_at: Time,
+    read_errors: ReadErrors,
     round: VecDeque<Scrub>,
     rest: VecDeque<Scrub>,
     /// Not before then: the next piece, and the next round.
@@ -33,11 +48,28 @@ pub(crate) struct Scrubber {
 impl Scrubber {
     pub fn new(now: Time, bytes_per_second: NonZero<u64>) -> Self {
         let (round, rest) = Default::default();
-        Self { bytes_per_second, round, rest, piece_at: now, round_at: now + SHORTEST_ROUND, reading: false }
+        Self {
+            bytes_per_second,
+            doubts: VecDeque::new(),
+            doubts_at: now,
+            read_errors: ReadErrors::default(),
+            round,
+            rest,
+            piece_at: now,
+            round_at: now + SHORTEST_ROUND,
+            reading: false,
+        }
+    }
+
+    pub fn doubt(&mut self, scrub: Scrub) {
+        if self.doubts.len() < MOST_DOUBTS && !self.doubts.contains(&scrub) {
+            self.doubts.push_back(scrub);
+        }
     }
 
     pub fn poll(&mut self, io: &mut Io, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {
-        if self.reading || io.now < self.piece_at {
+        let due = if self.doubts.is_empty() { self.piece_at } else { self.doubts_at };
+        if self.reading || io.now < due {
             return;
         }
         if self.round.is_empty() && io.now >= self.round_at {
@@ -53,6 +85,10 @@ impl Scrubber {
             Scrub::Chunks(ref release, ..) if !shelf.has(release) => None,
             other => Some(other),
         };
+        if let Some(scrub) = std::iter::from_fn(|| self.doubts.pop_front()).find_map(still_here) {
+            self.reading = true;
+            return io.job(Job::Scrub(scrub));
+        }
         let Some(scrub) = std::iter::from_fn(|| self.round.pop_front()).find_map(still_here) else { return };
         let busy = io.symbols_within(BUSY_FOR);
         let takes = Duration::from_secs_f64(size(&scrub) as f64 / self.bytes_per_second.get() as f64);
@@ -61,8 +97,21 @@ impl Scrubber {
         io.job(Job::Scrub(scrub));
     }
 
-    pub fn handle_done(&mut self) {
+    /// Returns what to make of the answer. A piece that cannot be read is tried until it can, or counts as rotten.
+    pub fn handle_done(
+        &mut self,
+        now: Time,
+        scrub: &Scrub,
+        result: Result<Repairs, JobError>,
+    ) -> Result<Repairs, JobError> {
         self.reading = false;
+        let Scrub::Chunks(release, ..) = scrub else { return result };
+        let result = self.read_errors.judge(now, LASTING, release, result);
+        if let Err(JobError::Unreadable { .. }) = result {
+            self.doubts.push_front(scrub.clone());
+            self.doubts_at = now + READ_AGAIN;
+        }
+        result
     }
 
     fn begin_round(&mut self, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {

@@ -107,3 +107,24 @@ fn with_nothing_sound_to_revert_to_the_detector_is_stopped_until_a_neighbour_hel
     bench.pass(1);
     assert!(bench.runs(&FLEET.factory));
 }
+
+#[test]
+fn an_unsigned_file_is_gone_before_a_check_and_before_a_revert() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.pass(20);
+    bench.node.hold(bench.now, Duration::from_secs(5)).unwrap();
+    bench.deliver(&second);
+    bench.pass(2);
+    let strays =
+        [&second, &FLEET.factory].map(|version| bench.path(version_folder(&version.release)).join("extra"));
+    strays.iter().for_each(|stray| fs::write(stray, "unsigned").unwrap());
+    bench.wait(5.0);
+    bench.work(&Lane::ALL);
+    assert!(hook(&bench) == Some((Hook::Check, 2)) && !strays[0].exists());
+
+    bench.pass(1);
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&Lane::ALL);
+    assert!(hook(&bench) == Some((Hook::Activate, 1)) && !strays[1].exists());
+    assert!(bench.events.contains(&Event::Tampered { version: Version::FACTORY }));
+}

@@ -2,7 +2,8 @@
 //!
 //! Every block is found once before anything is written, so a build that cannot finish costs only reads.
 //! Invariants: a new folder gets its name only once it is whole and synced. An old one that cannot be mended
-//! where it lies has its files replaced one by one, so it never vanishes.
+//! where it lies has its files replaced one by one, so it never vanishes, unless it holds something that cannot
+//! be removed.
 
 use std::{io, path::Path};
 
@@ -12,8 +13,10 @@ use crate::{
     JobError, Lacks, ModelFiles, Store,
     durable::or_later,
     files::{fill_folder, write_model},
-    paths::{VERSIONS, chunk_file, spare_link, version_folder},
+    paths::{VERSIONS, spare_link, version_folder},
     sources::Sources,
+    versions::twice,
+    watched::is_shortage,
 };
 
 impl Store {
@@ -21,6 +24,7 @@ impl Store {
         let built = match self.mend(release, base) {
             Ok(_) => self.adopt(release),
             Err(JobError::Lacks(lacks)) => Err(JobError::Lacks(lacks)),
+            Err(JobError::Disk(error)) if is_shortage(&error) => Err(error.into()),
             Err(_) => self.write_version(release, base),
         };
         match built {
@@ -78,11 +82,26 @@ impl Store {
                 if !exists {
                     return disk.rename(draft, &folder);
                 }
+                let flaws = self.flaws(release, &index)?;
+                if flaws.diverted || flaws.correct(disk).is_err() {
+                    return self.replace_folder(&folder, draft);
+                }
                 fill_folder(disk, &folder, index.files(), |file, to| {
                     disk.rename(&draft.join(&file.path), to)
                 })?;
                 disk.remove(draft)
             })
+        })
+    }
+
+    /// For a folder that holds something that cannot be removed. It could not have been run as it was.
+    fn replace_folder(&self, folder: &Path, draft: &Path) -> io::Result<()> {
+        let disk = &*self.disk;
+        self.drafts.with(disk, folder, |aside| {
+            disk.rename(folder, aside)?;
+            disk.rename(draft, folder)?;
+            or_later(disk.sync(Path::new(VERSIONS)).and_then(|()| disk.remove(aside)));
+            Ok(())
         })
     }
 
@@ -113,12 +132,11 @@ impl Store {
         Some((Patch::open(release, &base_index, fetch, &*self.math)?, self.files(base, &base_index)))
     }
 
-    /// Those of these chunks of the delta that are missing or cannot be read back.
+    /// Those of these chunks of the delta that are missing or cannot be read back. Only the rotten are removed.
     pub(crate) fn drop_unusable_chunks(&self, release: &Release, chunks: &BitSet) -> BitSet {
         let mut gaps = BitSet::default();
         for (number, hash) in (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)) {
-            if chunks.contains(number) && self.loose(release, Part::Delta, number, *hash).is_err() {
-                or_later(self.disk.remove(&chunk_file(release, Part::Delta, number)));
+            if chunks.contains(number) && twice(|| self.loose(release, Part::Delta, number, *hash)).is_err() {
                 gaps.insert(number);
             }
         }

@@ -65,8 +65,10 @@ impl Store {
     fn blended(&self, release: &Release, blend: Blend) -> Result<Vec<Verified<Chunk>>, JobError> {
         let read = |&number: &u16| {
             let hash = self.hash_of(&ChunkRef { release: release.clone(), part: Part::Delta, number })?;
-            self.loose(release, Part::Delta, number, hash)
-                .map_err(|_| JobError::Lacks(Lacks::Delta([number].into_iter().collect())))
+            self.loose(release, Part::Delta, number, hash).map_err(|error| match error {
+                JobError::Damaged => JobError::Lacks(Lacks::Delta([number].into_iter().collect())),
+                other => other,
+            })
         };
         blend.chunks().iter().map(read).collect()
     }

@@ -1,10 +1,11 @@
 //! The lowest layer: the few file operations that the store is built from.
 
 use std::{
+    ffi::OsString,
     fs::{self, File, OpenOptions, Permissions},
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::{FileExt, PermissionsExt, symlink},
+    os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt, symlink},
     path::{Path, PathBuf},
 };
 
@@ -16,6 +17,24 @@ pub enum Kind {
     Folder,
 }
 
+/// What a name itself stands for, where a [`Kind`] is what it leads to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Entry {
+    /// It is `sealed` if its owner can read it, nobody can write it, and it has no special bits.
+    File {
+        len: u64,
+        executable: bool,
+        sealed: bool,
+    },
+    /// It is `usable` if its owner can look inside, and it is not open to everyone's writing.
+    Folder {
+        usable: bool,
+    },
+    Symlink(PathBuf),
+    /// A pipe, a socket or a device.
+    Other,
+}
+
 /// Paths are relative to the data folder, which is itself the empty path.
 ///
 /// A file's bytes survive a power cut once the file is synced, and a name once its folder is. Until then
@@ -25,12 +44,14 @@ pub trait Disk: Send + Sync {
     fn kind(&self, path: &Path) -> io::Result<Kind>;
     /// The names in a folder, in order.
     fn list(&self, folder: &Path) -> io::Result<Vec<String>>;
+    /// The same with what each is, and with names that are not text left as they are.
+    fn entries(&self, folder: &Path) -> io::Result<Vec<(OsString, Entry)>>;
     /// Exactly these bytes, or [`ErrorKind::UnexpectedEof`].
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes>;
 
     /// A new, empty file. It is an error if the name is taken.
     fn create(&self, file: &Path) -> io::Result<()>;
-    /// Does nothing if the folder exists.
+    /// If the folder exists, this only sees to it that its owner can change it, and that not everyone can.
     fn create_folder(&self, folder: &Path) -> io::Result<()>;
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()>;
     /// Makes a file read-only.
@@ -61,8 +82,31 @@ impl RealDisk {
     /// Runs `operation` on the full path, and names that path in any error.
     fn at<T>(&self, path: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
         let path = self.root.join(path);
-        operation(&path).map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+        operation(&path).map_err(|error| {
+            let kind = match error.raw_os_error() {
+                // The standard library gives these the same kind as a bad sector.
+                Some(libc::EMFILE | libc::ENFILE | libc::ENOBUFS) => ErrorKind::ResourceBusy,
+                _ => error.kind(),
+            };
+            io::Error::new(kind, format!("{}: {error}", path.display()))
+        })
     }
+}
+
+fn entry_at(path: &Path) -> io::Result<Entry> {
+    let about = fs::symlink_metadata(path)?;
+    let mode = about.permissions().mode();
+    Ok(if about.is_file() {
+        let executable = mode & 0o100 != 0;
+        let unwanted = if executable { 0o7222 } else { 0o7233 };
+        Entry::File { len: about.len(), executable, sealed: mode & unwanted == 0 && mode & 0o400 != 0 }
+    } else if about.is_dir() {
+        Entry::Folder { usable: mode & 0o502 == 0o500 }
+    } else if about.is_symlink() {
+        Entry::Symlink(fs::read_link(path)?)
+    } else {
+        Entry::Other
+    })
 }
 
 impl Disk for RealDisk {
@@ -85,9 +129,26 @@ impl Disk for RealDisk {
         })
     }
 
+    fn entries(&self, folder: &Path) -> io::Result<Vec<(OsString, Entry)>> {
+        self.at(folder, |folder| {
+            let mut entries = Vec::new();
+            for name in fs::read_dir(folder)? {
+                let name = name?;
+                match entry_at(&name.path()) {
+                    // A job in another lane has just renamed or removed it.
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    entry => entries.push((name.file_name(), entry?)),
+                }
+            }
+            Ok(entries)
+        })
+    }
+
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.at(file, |file| File::open(file)?.read_exact_at(&mut bytes, range.start))?;
+        // Opening a pipe that has taken a file's place would otherwise wait for ever.
+        let open = |file: &Path| OpenOptions::new().read(true).custom_flags(libc::O_NONBLOCK).open(file);
+        self.at(file, |file| open(file)?.read_exact_at(&mut bytes, range.start))?;
         Ok(bytes.into())
     }
 
@@ -96,7 +157,13 @@ impl Disk for RealDisk {
     }
 
     fn create_folder(&self, folder: &Path) -> io::Result<()> {
-        self.at(folder, |folder| fs::create_dir_all(folder))
+        self.at(folder, |folder| {
+            fs::create_dir_all(folder)?;
+            match fs::metadata(folder)?.permissions().mode() {
+                mode if mode & 0o702 == 0o700 => Ok(()),
+                mode => fs::set_permissions(folder, Permissions::from_mode((mode | 0o700) & !0o002)),
+            }
+        })
     }
 
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {

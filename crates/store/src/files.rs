@@ -13,6 +13,10 @@ use driftnet_release::{Chunk, Direct, Math, ModelFile, ModelSource, Verified, bl
 
 use crate::{Disk, Kind, RealDisk};
 
+/// The most that a build writes between syncs. A sync cannot be paused, and whatever else needs the disk waits
+/// behind it: for half a second at 15 MB/s, where a whole model would take 40.
+const MOST_UNSYNCED: u64 = 8 << 20;
+
 pub struct ModelFiles {
     disk: Arc<dyn Disk>,
     math: Arc<dyn Math>,
@@ -53,23 +57,11 @@ impl ModelFiles {
         Self { disk, math, folder, files }
     }
 
-    /// Whether each file is there, with its length and its executable bit.
-    pub(crate) fn has_its_shape(&self) -> io::Result<bool> {
-        for ModelFile { path, len, executable } in &self.files {
-            match self.disk.kind(&self.folder.join(path)) {
-                Ok(kind) if kind == (Kind::File { len: *len, executable: *executable }) => {}
-                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-                _ => return Ok(false),
-            }
-        }
-        Ok(true)
-    }
-
     /// Writes over one block, and syncs it.
     pub(crate) fn overwrite(&self, number: u16, block: &Verified<Chunk>) -> io::Result<()> {
         let mut rest = block.bytes.clone();
         spans(&self.files, block_range(number, self.size())).try_for_each(|(file, part)| {
-            let file = self.folder.join(file);
+            let file = self.folder.join(&file.path);
             self.disk.overwrite(&file, part.start, &rest.split_to((part.end - part.start) as usize))?;
             self.disk.sync(&file)
         })
@@ -86,7 +78,7 @@ impl ModelSource for ModelFiles {
             return Err(ErrorKind::UnexpectedEof.into());
         }
         let pieces =
-            spans(&self.files, range).map(|(file, part)| self.disk.read(&self.folder.join(file), part));
+            spans(&self.files, range).map(|(file, part)| self.disk.read(&self.folder.join(&file.path), part));
         Ok(self.math.join(&pieces.collect::<io::Result<Vec<_>>>()?))
     }
 }
@@ -99,18 +91,25 @@ pub(crate) fn write_model<E: From<io::Error>>(
     blocks: impl Iterator<Item = Result<Bytes, E>>,
 ) -> Result<(), E> {
     fill_folder(disk, folder, files, |_, path| disk.create(path))?;
+    let finish = |file: &ModelFile| {
+        let path = folder.join(&file.path);
+        disk.seal(&path, file.executable).and_then(|()| disk.sync(&path))
+    };
+    files.iter().filter(|file| file.len == 0).try_for_each(finish)?;
     let mut start = 0;
     for block in blocks {
         let mut block = block?;
         let end = start + block.len() as u64;
         for (file, part) in spans(files, start..end) {
-            disk.write(&folder.join(file), part.start, &block.split_to((part.end - part.start) as usize))?;
+            let path = folder.join(&file.path);
+            disk.write(&path, part.start, &block.split_to((part.end - part.start) as usize))?;
+            if part.end == file.len {
+                finish(file)?;
+            } else if part.end / MOST_UNSYNCED > part.start / MOST_UNSYNCED {
+                disk.sync(&path)?;
+            }
         }
         start = end;
-    }
-    for file in files {
-        disk.seal(&folder.join(&file.path), file.executable)?;
-        disk.sync(&folder.join(&file.path))?;
     }
     Ok(())
 }
@@ -130,12 +129,12 @@ pub(crate) fn fill_folder(
 }
 
 /// The files that a range of the model lies in, and the part of each.
-fn spans(files: &[ModelFile], range: Range<u64>) -> impl Iterator<Item = (&str, Range<u64>)> {
+fn spans(files: &[ModelFile], range: Range<u64>) -> impl Iterator<Item = (&ModelFile, Range<u64>)> {
     let mut end = 0;
     files.iter().filter_map(move |file| {
         let start = end;
         end += file.len;
         let part = range.start.clamp(start, end) - start..range.end.clamp(start, end) - start;
-        (!part.is_empty()).then_some((file.path.as_str(), part))
+        (!part.is_empty()).then_some((file, part))
     })
 }

@@ -37,7 +37,7 @@ pub enum Job {
         release: Release,
         base: Option<Release>,
     },
-    /// Reads the whole version and checks it.
+    /// Reads the whole version and checks it. Whatever has been added to its folder is removed.
     Verify(Release),
     /// The same for the factory version, and mends it on the spot if this disk has the means. It is a revert's
     /// last resort, and cannot wait for a build.
@@ -77,6 +77,11 @@ pub enum Lane {
 
 impl Lane {
     pub const ALL: [Self; 4] = [Self::Records, Self::Swaps, Self::Chunks, Self::Builds];
+
+    /// Whether its jobs wait, at their next read or write, while a revert has the disk.
+    pub fn gives_way(self) -> bool {
+        matches!(self, Self::Chunks | Self::Builds)
+    }
 }
 
 impl Job {
@@ -98,6 +103,11 @@ impl Job {
             Self::Build { .. } | Self::Scrub(_) => Lane::Builds,
         }
     }
+
+    /// A job that verifies is given up as soon as another is asked for, since only the last answer counts.
+    pub fn verifies(&self) -> bool {
+        matches!(self, Self::Verify(_) | Self::VerifyFactory)
+    }
 }
 
 /// The answer to the [`Job`] of the same name.
@@ -110,15 +120,23 @@ pub enum Done {
     Assemble(ChunkRef, Result<(), JobError>),
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),
     Build(Release, Result<(), JobError>),
-    Verify(Release, Result<(), JobError>),
-    /// With the number of blocks that were mended.
-    VerifyFactory(Result<usize, JobError>),
+    Verify(Release, Result<Repairs, JobError>),
+    VerifyFactory(Result<Repairs, JobError>),
     Swap(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),
-    Scrub(Scrub, Result<(), JobError>),
+    Scrub(Scrub, Result<Repairs, JobError>),
+}
+
+/// What was put right in a version's folder on the way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Repairs {
+    /// Rotten blocks that were written again.
+    pub blocks: usize,
+    /// Unsigned files that were removed, and modes that were set back.
+    pub unsigned: usize,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -128,6 +146,10 @@ pub enum JobError {
     Damaged,
     #[error("some of the model is not on this disk")]
     Lacks(Lacks),
+    /// Something could not be read, though the rest of the disk could. That may pass, or it may be a bad sector.
+    #[error("{error}")]
+    Unreadable { error: std::io::Error, if_lasting: Box<JobError> },
+    /// The disk or the computer failed, which says nothing against the bytes.
     #[error(transparent)]
     Disk(#[from] std::io::Error),
 }

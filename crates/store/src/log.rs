@@ -18,6 +18,7 @@ use crate::{
     Disk,
     durable::{Drafts, file_len, or_later, parent},
     paths::RECORDS,
+    watched::is_shortage,
 };
 
 const SECTOR: usize = 512;
@@ -29,6 +30,11 @@ const HEADER_SIZE: usize = 16;
 /// The least room kept ahead, and the step by which it grows. It holds the largest record, or a thousand
 /// rollbacks and marks.
 const RESERVE: u64 = 512 << 10;
+
+/// A copy that cannot be read whole is read in pages, of which this many may be bad. More is no longer a few bad
+/// sectors, but a disk that is not answering.
+const PAGE: u64 = 4096;
+const MOST_BAD_PAGES: usize = 8;
 
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
@@ -51,16 +57,27 @@ struct LogFile {
 }
 
 impl Log {
-    /// Returns every entry that either copy holds, and mends each copy from the other.
+    /// Returns every entry that either copy holds, and mends each copy from the other. Fails rather than
+    /// take a log that it could not read for an empty one.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Vec<Bytes>)> {
         let paths = RECORDS.map(Path::new);
-        let lens = match paths.map(|path| file_len(&*disk, path).or_else(|_| file_len(&*disk, path))) {
-            [Err(error), Err(_) | Ok(None)] | [Ok(None), Err(error)] => return Err(error),
-            // A copy that cannot even be measured is made again from the other.
-            lens => lens.map(Result::unwrap_or_default),
-        };
-        let [(mut first, in_first), (mut second, in_second)] =
-            [0, 1].map(|at| LogFile::open(&*disk, paths[at], lens[at]));
+        let measured = paths.map(|path| file_len(&*disk, path).or_else(|_| file_len(&*disk, path)));
+        let lens = measured.each_ref().map(|len| *len.as_ref().unwrap_or(&None));
+        let read = [0, 1].map(|at| lens[at].map(|len| read_copy(&*disk, paths[at], len)));
+        // A copy that cannot be measured is made again from the other, which must then be whole. One that cannot be
+        // read is left as it is, and any reading of the other will do.
+        let readings = || read.iter().flatten().flatten();
+        let unmeasured = measured.iter().filter_map(|len| len.as_ref().err());
+        let unread = read.iter().flatten().filter_map(|read| read.as_ref().err());
+        let fatal = (unmeasured.filter(|error| is_shortage(error) || !readings().any(|read| read.whole)))
+            .chain(unread.filter(|error| is_shortage(error) || readings().next().is_none()))
+            .next();
+        if let Some(error) = fatal {
+            return Err(io::Error::new(error.kind(), error.to_string()));
+        }
+        let [first, second] = read;
+        let (mut first, in_first) = LogFile::open(paths[0], lens[0], first);
+        let (mut second, in_second) = LogFile::open(paths[1], lens[1], second);
         first.lacks = missing(&in_second, &in_first);
         second.lacks = missing(&in_first, &in_second);
         let entries = [in_first, first.lacks.clone()].concat();
@@ -100,13 +117,11 @@ impl Log {
 }
 
 impl LogFile {
-    fn open(disk: &dyn Disk, path: &'static Path, len: Option<u64>) -> (Self, Vec<Bytes>) {
-        let size = len.unwrap_or(0);
+    fn open(path: &'static Path, len: Option<u64>, read: Option<io::Result<Reading>>) -> (Self, Vec<Bytes>) {
+        let unread = read.as_ref().is_some_and(|read| !read.as_ref().is_ok_and(|read| read.whole));
+        let (entries, end) = read.and_then(Result::ok).map(|read| scan(&read.bytes)).unwrap_or_default();
         // A copy that cannot be read today may be readable tomorrow, so new entries go after all of it.
-        let unreadable = |_| (Vec::new(), size.next_multiple_of(SECTOR as u64));
-        let read = disk.read(path, 0..size);
-        let unread = len.is_some() && read.is_err();
-        let (entries, end) = read.map_or_else(unreadable, |bytes| scan(&bytes));
+        let end = if unread { len.unwrap_or(0).next_multiple_of(SECTOR as u64) } else { end };
         (Self { path, len, end, lacks: Vec::new(), unread, renamed: false }, entries)
     }
 
@@ -165,6 +180,32 @@ impl LogFile {
         }
         Ok(())
     }
+}
+
+struct Reading {
+    /// With zeros for the pages that could not be read.
+    bytes: Bytes,
+    whole: bool,
+}
+
+fn read_copy(disk: &dyn Disk, path: &Path, len: u64) -> io::Result<Reading> {
+    if let Ok(bytes) = disk.read(path, 0..len) {
+        return Ok(Reading { bytes, whole: true });
+    }
+    let mut bytes = vec![0; len as usize];
+    let mut unread: Vec<_> =
+        (0..len).step_by(PAGE as usize).map(|start| start..len.min(start + PAGE)).collect();
+    // A page is bad only if it still fails after the others have been read.
+    for _pass in 0..2 {
+        for page in std::mem::take(&mut unread) {
+            match disk.read(path, page.clone()) {
+                Ok(read) => bytes[page.start as usize..page.end as usize].copy_from_slice(&read),
+                Err(error) if is_shortage(&error) || unread.len() == MOST_BAD_PAGES => return Err(error),
+                Err(_) => unread.push(page),
+            }
+        }
+    }
+    Ok(Reading { bytes: bytes.into(), whole: unread.is_empty() })
 }
 
 fn missing<'a>(entries: impl IntoIterator<Item = &'a Bytes>, from: &[Bytes]) -> Vec<Bytes> {

@@ -6,25 +6,26 @@
 use bytes::Bytes;
 use driftnet_release::{BitSet, Index, Release};
 
-use crate::{JobError, Lacks, ModelFiles, Store, parity, sources::Sources};
+use crate::{JobError, Lacks, ModelFiles, Repairs, Store, parity, sources::Sources, versions::twice};
 
 impl Store {
-    /// Reads the whole version, and mends what has rotted from whatever on this disk verifies. Returns how many
-    /// blocks that was. [`JobError::Damaged`] means that the folder must be written anew.
-    pub(crate) fn mend(&self, release: &Release, base: Option<&Release>) -> Result<usize, JobError> {
-        let (index, files) = self.open_version(release)?;
+    /// Reads the whole version, and mends what has rotted from whatever on this disk verifies.
+    /// [`JobError::Damaged`] means that the folder must be written anew.
+    pub(crate) fn mend(&self, release: &Release, base: Option<&Release>) -> Result<Repairs, JobError> {
+        let (index, mut repairs) = self.open_version(release)?;
+        let files = self.files(release, &index);
         let numbers = index.numbered().map(|(number, _)| number);
         let mut rotten: BitSet =
             numbers.filter(|&number| self.block(&index, &files, number).is_err()).collect();
-        let found = rotten.len();
-        if found == 0 {
-            return Ok(0);
-        }
-        let mut sources =
-            Sources::new(self, release, &index, base.and_then(|base| self.open_delta(release, base)));
+        let delta = base.filter(|_| !rotten.is_empty()).and_then(|base| self.open_delta(release, base));
+        let mut sources = Sources::new(self, release, &index, delta);
         for (number, hash) in index.numbered() {
             if let Some(block) = rotten.contains(number).then(|| sources.block(number, hash)).flatten() {
-                self.replace(&files, &index, number, block)?;
+                // If the folder itself had it this time, the first read only failed.
+                if sources.is_rotten(number) {
+                    self.replace(&files, &index, number, block)?;
+                    repairs.blocks += 1;
+                }
                 rotten.remove(number);
             }
         }
@@ -34,10 +35,15 @@ impl Store {
                 parity::restore(&*self.disk, &*self.math, &files, &rotten).unwrap_or_default()
             {
                 self.replace(&files, &index, number, block)?;
+                repairs.blocks += 1;
                 rotten.remove(number);
             }
         }
-        if rotten.is_empty() { Ok(found) } else { Err(JobError::Lacks(Lacks::Blocks(rotten))) }
+        if !rotten.is_empty() {
+            return Err(JobError::Lacks(Lacks::Blocks(rotten)));
+        }
+        repairs.unsigned += twice(|| self.restore_shape(release, &index))?;
+        Ok(repairs)
     }
 
     /// It is read back, since the disk has already failed once in this place.

@@ -2,21 +2,26 @@
 
 use driftnet_release::Part;
 
-use crate::{JobError, Lacks, Scrub, Store, parity, paths::FACTORY_PARITY, store::mend_charter};
+use crate::{JobError, Lacks, Repairs, Scrub, Store, parity, paths::FACTORY_PARITY, store::mend_charter};
 
 impl Store {
-    pub(crate) fn scrub(&self, scrub: &Scrub) -> Result<(), JobError> {
+    pub(crate) fn scrub(&self, scrub: &Scrub) -> Result<Repairs, JobError> {
         match scrub {
             Scrub::Chunks(release, Part::Delta, chunks) => {
                 let gaps = self.drop_unusable_chunks(release, chunks);
-                if gaps.is_empty() { Ok(()) } else { Err(JobError::Lacks(Lacks::Delta(gaps))) }
+                if gaps.is_empty() {
+                    Ok(Repairs::default())
+                } else {
+                    Err(JobError::Lacks(Lacks::Delta(gaps)))
+                }
             }
-            Scrub::Chunks(release, _, blocks) => self.verify_blocks(release, blocks),
+            Scrub::Chunks(release, _, blocks) => Ok(self.verify_blocks(release, blocks)?.1),
             Scrub::Records => {
                 let records = self.records().scrub();
-                Ok(records.and(mend_charter(&*self.disk, &self.drafts, &self.charter))?)
+                records.and(mend_charter(&*self.disk, &self.drafts, &self.charter))?;
+                Ok(Repairs::default())
             }
-            Scrub::Parity => self.scrub_parity(),
+            Scrub::Parity => self.scrub_parity().map(|()| Repairs::default()),
         }
     }
 

@@ -68,6 +68,10 @@ impl<'a> Sources<'a> {
         found.map(|block| block.bytes.clone())
     }
 
+    pub fn is_rotten(&self, number: u16) -> bool {
+        self.rotten.contains(number)
+    }
+
     fn others(&mut self) -> &[(Index, ModelFiles)] {
         self.others.get_or_insert_with(|| {
             let built = self.store.built().clone();

@@ -15,6 +15,7 @@ use crate::{
     durable::{Drafts, file_len, or_later, tidy},
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
     records::Records,
+    watched::Watched,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -37,16 +38,16 @@ pub struct Store {
     pub(crate) math: Arc<dyn Math>,
     pub(crate) factory: Release,
     pub(crate) charter: Bytes,
-    pub(crate) drafts: Drafts,
-    records: Mutex<Records>,
+    pub(crate) drafts: Arc<Drafts>,
+    records: Arc<Mutex<Records>>,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
-    built: Mutex<Vec<Release>>,
+    built: Arc<Mutex<Vec<Release>>>,
 }
 
 impl Store {
     /// Clears up after any crash. Needs no new space, and works on a disk that cannot be written.
     pub fn open(disk: Arc<dyn Disk>, math: Arc<dyn Math>) -> Result<(Self, Contents), StoreError> {
-        let drafts = Drafts::default();
+        let drafts = Arc::<Drafts>::default();
         let mut trust = open_charter(&*disk)?;
         let charter = trust.bytes().clone();
         or_later(mend_charter(&*disk, &drafts, &charter));
@@ -80,12 +81,43 @@ impl Store {
             }
             contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
         }
-        let (records, built) = (Mutex::new(log), Mutex::new(contents.built.clone()));
+        let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
         Ok((Self { disk, math, factory, charter, drafts, records, built }, contents))
     }
 
     /// Blocks until the job has ended.
     pub fn run(&self, job: Job) -> Done {
+        self.run_paced(job, || Ok(()))
+    }
+
+    /// The same, and calls `pace` before each read or write. It may make the job wait, or end it by failing with
+    /// [`io::ErrorKind::Interrupted`] from then on.
+    pub fn run_paced(&self, job: Job, pace: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Done {
+        let disk = Arc::new(Watched::new(self.disk.clone(), pace));
+        match self.on(disk.clone()).carry_out(job) {
+            Done::Encode(chunk, result) => Done::Encode(chunk, disk.explain(result)),
+            Done::Build(release, result) => Done::Build(release, disk.explain(result)),
+            Done::Verify(release, result) => Done::Verify(release, disk.explain(result)),
+            Done::VerifyFactory(result) => Done::VerifyFactory(disk.explain(result)),
+            Done::Scrub(scrub, result) => Done::Scrub(scrub, disk.explain(result)),
+            other => other,
+        }
+    }
+
+    /// The same store, reaching its disk through `disk`.
+    fn on(&self, disk: Arc<dyn Disk>) -> Self {
+        Self {
+            disk,
+            math: self.math.clone(),
+            factory: self.factory.clone(),
+            charter: self.charter.clone(),
+            drafts: self.drafts.clone(),
+            records: self.records.clone(),
+            built: self.built.clone(),
+        }
+    }
+
+    fn carry_out(&self, job: Job) -> Done {
         match job {
             Job::SaveRecords(records) => {
                 let result = self.records().save(&records);

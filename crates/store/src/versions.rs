@@ -3,18 +3,16 @@
 //! Invariants: `current` changes only by one rename. Swapping and removing need no new space. The factory
 //! version is never removed.
 
-use std::{
-    io::{self, ErrorKind},
-    path::Path,
-};
+use std::{io, path::Path};
 
 use bytes::Bytes;
 use driftnet_release::{BitSet, Chunk, Content, Hash, Index, ModelSource, Part, Release, Verified};
 
 use crate::{
-    Contents, JobError, Mark, ModelFiles, Store,
+    Contents, Done, Entry, Job, JobError, Mark, ModelFiles, Repairs, Store,
     durable::{or_later, parent},
     paths::{CURRENT, FACTORY_INDEX, VERSIONS, spare_link, version_folder},
+    watched::is_absence,
 };
 
 impl Store {
@@ -25,15 +23,26 @@ impl Store {
 
     /// Points `current` at the newest version that loaded here, is not rolled back and still verifies.
     /// If it comes to the factory version, that is mended first.
-    pub fn recover(&self, contents: &Contents) -> Result<Release, JobError> {
+    ///
+    /// A version that cannot be read is tried again for as long as `try_again` says, and passed over only then.
+    pub fn recover(
+        &self,
+        contents: &Contents,
+        mut try_again: impl FnMut() -> bool,
+    ) -> Result<Release, JobError> {
         let rolled_back = |release: &Release| {
             let mut records = contents.records.iter();
             records.any(|record| matches!(&record.content, Content::Rollback(r) if r.forbids(release)))
         };
         let loaded = contents.marks.iter().filter(|(_, mark)| *mark == Mark::Loaded);
         let mut newest_first = loaded.rev().map(|(release, _)| release);
-        let chosen = match newest_first.find(|release| !rolled_back(release) && self.verify(release).is_ok())
-        {
+        let mut is_sound = |release: &Release| loop {
+            match self.run(Job::Verify(release.clone())) {
+                Done::Verify(_, Err(JobError::Disk(_) | JobError::Unreadable { .. })) if try_again() => {}
+                done => break matches!(done, Done::Verify(_, Ok(_))),
+            }
+        };
+        let chosen = match newest_first.find(|release| !rolled_back(release) && is_sound(release)) {
             Some(release) => release,
             None => self.build(&self.factory, None).map(|()| &self.factory)?,
         };
@@ -41,21 +50,34 @@ impl Store {
         Ok(chosen.clone())
     }
 
-    pub(crate) fn verify(&self, release: &Release) -> Result<(), JobError> {
-        self.verify_blocks(release, &release.layout(Part::Model).all())
+    /// The shape is looked at last, so that nothing can be added to the folder during the long reading.
+    pub(crate) fn verify(&self, release: &Release) -> Result<Repairs, JobError> {
+        let (index, before) = match twice(|| self.index(release)) {
+            Ok(_) => self.verify_blocks(release, &release.layout(Part::Model).all())?,
+            // Making the index again reads the whole version, and a revert has no time to do that twice.
+            Err(error) => (self.rescan(release).ok_or(error)?, Repairs::default()),
+        };
+        let unsigned = before.unsigned + twice(|| self.restore_shape(release, &index))?;
+        Ok(Repairs { unsigned, ..before })
     }
 
-    pub(crate) fn verify_blocks(&self, release: &Release, blocks: &BitSet) -> Result<(), JobError> {
-        let (index, files) = self.open_version(release)?;
-        blocks.iter().try_for_each(|number| self.block(&index, &files, number).map(drop))
+    pub(crate) fn verify_blocks(
+        &self,
+        release: &Release,
+        blocks: &BitSet,
+    ) -> Result<(Index, Repairs), JobError> {
+        let (index, repairs) = self.open_version(release)?;
+        let files = self.files(release, &index);
+        blocks.iter().try_for_each(|number| self.block(&index, &files, number).map(drop))?;
+        Ok((index, repairs))
     }
 
-    /// Fails unless every file is there, with its length.
-    pub(crate) fn open_version(&self, release: &Release) -> Result<(Index, ModelFiles), JobError> {
+    /// Fails unless every file is there, with its length, and nothing else is.
+    pub(crate) fn open_version(&self, release: &Release) -> Result<(Index, Repairs), JobError> {
         twice(|| {
             let index = self.index_or_rescan(release)?;
-            let files = self.files(release, &index);
-            if files.has_its_shape()? { Ok((index, files)) } else { Err(JobError::Damaged) }
+            let unsigned = self.restore_shape(release, &index)?;
+            Ok((index, Repairs { blocks: 0, unsigned }))
         })
     }
 
@@ -73,12 +95,21 @@ impl Store {
         let (disk, current, folder) = (&*self.disk, Path::new(CURRENT), version_folder(release));
         disk.kind(&folder).map_err(damage_if_absent)?;
         self.drafts.with(disk, current, |draft| {
-            disk.hard_link(&spare_link(release), draft).or_else(|_| disk.symlink(&folder, draft))?;
+            if !self.has_spare_link(release) || disk.hard_link(&spare_link(release), draft).is_err() {
+                disk.symlink(&folder, draft)?;
+            }
             disk.rename(draft, current)?;
             // Renaming one name of a file onto another of its names leaves both.
             disk.remove(draft)
         })?;
         Ok(disk.sync(parent(current))?)
+    }
+
+    /// Whether the spare symlink is there, and still leads to the version's folder.
+    fn has_spare_link(&self, release: &Release) -> bool {
+        let (link, sound) = (spare_link(release), Entry::Symlink(version_folder(release)));
+        let entries = self.disk.entries(Path::new(VERSIONS)).unwrap_or_default();
+        entries.iter().any(|(name, entry)| link.ends_with(name) && *entry == sound)
     }
 
     /// Every step is tried whatever became of the others, since this may be all that keeps a restart from
@@ -125,13 +156,14 @@ impl Store {
 
     /// An index that has rotted is no reason to give up a sound folder, which can make it again.
     pub(crate) fn index_or_rescan(&self, release: &Release) -> Result<Index, JobError> {
-        self.index(release).or_else(|error| {
-            let files = ModelFiles::scan(self.disk.clone(), self.math.clone(), &version_folder(release));
-            let index = files.ok().and_then(|files| Index::of(&files, &*self.math).ok());
-            let index = index.filter(|index| index.model() == release.model).ok_or(error)?;
-            or_later(self.save_index(release, &index));
-            Ok(index)
-        })
+        self.index(release).or_else(|error| self.rescan(release).ok_or(error))
+    }
+
+    fn rescan(&self, release: &Release) -> Option<Index> {
+        let files = ModelFiles::scan(self.disk.clone(), self.math.clone(), &version_folder(release)).ok()?;
+        let index = Index::of(&files, &*self.math).ok().filter(|index| index.model() == release.model)?;
+        or_later(self.save_index(release, &index));
+        Some(index)
     }
 
     pub(crate) fn check(&self, read: io::Result<Bytes>, hash: Hash) -> Result<Verified<Chunk>, JobError> {
@@ -139,15 +171,12 @@ impl Store {
     }
 }
 
-/// The boat steps back from a damaged model, so one failed read is not enough to call it that.
+/// One failed read is not worth beginning a long job again.
 pub(crate) fn twice<T>(read: impl Fn() -> Result<T, JobError>) -> Result<T, JobError> {
     read().or_else(|_| read())
 }
 
 /// A file that is gone or cut short is damage. Any other error may pass.
-fn damage_if_absent(error: io::Error) -> JobError {
-    match error.kind() {
-        ErrorKind::NotFound | ErrorKind::UnexpectedEof => JobError::Damaged,
-        _ => JobError::Disk(error),
-    }
+pub(crate) fn damage_if_absent(error: io::Error) -> JobError {
+    if is_absence(&error) { JobError::Damaged } else { JobError::Disk(error) }
 }

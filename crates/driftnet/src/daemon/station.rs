@@ -120,6 +120,7 @@ impl Station {
                 Output::Event(event) => log::event(&event),
             }
         }
+        self.workers.set_reverting(self.node.is_reverting());
     }
 }
 

@@ -1,8 +1,11 @@
 //! One thread for each lane of the store's jobs, so that the disk never blocks the protocol.
+//!
+//! The lanes share one disk, and a revert must have all of it. So a job may be paused, or given up, at any read or
+//! write: see [`Lane::gives_way`] and [`Job::verifies`].
 
 use std::{
-    io,
-    sync::{Arc, mpsc},
+    io::{self, ErrorKind},
+    sync::{Arc, Condvar, Mutex, MutexGuard, mpsc},
     thread,
 };
 
@@ -13,26 +16,99 @@ use super::inbox::{Input, Post};
 /// The node bounds these queues, by how many jobs it lets be under way. A second bound here could only block
 /// the protocol or lose a job.
 pub struct Workers {
-    queues: Vec<(Lane, mpsc::Sender<Job>)>,
+    /// A job that verifies comes with its number among such jobs.
+    queues: Vec<(Lane, Queue)>,
+    gate: Arc<Gate>,
+}
+
+type Queue = mpsc::Sender<(Job, Option<u64>)>;
+
+#[derive(Default)]
+struct Gate {
+    state: Mutex<State>,
+    opened: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    reverting: bool,
+    verifications: u64,
 }
 
 impl Workers {
     pub fn start(store: Store, post: &Post) -> io::Result<Self> {
-        let store = Arc::new(store);
+        let (store, gate) = (Arc::new(store), Arc::<Gate>::default());
         let mut queues = Vec::new();
         for lane in Lane::ALL {
             let (queue, jobs) = mpsc::channel();
-            let (store, post) = (store.clone(), post.clone());
-            let work = move || jobs.into_iter().for_each(|job| post.send(Input::Done(store.run(job))));
+            let (store, gate, post) = (store.clone(), gate.clone(), post.clone());
+            let work = move || {
+                for (job, verification) in jobs {
+                    let gate = gate.clone();
+                    post.send(Input::Done(store.run_paced(job, move || gate.pass(lane, verification))));
+                }
+            };
             thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(work)?;
             queues.push((lane, queue));
         }
-        Ok(Self { queues })
+        Ok(Self { queues, gate })
     }
 
     pub fn run(&self, job: Job) {
+        let verification = job.verifies().then(|| {
+            let mut state = self.gate.state();
+            state.verifications += 1;
+            state.verifications
+        });
         let (_, queue) =
             self.queues.iter().find(|(lane, _)| *lane == job.lane()).expect("every lane has one");
-        queue.send(job).expect("a worker lives as long as the daemon");
+        queue.send((job, verification)).expect("a worker lives as long as the daemon");
+    }
+
+    pub fn set_reverting(&self, reverting: bool) {
+        if std::mem::replace(&mut self.gate.state().reverting, reverting) && !reverting {
+            self.gate.opened.notify_all();
+        }
+    }
+}
+
+impl Gate {
+    fn pass(&self, lane: Lane, verification: Option<u64>) -> io::Result<()> {
+        let state = self.opened.wait_while(self.state(), |state| state.reverting && lane.gives_way());
+        match verification {
+            Some(number) if number < state.expect("no worker panics").verifications => {
+                Err(ErrorKind::Interrupted.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no worker panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_revert_holds_a_build_and_ends_an_earlier_verification() {
+        let (queue, _jobs) = mpsc::channel();
+        let workers = Workers { queues: vec![(Lane::Swaps, queue)], gate: Arc::default() };
+        workers.set_reverting(true);
+        workers.run(Job::VerifyFactory);
+        workers.run(Job::VerifyFactory);
+        assert!(workers.gate.pass(Lane::Swaps, Some(1)).is_err());
+        assert!(workers.gate.pass(Lane::Swaps, Some(2)).is_ok());
+
+        let gate = workers.gate.clone();
+        let build = thread::spawn(move || gate.pass(Lane::Builds, None));
+        thread::sleep(Duration::from_millis(50));
+        assert!(!build.is_finished());
+        workers.set_reverting(false);
+        build.join().unwrap().unwrap();
     }
 }

@@ -1,6 +1,7 @@
 //! `driftnet doctor`: is this station fit to go to sea? It works whether or not the daemon is running.
 
 mod radio;
+mod speed;
 mod survey;
 
 use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
@@ -63,6 +64,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
         findings.check("disk", room(&config.data, &ledger));
         if is_boat {
             findings.check("model", model(&config.data, &ledger));
+            speed::examine(&config.data, &ledger, &mut findings);
         }
     }
     if is_boat {

@@ -127,6 +127,12 @@ fn faults_on_board_are_named() {
 }
 
 #[test]
+fn the_disk_is_timed_for_a_revert() {
+    let findings = doctor(&Harbour::new(&["auk"]), "--no-radio --config auk/driftnet.toml");
+    assert_says(&findings, "revert", "the disk");
+}
+
+#[test]
 fn a_cap_that_leaves_too_little_air_draws_a_warning() {
     let harbour = Harbour::new(&["auk"]);
     let config = harbour.read("auk/driftnet.toml").replace("'8Mbps'", "'500kbps'\nshare = 0.2");

@@ -13,9 +13,9 @@ use super::{Director, Fleet};
 use crate::{
     history::{Happening, Life},
     model::MODEL_FILE,
-    scenario::{Rot, SHORE, Station, Version, When},
+    scenario::{DiskFault, Rot, SHORE, Station, Version, When},
     seed::{Dice, dice},
-    units::Micros,
+    units::{Micros, Span},
 };
 
 /// Bytes that one `rot` flips: in the running model, or each in another chunk, or in the records.
@@ -31,6 +31,8 @@ pub enum Tamper {
     Snapshot,
     Fill,
     Free,
+    /// Give errors for this long.
+    Fail(DiskFault, Span),
     /// Flip a byte at each of these places.
     Rot(Rot, Vec<Place>),
 }

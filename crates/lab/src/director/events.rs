@@ -124,6 +124,9 @@ impl Director<'_> {
             Action::Wipe { .. } => return on_disks(Tamper::Wipe, Happening::Wipe),
             Action::FillDisk { .. } => return on_disks(Tamper::Fill, Happening::FillDisk),
             Action::FreeDisk { .. } => return on_disks(Tamper::Free, Happening::FreeDisk),
+            Action::FailDisk { what, over, .. } => {
+                return on_disks(Tamper::Fail(what, over), Happening::FailDisk { what, over });
+            }
             Action::Rot { what, .. } => return self.rot(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),
             Action::Stage { version, percent } => {

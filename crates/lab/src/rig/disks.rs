@@ -47,6 +47,9 @@ impl Disks {
     }
 
     pub fn can(&self, tamper: &Tamper) -> Result<()> {
+        if let Tamper::Fail(..) = tamper {
+            bail!("only `sim` can make a disk fail for a while");
+        }
         if let (Tamper::CutPower | Tamper::Fill | Tamper::Free, Err(error)) = (tamper, &self.volumes) {
             bail!(
                 "in `rig`, power cuts and full disks need root, loop devices and mkfs.ext4 ({error:#}); \
@@ -69,6 +72,7 @@ impl Disks {
             Tamper::CutPower => volume.map_or(Ok(()), Volume::cut_power),
             Tamper::Fill => volume.map_or(Ok(()), Volume::fill),
             Tamper::Free => volume.map_or(Ok(()), Volume::free),
+            Tamper::Fail(..) => unreachable!("`can` refused it"),
             Tamper::Snapshot => Ok(replace(&snapshot, data)?),
             Tamper::Restore => put_back(&snapshot),
             Tamper::Wipe => put_back(&self.provisioned),

@@ -61,7 +61,20 @@ pub enum Action {
     Rot { boats: Boats, what: Rot },
     FillDisk { boats: Boats },
     FreeDisk { boats: Boats },
+    FailDisk { boats: Boats, what: DiskFault, over: Span },
     Skew { boats: Boats, by: Shift },
+}
+
+/// Errors that pass, and leave every byte as it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskFault {
+    /// Every operation fails with EMFILE.
+    Descriptors,
+    /// Every operation fails with EIO.
+    Device,
+    /// Reading a model or a chunk fails with EIO, and all else works.
+    Reads,
 }
 
 /// Which part of a disk rots.
@@ -116,6 +129,7 @@ impl Action {
             | Self::Rot { boats, .. }
             | Self::FillDisk { boats }
             | Self::FreeDisk { boats }
+            | Self::FailDisk { boats, .. }
             | Self::Skew { boats, .. }
             | Self::Pause { boats }
             | Self::Resume { boats } => Some(boats),

@@ -34,6 +34,7 @@ impl Scenario {
         for (key, value) in [
             ("fleet.model", fleet.model.0),
             ("fleet.disk", fleet.disk.0),
+            ("fleet.shared_disk", fleet.shared_disk.map_or(1, |disk| disk.read.0.min(disk.write.0))),
             ("radio.rate", radio.rate.0),
             ("radio.nominal_rate", radio.nominal_rate().0),
             ("radio.window", radio.window),

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
 pub use driftnet_node::RadioKind;
-pub use event::{Action, Event, Publish, Rot, Trigger, When};
+pub use event::{Action, DiskFault, Event, Publish, Rot, Trigger, When};
 pub use file::Override;
 pub use selector::{Boats, Selector};
 
@@ -76,6 +76,8 @@ pub struct FleetSettings {
     pub model: Size,
     #[serde(default = "default_disk")]
     pub disk: ByteRate,
+    /// For the store's jobs, in place of `disk`.
+    pub shared_disk: Option<SharedDisk>,
     #[serde(default = "default_clock_ppm")]
     pub clock_ppm: f64,
     /// Ranges an hour.
@@ -86,6 +88,14 @@ pub struct FleetSettings {
     pub sample_every: Span,
     #[serde(default)]
     pub keep: Keep,
+}
+
+/// One disk, of which each job that is running gets an equal share.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SharedDisk {
+    pub read: ByteRate,
+    pub write: ByteRate,
 }
 
 /// What each station keeps on its disk, where that is not the default.

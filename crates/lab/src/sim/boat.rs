@@ -144,6 +144,7 @@ impl Boat {
                 self.inspector.rotted.clear();
             }
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
+            Tamper::Fail(fault, span) => self.disk.fail(fault, now..now + Duration::from_micros(span.0)),
             // No program can see rot that falls between its last read and the detector's opening, so that waits.
             Tamper::Rot(Rot::Running, places)
                 if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
@@ -270,7 +271,7 @@ impl Boat {
             }
             self.now = self.now.max(next);
             match daemon.finish(self.awake()) {
-                Some(Work::Job(_, done)) => {
+                Some(Work::Job(done)) => {
                     if matches!(done, Done::RemoveVersion(..) | Done::Build(..)) {
                         self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
                     }
@@ -286,6 +287,8 @@ impl Boat {
                     self.note(line);
                     daemon.node.handle_detector(self.time(), hook, ok);
                 }
+                // A job has paused.
+                None if next < timer => {}
                 None => {
                     self.timer = None;
                     daemon.node.handle_timeout(self.time());
@@ -301,7 +304,7 @@ impl Boat {
         while let Some(output) = daemon.node.poll_output() {
             match output {
                 Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
-                Output::Job(job) => daemon.queue(self.awake(), job),
+                Output::Job(job) => daemon.lanes.queue(self.awake(), job),
                 Output::Detector(call) => daemon.call_detector(self.awake(), call, world),
                 Output::AbortDetector => daemon.abort_detector(),
                 Output::Sample(call) => {
@@ -320,6 +323,7 @@ impl Boat {
                 Output::Event(event) => self.witness(&event, daemon, world),
             }
         }
+        daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());
         if !self.rot_due.is_empty() && !daemon.is_about_to_load() {
             self.rot_what_waited();
         }

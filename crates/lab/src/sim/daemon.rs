@@ -2,28 +2,26 @@
 //!
 //! Work is timed on the boat's *awake* clock, which stands still during a pause.
 
-use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
 use driftnet_node::{DetectorCall, Hook, Node, Settings, Ticket, Time};
-use driftnet_store::{CURRENT, Done, Job, Lane, Store, StoreError};
+use driftnet_store::{CURRENT, Done, Store, StoreError};
 
-use super::{disk::MemoryDisk, world::World};
+use super::{disk::MemoryDisk, lanes::Lanes, world::World};
 use crate::{history::Happening, units::Micros};
 
 pub(super) struct Daemon {
     pub node: Node,
     /// For the first of the operator's errands, once the node has it.
     pub errand: Option<Ticket>,
-    store: Store,
+    pub lanes: Lanes,
     disk: Arc<MemoryDisk>,
-    /// Jobs that wait for their lane.
-    queued: VecDeque<Job>,
-    /// At most one for each lane, and one for the detector.
+    /// The detector's command, and when it ends.
     under_way: Vec<(Micros, Work)>,
 }
 
 pub(super) enum Work {
-    Job(Lane, Done),
+    Job(Done),
     /// The stand-in's answer, and the `running` line if it loaded a model.
     Detector {
         hook: Hook,
@@ -44,32 +42,10 @@ impl Daemon {
         Ok(Self {
             node,
             errand: None,
-            store,
+            lanes: Lanes::new(store, disk.clone()),
             disk: disk.clone(),
-            queued: VecDeque::new(),
             under_way: Vec::new(),
         })
-    }
-
-    /// A job runs as it starts, and the disk dates each of its effects, so that a kill can undo the later ones.
-    pub fn queue(&mut self, awake: Micros, job: Job) {
-        let lane = job.lane();
-        if self.must_wait(&job) {
-            return self.queued.push_back(job);
-        }
-        let (done, usage) = self.disk.timed(Duration::from_micros(awake), || self.store.run(job));
-        let took = usage.took.as_nanos().div_ceil(1000) as Micros;
-        self.under_way.push((awake + took, Work::Job(lane, done)));
-    }
-
-    /// Besides its lane, a mark waits for the store's lock while the log is being replaced.
-    fn must_wait(&self, job: &Job) -> bool {
-        let marks = matches!(job, Job::Mark(..) | Job::RemoveVersion(_));
-        let is_ahead = |(_, work): &(_, Work)| match work {
-            Work::Job(lane, done) => *lane == job.lane() || marks && matches!(done, Done::Forget(_)),
-            Work::Detector { .. } => false,
-        };
-        self.under_way.iter().any(is_ahead) || self.queued.iter().any(|other| other.lane() == job.lane())
     }
 
     /// The stand-in for the detector has no `check`. To activate, it opens `current` and hashes what it finds.
@@ -93,26 +69,24 @@ impl Daemon {
 
     /// Whether a model is being verified or swapped in, which is all that comes before the detector opens it.
     pub fn is_about_to_load(&self) -> bool {
-        let busy = |work: &Work| {
-            matches!(work, Work::Job(_, Done::Verify(..) | Done::VerifyFactory(_) | Done::Swap(..)))
-        };
-        self.under_way.iter().any(|(_, work)| busy(work))
+        let busy = |done: &Done| matches!(done, Done::Verify(..) | Done::VerifyFactory(_) | Done::Swap(..));
+        self.lanes.under_way().any(busy)
     }
 
     pub fn abort_detector(&mut self) {
-        self.under_way.retain(|(_, work)| matches!(work, Work::Job(..)));
+        self.under_way.clear();
     }
 
-    /// When the next piece of work ends.
+    /// When the next piece of work ends, or a job pauses.
     pub fn next_end(&self) -> Option<Micros> {
-        self.under_way.iter().map(|&(ends, _)| ends).min()
+        self.under_way.iter().map(|&(ends, _)| ends).chain(self.lanes.next_change()).min()
     }
 
-    /// Takes a piece of work that has ended, and starts the jobs that were waiting for it.
+    /// Takes a piece of work that has ended.
     pub fn finish(&mut self, awake: Micros) -> Option<Work> {
-        let ended = self.under_way.iter().position(|&(ends, _)| ends <= awake)?;
-        let (_, work) = self.under_way.remove(ended);
-        std::mem::take(&mut self.queued).into_iter().for_each(|job| self.queue(awake, job));
-        Some(work)
+        self.lanes.finish(awake).map(Work::Job).or_else(|| {
+            let ended = self.under_way.iter().position(|&(ends, _)| ends <= awake)?;
+            Some(self.under_way.remove(ended).1)
+        })
     }
 }

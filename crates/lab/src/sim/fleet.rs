@@ -55,7 +55,8 @@ impl SimFleet {
         world.licences = scenario.chart.stations().map(|station| signer.licence(station)).collect();
         let files = signer.model(Version::FACTORY);
         world.add_model(signer.trust().factory(), files, factory.hash())?;
-        let disk = Arc::new(MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0));
+        let disk = MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0);
+        let disk = Arc::new(disk.with_sharing(scenario.fleet.shared_disk));
         Store::provision(&*disk, signer.trust(), files)?;
         // This reserves the room for records, as `new-fleet` does.
         Store::open(disk.clone(), world.math.clone())?;

@@ -12,6 +12,7 @@ mod daemon;
 pub mod disk;
 mod fleet;
 mod inspector;
+mod lanes;
 pub mod math;
 mod packet;
 mod world;

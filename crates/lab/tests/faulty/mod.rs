@@ -1,6 +1,7 @@
 //! A disk whose operations fail on cue.
 
 use std::{
+    ffi::OsString,
     io::{self, ErrorKind},
     ops::Range,
     path::Path,
@@ -12,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
-use driftnet_store::{Disk, Kind};
+use driftnet_store::{Disk, Entry, Kind};
 
 pub struct Faulty<D = MemoryDisk> {
     pub inner: Arc<D>,
@@ -55,6 +56,7 @@ impl<D: Disk> Disk for Faulty<D> {
     forward! {
         kind(path: &Path) -> Kind;
         list(folder: &Path) -> Vec<String>;
+        entries(folder: &Path) -> Vec<(OsString, Entry)>;
         read(file: &Path, range: Range<u64>) -> Bytes;
         create(file: &Path) -> ();
         create_folder(folder: &Path) -> ();

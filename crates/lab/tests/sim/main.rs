@@ -6,6 +6,8 @@ mod simulated;
 mod a_backlog_keeps_its_tempo;
 mod a_cap_leaves_air_for_others;
 mod a_change_of_tempo_is_known_in_time;
+mod a_disk_error_is_not_rot;
+mod a_revert_takes_the_whole_disk;
 mod a_rotten_fallback_does_not_delay_a_revert;
 mod attackers_only_slow_their_neighbours;
 mod boats_outlive_their_disks;

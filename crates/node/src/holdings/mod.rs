@@ -242,6 +242,10 @@ impl Holdings {
         self.supply.fill(symbols);
     }
 
+    pub fn rest_from_serving(&mut self, now: Time) {
+        self.supply.rest(now);
+    }
+
     fn offer_whole(&mut self, release: &Release, part: Part) {
         if let Some(stream) = self.open(release, part) {
             stream.have = stream.layout.all();

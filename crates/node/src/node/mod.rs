@@ -8,8 +8,8 @@ mod status;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_release::{BoatId, FrameKey, Record, Secret, Verified, Version, role};
-use driftnet_store::{Contents, Done, Job, Mark};
+use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
+use driftnet_store::{Contents, Done, Job, Mark, Scrub};
 
 use self::duty::Duty;
 pub use self::{
@@ -23,6 +23,7 @@ use crate::{
     holdings::Holdings,
     homeward::Courier,
     io::Io,
+    read_errors::ReadErrors,
     rollout::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
     scrubber::Scrubber,
     shore::{Context, FleetView, Order, Refusal},
@@ -66,6 +67,8 @@ pub struct Node {
     search: Search,
     activator: Activator,
     scrubber: Scrubber,
+    /// Of the activator's verifying.
+    read_errors: ReadErrors,
     upkeep: Upkeep,
     submissions: Submissions,
     courier: Courier,
@@ -97,6 +100,7 @@ impl Node {
             search: Search::default(),
             activator: Activator::new(now),
             scrubber: Scrubber::new(now, settings.upkeep.scrub_bytes_per_second),
+            read_errors: ReadErrors::default(),
             upkeep: settings.upkeep,
             submissions: Submissions::default(),
             courier: Courier::new(&mut io),
@@ -202,12 +206,13 @@ impl Node {
             }
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => {
-                if let Some(doubted) = builder.handle_built(io, shelf, holdings, result) {
-                    activator.verify(io, doubted);
+                if let Some(base) = builder.handle_built(io, shelf, holdings, result) {
+                    let blocks = base.layout(Part::Model).all();
+                    self.scrubber.doubt(Scrub::Chunks(base, Part::Model, blocks));
                 }
             }
-            Done::Verify(release, result) => self.handle_verified(&release, result.is_ok()),
-            Done::VerifyFactory(result) => self.handle_factory_verified(result.ok()),
+            Done::Verify(release, result) => self.handle_verified(&release, result),
+            Done::VerifyFactory(result) => self.handle_factory_verified(result),
             Done::Swap(_, result) => activator.handle_swapped(io, ledger, result),
             Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
             Done::RemoveVersion(_, result) => {
@@ -273,6 +278,12 @@ impl Node {
             .min(self.courier.deadline())
             .min(self.transfer.deadline())
             .max(self.io.now)
+    }
+
+    /// Ask whenever the outputs are empty. While this holds, the lanes that [give way](driftnet_store::Lane::gives_way)
+    /// must leave the disk alone.
+    pub fn is_reverting(&self) -> bool {
+        self.activator.is_reverting()
     }
 
     pub fn ledger(&self) -> &Ledger {

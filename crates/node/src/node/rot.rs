@@ -1,10 +1,18 @@
 //! What a node does on finding that its disk has rotted. The next review sets about mending it.
+//!
+//! An error from the disk is not rot. The job is tried again, and nothing is given up unless one place stays
+//! unreadable while the rest of the disk works.
+
+use std::time::Duration;
 
 use driftnet_release::{Part, Release};
-use driftnet_store::{ChunkRef, JobError, Lacks, Scrub};
+use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
 
 use super::Node;
-use crate::Event;
+use crate::{Event, read_errors::LASTING, time::seconds};
+
+/// A revert cannot wait long for a fallback that will not be read. The boat returns to it once it can be.
+const LASTING_IN_A_REVERT: Duration = seconds(5);
 
 impl Node {
     /// A chunk could not be read to be sent.
@@ -13,12 +21,17 @@ impl Node {
         ChunkRef { release, part, number }: &ChunkRef,
         error: &JobError,
     ) {
-        let Self { io, holdings, shelf, builder, .. } = self;
+        let Self { io, holdings, shelf, builder, scrubber, .. } = self;
         holdings.handle_encoded(Vec::new());
-        if let JobError::Disk(error) = error {
-            io.disk_error(error);
-        }
         match error {
+            JobError::Disk(_) | JobError::Unreadable { .. } => {
+                io.disk_error(error);
+                holdings.rest_from_serving(io.now);
+                if let JobError::Unreadable { .. } = error {
+                    scrubber.doubt(Scrub::Chunks(release.clone(), *part, [*number].into_iter().collect()));
+                }
+                return;
+            }
             JobError::Lacks(Lacks::Delta(blended)) => holdings.lose(io, release, *part, blended.iter()),
             _ => holdings.lose(io, release, *part, [*number]),
         }
@@ -29,36 +42,47 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_verified(&mut self, release: &Release, sound: bool) {
-        if !sound {
-            self.shelf.found_damaged(&mut self.io, release);
+    pub(super) fn handle_verified(&mut self, release: &Release, result: Result<Repairs, JobError>) {
+        let patience = if self.is_reverting() { LASTING_IN_A_REVERT } else { LASTING };
+        match self.read_errors.judge(self.io.now, patience, release, result) {
+            Ok(repairs) => self.note_repairs(release, repairs),
+            Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
+                return self.activator.handle_unverified(&mut self.io, &error);
+            }
+            Err(_) => self.shelf.found_damaged(&mut self.io, release),
         }
         self.activator.handle_verified(&mut self.io, &self.ledger, &mut self.shelf, release);
     }
 
-    pub(super) fn handle_factory_verified(&mut self, mended: Option<usize>) {
+    pub(super) fn handle_factory_verified(&mut self, result: Result<Repairs, JobError>) {
         let factory = self.ledger.trust().factory().clone();
         let Self { io, shelf, .. } = self;
-        if mended > Some(0) {
+        if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
             shelf.found_damaged(io, &factory);
         }
-        if mended.is_some() && shelf.is_damaged(&factory) {
+        if result.is_ok() && shelf.is_damaged(&factory) {
             shelf.add(&factory, io.now);
             io.event(Event::Built { version: factory.version });
         }
-        self.handle_verified(&factory, mended.is_some());
+        self.handle_verified(&factory, result);
     }
 
-    pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<(), JobError>) {
+    pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<Repairs, JobError>) {
         let Self { io, holdings, shelf, scrubber, .. } = self;
-        scrubber.handle_done();
-        match (scrub, result) {
-            (_, Ok(())) => {}
+        match (&scrub, scrubber.handle_done(io.now, &scrub, result)) {
+            (Scrub::Chunks(release, ..), Ok(repairs)) => self.note_repairs(release, repairs),
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
-                holdings.lose(io, &release, Part::Delta, gaps.iter())
+                holdings.lose(io, release, Part::Delta, gaps.iter())
             }
-            (Scrub::Chunks(release, ..), Err(_)) => shelf.found_damaged(io, &release),
-            (Scrub::Records | Scrub::Parity, Err(error)) => io.disk_error(&error),
+            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => shelf.found_damaged(io, release),
+            (_, Err(error)) => io.disk_error(&error),
+            (_, Ok(_)) => {}
+        }
+    }
+
+    fn note_repairs(&mut self, release: &Release, repairs: Repairs) {
+        if repairs.unsigned > 0 {
+            self.io.event(Event::Tampered { version: release.version });
         }
     }
 }

@@ -23,11 +23,13 @@ use crate::{
 
 /// The longest that neighbours who claim to know more can delay an activation.
 const DOUBT_LIMIT: Duration = seconds(20);
-/// A build verifies every block, so a version this fresh goes straight to `check`.
-const FRESH: Duration = seconds(30);
-/// Once the running version is rolled back, how long the loading of its successor may go on. It leaves
-/// two thirds of the promised 30 seconds for the revert.
-const GRACE: Duration = seconds(10);
+/// A build verifies every block, so a version that has not had to wait since goes straight to `check`.
+const FRESH: Duration = seconds(1);
+/// Once the running version is rolled back, how long the loading of its successor may go on. On the slowest disk that
+/// keeps the promise, the revert needs the rest of its 30 seconds.
+const GRACE: Duration = seconds(3);
+/// After the disk fails a verification.
+const VERIFY_AGAIN: Duration = seconds(1);
 /// A slow disk may not verify, or mend, a fallback in time. This leaves a third of the promised 30 seconds to load it.
 const STOP_AFTER: Duration = seconds(20);
 /// After the disk fails, or the detector does not take back a version that it once ran. It doubles while that lasts.
@@ -51,6 +53,7 @@ pub(crate) struct Activator {
     change: Option<Transition>,
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
+    verify_again_at: Time,
     /// A fallback whose verifying goes on while the detector is being stopped.
     set_aside: Option<Transition>,
     ready_since: Option<Time>,
@@ -113,6 +116,7 @@ impl Activator {
             started: now,
             change: None,
             verifying: VecDeque::new(),
+            verify_again_at: now,
             set_aside: None,
             ready_since: None,
             forbidden_since: None,
@@ -124,6 +128,11 @@ impl Activator {
 
     pub fn running(&self) -> Option<&Release> {
         self.running.as_ref()
+    }
+
+    /// Whether a fallback is on its way to replace a version that is rolled back.
+    pub fn is_reverting(&self) -> bool {
+        self.forbidden_since.is_some() && self.change.as_ref().is_some_and(|change| !change.forward)
     }
 
     pub fn is_changing(&self) -> bool {
@@ -156,6 +165,9 @@ impl Activator {
     /// Stops a detector command that a rollback has made wrong, or that stands in a revert's way.
     pub fn interrupt(&mut self, io: &mut Io, ledger: &Ledger) {
         let must_revert = self.must_revert(ledger);
+        let in_the_way =
+            |change: &Transition| ledger.is_rolled_back(&change.release) || change.forward && must_revert;
+        self.change.take_if(|change| change.step.verifies() && in_the_way(change));
         let Some(change) = self.change.as_mut().filter(|c| matches!(c.step, Step::Check | Step::Activate))
         else {
             return;
@@ -180,6 +192,12 @@ impl Activator {
         in_doubt: bool,
     ) {
         self.stop_if_late(io, shelf.forbidden(ledger));
+        if self.verifying.is_empty()
+            && io.now >= self.verify_again_at
+            && let Some(change) = self.change.take_if(|change| change.step.verifies())
+        {
+            self.start(io, change);
+        }
         if self.change.is_some() {
             return;
         }
@@ -236,10 +254,13 @@ impl Activator {
         }
     }
 
-    /// Has a version verified that someone else doubts.
-    pub fn verify(&mut self, io: &mut Io, release: Release) {
-        self.verifying.push_back(release.id());
-        io.job(Job::Verify(release));
+    /// A verification ended with no answer. Unless it was given up for a later one, it is tried again.
+    pub fn handle_unverified(&mut self, io: &mut Io, error: &JobError) {
+        self.verifying.pop_front();
+        if self.verifying.is_empty() {
+            io.disk_error(error);
+            self.verify_again_at = io.now + VERIFY_AGAIN;
+        }
     }
 
     pub fn handle_verified(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, release: &Release) {

@@ -10,6 +10,7 @@ use crate::{
     Event, Ledger, RadioKind, Time,
     holdings::{Holdings, Want},
     io::Io,
+    read_errors::{LASTING, ReadErrors},
     time::seconds,
 };
 
@@ -37,6 +38,7 @@ pub(crate) struct Builder {
     /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
     starving: bool,
     retry_at: Time,
+    read_errors: ReadErrors,
 }
 
 struct Shortfall {
@@ -78,6 +80,7 @@ impl Builder {
             favours_at: now,
             starving: false,
             retry_at: now,
+            read_errors: ReadErrors::default(),
         }
     }
 
@@ -215,7 +218,7 @@ impl Builder {
         result: Result<(), JobError>,
     ) -> Option<Release> {
         let (release, base) = self.building.take().expect("a build is never abandoned");
-        let (part, chunks) = match result {
+        let (part, chunks) = match self.read_errors.judge(io.now, LASTING, &release, result) {
             Ok(()) => {
                 shelf.add(&release, io.now);
                 self.lacks.remove(&release.id());

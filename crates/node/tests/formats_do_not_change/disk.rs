@@ -42,5 +42,5 @@ fn a_data_folder_after_one_release() {
     expect_vectors("disk.txt", found);
 
     let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
-    assert_eq!(store.recover(&contents).unwrap(), release());
+    assert_eq!(store.recover(&contents, || false).unwrap(), release());
 }

@@ -69,12 +69,11 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::Encode(_, result) => result.map(drop),
         Done::SaveNote(result)
         | Done::SaveRecords(_, result)
-        | Done::Scrub(_, result)
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,
-        Done::SaveDelta(_, result) | Done::Build(_, result) | Done::Verify(_, result) => result,
+        Done::SaveDelta(_, result) | Done::Build(_, result) => result,
         Done::Archive(result) | Done::Forget(result) => result,
-        Done::VerifyFactory(result) => result.map(drop),
+        Done::Verify(_, result) | Done::VerifyFactory(result) | Done::Scrub(_, result) => result.map(drop),
         Done::Swap(_, result) | Done::RemoveVersion(_, result) | Done::RemoveDelta(_, result) => result,
     }
 }
@@ -110,7 +109,7 @@ impl Boat {
 
     pub fn recover(&mut self) -> Result<Version, JobError> {
         let contents = self.restart();
-        self.store.recover(&contents).map(|release| release.version)
+        self.store.recover(&contents, || false).map(|release| release.version)
     }
 
     pub fn run(&self, job: Job) -> Result<(), JobError> {

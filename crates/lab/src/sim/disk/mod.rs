@@ -9,6 +9,7 @@ mod tree;
 
 use std::{
     collections::VecDeque,
+    ffi::OsString,
     io::{self, ErrorKind},
     ops::Range,
     path::{Path, PathBuf},
@@ -18,11 +19,14 @@ use std::{
 
 use bytes::Bytes;
 use driftnet_release::Math;
-use driftnet_store::{Disk, Kind};
+use driftnet_store::{CHUNKS, Disk, Entry, Kind, VERSIONS};
 
 use self::tree::{Change, Tree};
 use super::math::SharedMath;
-use crate::seed::dice;
+use crate::{
+    scenario::{DiskFault, SharedDisk},
+    seed::dice,
+};
 
 /// From the scenarios' contract.
 const SYNC_TIME: Duration = Duration::from_millis(10);
@@ -42,6 +46,8 @@ pub struct Usage {
 pub struct MemoryDisk {
     math: Arc<SharedMath>,
     bytes_per_second: u64,
+    /// In place of `bytes_per_second`.
+    shared: Option<SharedDisk>,
     state: Mutex<State>,
 }
 
@@ -52,15 +58,45 @@ struct State {
     /// Without the changes in `journal`.
     past: Tree,
     /// Changes that may not have happened yet, in the order that they were made.
-    journal: VecDeque<(Duration, PathBuf, Change)>,
-    /// When the running job began, and what it has cost.
-    job: Option<(Duration, Usage)>,
+    journal: VecDeque<Dated>,
+    job: Option<Timing>,
+    /// The number of the last job that was timed, and where in its own time it could be paused.
+    last_job: (u64, Vec<Duration>),
     full: bool,
+    fault: Option<(DiskFault, Range<Duration>)>,
+}
+
+#[derive(Clone)]
+struct Dated {
+    at: Duration,
+    /// The job that made it, and how far that had got.
+    job: Option<(u64, Duration)>,
+    path: PathBuf,
+    change: Change,
+}
+
+/// When the running job began, and what it has cost.
+#[derive(Clone)]
+struct Timing {
+    start: Duration,
+    usage: Usage,
+    /// How much of what it has written has been synced since.
+    flushed: u64,
 }
 
 impl MemoryDisk {
     pub fn new(math: Arc<SharedMath>, bytes_per_second: u64) -> Self {
-        Self { math, bytes_per_second, state: Mutex::new(State::new(Tree::new())) }
+        Self { math, bytes_per_second, shared: None, state: Mutex::new(State::new(Tree::new())) }
+    }
+
+    /// On a shared disk a write costs nothing until the next sync, which then pays for it, as with a page cache.
+    pub fn with_sharing(self, shared: Option<SharedDisk>) -> Self {
+        Self { shared, ..self }
+    }
+
+    /// Whether jobs that run side by side slow each other.
+    pub fn is_shared(&self) -> bool {
+        self.shared.is_some()
     }
 
     /// A separate disk with the same contents. The bytes themselves are not copied.
@@ -70,16 +106,44 @@ impl MemoryDisk {
 
     /// Runs a job that starts at `now`. What is done outside of this takes no time, and no kill undoes it.
     pub fn timed<T>(&self, now: Duration, job: impl FnOnce() -> T) -> (T, Usage) {
-        self.state().settle(now);
-        self.state().job = Some((now, Usage::default()));
+        let mut state = self.state();
+        state.settle(now);
+        state.job = Some(Timing { start: now, usage: Usage::default(), flushed: 0 });
+        state.last_job = (state.last_job.0 + 1, Vec::new());
+        drop(state);
         let outcome = job();
-        (outcome, self.state().job.take().expect("a disk times one job at a time").1)
+        (outcome, self.state().job.take().expect("a disk times one job at a time").usage)
+    }
+
+    /// The running job could be paused here.
+    pub fn note_pause(&self) -> io::Result<()> {
+        let state = &mut *self.state();
+        state.last_job.1.extend(state.job.as_ref().map(|job| job.usage.took));
+        Ok(())
+    }
+
+    /// Its number, and where in its own time it could be paused.
+    pub fn last_job(&self) -> (u64, Vec<Duration>) {
+        self.state().last_job.clone()
+    }
+
+    /// Gives a new time to a job's changes, from how far the job had got at each. `None` leaves one as it is.
+    pub fn redate(&self, job: u64, when: impl Fn(Duration) -> Option<Duration>) {
+        for dated in &mut self.state().journal {
+            let own = dated.job.filter(|(number, _)| *number == job);
+            dated.at = own.and_then(|(_, own)| when(own)).unwrap_or(dated.at);
+        }
+    }
+
+    /// The jobs that begin from now on meet errors in that time. What the lab does to the disk never fails.
+    pub fn fail(&self, fault: DiskFault, during: Range<Duration>) {
+        self.state().fault = Some((fault, during));
     }
 
     /// Undoes whatever jobs had not reached by `now`.
     pub fn kill(&self, now: Duration) {
         let mut state = self.state();
-        *state = State { full: state.full, ..State::new(state.at(now)) };
+        *state = state.becomes(State::new(state.at(now)));
     }
 
     /// As [`Self::kill`], and what was not synced is lost, kept, torn or reordered.
@@ -87,7 +151,7 @@ impl MemoryDisk {
         let mut state = self.state();
         let mut tree = state.at(now);
         tree.cut_power(Some(&mut dice(seed, "power cut", 0)));
-        *state = State { full: state.full, ..State::new(tree) };
+        *state = state.becomes(State::new(tree));
     }
 
     /// A separate disk with only what is synced by `now`.
@@ -105,7 +169,7 @@ impl MemoryDisk {
     /// Puts a copy of `other` in place of everything here. A full disk stays full.
     pub fn restore(&self, other: &Self) {
         let mut state = self.state();
-        *state = State { full: state.full, ..other.state().clone() };
+        *state = state.becomes(other.state().clone());
     }
 
     /// While it is full, whatever needs an inode or makes a file longer fails.
@@ -120,31 +184,45 @@ impl MemoryDisk {
 
     fn change(&self, path: &Path, change: Change) -> io::Result<()> {
         let mut state = self.state();
+        state.meet_fault(None)?;
         if state.full && state.needs_space(path, &change) {
             return Err(ErrorKind::StorageFull.into());
         }
         state.live.apply(path, &change)?;
-        let at = self.spend(&mut state, |usage| match &change {
+        let (at, job) = self.spend(&mut state, |usage| match &change {
             Change::Write(_, bytes) | Change::Overwrite(_, bytes) => usage.written += bytes.len() as u64,
             Change::Sync => usage.syncs += 1,
             _ => {}
         });
-        state.journal.push_back((at, path.to_owned(), change));
+        state.journal.push_back(Dated { at, job, path: path.to_owned(), change });
         state.settle(Duration::ZERO);
         Ok(())
     }
 
-    /// Charges the running job, if there is one, and returns the time that it has reached.
-    fn spend(&self, state: &mut State, charge: impl FnOnce(&mut Usage)) -> Duration {
-        let Some((start, usage)) = &mut state.job else { return Duration::ZERO };
+    /// Charges the running job, if there is one. Returns the time that it has reached, with its number and own time.
+    fn spend(
+        &self,
+        state: &mut State,
+        charge: impl FnOnce(&mut Usage),
+    ) -> (Duration, Option<(u64, Duration)>) {
+        let Some(Timing { start, usage, flushed }) = &mut state.job else { return (Duration::ZERO, None) };
+        let syncs = usage.syncs;
         charge(usage);
-        let moving = (usage.read + usage.written) as f64 / self.bytes_per_second as f64;
+        if usage.syncs > syncs {
+            *flushed = usage.written;
+        }
+        let moving = match self.shared {
+            Some(SharedDisk { read, write }) => {
+                usage.read as f64 / read.0 as f64 + *flushed as f64 / write.0 as f64
+            }
+            None => (usage.read + usage.written) as f64 / self.bytes_per_second as f64,
+        };
         usage.took = Duration::from_micros((moving * 1e6) as u64) + SYNC_TIME * usage.syncs as u32;
-        *start + usage.took
+        (*start + usage.took, Some((state.last_job.0, usage.took)))
     }
 
     fn with_state(&self, state: State) -> Self {
-        Self { math: self.math.clone(), bytes_per_second: self.bytes_per_second, state: Mutex::new(state) }
+        Self { math: self.math.clone(), state: Mutex::new(state), ..*self }
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -154,19 +232,44 @@ impl MemoryDisk {
 
 impl State {
     fn new(tree: Tree) -> Self {
-        Self { past: tree.clone(), live: tree, journal: VecDeque::new(), job: None, full: false }
+        Self {
+            past: tree.clone(),
+            live: tree,
+            journal: VecDeque::new(),
+            job: None,
+            last_job: (0, Vec::new()),
+            full: false,
+            fault: None,
+        }
+    }
+
+    /// Other contents on the same device, which is as full and as faulty as it was.
+    fn becomes(&self, other: Self) -> Self {
+        Self { full: self.full, fault: self.fault.clone(), ..other }
+    }
+
+    /// `read` is the file whose bytes are wanted, if that is the operation.
+    fn meet_fault(&self, read: Option<&Path>) -> io::Result<()> {
+        let (Some((fault, during)), Some(job)) = (&self.fault, &self.job) else { return Ok(()) };
+        let reads_bytes = read.is_some_and(|file| file.starts_with(VERSIONS) || file.starts_with(CHUNKS));
+        match fault {
+            _ if !during.contains(&(job.start + job.usage.took)) => Ok(()),
+            DiskFault::Descriptors => Err(io::Error::new(ErrorKind::ResourceBusy, "too many open files")),
+            DiskFault::Reads if !reads_bytes => Ok(()),
+            DiskFault::Reads | DiskFault::Device => Err(io::Error::other("input/output error")),
+        }
     }
 
     fn settle(&mut self, now: Duration) {
-        while self.journal.front().is_some_and(|(at, ..)| *at <= now) {
-            let (_, path, change) = self.journal.pop_front().expect("it has a front");
+        while self.journal.front().is_some_and(|dated| dated.at <= now) {
+            let Dated { path, change, .. } = self.journal.pop_front().expect("it has a front");
             self.past.apply(&path, &change).expect("the same changes in the same order worked before");
         }
     }
 
     fn at(&self, now: Duration) -> Tree {
         let mut tree = self.past.clone();
-        for (_, path, change) in self.journal.iter().filter(|(at, ..)| *at <= now) {
+        for Dated { path, change, .. } in self.journal.iter().filter(|dated| dated.at <= now) {
             // A change that leaned on a slower job's has not happened either.
             tree.apply(path, change).ok();
         }
@@ -187,15 +290,23 @@ impl State {
 
 impl Disk for MemoryDisk {
     fn kind(&self, path: &Path) -> io::Result<Kind> {
-        self.state().live.kind(path)
+        let state = self.state();
+        state.meet_fault(None).and_then(|()| state.live.kind(path))
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<String>> {
-        self.state().live.list(folder)
+        let state = self.state();
+        state.meet_fault(None).and_then(|()| state.live.list(folder))
+    }
+
+    fn entries(&self, folder: &Path) -> io::Result<Vec<(OsString, Entry)>> {
+        let state = self.state();
+        state.meet_fault(None).and_then(|()| state.live.entries(folder))
     }
 
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let mut state = self.state();
+        state.meet_fault(Some(file))?;
         let file = state.live.file(file)?;
         if range.end > file.len() {
             return Err(ErrorKind::UnexpectedEof.into());

@@ -5,13 +5,14 @@
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use bytes::Bytes;
-use driftnet_store::Kind;
+use driftnet_store::{Entry, Kind};
 use rand::RngExt;
 
 use super::file::File;
@@ -80,6 +81,18 @@ impl Tree {
 
     pub fn list(&self, path: &Path) -> io::Result<Vec<String>> {
         Ok(self.folder(self.find(path)?)?.names.keys().map(|name| name.to_string()).collect())
+    }
+
+    pub fn entries(&self, path: &Path) -> io::Result<Vec<(OsString, Entry)>> {
+        let entry = |inode| match &self.nodes[inode] {
+            Node::File(file) => {
+                Entry::File { len: file.len(), executable: file.executable, sealed: file.sealed }
+            }
+            Node::Folder(_) => Entry::Folder { usable: true },
+            Node::Link(target) => Entry::Symlink(target.clone()),
+        };
+        let names = self.folder(self.find(path)?)?.names.iter();
+        Ok(names.map(|(name, inode)| (OsString::from(&**name), entry(inode))).collect())
     }
 
     pub fn file(&self, path: &Path) -> io::Result<&File> {

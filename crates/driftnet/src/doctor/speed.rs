@@ -1,0 +1,85 @@
+//! Is the disk fast enough for a revert, which must read a whole model and load it within 30 seconds?
+
+use std::{
+    fs::{File, OpenOptions},
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use driftnet_node::Ledger;
+use driftnet_release::ModelSource;
+use driftnet_store::{CURRENT, ModelFiles};
+
+use super::{Findings, Grade};
+use crate::size::Size;
+
+const PROMISED_S: f64 = 30.0;
+/// Of those, what is left for reading: the detector is allowed five to load, and the swap and the syncs three.
+const MOST_READING_S: f64 = 22.0;
+/// The measuring ends at whichever comes first.
+const SAMPLE_BYTES: u64 = 128 << 20;
+const SAMPLE_TIME: Duration = Duration::from_secs(3);
+/// Direct reads get no read-ahead, so each is made about as large as that would be.
+const READ_SIZE: usize = 4 << 20;
+const ALIGNMENT: usize = 4096;
+
+pub(super) fn examine(data: &Path, ledger: &Ledger, findings: &mut Findings) {
+    let largest = ledger.live().map(|release| release.model.len).max().unwrap_or(0);
+    let (grade, detail) = match bytes_per_second(&data.join(CURRENT)) {
+        Ok(rate) => judge(rate, largest),
+        Err(error) => (Grade::Warning, format!("cannot measure the disk, so time a revert by hand: {error}")),
+    };
+    findings.add("revert", grade, detail);
+}
+
+fn judge(bytes_per_second: f64, model: u64) -> (Grade, String) {
+    let reading = model as f64 / bytes_per_second;
+    let measured = format!(
+        "the disk reads {}/s, so verifying a fallback of {} takes {reading:.0} s",
+        Size(bytes_per_second as u64),
+        Size(model)
+    );
+    if reading <= MOST_READING_S {
+        let left = PROMISED_S - reading;
+        return (Grade::Ok, format!("{measured}, which leaves {left:.0} s to load it"));
+    }
+    let needed = Size((model as f64 / MOST_READING_S) as u64);
+    (Grade::Warning, format!("{measured}; to revert within {PROMISED_S} s, fit a disk that reads {needed}/s"))
+}
+
+/// Reads the model past the page cache, where a fallback is unlikely to be when it is needed.
+fn bytes_per_second(folder: &Path) -> io::Result<f64> {
+    let mut files = ModelFiles::open(folder)?.files().to_vec();
+    files.sort_by_key(|file| std::cmp::Reverse(file.len));
+    let mut buffer = vec![0; READ_SIZE + ALIGNMENT];
+    let aligned = buffer.as_ptr().align_offset(ALIGNMENT);
+    let (began, mut read) = (Instant::now(), 0);
+    for file in files {
+        let opened = open_direct(&folder.join(file.path))?;
+        for offset in (0..file.len).step_by(READ_SIZE) {
+            read += opened.read_at(&mut buffer[aligned..][..READ_SIZE], offset)? as u64;
+            if read >= SAMPLE_BYTES || began.elapsed() >= SAMPLE_TIME {
+                return Ok(read as f64 / began.elapsed().as_secs_f64());
+            }
+        }
+    }
+    Ok(read as f64 / began.elapsed().as_secs_f64())
+}
+
+fn open_direct(file: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_too_slow_for_its_model_is_a_warning() {
+        assert!(judge(30e6, 600_000_000).0 == Grade::Ok);
+        assert!(judge(25e6, 600_000_000).0 == Grade::Warning);
+        assert!(judge(30e6, 700_000_000).0 == Grade::Warning);
+    }
+}

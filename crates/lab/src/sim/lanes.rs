@@ -1,0 +1,157 @@
+//! The store's jobs in virtual time: one at a time in each lane, as on the daemon's threads.
+//!
+//! A job runs all at once as it starts, which tells how long it would take with the disk to itself. It then gets
+//! through that work at whatever share of the disk it has, and the disk re-dates its effects when the share changes.
+
+use std::{collections::VecDeque, io::ErrorKind, sync::Arc, time::Duration};
+
+use driftnet_store::{Done, Job, JobError, Lane, Store};
+
+use super::disk::MemoryDisk;
+use crate::units::Micros;
+
+pub(super) struct Lanes {
+    store: Store,
+    disk: Arc<MemoryDisk>,
+    queued: VecDeque<Job>,
+    running: Vec<Running>,
+    reverting: bool,
+}
+
+struct Running {
+    lane: Lane,
+    done: Done,
+    /// Its number on the disk.
+    number: u64,
+    /// In its own time, as if it had the disk to itself: its reads and writes, where it can be paused, and its end.
+    pauses: Vec<Micros>,
+    length: Micros,
+    pace: Pace,
+}
+
+/// From `since`, a job goes from `reached` to `limit` in its own time, `slowdown` times slower than it could.
+#[derive(Clone, Copy, PartialEq)]
+struct Pace {
+    since: Micros,
+    reached: Micros,
+    limit: Micros,
+    slowdown: Micros,
+}
+
+impl Lanes {
+    pub fn new(store: Store, disk: Arc<MemoryDisk>) -> Self {
+        Self { store, disk, queued: VecDeque::new(), running: Vec::new(), reverting: false }
+    }
+
+    pub fn queue(&mut self, now: Micros, job: Job) {
+        self.queued.push_back(job);
+        self.arrange(now);
+    }
+
+    pub fn set_reverting(&mut self, now: Micros, reverting: bool) {
+        if std::mem::replace(&mut self.reverting, reverting) != reverting {
+            self.arrange(now);
+        }
+    }
+
+    /// The answers that are on their way.
+    pub fn under_way(&self) -> impl Iterator<Item = &Done> {
+        self.running.iter().map(|job| &job.done)
+    }
+
+    /// When the next job ends or pauses.
+    pub fn next_change(&self) -> Option<Micros> {
+        let moving = self.running.iter().filter(|job| job.pace.reached < job.pace.limit || job.may_end());
+        moving.filter_map(|job| job.pace.when(job.pace.limit)).min()
+    }
+
+    /// Takes a job that has ended, and starts those that were waiting for it.
+    pub fn finish(&mut self, now: Micros) -> Option<Done> {
+        self.next_change().filter(|&at| at <= now)?;
+        let ended = self.running.iter().position(|job| job.may_end() && job.pace.at(now) == job.length);
+        let done = ended.map(|at| self.running.remove(at).done);
+        self.arrange(now);
+        done
+    }
+
+    fn arrange(&mut self, now: Micros) {
+        for job in std::mem::take(&mut self.queued) {
+            if self.must_wait(&job) { self.queued.push_back(job) } else { self.start(now, job) }
+        }
+        if self.queued.iter().any(Job::verifies) {
+            self.running.iter_mut().for_each(|job| job.give_up_verifying(now, &self.disk));
+        }
+        let limit = |job: &Running| match self.reverting && job.lane.gives_way() {
+            true => job.next_pause(now),
+            false => job.length,
+        };
+        let limits: Vec<_> = self.running.iter().map(limit).collect();
+        let busy = self.running.iter().zip(&limits).filter(|(job, limit)| job.pace.at(now) < **limit).count();
+        let slowdown = if self.disk.is_shared() { busy.max(1) as Micros } else { 1 };
+        for (job, limit) in self.running.iter_mut().zip(limits) {
+            let reached = job.pace.at(now);
+            if (limit, slowdown) != (job.pace.limit, job.pace.slowdown) || reached == limit {
+                job.pace = Pace { since: now, reached, limit, slowdown };
+                job.redate(&self.disk);
+            }
+        }
+    }
+
+    /// Besides its lane, a mark waits for the store's lock while the log is being replaced.
+    fn must_wait(&self, job: &Job) -> bool {
+        let marks = matches!(job, Job::Mark(..) | Job::RemoveVersion(_));
+        let is_ahead =
+            |other: &Running| other.lane == job.lane() || marks && matches!(other.done, Done::Forget(_));
+        self.running.iter().any(is_ahead) || self.queued.iter().any(|other| other.lane() == job.lane())
+    }
+
+    fn start(&mut self, now: Micros, job: Job) {
+        let (lane, disk) = (job.lane(), self.disk.clone());
+        let run = || self.store.run_paced(job, move || disk.note_pause());
+        let (done, usage) = self.disk.timed(Duration::from_micros(now), run);
+        let ((number, pauses), length) = (self.disk.last_job(), usage.took.as_micros() as Micros);
+        let pauses = pauses.iter().map(|at| at.as_micros() as Micros).collect();
+        let pace = Pace { since: now, reached: 0, limit: length, slowdown: 1 };
+        self.running.push(Running { lane, done, number, pauses, length, pace });
+    }
+}
+
+impl Running {
+    fn may_end(&self) -> bool {
+        self.pace.limit == self.length
+    }
+
+    /// Its end, if it has nothing more to read or write.
+    fn next_pause(&self, now: Micros) -> Micros {
+        let reached = self.pace.at(now);
+        self.pauses.get(self.pauses.partition_point(|&at| at < reached)).copied().unwrap_or(self.length)
+    }
+
+    /// Whatever it would have mended is mended all the same, since the disk cannot take that back.
+    fn give_up_verifying(&mut self, now: Micros, disk: &MemoryDisk) {
+        let end = self.next_pause(now);
+        if let Done::Verify(_, result) | Done::VerifyFactory(result) = &mut self.done
+            && end < self.length
+        {
+            (*result, self.length) = (Err(JobError::Disk(ErrorKind::Interrupted.into())), end);
+            disk.redate(self.number, |_| Some(Duration::from_micros(now)));
+        }
+    }
+
+    fn redate(&self, disk: &MemoryDisk) {
+        disk.redate(self.number, |own| match (own.as_micros() as Micros).min(self.length) {
+            own if own <= self.pace.reached => None,
+            own => Some(self.pace.when(own).map_or(Duration::MAX, Duration::from_micros)),
+        });
+    }
+}
+
+impl Pace {
+    fn at(&self, now: Micros) -> Micros {
+        self.limit.min(self.reached + (now - self.since) / self.slowdown)
+    }
+
+    fn when(&self, own: Micros) -> Option<Micros> {
+        (own <= self.limit).then(|| self.since + (own - self.reached) * self.slowdown)
+    }
+}
