@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     hostile::Tactic,
     misbehaviour::Misbehaviour,
-    scenario::{Point, Rot, Version},
+    scenario::{DiskFault, Point, Rot, Version},
     units::{Shift, Size, Span},
 };
 
@@ -87,6 +87,11 @@ pub enum Happening {
     Writable,
     Detector {
         misbehaviour: Misbehaviour,
+    },
+    #[serde(rename = "fail-disk")]
+    FailDisk {
+        what: DiskFault,
+        over: Span,
     },
     Skew {
         by: Shift,

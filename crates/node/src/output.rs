@@ -117,6 +117,10 @@ pub enum Event {
     Damaged {
         version: Version,
     },
+    /// Something unsigned was found in this version's folder, and removed, or a file's mode was set back.
+    Tampered {
+        version: Version,
+    },
     /// This version is rolled back, and no fallback was confirmed in time. The detector's `stop` has succeeded.
     NothingToRun {
         version: Version,

@@ -130,6 +130,9 @@ impl Director<'_> {
                 chosen.iter().try_for_each(|&at| fleet.misbehave(at, misbehaviour))?;
                 Happening::Detector { misbehaviour }
             }
+            Action::FailDisk { what, over, .. } => {
+                return on_disks(Tamper::Fail(what, over), Happening::FailDisk { what, over });
+            }
             Action::Rot { what, .. } => return self.rot(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),
             Action::Stage { version, percent } => {

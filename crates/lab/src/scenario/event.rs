@@ -64,8 +64,21 @@ pub enum Action {
     FreeDisk { boats: Boats },
     ReadOnly { boats: Boats },
     Writable { boats: Boats },
+    FailDisk { boats: Boats, what: DiskFault, over: Span },
     Skew { boats: Boats, by: Shift },
     Detector { boats: Boats, misbehaviour: Misbehaviour },
+}
+
+/// Errors that pass, and leave every byte as it was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskFault {
+    /// Every operation fails with EMFILE.
+    Descriptors,
+    /// Every operation fails with EIO.
+    Device,
+    /// Reading a model or a chunk fails with EIO, and all else works.
+    Reads,
 }
 
 /// Which part of a disk rots.
@@ -123,6 +136,7 @@ impl Action {
             | Self::ReadOnly { boats }
             | Self::Writable { boats }
             | Self::Detector { boats, .. }
+            | Self::FailDisk { boats, .. }
             | Self::Skew { boats, .. }
             | Self::Pause { boats }
             | Self::Resume { boats } => Some(boats),

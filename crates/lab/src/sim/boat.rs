@@ -148,6 +148,7 @@ impl Boat {
             }
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
             Tamper::ReadOnly(read_only) => self.disk.set_read_only(read_only),
+            Tamper::Fail(fault, span) => self.disk.fail(fault, now..now + Duration::from_micros(span.0)),
             // No program can see rot that falls between its last read and the detector's opening, so that waits.
             Tamper::Rot(Rot::Running, places)
                 if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
@@ -274,7 +275,7 @@ impl Boat {
             }
             self.now = self.now.max(next);
             match daemon.finish(self.awake()) {
-                Some(Work::Job(_, done)) => {
+                Some(Work::Job(done)) => {
                     if matches!(done, Done::RemoveVersion(..) | Done::Build(..)) {
                         self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
                     }
@@ -295,6 +296,8 @@ impl Boat {
                     daemon.node.handle_detector(self.time(), hook, ok);
                     self.doubt_status(daemon);
                 }
+                // A job has paused.
+                None if next < timer => {}
                 None => {
                     self.timer = None;
                     daemon.node.handle_timeout(self.time());
@@ -317,7 +320,7 @@ impl Boat {
         while let Some(output) = daemon.node.poll_output() {
             match output {
                 Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
-                Output::Job(job) => daemon.queue(self.awake(), job),
+                Output::Job(job) => daemon.lanes.queue(self.awake(), job),
                 Output::Detector(call) => {
                     daemon.await_detector(self.awake(), self.stand_in.call(call, &self.disk, world))
                 }
@@ -338,6 +341,7 @@ impl Boat {
                 Output::Event(event) => self.witness(&event, daemon, world),
             }
         }
+        daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());
         if !self.rot_due.is_empty() && !daemon.is_about_to_load() {
             self.rot_what_waited();
         }

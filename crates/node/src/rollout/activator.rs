@@ -29,11 +29,13 @@ use crate::{
 
 /// The longest that neighbours who claim to know more can delay an activation.
 const DOUBT_LIMIT: Duration = seconds(20);
-/// A build verifies every block, so a version this fresh goes straight to `check`.
-const FRESH: Duration = seconds(30);
-/// Once the running version is rolled back, how long the loading of its successor may go on. It leaves
-/// two thirds of the promised 30 seconds for the revert.
-const GRACE: Duration = seconds(10);
+/// A build verifies every block, so a version that has not had to wait since goes straight to `check`.
+const FRESH: Duration = seconds(1);
+/// Once the running version is rolled back, how long the loading of its successor may go on. On the slowest disk that
+/// keeps the promise, the revert needs the rest of its 30 seconds.
+const GRACE: Duration = seconds(3);
+/// After the disk fails a verification.
+const VERIFY_AGAIN: Duration = seconds(1);
 /// A version that is found damaged after this many of its checks has failed them. Once or twice may be rot.
 const SPOILT_CHECKS: u8 = 3;
 /// After the disk fails, or the detector does not take back a version that it once ran. It doubles while that lasts.
@@ -53,6 +55,7 @@ pub(crate) struct Activator {
     change: Option<Transition>,
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
+    verify_again_at: Time,
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Its word then
     /// condemns no new one.
     refuses: Option<Version>,
@@ -108,6 +111,11 @@ impl Step {
         matches!(self, Self::Verify | Self::VerifyAgain { .. })
     }
 
+    /// A swap or a mark that is queued will happen whatever is decided later.
+    fn can_be_abandoned(self) -> bool {
+        !matches!(self, Self::Swap | Self::Mark { .. })
+    }
+
     /// The detector's command for this step. The other steps are the disk's.
     fn hook(self) -> Option<Hook> {
         match self {
@@ -128,6 +136,7 @@ impl Activator {
             standing: Standing::Unloaded,
             change: None,
             verifying: VecDeque::new(),
+            verify_again_at: io.now,
             refuses: None,
             spoilt: None,
             setbacks: 0,
@@ -163,6 +172,11 @@ impl Activator {
     /// room, in case one is rolled back after a restart.
     pub fn unconfirmed<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = Release> {
         self.detector.may_have().iter().rev().filter(|release| !shelf.has_loaded(release)).cloned()
+    }
+
+    /// Whether a fallback is on its way to replace a version that is rolled back.
+    pub fn is_reverting(&self) -> bool {
+        self.detector.is_reverting() && self.change.as_ref().is_some_and(|change| !change.forward)
     }
 
     pub fn is_changing(&self) -> bool {
@@ -201,7 +215,7 @@ impl Activator {
             self.retry_at = io.now;
         }
         let unwanted =
-            |change: &Transition| change.step.hook().is_some() && self.gives_way(io, ledger, change);
+            |change: &Transition| change.step.can_be_abandoned() && self.gives_way(io, ledger, change);
         if self.change.as_ref().is_some_and(unwanted) {
             self.abandon(io);
         }
@@ -235,6 +249,13 @@ impl Activator {
         next: Option<&Release>,
         in_doubt: bool,
     ) {
+        if self.verifying.is_empty()
+            && io.now >= self.verify_again_at
+            && let Some(change) = self.change.take_if(|change| change.step.verifies())
+        {
+            let step = change.step;
+            self.go_on(io, change, step);
+        }
         if self.change.is_some() {
             return;
         }
@@ -279,10 +300,13 @@ impl Activator {
         }
     }
 
-    /// Has a version verified that someone else doubts.
-    pub fn verify(&mut self, io: &mut Io, release: Release) {
-        self.verifying.push_back(release.id());
-        io.job(Job::Verify(release));
+    /// A verification ended with no answer. Unless it was given up for a later one, it is tried again.
+    pub fn handle_unverified(&mut self, io: &mut Io, error: &JobError) {
+        self.verifying.pop_front();
+        if self.verifying.is_empty() {
+            io.disk_error(error);
+            self.verify_again_at = io.now + VERIFY_AGAIN;
+        }
     }
 
     pub fn handle_verified(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, release: &Release) {
@@ -409,11 +433,14 @@ impl Activator {
     fn go_on(&mut self, io: &mut Io, change: Transition, step: Step) {
         let release = change.release.clone();
         match step {
-            Step::Verify if release.version == Version::FACTORY => {
+            Step::Verify | Step::VerifyAgain { .. } => {
                 self.verifying.push_back(release.id());
-                io.job(Job::VerifyFactory);
+                io.job(if release.version == Version::FACTORY {
+                    Job::VerifyFactory
+                } else {
+                    Job::Verify(release)
+                });
             }
-            Step::Verify | Step::VerifyAgain { .. } => self.verify(io, release),
             Step::Swap => {
                 if self.chosen.as_ref() != Some(&release) {
                     // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
