@@ -2,13 +2,10 @@
 //!
 //! An earlier run may have heard a rollback and been killed before it could revert. Only the disk can say.
 
-use std::{
-    sync::mpsc::{self, RecvTimeoutError},
-    thread,
-    time::Duration,
-};
+use std::{sync::mpsc, thread, time::Duration};
 
 use anyhow::Result;
+use driftnet_store::StoreError;
 
 use super::{Role, detector};
 use crate::{config::Config, data::Data, identity::Nameplate};
@@ -22,15 +19,19 @@ pub fn open(config: &Config, role: Role) -> Result<Data> {
     }
     let boat = Nameplate::read(&config.identity).map(|plate| plate.name).unwrap_or_default();
     thread::scope(|scope| {
-        let (opened, opening) = mpsc::channel::<()>();
+        let (tell, disk_answered) = mpsc::channel();
         scope.spawn(move || {
-            if opening.recv_timeout(LIMIT) == Err(RecvTimeoutError::Timeout) {
+            if disk_answered.recv_timeout(LIMIT) != Ok(true) {
                 let stopped = detector::stop(config, &boat);
                 tracing::error!(event = "disk_stuck", stopped, "the data folder will not open");
             }
         });
         let data = Data::open(&config.data);
-        drop(opened);
+        // Any other error, such as a second daemon on the folder, is no reason to touch the detector.
+        let failed =
+            matches!(data.as_ref().map_err(|error| error.downcast_ref()), Err(Some(StoreError::Disk(_))));
+        // Nobody listens if the limit has passed.
+        let _ = tell.send(!failed);
         data
     })
 }

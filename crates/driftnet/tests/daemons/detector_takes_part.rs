@@ -189,3 +189,15 @@ fn activate_is_refused_without_stop() {
     harbour.configure("auk", "[detector]\nactivate = 'true'");
     harbour.refused("recover --config auk/driftnet.toml", &["set `stop`"]);
 }
+
+#[test]
+fn a_daemon_that_cannot_read_its_records_stops_it_and_a_second_daemon_does_not() {
+    let mut harbour = boat_with("activate = 'true'");
+    harbour.refused("boat --config auk/driftnet.toml", &[]);
+    assert_eq!(harbour.read("auk/stops"), "");
+    harbour.stop("auk", Signal::KILL);
+    fs::remove_dir_all(harbour.path("auk/data/versions")).unwrap();
+    fs::write(harbour.path("auk/data/versions"), "not a folder").unwrap();
+    harbour.refused("boat --config auk/driftnet.toml", &[]);
+    assert_eq!(harbour.read("auk/stops"), "stop\n");
+}
