@@ -15,7 +15,6 @@ pub(super) struct Daemon {
     /// For the first of the operator's errands, once the node has it.
     pub errand: Option<Ticket>,
     pub lanes: Lanes,
-    disk: Arc<MemoryDisk>,
     /// What the detector's command will do, and when.
     under_way: Vec<(Micros, Work)>,
 }
@@ -40,13 +39,7 @@ impl Daemon {
     ) -> Result<Self, StoreError> {
         let (store, contents) = Store::open(disk.clone(), world.math.clone())?;
         let node = Node::new(settings, contents, now);
-        Ok(Self {
-            node,
-            errand: None,
-            lanes: Lanes::new(store, disk.clone()),
-            disk: disk.clone(),
-            under_way: Vec::new(),
-        })
+        Ok(Self { node, errand: None, lanes: Lanes::new(store, disk.clone()), under_way: Vec::new() })
     }
 
     /// Each piece of the detector's work comes with its delay.
