@@ -20,6 +20,7 @@ use super::{
 use crate::{
     director::{Fleet, Tamper},
     history::{Happening, Life},
+    misbehaviour::Misbehaviour,
     model::Model,
     radio::{Arrival, Medium, Radio},
     scenario::{SHORE, Scenario, Station},
@@ -55,7 +56,8 @@ impl SimFleet {
         world.licences = scenario.chart.stations().map(|station| signer.licence(station)).collect();
         let files = signer.model(Version::FACTORY);
         world.add_model(signer.trust().factory(), files, factory.hash())?;
-        let disk = Arc::new(MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0));
+        let disk = MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0);
+        let disk = Arc::new(disk.with_sharing(scenario.fleet.shared_disk));
         Store::provision(&*disk, signer.trust(), files)?;
         // This reserves the room for records, as `new-fleet` does.
         Store::open(disk.clone(), world.math.clone())?;
@@ -168,6 +170,11 @@ impl Fleet for SimFleet {
 
     fn sicken(&mut self, version: u32, sickness: Sickness) -> Result<()> {
         self.world.sicknesses.insert(Version(version), sickness);
+        Ok(())
+    }
+
+    fn misbehave(&mut self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
+        self.boats[boat].stand_in.misbehaviour = Some(misbehaviour);
         Ok(())
     }
 

@@ -12,8 +12,10 @@ mod daemon;
 pub mod disk;
 mod fleet;
 mod inspector;
+mod lanes;
 pub mod math;
 mod packet;
+mod stand_in;
 mod world;
 
 use std::num::NonZero;

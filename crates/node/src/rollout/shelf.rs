@@ -80,10 +80,11 @@ impl Shelf {
         self.tried.get(&release.id()).copied().unwrap_or(0)
     }
 
-    /// A rolled-back version that the detector may still have. It is cleared out once the detector has not.
-    pub fn forbidden(&self, ledger: &Ledger) -> Option<&Release> {
-        let loaded = self.built.values().filter(|built| built.loaded);
-        loaded.map(|built| &built.release).rfind(|release| ledger.is_rolled_back(release))
+    /// The versions here that the detector may ever have been given, oldest first.
+    pub fn ever_offered(&self) -> Vec<Release> {
+        let tried = |release| self.has_failed(release) || self.times_tried(release) > 0;
+        let offered = self.built.values().filter(|built| built.loaded || tried(&built.release));
+        offered.map(|built| built.release.clone()).collect()
     }
 
     pub fn made_at(&self, release: &Release) -> Option<Time> {
@@ -201,20 +202,14 @@ impl Shelf {
         }
     }
 
-    /// Removes every version that is not a fallback, `running`, or an ingredient. Those come most urgent first, and
+    /// Removes every version that is not a fallback, `in_use`, or an ingredient. Those come most urgent first, and
     /// the last give way to one that is waiting for a place. A rolled-back version that once loaded goes even if it
     /// is an ingredient, so that no restart can find it; it can be built again.
-    pub fn clear_out(
-        &mut self,
-        io: &mut Io,
-        ledger: &Ledger,
-        running: Option<&Release>,
-        ingredients: &[Release],
-    ) {
+    pub fn clear_out(&mut self, io: &mut Io, ledger: &Ledger, in_use: &[&Release], ingredients: &[Release]) {
         let waiting = self.waiting.take();
         let fallbacks = self.fallbacks(ledger).take(self.kept).map(|built| &built.release);
         let mut kept: BTreeSet<_> =
-            fallbacks.chain(running).chain([ledger.trust().factory()]).map(key).collect();
+            fallbacks.chain(in_use.iter().copied()).chain([ledger.trust().factory()]).map(key).collect();
         for release in ingredients {
             let is_forbidden = self.has_loaded(release) && ledger.is_rolled_back(release);
             let takes_a_place = self.built.contains_key(&key(release)) || waiting.as_ref() == Some(release);
