@@ -29,6 +29,8 @@ pub(crate) struct Io {
     circulars: Circulars,
     /// When a symbol was last sent or heard.
     pub symbol_at: Option<Time>,
+    /// When this station last gained a manifest, or a verified chunk.
+    pub gained_at: Option<Time>,
     pub outputs: VecDeque<Output>,
     pub sealer: Sealer,
     air_free_at: Time,
@@ -50,6 +52,7 @@ impl Io {
             neighbours: Vec::new(),
             circulars: Circulars::default(),
             symbol_at: None,
+            gained_at: None,
             outputs: VecDeque::new(),
             sealer: Sealer::new(Keyring::new(&settings.frame_key), settings.id, rng.u32(..)),
             rng,

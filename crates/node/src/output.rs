@@ -140,7 +140,7 @@ impl Event {
         let Self::Audit { entry } = self else {
             return matches!(self, Self::CannotSign { .. } | Self::NothingToRun { .. });
         };
-        let Deed::Judged { finding, .. } = &entry.deed else { return false };
+        let Deed::Judged { finding, .. } = &entry.deed else { return matches!(entry.deed, Deed::Alerted(_)) };
         matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::FleetWideDrop))
     }
 }

@@ -43,6 +43,8 @@ struct Submission {
     records: Vec<Verified<Record>>,
     /// The release whose chunks came with them.
     delta: Option<Release>,
+    /// False if this station signed them.
+    handed_in: bool,
 }
 
 impl Submissions {
@@ -59,7 +61,7 @@ impl Submissions {
         let release = records.iter().find_map(|record| record.content.release());
         let delta = release.filter(|_| !chunks.is_empty()).cloned();
         records.retain(|record| !saved(record));
-        let submission = Submission { ticket, records, delta: delta.clone() };
+        let submission = Submission { ticket, records, delta: delta.clone(), handed_in: true };
         match delta.map(|release| self.check(ledger, &release, vet).map(|()| release)) {
             None => self.save_records(io, submission),
             Some(Ok(release)) => {
@@ -79,7 +81,7 @@ impl Submissions {
 
     /// A stage or rollback that this station has just signed.
     pub fn save(&mut self, io: &mut Io, ticket: Ticket, record: Verified<Record>) {
-        self.save_records(io, Submission { ticket, records: vec![record], delta: None });
+        self.save_records(io, Submission { ticket, records: vec![record], delta: None, handed_in: false });
     }
 
     pub fn is_idle(&self) -> bool {
@@ -101,11 +103,12 @@ impl Submissions {
         answer(io, submission.ticket, Ok(()));
     }
 
-    /// If these records were submitted and not heard: the ticket, and the release whose delta is now whole.
-    pub fn claim(&mut self, records: &[Verified<Record>]) -> Option<(Ticket, Option<Release>)> {
+    /// If these records were submitted and not heard: the ticket, the release whose delta is now whole, and
+    /// whether they were handed in.
+    pub fn claim(&mut self, records: &[Verified<Record>]) -> Option<(Ticket, Option<Release>, bool)> {
         let at = self.saving_records.iter().position(|submission| submission.records == records)?;
-        let Submission { ticket, delta, .. } = self.saving_records.remove(at);
-        Some((ticket, delta))
+        let Submission { ticket, delta, handed_in, .. } = self.saving_records.remove(at);
+        Some((ticket, delta, handed_in))
     }
 
     /// The delta of a release that the fleet knows is always welcome. A new release must follow the others.

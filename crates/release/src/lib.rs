@@ -39,7 +39,7 @@ pub use index::Index;
 pub use keys::{FrameKey, Generation, KeyError, Public, Role, Secret, role};
 pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Release, ReleaseId, Version};
 pub use math::{Direct, Math};
-pub use muster::{MUSTERED, Muster, Stamp};
+pub use muster::{MUSTERED, Muster, Signer, Stamp};
 pub use planes::Width;
 pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, Rollback, Stage};
 pub use report::{Health, MAX_REPORT_SIZE, Report, Score, State, Waiting, Watch};

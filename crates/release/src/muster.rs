@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Report, Secret, Trust, Verified, VerifyError, role,
+    BitSet, BoatId, Report, Secret, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
@@ -31,6 +31,20 @@ pub struct Muster {
     pub awaited: BitSet,
     /// A few boats that are to report at once, whether or not they have news.
     pub polled: Vec<BoatId>,
+    pub signer: Signer,
+}
+
+/// The shore that signed a muster. Boats ignore it: it is how two shores that run at once find each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signer {
+    /// The same as the stamp's, unless it only repeats the muster of a shore that it stands by for.
+    #[serde(with = "postcard::fixint::le")]
+    pub boot: u32,
+    /// The boot of the last other shore whose muster it heard, or zero.
+    #[serde(with = "postcard::fixint::le")]
+    pub heard: u32,
+    /// The newest version that it has been told to stage.
+    pub staging: Option<Version>,
 }
 
 impl Statement for Muster {

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_node::{Ledger, Node, Ticket, Time};
-use driftnet_release::{Record, Verified};
+use driftnet_release::{BoatId, Record, Verified};
 
 use super::server::{Call, Caller, VerifiedRequest};
 use crate::control::{Reply, Traffic};
@@ -55,6 +55,10 @@ fn records<'a>(ledger: &Ledger, records: impl IntoIterator<Item = &'a Verified<R
 }
 
 fn hold(node: &mut Node, now: Time, lease: Duration) -> Reply {
+    if node.status().id == BoatId::SHORE {
+        let instead = "run `hold` on a boat, or stop further stages with `driftnet rollout VERSION pause`";
+        return Reply::Refused(format!("shore runs no model, so it has nothing to hold; {instead}"));
+    }
     match node.hold(now, lease) {
         Ok(()) => Reply::Done,
         Err(version) => {

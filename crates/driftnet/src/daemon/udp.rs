@@ -24,6 +24,8 @@ const MAX_ADDRESSES: usize = 1024;
 const MAX_ECHOES: usize = 256;
 /// Two hellos.
 const MOVES_AFTER: Duration = Duration::from_secs(10);
+/// Two listed neighbours that use one name get its frames in turns of this length. Several chunks fit in one.
+const TURN: Duration = Duration::from_secs(20);
 /// Soon enough for a rollback, and seldom enough for the log.
 const RECOVER_EVERY: Duration = Duration::from_secs(5);
 
@@ -42,6 +44,8 @@ pub struct Udp {
 struct Heard {
     from: SocketAddr,
     at: Instant,
+    /// When the name moved to this address.
+    since: Instant,
 }
 
 impl Udp {
@@ -78,14 +82,23 @@ impl Udp {
     }
 
     /// Call this only for a frame that passed its MAC. Even that may be a replay, so a boat's address does not
-    /// move while it is still heard from, unless other names come from there too.
+    /// move while it is still heard from, unless other names come from there too. A listed neighbour
+    /// gets its turn all the same, or a clone, or a replayer that came first, would starve it for good.
     pub fn learn(&mut self, sender: BoatId, from: SocketAddr) {
         let is_sole = |at| self.addresses.values().filter(|heard| heard.from == at).count() == 1;
-        let stays = |old: &Heard| old.from != from && old.at.elapsed() < MOVES_AFTER && is_sole(old.from);
-        if self.addresses.get(&sender).is_some_and(stays) {
-            return;
-        }
-        self.addresses.insert(sender, Heard { from, at: Instant::now() });
+        let is_due = |old: &Heard| {
+            old.since.elapsed() >= TURN
+                && self.everyone.contains(&from)
+                && self.addresses.values().all(|heard| heard.from != from)
+        };
+        let stays = |old: &Heard| old.at.elapsed() < MOVES_AFTER && is_sole(old.from) && !is_due(old);
+        let at = Instant::now();
+        let since = match self.addresses.get(&sender) {
+            Some(old) if old.from == from => old.since,
+            Some(old) if stays(old) => return,
+            _ => at,
+        };
+        self.addresses.insert(sender, Heard { from, at, since });
         if self.addresses.len() > MAX_ADDRESSES {
             let stalest = self.addresses.iter().min_by_key(|(_, heard)| heard.at).map(|(&boat, _)| boat);
             self.addresses.remove(&stalest.expect("the table is full"));

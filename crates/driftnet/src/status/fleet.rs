@@ -23,6 +23,7 @@ pub struct AuditLog<'a>(pub &'a FleetView);
 impl Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self(fleet) = self;
+        fleet.alerts.iter().try_for_each(|alert| writeln!(f, "{}.", words::alert(alert)))?;
         if !fleet.recovered {
             writeln!(f, "Until it has compared records with a boat, shore signs only rollbacks.")?;
         }

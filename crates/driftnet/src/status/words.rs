@@ -2,12 +2,17 @@
 
 use std::fmt::Display;
 
-use driftnet_node::shore::{Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict};
+use driftnet_node::shore::{Alert, Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict};
 use driftnet_release::{State, Waiting};
 use humantime_serde::re::humantime::format_duration;
 
 pub fn deed(deed: &Deed) -> String {
-    let author = |by: &Author| if *by == Author::Shore { "shore" } else { "the operator" };
+    let author = |by: &Author| match by {
+        Author::Operator => "the operator",
+        Author::Shore => "shore",
+        Author::Elsewhere => "another station",
+        Author::Unknown => "shore or the operator, just before a restart",
+    };
     match deed {
         Deed::Began(plan) => {
             format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
@@ -22,12 +27,41 @@ pub fn deed(deed: &Deed) -> String {
         Deed::Ended(Ending::Complete) => "rollout complete".into(),
         Deed::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
         Deed::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),
+        Deed::Ended(Ending::Twins) => "rollout ended, since two releases have this number".into(),
+        Deed::Published { by } => format!("published by {}", author(by)),
+        Deed::Amended { number, by } => {
+            format!("amendment {number} to the keys or boats, from {}", author(by))
+        }
+        Deed::Alerted(begun) => alert(begun),
+        Deed::Cleared(ended) => format!("alert over: {}", trouble(ended)),
         Deed::Heading(heading) => {
             format!(
                 "volume {} of this log begins, and the oldest kept is {}",
                 heading.volume, heading.oldest_kept
             )
         }
+    }
+}
+
+pub fn alert(alert: &Alert) -> String {
+    let remedy = match alert {
+        Alert::Recalled(_) => "The audit log says why. Publishing a newer version ends this alert",
+        Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
+        Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
+        Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
+    };
+    format!("ALERT: {}. {remedy}", trouble(alert))
+}
+
+fn trouble(alert: &Alert) -> String {
+    match alert {
+        Alert::Recalled(version) => format!("version {version} was recalled"),
+        Alert::Twins(version) => format!("two releases are numbered {version}"),
+        Alert::SecondShore { standing_by: false } => "a second shore is running".into(),
+        Alert::SecondShore { standing_by: true } => {
+            "a second shore is running, and this one leaves the reports and the verdict to it".into()
+        }
+        Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
     }
 }
 

@@ -157,7 +157,14 @@ mod tests {
             heard_s_ago: Some(0),
         };
         let slowest_s = |boats| {
-            let fleet = FleetView { recovered: true, rollout: None, trial: None, boats, audit: Vec::new() };
+            let fleet = FleetView {
+                recovered: true,
+                alerts: Vec::new(),
+                rollout: None,
+                trial: None,
+                boats,
+                audit: Vec::new(),
+            };
             Delivery { elapsed_s: 400, ..Delivery::new(Version(2), 0) }.slowest_s(&fleet)
         };
         assert_eq!(slowest_s(vec![boat(true, 80), boat(false, 25)]), Some(500));

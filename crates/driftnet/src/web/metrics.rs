@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::{
     ReleaseStatus, Status,
-    shore::{Doubt, FleetView, TrialView, Verdict},
+    shore::{Alert, Doubt, FleetView, TrialView, Verdict},
 };
 use driftnet_release::Version;
 
@@ -25,7 +25,10 @@ impl Display for Metrics<'_> {
         station(out, status)?;
         releases(out, &status.releases)?;
         radio(out, traffic)?;
-        fleet.iter().try_for_each(|fleet| boats(out, fleet, self.1).and_then(|()| rollout(out, fleet)))
+        let Some(fleet) = fleet else { return Ok(()) };
+        alerts(out, &fleet.alerts)?;
+        boats(out, fleet, self.1)?;
+        rollout(out, fleet)
     }
 }
 
@@ -57,6 +60,18 @@ fn radio(out: &mut Out, traffic: &Traffic) -> fmt::Result {
     out.labelled("bytes_total", "Their bytes.", "way", [("sent", sent_bytes), ("received", received_bytes)])?;
     out.single("rejected_total", "Datagrams that were damaged, or not from this fleet.", [rejected])?;
     out.single("radio_errors_total", "Times that the radio's socket failed.", [errors])
+}
+
+/// Every reason is always there, so that a rule can be tried before it is needed.
+fn alerts(out: &mut Out, alerts: &[Alert]) -> fmt::Result {
+    let count = |is_it: fn(&Alert) -> bool| alerts.iter().filter(|alert| is_it(alert)).count();
+    let reasons = [
+        ("recalled", count(|alert| matches!(alert, Alert::Recalled(_)))),
+        ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),
+        ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),
+        ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),
+    ];
+    out.labelled("alerts", "What needs the operator. `driftnet status` says more.", "reason", reasons)
 }
 
 fn boats(out: &mut Out, fleet: &FleetView, delivery: Option<&Delivery>) -> fmt::Result {

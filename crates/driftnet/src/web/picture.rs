@@ -13,6 +13,7 @@ use crate::status::words;
 #[derive(Serialize)]
 pub struct Picture<'a> {
     recovered: bool,
+    alerts: Vec<String>,
     releases: &'a [ReleaseStatus],
     rollout: &'a Option<Rollout>,
     trial: &'a Option<TrialView>,
@@ -62,6 +63,7 @@ impl<'a> Picture<'a> {
         });
         Self {
             recovered: fleet.recovered,
+            alerts: fleet.alerts.iter().map(words::alert).collect(),
             releases: &status.releases,
             rollout: &fleet.rollout,
             trial: &fleet.trial,

@@ -4,7 +4,13 @@ use std::time::Duration;
 
 use driftnet_release::{Stamp, State, Waiting};
 
-use crate::{Time, homeward::is_busy, io::Io, time::seconds, wire::Haste};
+use crate::{
+    Time,
+    homeward::{is_busy, is_downloading},
+    io::Io,
+    time::seconds,
+    wire::Haste,
+};
 
 /// With the air free, and while a release moves nearby. Each is the slowest that such a report has got home in
 /// peace (journal/17), and the next muster's way back.
@@ -33,7 +39,7 @@ impl Patience {
         let patience = match haste {
             Haste::Alarm | Haste::Urgent => URGENT,
             // The air is better spent on the download.
-            _ if is_busy(io) && state.waiting == Some(Waiting::Downloading) => {
+            _ if is_downloading(io) && state.waiting == Some(Waiting::Downloading) => {
                 *since = io.now;
                 return false;
             }

@@ -10,11 +10,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_release::{BoatId, Epoch, Muster, Stamp, Trust, Verified};
 
-use super::{BUSY, FREE, Pace, is_busy, shouts::Shouts};
+use super::{BUSY, FREE, LONGEST_WAIT, Pace, is_busy, shouts::Shouts};
 use crate::{
     Time,
     io::Io,
-    wire::{self, Message, Shout},
+    wire::{self, MAX_DATAGRAM, Message, Shout},
 };
 
 /// Of a neighbourhood, about this many answer a boat that holds another muster.
@@ -25,6 +25,8 @@ const CROWD: u32 = 64;
 pub(super) struct Flood {
     held: Option<Held>,
     owes_muster: bool,
+    /// Anyone can make it owe one, so musters and shouts take turns.
+    muster_went_last: bool,
     shouts: Shouts,
     /// When this boat has paid for its last frame.
     rested_at: Time,
@@ -41,7 +43,14 @@ struct Held {
 
 impl Flood {
     pub fn new(now: Time) -> Self {
-        Self { held: None, owes_muster: false, shouts: Shouts::default(), rested_at: now, speak_at: None }
+        Self {
+            held: None,
+            owes_muster: false,
+            muster_went_last: false,
+            shouts: Shouts::default(),
+            rested_at: now,
+            speak_at: None,
+        }
     }
 
     pub fn muster(&self) -> Option<&Muster> {
@@ -90,17 +99,27 @@ impl Flood {
         }
     }
 
+    /// A rest that was set by the size of the crowd ends sooner once the crowd proves to be smaller.
+    pub fn review(&mut self, io: &Io) {
+        let longest = (io.radio.airtime(MAX_DATAGRAM) * crowd(io)).div_f64(BUSY.shout_share) * 3 / 2;
+        self.rested_at = self.rested_at.min(io.now + longest);
+    }
+
     pub fn deadline(&self) -> Time {
         if self.is_quiet() { Time::NEVER } else { self.speak_at.unwrap_or(self.rested_at) }
     }
 
     pub fn poll(&mut self, io: &mut Io) {
         let now = io.now;
-        if now < self.deadline() || now < *self.speak_at.get_or_insert_with(|| io.next_pause()) {
+        if now < self.deadline()
+            || now < *self.speak_at.get_or_insert_with(|| io.next_pause().min(now + LONGEST_WAIT))
+        {
             return;
         }
+        self.muster_went_last = self.owes_muster && (self.shouts.is_empty() || !self.muster_went_last);
+        self.owes_muster &= !self.muster_went_last;
         let messages = match &self.held {
-            Some(held) if std::mem::take(&mut self.owes_muster) => vec![Message::Muster(held.bytes.clone())],
+            Some(held) if self.muster_went_last => vec![Message::Muster(held.bytes.clone())],
             _ => self.shouts.next(pace(io).room).into_iter().map(Message::Shout).collect(),
         };
         io.circulate(&messages);

@@ -24,22 +24,29 @@ use crate::{
 
 /// The air is taken for free when no symbol has been sent or heard for this long: a few of the longest rounds.
 const QUIET: Duration = seconds(15);
+/// Routine reports wait while a release moves, but only for this long after this boat itself last gained by it. Symbols
+/// alone prove nothing: a neighbour that cannot save them, or lies, asks for ever.
+const STALLED: Duration = seconds(60);
+/// However long the beat's rounds or large the crowd are said to be, no frame waits longer for a pause or a receipt.
+const LONGEST_WAIT: Duration = seconds(30);
 
 /// How reports travel.
 struct Pace {
-    least: Haste,
     /// Bytes of reports in a frame.
     room: usize,
     /// Before a neighbour is given up.
     tries: u8,
+    /// The most of a neighbourhood's air that batches of each haste may take, or a slanderer's flood would be carried
+    /// all the way to shore. True reports that are refused get there as shouts.
+    relay_share: f64,
     /// The most of a neighbourhood's air that musters and shouts may take.
     shout_share: f64,
 }
 
 /// At 20% loss, eight tries give up on a live neighbour once in 3,000 batches.
-const FREE: Pace = Pace { least: Haste::Whenever, room: 1400, tries: 8, shout_share: 0.05 };
+const FREE: Pace = Pace { room: 1400, tries: 8, relay_share: 0.1, shout_share: 0.05 };
 /// A frame must fit in a silence between symbols, where it often meets another.
-const BUSY: Pace = Pace { least: Haste::Urgent, room: 800, tries: 12, shout_share: 0.02 };
+const BUSY: Pace = Pace { room: 800, tries: 12, relay_share: 0.003, shout_share: 0.02 };
 
 pub(crate) struct Courier {
     relay: Relay,
@@ -55,6 +62,11 @@ impl Courier {
     /// To go with every hello.
     pub fn bearing(&self) -> Message {
         Message::Bearing(Bearing { hops: self.relay.slope.hops(), muster: self.flood.tag() })
+    }
+
+    /// A shore that stands by claims no way to shore, and takes no reports. It passes shouts on, as a boat does.
+    pub fn stand_by(&mut self, standing_by: bool) {
+        self.relay.slope.is_home = !standing_by;
     }
 
     /// The latest that has been heard.
@@ -95,7 +107,7 @@ impl Courier {
         match message {
             Message::Bearing(bearing) => self.handle_bearing(io, sender, *bearing),
             Message::Muster(bytes) => self.handle_muster(io, trust, bytes),
-            Message::Shout(shout) if io.id == BoatId::SHORE => return vec![shout.report.clone()],
+            Message::Shout(shout) if self.relay.slope.is_home => return vec![shout.report.clone()],
             Message::Shout(shout) => self.shout(io, trust, shout),
             _ => {
                 return self.relay.handle(io, sender, message).iter().map(|new| new.report.clone()).collect();
@@ -117,6 +129,7 @@ impl Courier {
     /// Call about once a second.
     pub fn review(&mut self, io: &mut Io) {
         self.relay.review(io);
+        self.flood.review(io);
     }
 
     pub fn deadline(&self) -> Time {
@@ -139,4 +152,9 @@ impl Courier {
 /// Whether a release is moving nearby.
 pub(crate) fn is_busy(io: &Io) -> bool {
     io.symbols_within(QUIET)
+}
+
+/// Whether it is moving, and this boat is gaining by it.
+pub(crate) fn is_downloading(io: &Io) -> bool {
+    is_busy(io) && io.gained_at.is_some_and(|at| io.now - at < STALLED)
 }

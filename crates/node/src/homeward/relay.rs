@@ -2,20 +2,26 @@
 //!
 //! - A boat keeps a report until a nearer boat has said that it has it. With no way to shore, it just keeps it.
 //! - One batch is in the air at a time, so reports can never fill the radio's queue.
-//! - While a release is moving nearby, only urgent reports travel, in small frames.
+//! - While a release is moving nearby, frames are small. While this boat gains by it, only urgent reports travel.
+//! - Whatever neighbours say, batches and receipts take a bounded share of the air.
 
 use std::time::Duration;
 
 use driftnet_release::BoatId;
 
-use super::{BUSY, FREE, Pace, bag::Bag, is_busy, slope::Slope};
+use super::{
+    BUSY, FREE, LONGEST_WAIT, Pace,
+    bag::{Bag, could_be_report},
+    is_busy, is_downloading,
+    slope::Slope,
+};
 use crate::{
     Time,
     allowance::Allowance,
     io::Io,
     recent::Recent,
     time::{millis, seconds},
-    wire::{Batch, Haste, Letter, Message, UNREACHABLE},
+    wire::{self, Batch, Haste, Letter, Message, UNREACHABLE},
 };
 
 /// Longer than any release should take. After it the air counts as free, or a greedy boat could silence all.
@@ -24,14 +30,14 @@ const PATIENCE: Duration = seconds(1800);
 const RECEIPT: Duration = millis(80);
 /// A bag that holds this many fills a frame, and need not wait for more.
 const FULL_FRAME: usize = 14;
-/// While a release moves, a boat that hears reports take more of the air than this, for this long, takes few. Or it
-/// would carry a slanderer's flood all the way to shore. True reports that are refused get there as shouts.
-const BUSY_SHARE: f64 = 0.003;
-const BUSY_SAVINGS: Duration = seconds(60);
+/// For how long an unused share of the air can be saved up. With the air free, that is several reports from every boat.
+const SAVINGS: Duration = seconds(60);
 /// How long at most before a batch that found no room is tried again.
 const CROWDED_OUT: Duration = seconds(8);
 /// Batches that we remember taking, in case our receipt is lost.
 const REMEMBERED: usize = 64;
+/// And for how long. A liar can use a boat's name and next numbers, whose true batches would be taken for repeats.
+const REMEMBERED_FOR: Duration = seconds(60);
 
 pub(super) struct Relay {
     pub slope: Slope,
@@ -46,8 +52,9 @@ pub(super) struct Relay {
     barged: bool,
     /// Under a cap, only an alarm goes before this.
     rested_at: Time,
-    /// For other batches, and for alarms.
-    air: [Allowance; 2],
+    /// For alarms, for urgent batches, and for the rest.
+    air: [Allowance; 3],
+    air_for_receipts: Allowance,
 }
 
 struct Flight {
@@ -60,6 +67,7 @@ struct Receipt {
     from: BoatId,
     number: u16,
     count: u8,
+    heard_at: Time,
     /// It is still to be sent.
     owed: bool,
     is_alarm: bool,
@@ -77,13 +85,14 @@ impl Relay {
             speak_at: Time::NEVER,
             barged: false,
             rested_at: io.now,
-            air: [(); 2].map(|()| Allowance::new(BUSY_SAVINGS)),
+            air: [(); 3].map(|()| Allowance::new(SAVINGS)),
+            air_for_receipts: Allowance::new(SAVINGS),
         }
     }
 
     /// Whether a report of this haste could set out now.
     pub fn has_way(&self, io: &Io, haste: Haste) -> bool {
-        self.slope.hops() < UNREACHABLE && haste <= self.pace(io).least
+        self.slope.hops() < UNREACHABLE && haste <= self.least(io)
     }
 
     pub fn post(&mut self, io: &mut Io, letter: Letter) {
@@ -95,14 +104,20 @@ impl Relay {
     pub fn handle<'a>(&mut self, io: &mut Io, sender: BoatId, message: &'a Message) -> &'a [Letter] {
         let mut arrived = &[][..];
         match message {
-            Message::Reports(batch) => {
+            Message::Reports(batch)
+                if !batch.letters.is_empty() && batch.letters.iter().all(could_be_report) =>
+            {
                 let has_room = self.has_room_for(io, batch);
-                if has_room && batch.to == io.id && batch.hops > self.slope.hops() {
+                if has_room
+                    && batch.to == io.id
+                    && batch.hops > self.slope.hops()
+                    && self.slope.hops() < UNREACHABLE
+                {
                     arrived = self.accept(io, sender, batch);
                     self.plan(io);
                 }
             }
-            &Message::Taken { from, number, count } if from == io.id => {
+            &Message::Taken { from, number, count } if from == io.id && count > 0 => {
                 let answered =
                     |flight: &mut Flight| (flight.batch.to, flight.batch.number) == (sender, number);
                 let letters =
@@ -119,8 +134,17 @@ impl Relay {
     pub fn review(&mut self, io: &mut Io) {
         if !is_busy(io) {
             self.free_at = io.now;
-            // Only now, since hellos are scarce while a release moves.
+        }
+        // Hellos are scarce during a download.
+        if !is_downloading(io) {
             self.slope.forget_the_silent(io.now);
+        }
+        self.bag.age(io.now);
+        self.taken.retain(|taken| io.now - taken.heard_at < REMEMBERED_FOR);
+        // These waits were set by the size of the crowd, which may have been a liar's false names.
+        self.rested_at = self.rested_at.min(io.now + io.crowd_gap());
+        if let Some(flight) = &mut self.flight {
+            flight.retry_at = flight.retry_at.min(io.now + LONGEST_WAIT.max(io.crowd_gap() * 2));
         }
         self.plan(io);
     }
@@ -139,8 +163,10 @@ impl Relay {
         }
         self.speak_at = Time::NEVER;
         for Receipt { from, number, count, owed, .. } in self.taken.iter_mut() {
-            if std::mem::take(owed) {
-                io.send(Some(*from), &[Message::Taken { from: *from, number: *number, count: *count }]);
+            let receipt = [Message::Taken { from: *from, number: *number, count: *count }];
+            let cost = || io.radio.airtime(wire::size(&receipt)).div_f64(FREE.relay_share);
+            if std::mem::take(owed) && self.air_for_receipts.take(io.now, cost()) {
+                io.send(Some(*from), &receipt);
             }
         }
         if self.has_batch(io) {
@@ -150,11 +176,13 @@ impl Relay {
 
     /// Counts a batch against the air, whoever it is for.
     fn has_room_for(&mut self, io: &Io, batch: &Batch) -> bool {
-        if io.id == BoatId::SHORE || self.pace(io).least == FREE.least {
+        if self.slope.is_home {
             return true;
         }
         let airtime = io.radio.airtime(batch.letters.iter().map(Letter::size).sum());
-        self.air[usize::from(batch.is_alarm())].take(io.now, airtime.div_f64(BUSY_SHARE))
+        let haste = batch.letters.iter().map(|letter| letter.haste).fold(Haste::Soon, Haste::min);
+        let cost = airtime.div_f64(self.pace(io).relay_share);
+        self.air[haste as usize].take(io.now, cost)
     }
 
     fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
@@ -165,11 +193,12 @@ impl Relay {
             from: sender,
             number: batch.number,
             count,
+            heard_at: io.now,
             owed: true,
             is_alarm: batch.is_alarm(),
         });
         let new = batch.letters.get(had.into()..count.into()).unwrap_or_default();
-        if io.id == BoatId::SHORE {
+        if self.slope.is_home {
             return new;
         }
         new.iter().for_each(|letter| self.bag.add(io.now, letter.clone()));
@@ -186,19 +215,20 @@ impl Relay {
         let new_alarm = self.flight.is_none() && self.bag.leave_at(Haste::Alarm) <= io.now;
         let alarm = repeats_alarm || owed.is_some_and(|owed| owed.is_alarm);
         self.barged = new_alarm || !self.barged && alarm;
-        self.speak_at = match self.barged {
+        let speak_at = match self.barged {
             true => io.now,
             false if alarm => io.next_silence(),
             false => io.next_pause(),
         };
+        self.speak_at = speak_at.min(io.now + LONGEST_WAIT);
     }
 
     fn has_batch(&self, io: &Io) -> bool {
         if let Some(flight) = &self.flight {
             return io.now >= flight.retry_at;
         }
-        let least = if io.now < self.rested_at { Haste::Alarm } else { self.pace(io).least };
-        let full = least == FREE.least && self.bag.len() >= FULL_FRAME;
+        let least = if io.now < self.rested_at { Haste::Alarm } else { self.least(io) };
+        let full = least == Haste::Whenever && self.bag.len() >= FULL_FRAME;
         self.slope.hops() < UNREACHABLE && (full || io.now >= self.bag.leave_at(least))
     }
 
@@ -222,7 +252,7 @@ impl Relay {
                 (Batch { to, number: self.number, hops: self.slope.hops(), letters: Vec::new() }, 0)
             }
         };
-        batch.letters.extend(self.bag.take(pace.least, pace.room - size(&batch)));
+        batch.letters.extend(self.bag.take(self.least(io), pace.room - size(&batch)));
         if !self.has_room_for(io, &batch) {
             self.flight = Some(Flight { batch, tries, retry_at: io.between(CROWDED_OUT / 4, CROWDED_OUT) });
             return;
@@ -238,6 +268,15 @@ impl Relay {
     }
 
     fn pace(&self, io: &Io) -> &'static Pace {
-        if is_busy(io) && io.now - self.free_at < PATIENCE { &BUSY } else { &FREE }
+        if is_busy(io) && self.is_patient(io) { &BUSY } else { &FREE }
+    }
+
+    /// The least haste that travels now.
+    fn least(&self, io: &Io) -> Haste {
+        if is_downloading(io) && self.is_patient(io) { Haste::Urgent } else { Haste::Whenever }
+    }
+
+    fn is_patient(&self, io: &Io) -> bool {
+        io.now - self.free_at < PATIENCE
     }
 }

@@ -19,6 +19,8 @@ const NAMED: usize = 3;
 
 pub(super) struct Slope {
     at_shore: bool,
+    /// Whether reports end here. They do at shore, unless it stands by for another.
+    pub is_home: bool,
     /// Nearest first.
     neighbours: Vec<Neighbour>,
 }
@@ -31,20 +33,26 @@ struct Neighbour {
 
 impl Slope {
     pub fn new(id: BoatId) -> Self {
-        Self { at_shore: id == BoatId::SHORE, neighbours: Vec::new() }
+        let at_shore = id == BoatId::SHORE;
+        Self { at_shore, is_home: at_shore, neighbours: Vec::new() }
     }
 
     pub fn hops(&self) -> u8 {
         match self.neighbours.first() {
-            _ if self.at_shore => 0,
+            _ if self.is_home => 0,
+            _ if self.at_shore => UNREACHABLE,
             Some(nearest) => nearest.hops + 1,
             None => UNREACHABLE,
         }
     }
 
     pub fn heard(&mut self, now: Time, id: BoatId, hops: u8) {
+        // A shore that stands by must not make a boat forget the one that leads.
+        if (hops == 0) != (id == BoatId::SHORE) {
+            return;
+        }
         self.forget(id);
-        if hops >= UNREACHABLE - 1 || (hops == 0) != (id == BoatId::SHORE) {
+        if hops >= UNREACHABLE - 1 {
             return;
         }
         let place = self.neighbours.partition_point(|other| (other.hops, other.id) < (hops, id));

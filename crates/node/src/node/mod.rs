@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_release::{BoatId, FrameKey, Record, Secret, Verified, Version, role};
-use driftnet_store::{Contents, Done, Job, Mark};
+use driftnet_store::{Contents, Done, Mark};
 
 use self::duty::Duty;
 pub use self::{
@@ -80,11 +80,14 @@ pub struct Node {
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
         let mut io = Io::new(&settings, now);
-        let duty = Duty::new(&mut io, &settings, &contents.notes);
+        let mut duty = Duty::new(&mut io, &settings, &contents.notes);
         let shelf = Shelf::new(&contents, settings.upkeep.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| duty.announce(&mut io, &ledger, record));
+        if let Some(autopilot) = duty.autopilot() {
+            autopilot.audit_lost_rollbacks(&mut io, &ledger);
+        }
         let mut holdings = Holdings::new(&settings, ledger.trust());
         for (release, chunks) in &contents.deltas {
             holdings.add(&mut io, release, chunks.iter());
@@ -137,9 +140,8 @@ impl Node {
                 for message in self.keyring().heeded(frame, messages) {
                     if let Some(record) =
                         self.gossip.handle(&mut self.io, &self.ledger, frame.sender, message)
-                        && self.admit(&record)
                     {
-                        self.io.job(Job::SaveRecords(vec![record]));
+                        self.hear(record);
                     }
                     for report in
                         self.courier.handle(&mut self.io, self.ledger.trust(), frame.sender, message)
@@ -189,6 +191,7 @@ impl Node {
             Done::Assemble(chunk, result) => {
                 holdings.handle_assembled(io, &chunk, &result);
                 if result.is_ok() {
+                    io.gained_at = Some(now);
                     builder.handle_fetched(now, &chunk);
                     self.search.handle_fetched(now);
                 }

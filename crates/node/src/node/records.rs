@@ -1,12 +1,18 @@
 //! How a record enters a node, from a neighbour or the operator, and reaches the disk.
 
-use std::time::Duration;
+use std::{slice, time::Duration};
 
 use driftnet_release::{BoatId, Content, Part, Record, Release, Verified, Version};
 use driftnet_store::{Job, JobError, Past};
 
 use super::Node;
-use crate::{Bundle, Ticket, Time, rollout::is_at_hand, shore::Refusal, submissions, time::seconds};
+use crate::{
+    Bundle, Ticket, Time,
+    rollout::is_at_hand,
+    shore::{Author, Refusal},
+    submissions,
+    time::seconds,
+};
 
 /// After the disk refuses a record.
 const SAVE_AGAIN: Duration = seconds(10);
@@ -35,14 +41,33 @@ impl Node {
         self.submissions.submit(&mut self.io, &self.ledger, bundle, saved, vet)
     }
 
+    /// Takes a record from a neighbour.
+    pub(super) fn hear(&mut self, record: Verified<Record>) {
+        if self.admit(&record) {
+            if let Some(autopilot) = self.duty.autopilot() {
+                autopilot.audit(
+                    &mut self.io,
+                    &self.ledger,
+                    slice::from_ref(&record),
+                    Author::Elsewhere,
+                    None,
+                );
+            }
+            self.io.job(Job::SaveRecords(vec![record]));
+        }
+    }
+
     /// A verified record counts, and spreads, at once. Returns whether it is new.
-    pub(super) fn admit(&mut self, record: &Verified<Record>) -> bool {
+    fn admit(&mut self, record: &Verified<Record>) -> bool {
         let new = self.ledger.insert(record.clone());
         if new {
             self.rekey();
             self.gossip.learnt(&mut self.io, &self.ledger, record);
             self.activator.interrupt(&mut self.io, &self.ledger);
             self.unheard.push(record.clone());
+            if record.content.release().is_some() {
+                self.io.gained_at = Some(self.io.now);
+            }
         }
         new
     }
@@ -53,10 +78,12 @@ impl Node {
 
     pub(super) fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
         let claim = self.submissions.claim(&records);
+        let mut admitted = Vec::new();
         for record in records {
             // The operator can try anything else again, but a rollback must not wait for a disk.
-            if claim.is_some() && (result.is_ok() || matches!(record.content, Content::Rollback(_))) {
-                self.admit(&record);
+            let counts = result.is_ok() || matches!(record.content, Content::Rollback(_));
+            if claim.is_some() && counts && self.admit(&record) {
+                admitted.push(record.clone());
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
                 self.duty.announce(&mut self.io, &self.ledger, &self.unheard.swap_remove(at));
@@ -67,12 +94,20 @@ impl Node {
             }
         }
         let result = result.inspect_err(|error| self.io.disk_error(error));
-        if let Some((ticket, delta)) = claim {
+        if let Some((ticket, delta, handed_in)) = claim {
             if let Some(release) = delta.filter(|_| result.is_ok()) {
                 self.holdings.add(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
             }
             let result = result.map_err(|error| format!("could not save the record: {error}"));
-            submissions::answer(&mut self.io, ticket, result);
+            let mut ticket = Some(ticket);
+            if let Some(autopilot) = self.duty.autopilot().filter(|_| handed_in && !admitted.is_empty()) {
+                // What is saved is confirmed only once its entry in the audit log is too.
+                let ticket = ticket.take_if(|_| result.is_ok());
+                autopilot.audit(&mut self.io, &self.ledger, &admitted, Author::Operator, ticket);
+            }
+            if let Some(ticket) = ticket {
+                submissions::answer(&mut self.io, ticket, result);
+            }
         }
     }
 

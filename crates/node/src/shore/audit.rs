@@ -12,7 +12,7 @@ use driftnet_release::{Version, Watch};
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
-use super::{Finding, Picks};
+use super::{Alert, Finding, Picks};
 
 /// Entries in a volume, unless more came at once. As many are shown.
 const VOLUME: usize = 500;
@@ -22,6 +22,7 @@ pub struct Entry {
     pub serial: u64,
     /// For people. Nothing is decided by it.
     pub unix_s: u64,
+    /// The newest that was known, if the deed is about no version.
     pub version: Version,
     pub deed: Deed,
 }
@@ -33,11 +34,29 @@ pub enum Deed {
     Began(Plan),
     Paused,
     Resumed,
-    Judged { percent: f64, finding: Finding },
-    Staged { percent: f64, by: Author },
-    RolledBack { by: Author },
+    Judged {
+        percent: f64,
+        finding: Finding,
+    },
+    Staged {
+        percent: f64,
+        by: Author,
+    },
+    RolledBack {
+        by: Author,
+    },
     Ended(Ending),
     Heading(Heading),
+    Published {
+        by: Author,
+    },
+    /// The root has changed the fleet's keys or boats. Amendments are counted from 1.
+    Amended {
+        number: u32,
+        by: Author,
+    },
+    Alerted(Alert),
+    Cleared(Alert),
 }
 
 /// The first entry of each volume but the first.
@@ -52,8 +71,13 @@ pub struct Heading {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Author {
+    /// By an order, or by handing this shore a signed record.
     Operator,
     Shore,
+    /// The record came over the radio.
+    Elsewhere,
+    /// A power cut lost the first entry for this record.
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +88,8 @@ pub enum Ending {
     RolledBack,
     /// A newer version was staged.
     Superseded,
+    /// Another release turned out to have the same number.
+    Twins,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,6 +158,25 @@ impl Audit {
 
     pub fn last(&self) -> Option<&Entry> {
         self.entries.back()
+    }
+
+    /// What has been done about one version, oldest first.
+    pub fn deeds(&self, version: Version) -> impl Iterator<Item = &Deed> {
+        self.entries.iter().filter(move |entry| entry.version == version).map(|entry| &entry.deed)
+    }
+
+    /// Whether it was rolled back, and not on an order given here.
+    pub fn was_recalled(&self, version: Version) -> bool {
+        let author = |deed: &Deed| if let Deed::RolledBack { by } = deed { Some(*by) } else { None };
+        self.deeds(version).find_map(author).is_some_and(|by| by != Author::Operator)
+    }
+
+    /// The newest version that the operator has had this shore stage, or roll out.
+    pub fn newest_ordered(&self) -> Option<Version> {
+        let is_order =
+            |deed: &Deed| matches!(deed, Deed::Began(_) | Deed::Staged { by: Author::Operator, .. });
+        let ordered = self.entries.iter().filter(|entry| is_order(&entry.deed)).map(|entry| entry.version);
+        ordered.chain(self.rollout.as_ref().map(|rollout| rollout.version)).max()
     }
 
     pub fn shown(&self) -> Vec<Entry> {

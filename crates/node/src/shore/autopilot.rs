@@ -9,14 +9,16 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use driftnet_release::{BoatId, Content, Report, Stage, Version};
+use driftnet_release::{BoatId, Content, Record, Report, Stage, Verified, Version};
 use driftnet_store::JobError;
 
 use super::{
-    Author, Deed, Ending, Logbook, Order, Refusal, Shore, Verdict,
+    Alert, Author, Deed, Ending, Logbook, Order, Refusal, Shore, Verdict,
     clerk::Clerk,
     musters::Musters,
     orders::{Decision, Staging},
+    second_shore::SecondShore,
+    signing::has_twin,
     trial::{self, Trial},
 };
 use crate::{
@@ -44,6 +46,9 @@ pub(crate) struct Autopilot {
     pub(super) logbook: Logbook,
     pub(super) trial: Option<Trial>,
     pub(super) recovered: bool,
+    pub(super) second_shore: SecondShore,
+    /// The alerts that are in the audit log, and have not ended.
+    pub(super) alerted: Vec<Alert>,
     met_at: Option<Time>,
     /// The operator's stages that wait their turn, and until when.
     orders: VecDeque<(Ticket, Staging, Time)>,
@@ -62,14 +67,16 @@ pub(crate) struct Context<'a> {
 
 impl Autopilot {
     pub fn new(shore: Shore, io: &mut Io, unix_s: u64, notes: &[Bytes], upkeep: Upkeep) -> Self {
-        let now = io.now;
+        let (now, boot) = (io.now, io.rng.u32(1..));
         Self {
             shore,
             musters: Musters::new(now),
             clerk: Clerk::new(now, unix_s, notes, upkeep.audit_volumes.get()),
-            logbook: Logbook::new(io.rng.u32(1..)),
+            logbook: Logbook::new(boot),
             trial: None,
             recovered: false,
+            second_shore: SecondShore::new(boot),
+            alerted: Vec::new(),
             met_at: None,
             orders: VecDeque::new(),
             signed: None,
@@ -90,6 +97,23 @@ impl Autopilot {
 
     pub fn handle_archived(&mut self, io: &mut Io, result: Result<(), JobError>) {
         self.clerk.handle_archived(io, result);
+    }
+
+    /// Audits records that shore did not sign. With a ticket, that is answered once the last entry is synced.
+    pub fn audit(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        records: &[Verified<Record>],
+        by: Author,
+        ticket: Option<Ticket>,
+    ) {
+        self.clerk.write_records(io, ledger, records, by, ticket);
+    }
+
+    /// Call at the start: a power cut may have come between saving a rollback and saving its entry.
+    pub fn audit_lost_rollbacks(&mut self, io: &mut Io, ledger: &Ledger) {
+        self.clerk.write_lost_rollbacks(io, ledger);
     }
 
     /// The boats on the roster that a stage includes.
@@ -141,8 +165,14 @@ impl Autopilot {
         }
         if now >= self.look_at {
             self.look_at = now + LOOK_EVERY;
-            self.judge(context.io, context.ledger);
-            self.call_muster(context);
+            if self.stands_by(context) {
+                self.trial = None;
+                self.repeat_muster(context);
+            } else {
+                self.judge(context.io, context.ledger);
+                self.call_muster(context);
+            }
+            self.log_alerts(context.io, context.ledger);
         }
         self.steer(context);
     }
@@ -179,8 +209,10 @@ impl Autopilot {
         let verdict = verdict.filter(|_| percent > 0.0);
         let free = stage.is_some_and(|stage| rollout.may_widen(stage));
         let may_widen = |to| free && verdict.is_some_and(|verdict| verdict.allows(to));
+        let release = context.ledger.live().find(|release| release.version == version);
         let ending = match rollout.next(percent) {
-            _ if !context.ledger.live().any(|release| release.version == version) => Ending::RolledBack,
+            _ if release.is_none() => Ending::RolledBack,
+            _ if release.is_some_and(|release| has_twin(context.ledger, release)) => Ending::Twins,
             _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
             None if verdict == Some(Verdict::Healthy) => Ending::Complete,
             Some(next) if !rollout.paused && (percent == 0.0 || may_widen(next.percent)) => {

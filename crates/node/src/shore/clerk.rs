@@ -3,11 +3,11 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use driftnet_release::Version;
+use driftnet_release::{Content, Record, Verified, Version};
 use driftnet_store::{Job, JobError};
 
-use super::audit::{Audit, Deed, Entry};
-use crate::{Event, Ticket, Time, io::Io, submissions::answer, time::seconds};
+use super::audit::{Audit, Author, Deed, Entry};
+use crate::{Event, Ledger, Ticket, Time, io::Io, submissions::answer, time::seconds};
 
 /// After the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
@@ -49,6 +49,38 @@ impl Clerk {
         let entry = Entry { serial: self.serial, unix_s, version, deed };
         io.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
+    }
+
+    pub fn write_records(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        records: &[Verified<Record>],
+        by: Author,
+        ticket: Option<Ticket>,
+    ) {
+        for (count, record) in (1..).zip(records) {
+            let deed = match &record.content {
+                Content::Release(_) => Deed::Published { by },
+                Content::Stage(stage) => Deed::Staged { percent: stage.percent, by },
+                Content::Rollback(_) => Deed::RolledBack { by },
+                Content::Amendment(amendment) => Deed::Amended { number: amendment.place + 1, by },
+            };
+            let version = record.content.version().unwrap_or_else(|| ledger.releases()[0].version);
+            self.write(io, version, deed, ticket.filter(|_| count == records.len()));
+        }
+    }
+
+    /// While a version's publication is not archived, neither is the entry for its rollback, if it has one.
+    pub fn write_lost_rollbacks(&mut self, io: &mut Io, ledger: &Ledger) {
+        let is_lost = |record: &&Verified<Record>| {
+            let Content::Rollback(rollback) = &record.content else { return false };
+            let deeds = || self.audit.deeds(rollback.version);
+            deeds().any(|deed| matches!(deed, Deed::Published { .. }))
+                && !deeds().any(|deed| matches!(deed, Deed::RolledBack { .. }))
+        };
+        let lost: Vec<_> = ledger.records().filter(is_lost).cloned().collect();
+        self.write_records(io, ledger, &lost, Author::Unknown, None);
     }
 
     /// Begins a new volume, or puts an old one away.

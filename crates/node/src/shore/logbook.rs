@@ -7,14 +7,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BoatId, Report, Verified};
 
-use crate::{Time, health::HEARTBEAT, recent::Recent, time::seconds};
+use super::boots::Boots;
+use crate::{Time, health::HEARTBEAT, time::seconds};
 
 /// A boat that is silent for longer has missed a heartbeat.
 pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
 /// Routine reports wait while a release moves, so a boat that is silent this long may still be well.
 const A_WHILE: Duration = seconds(3600);
-/// A report could be replayed once its boat has restarted this often since.
-const BOOTS_KEPT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heard {
@@ -28,24 +27,29 @@ pub enum Heard {
 pub struct Logbook {
     /// Shore's. Its musters carry it to the boats, and their reports bring it back.
     boot: u32,
+    /// The number of the latest muster that shore has signed.
+    muster: u32,
     pages: BTreeMap<BoatId, Page>,
 }
 
 struct Page {
     report: Verified<Report>,
     heard_at: Time,
-    /// The highest serial number of each boot.
-    serials: Recent<(u16, u32), BOOTS_KEPT>,
+    boots: Boots,
     down_already: bool,
 }
 
 impl Logbook {
     pub fn new(boot: u32) -> Self {
-        Self { boot, pages: BTreeMap::new() }
+        Self { boot, muster: 0, pages: BTreeMap::new() }
     }
 
     pub fn boot(&self) -> u32 {
         self.boot
+    }
+
+    pub(super) fn note_muster(&mut self, number: u32) {
+        self.muster = number;
     }
 
     /// Ignores a report that is a repeat, or was overtaken on its way.
@@ -53,18 +57,14 @@ impl Logbook {
         if report.stamp.shore_boot != self.boot && self.word(report.boat).is_some() {
             return;
         }
-        let new = || Page {
-            report: report.clone(),
-            heard_at: now,
-            serials: Recent::default(),
-            down_already: false,
-        };
+        let new =
+            || Page { report: report.clone(), heard_at: now, boots: Boots::default(), down_already: false };
         let page = self.pages.entry(report.boat).or_insert_with(new);
-        if page.serials.iter().any(|&(boot, serial)| boot == report.boot && serial >= report.serial) {
+        // Only this shore's own musters date a report. A higher number is from before a rotation.
+        let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.muster;
+        if !page.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.muster) {
             return;
         }
-        page.serials.retain(|&(boot, _)| boot != report.boot);
-        page.serials.push((report.boot, report.serial));
         page.down_already = report.is_down() && (page.down_already || !staged);
         (page.report, page.heard_at) = (report, now);
     }
@@ -81,6 +81,11 @@ impl Logbook {
     /// Whether it has been down since before any stage included it.
     pub fn was_down_already(&self, boat: BoatId) -> bool {
         self.pages.get(&boat).is_some_and(|page| page.down_already)
+    }
+
+    /// The boats of which two are running.
+    pub(super) fn cloned(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        self.pages.iter().filter(move |(_, page)| page.boots.overlap(now)).map(|(&boat, _)| boat)
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {

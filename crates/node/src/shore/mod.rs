@@ -1,13 +1,16 @@
 //! What only shore does: it signs stages and rollbacks, and judges the fleet's health.
 //!
 //! - `signing`, `refusal`: what may be signed, and why not.
-//! - `logbook`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
+//! - `logbook`, `boots`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
 //! - `evidence`, `verdict`, `poll`, `trial`: whether the newest staged version is healthy.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `clerk`, `view`: the record of it all, and the picture for the operator.
+//! - `alerts`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
+mod alerts;
 mod audit;
 mod autopilot;
+mod boots;
 mod clerk;
 mod cohort;
 mod evidence;
@@ -16,12 +19,14 @@ mod musters;
 mod orders;
 mod poll;
 mod refusal;
+mod second_shore;
 mod signing;
 mod trial;
 mod verdict;
 mod view;
 
 pub use self::{
+    alerts::Alert,
     audit::{Author, Deed, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, cohort_size, one_boat_wider},
     evidence::{Evidence, Group, Place, Witness},
@@ -38,5 +43,5 @@ pub(crate) use self::{
 };
 use self::{
     logbook::Logbook,
-    signing::{check_percent, live, published},
+    signing::{check_percent, published, stageable},
 };

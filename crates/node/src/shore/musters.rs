@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftnet_release::{BoatId, MUSTERED, Muster, Report, Roster, Stage, Stamp};
 
-use super::{Autopilot, Context, Heard, Logbook};
+use super::{Autopilot, Context, Heard, Logbook, second_shore::REMIND_EVERY};
 use crate::{Time, health::HEARTBEAT, time::seconds};
 
 /// Between musters, however fast the news comes. One costs a neighbourhood about 40 ms of air.
@@ -30,6 +30,26 @@ impl Musters {
 }
 
 impl Autopilot {
+    /// Finds out whether another shore is running. Returns whether this one stands by for it.
+    pub(super) fn stands_by(&mut self, Context { io, courier, .. }: &mut Context) -> bool {
+        self.second_shore.review(io.now, courier.muster(), self.clerk.audit.newest_ordered());
+        courier.stand_by(self.second_shore.leads());
+        self.second_shore.leads()
+    }
+
+    /// Tells the leading shore that this one is still here, by repeating its muster. The boats see no change.
+    pub(super) fn repeat_muster(&mut self, Context { io, ledger, courier, .. }: &mut Context) {
+        if io.now - self.musters.called_at >= REMIND_EVERY
+            && let (Ok(key), Some(latest)) = (self.shore.key(ledger), courier.muster())
+        {
+            let stamp =
+                Stamp { number: courier.stamp(ledger.trust()).number.saturating_add(1), ..latest.stamp };
+            let muster = Muster { stamp, signer: self.second_shore.signer(), ..latest.clone() };
+            courier.handle_muster(io, ledger.trust(), &muster.sign(key, ledger.trust()));
+            self.musters.called_at = io.now;
+        }
+    }
+
     /// Signs a muster if one is due.
     pub(super) fn call_muster(&mut self, Context { io, ledger, courier, .. }: &mut Context) {
         let Ok(key) = self.shore.key(ledger) else { return };
@@ -44,7 +64,7 @@ impl Autopilot {
         let stage = ledger.on_trial().map(|(_, stage)| stage);
         let mut muster = draw_up(&self.shore.roster(ledger), stage, &self.logbook, io.now);
         muster.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.logbook)).collect();
-        muster.stamp = at_sea;
+        (muster.stamp, muster.signer) = (at_sea, self.second_shore.signer());
         musters.repeat = match standing {
             Some(last) if *last == muster && waited < musters.repeat => return,
             Some(last) if *last == muster => HEARTBEAT.min(musters.repeat * 2),
@@ -52,6 +72,7 @@ impl Autopilot {
         };
         muster.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.logbook.boot() };
         courier.handle_muster(io, ledger.trust(), &muster.sign(key, ledger.trust()));
+        self.logbook.note_muster(muster.stamp.number);
         (musters.last, musters.called_at) = (Some(muster), io.now);
     }
 }

@@ -3,7 +3,7 @@
 use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{Deed, Picks, Plan, Refusal, Rollout, check_percent, cohort_size, live, published};
+use super::{Deed, Picks, Plan, Refusal, Rollout, check_percent, cohort_size, published, stageable};
 use crate::Ledger;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,7 +76,7 @@ impl Rollout {
 
 /// Finds now what would otherwise stop the rollout in the night.
 fn check_plan(ledger: &Ledger, roster: &Roster, version: Version, plan: &Plan) -> Result<(), Refusal> {
-    live(ledger, published(ledger, version)?)?;
+    stageable(ledger, version)?;
     if let Some((newer, _)) = ledger.on_trial().filter(|(staged, _)| staged.version > version) {
         return Err(Refusal::Superseded { version, newer: newer.version });
     }

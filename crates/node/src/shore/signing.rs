@@ -38,13 +38,7 @@ impl Shore {
         logbook: &Logbook,
         now: Time,
     ) -> Result<Verified<Record>, Refusal> {
-        let release = live(ledger, published(ledger, version)?)?;
-        if !ledger.is_recent(version) {
-            return Err(Refusal::Forgotten(version));
-        }
-        if ledger.live().any(|other| other.version == version && other != release) {
-            return Err(Refusal::Twins(version));
-        }
+        let release = stageable(ledger, version)?;
         check_percent(percent)?;
         if percent < ledger.staged_percent(release) {
             return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
@@ -100,6 +94,20 @@ pub(crate) fn check_release(
     vet(base)
 }
 
+/// The one release that a stage of this version would be for.
+pub(super) fn stageable(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
+    let release = live(ledger, published(ledger, version)?)?;
+    if !ledger.is_recent(version) {
+        return Err(Refusal::Forgotten(version));
+    }
+    if has_twin(ledger, release) { Err(Refusal::Twins(version)) } else { Ok(release) }
+}
+
+/// Orders and reports name a version by its number alone, so they cannot tell two such releases apart.
+pub(super) fn has_twin(ledger: &Ledger, release: &Release) -> bool {
+    ledger.live().any(|other| other.version == release.version && other != release)
+}
+
 pub(super) fn check_percent(percent: f64) -> Result<(), Refusal> {
     if percent > 0.0 && percent <= 100.0 { Ok(()) } else { Err(Refusal::BadPercent(percent)) }
 }
@@ -111,6 +119,6 @@ pub(super) fn published(ledger: &Ledger, version: Version) -> Result<&Release, R
     ledger.release(version).ok_or(Refusal::Unknown(version))
 }
 
-pub(super) fn live<'a>(ledger: &Ledger, release: &'a Release) -> Result<&'a Release, Refusal> {
+fn live<'a>(ledger: &Ledger, release: &'a Release) -> Result<&'a Release, Refusal> {
     if ledger.is_rolled_back(release) { Err(Refusal::RolledBack(release.version)) } else { Ok(release) }
 }

@@ -3,13 +3,14 @@
 use driftnet_release::{BoatId, Report, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{Autopilot, Entry, Finding, Rollout};
+use super::{Alert, Autopilot, Entry, Finding, Rollout};
 use crate::{Ledger, Time};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FleetView {
     /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
     pub recovered: bool,
+    pub alerts: Vec<Alert>,
     pub rollout: Option<Rollout>,
     /// The newest staged version, which shore watches whether or not a rollout is under way.
     pub trial: Option<TrialView>,
@@ -61,6 +62,7 @@ impl Autopilot {
         });
         FleetView {
             recovered: self.recovered,
+            alerts: self.alerts(now, ledger),
             rollout: self.clerk.audit.rollout.clone(),
             trial,
             boats: boats.collect(),

@@ -49,6 +49,7 @@ export function showRollout(fleet) {
     $("#headline"),
     el("h2", `Version ${version}`, el(`span.pill.${tone}`, word)),
     el("p.faint", fleet.recovered ? detail : caveat),
+    fleet.alerts.map((alert) => el("p.alert", `${alert}.`)),
   );
   const percents = new Set([...(fleet.rollout?.plan.stages ?? []), staged_percent]);
   const stages = [...percents].filter((percent) => percent > 0 && version > 1).sort((a, b) => a - b);

@@ -1,0 +1,55 @@
+//! The starts of one boat that shore has heard from. They put its reports in order, and show whether it has a clone.
+//!
+//! After a restart, the boot before writes no more reports. So there are two boats of one name if each of two boots has
+//! written a report since shore first heard the other. A report proves its age by the muster that it names, under the
+//! boat's own signature: neither delay, replay nor a false name can make one boat look like two.
+
+use driftnet_release::Report;
+
+use super::LATELY;
+use crate::{Time, recent::Recent};
+
+/// A report could be replayed once its boat has restarted this often since.
+const KEPT: usize = 16;
+
+/// The one that was heard last comes first.
+#[derive(Default)]
+pub(super) struct Boots(Recent<Boot, KEPT>);
+
+struct Boot {
+    id: u16,
+    /// The highest so far.
+    serial: u32,
+    heard_at: Time,
+    /// It was running before any muster with a higher number was signed.
+    began_by: u32,
+    /// It was still running once the muster with this number was signed.
+    ran_until: u32,
+}
+
+impl Boots {
+    /// Returns whether the report is new. `muster` is the number of the latest, and `named` that of the report's.
+    pub fn enter(&mut self, now: Time, report: &Report, named: u32, muster: u32) -> bool {
+        if self.0.iter().any(|boot| boot.id == report.boot && boot.serial >= report.serial) {
+            return false;
+        }
+        let began_by = self.0.take(|boot| boot.id == report.boot).map_or(muster, |boot| boot.began_by);
+        self.0.push(Boot {
+            id: report.boot,
+            serial: report.serial,
+            heard_at: now,
+            began_by,
+            ran_until: named,
+        });
+        true
+    }
+
+    /// Whether two that ran at the same time have both been heard lately.
+    pub fn overlap(&self, now: Time) -> bool {
+        let lately = || self.0.iter().take_while(|boot| now - boot.heard_at < LATELY);
+        let outlived_start = |one: &Boot, other: &Boot| one.ran_until > other.began_by;
+        lately().enumerate().any(|(place, one)| {
+            lately().take(place).any(|other| outlived_start(one, other) && outlived_start(other, one))
+        })
+    }
+}

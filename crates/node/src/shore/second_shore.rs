@@ -1,0 +1,59 @@
+//! What shore does when another shore is running too, which would split the boats' reports between the two.
+//!
+//! - Each muster names the other shore that its signer last heard. A boot is drawn at the start, so a muster that names
+//!   this one was signed while this shore ran. No replay, and no muster from before a restart, can do that.
+//! - The shore of lower rank stands by. It takes no reports and judges nothing, so the other hears the whole fleet.
+//! - Each forgets the other once no new muster of its has come for a while.
+
+use std::time::Duration;
+
+use driftnet_release::{Muster, Signer, Stamp, Version};
+
+use crate::{Time, time::seconds};
+
+/// How often the shore that stands by signs a muster, which the other answers with one of its own.
+pub(super) const REMIND_EVERY: Duration = seconds(30);
+/// Several such exchanges in a row can be lost.
+const FORGET_AFTER: Duration = seconds(120);
+
+pub(super) struct SecondShore {
+    own: Signer,
+    /// Of the last muster that another shore signed.
+    seen: Stamp,
+    /// The other shore, and when it last proved that it is running.
+    running: Option<(Signer, Time)>,
+}
+
+impl SecondShore {
+    pub fn new(boot: u32) -> Self {
+        Self { own: Signer { boot, ..Signer::default() }, seen: Stamp::default(), running: None }
+    }
+
+    /// Takes the latest muster at sea, and the newest version that this shore has been told to stage.
+    pub fn review(&mut self, now: Time, latest: Option<&Muster>, staging: Option<Version>) {
+        self.own.staging = staging;
+        self.running.take_if(|(_, at)| now - *at >= FORGET_AFTER);
+        let is_new = |muster: &&Muster| muster.signer.boot != self.own.boot && muster.stamp != self.seen;
+        if let Some(&Muster { stamp, signer, .. }) = latest.filter(is_new) {
+            (self.seen, self.own.heard) = (stamp, signer.boot);
+            if signer.heard == self.own.boot {
+                self.running = Some((signer, now));
+            }
+        }
+    }
+
+    /// For this shore's musters.
+    pub fn signer(&self) -> Signer {
+        self.own
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.running.is_some()
+    }
+
+    /// The shore that the operator is using leads. Otherwise chance decides, in the same way at both.
+    pub fn leads(&self) -> bool {
+        let rank = |signer: Signer| (signer.staging, signer.boot);
+        self.running.is_some_and(|(other, _)| rank(other) > rank(self.own))
+    }
+}
