@@ -28,6 +28,13 @@ fn a_hold_outlasts_a_restart_yields_to_a_rollback_and_expires() {
 }
 
 #[test]
+fn shore_has_nothing_to_hold() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.refused("hold 1h --config shore/driftnet.toml", &["nothing to hold", "pause"]);
+}
+
+#[test]
 fn a_reboot_ends_a_hold() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("auk");

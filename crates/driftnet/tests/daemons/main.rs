@@ -2,6 +2,7 @@
 
 mod harbour;
 
+mod a_clone_starves_nobody;
 mod a_hold_delays_activation;
 mod a_replay_diverts_no_frames;
 mod bad_input_loses_nothing;

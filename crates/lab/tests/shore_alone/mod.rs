@@ -46,6 +46,7 @@ pub struct Station {
     pub jobs_until_cut: usize,
     /// The latest that shore has sent.
     pub muster: Muster,
+    pub signed_muster: Bytes,
     /// What each boat last said. If it is polled, it says so again.
     pub reports: BTreeMap<BoatId, Report>,
     store: Store,
@@ -67,6 +68,7 @@ impl Station {
             cohorts,
             jobs_until_cut: usize::MAX,
             muster,
+            signed_muster: Bytes::new(),
             reports,
             store,
             answers,
@@ -94,6 +96,11 @@ impl Station {
     pub fn publish(&mut self, version: &Published) -> Option<Result<(), String>> {
         let bundle = Bundle { records: version.records.clone(), chunks: version.chunks.clone() };
         let ticket = self.node.submit(self.time(), bundle);
+        self.answer(ticket)
+    }
+
+    pub fn submit(&mut self, record: &Verified<Record>) -> Option<Result<(), String>> {
+        let ticket = self.node.submit(self.time(), Bundle { records: vec![record.clone()], chunks: vec![] });
         self.answer(ticket)
     }
 
@@ -194,7 +201,7 @@ impl Station {
         if let Body::Messages(messages) = Frame::open(self.node.keyring(), datagram).unwrap().body
             && let [Message::Muster(bytes)] = &messages[..]
         {
-            self.muster = Muster::claimed(bytes).unwrap();
+            (self.muster, self.signed_muster) = (Muster::claimed(bytes).unwrap(), bytes.clone());
         }
     }
 

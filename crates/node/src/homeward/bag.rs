@@ -62,6 +62,10 @@ impl Bag {
         self.0.iter().map(VecDeque::len).sum()
     }
 
+    pub fn most_urgent(&self) -> Option<Haste> {
+        self.0.iter().find_map(VecDeque::front).map(|(letter, _)| letter.haste)
+    }
+
     /// When the first of those with at least this haste should leave.
     pub fn leave_at(&self, least: Haste) -> Time {
         let firsts = self.0[..=last_queue(least)].iter().filter_map(VecDeque::front);

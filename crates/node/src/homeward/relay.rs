@@ -61,6 +61,8 @@ struct Flight {
     batch: Batch,
     tries: u8,
     retry_at: Time,
+    /// It found no room on the air, and gives way to any letter of more haste.
+    crowded_out: bool,
 }
 
 struct Receipt {
@@ -180,9 +182,8 @@ impl Relay {
             return true;
         }
         let airtime = io.radio.airtime(batch.letters.iter().map(Letter::size).sum());
-        let haste = batch.letters.iter().map(|letter| letter.haste).fold(Haste::Soon, Haste::min);
         let cost = airtime.div_f64(self.pace(io).relay_share);
-        self.air[haste as usize].take(io.now, cost)
+        self.air[kind(batch) as usize].take(io.now, cost)
     }
 
     fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
@@ -206,6 +207,12 @@ impl Relay {
     }
 
     fn plan(&mut self, io: &mut Io) {
+        let is_in_the_way = |flight: &mut Flight| {
+            flight.crowded_out && self.bag.most_urgent().is_some_and(|haste| haste < kind(&flight.batch))
+        };
+        if let Some(flight) = self.flight.take_if(is_in_the_way) {
+            flight.batch.letters.into_iter().for_each(|letter| self.bag.add(io.now, letter));
+        }
         let owed = self.taken.front().filter(|newest| newest.owed);
         if self.speak_at != Time::NEVER || owed.is_none() && !self.has_batch(io) {
             return;
@@ -254,7 +261,8 @@ impl Relay {
         };
         batch.letters.extend(self.bag.take(self.least(io), pace.room - size(&batch)));
         if !self.has_room_for(io, &batch) {
-            self.flight = Some(Flight { batch, tries, retry_at: io.between(CROWDED_OUT / 4, CROWDED_OUT) });
+            let retry_at = io.between(CROWDED_OUT / 4, CROWDED_OUT);
+            self.flight = Some(Flight { batch, tries, retry_at, crowded_out: true });
             return;
         }
         io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
@@ -264,7 +272,12 @@ impl Relay {
         // On a slow radio, the frame's own time in the air counts.
         let wait = rest.max((RECEIPT + pause) * u32::from(tries + 1) + (io.air_free_at() - io.now));
         self.rested_at = io.now + rest;
-        self.flight = Some(Flight { batch, tries: tries + 1, retry_at: io.between(wait, wait * 2) });
+        self.flight = Some(Flight {
+            batch,
+            tries: tries + 1,
+            retry_at: io.between(wait, wait * 2),
+            crowded_out: false,
+        });
     }
 
     fn pace(&self, io: &Io) -> &'static Pace {
@@ -279,4 +292,9 @@ impl Relay {
     fn is_patient(&self, io: &Io) -> bool {
         io.now - self.free_at < PATIENCE
     }
+}
+
+/// Whose share of the air it uses. All routine reports count as `Soon`.
+fn kind(batch: &Batch) -> Haste {
+    batch.letters.iter().map(|letter| letter.haste).fold(Haste::Soon, Haste::min)
 }

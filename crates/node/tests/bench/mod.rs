@@ -38,7 +38,7 @@ pub struct Bench {
     /// Of the key that the neighbours send under.
     pub generation: Generation,
     pub now: Time,
-    kind: RadioKind,
+    radio: Radio,
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
@@ -53,21 +53,24 @@ impl Bench {
     }
 
     pub fn on(kind: RadioKind) -> Self {
+        Self::with(Radio { kind, bits_per_second: 2_000_000, share: 1.0 })
+    }
+
+    pub fn with(radio: Radio) -> Self {
         let folder = TempDir::new().unwrap();
         Store::provision(&RealDisk::new(folder.path()), &FLEET.trust, &FLEET.factory.model).unwrap();
-        let mut bench = Self::start(folder, kind, Time(0));
+        let mut bench = Self::start(folder, radio, Time(0));
         bench.pass(1);
         bench
     }
 
     pub fn restart(self) -> Self {
-        Self::start(self.folder, self.kind, self.now)
+        Self::start(self.folder, self.radio, self.now)
     }
 
-    fn start(folder: TempDir, kind: RadioKind, now: Time) -> Self {
+    fn start(folder: TempDir, radio: Radio, now: Time) -> Self {
         let (store, contents) =
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
-        let radio = Radio { kind, bits_per_second: 2_000_000, share: 1.0 };
         let node = Node::new(
             Settings {
                 id: BoatId(1),
@@ -89,7 +92,7 @@ impl Bench {
             sent: vec![],
             generation: Generation::FOUNDING,
             now,
-            kind,
+            radio,
             store,
             waiting: vec![],
             ended: vec![],

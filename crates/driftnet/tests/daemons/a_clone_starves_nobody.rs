@@ -1,0 +1,17 @@
+use crate::harbour::Harbour;
+
+#[test]
+fn two_boats_of_one_name_both_get_a_release_from_the_neighbour_that_they_share() {
+    let mut harbour = Harbour::new(&["auk", "clone"]);
+    std::fs::remove_dir_all(harbour.path("clone")).unwrap();
+    harbour.copy("auk", "clone");
+    let [shore, auk, clone] = ["shore", "auk", "clone"].map(|name| harbour.address(name).to_string());
+    for (station, own, others) in [("shore", &shore, vec![&auk, &clone]), ("clone", &clone, vec![&shore])] {
+        harbour.configure_radio(station, &format!("kind = 'links'\nbind = '{own}'\nneighbours = {others:?}"));
+    }
+    harbour.configure_radio("auk", &format!("kind = 'links'\nbind = '{auk}'\nneighbours = [{shore:?}]"));
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.wait_running("clone", 2);
+}

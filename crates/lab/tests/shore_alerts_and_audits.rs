@@ -1,0 +1,163 @@
+//! Second shores, clones, twins and recalls raise an alert, and nothing else does. Every record is audited.
+
+mod shore_alone;
+
+use driftnet_node::{shore::*, wire::*};
+use driftnet_release::*;
+use shore_alone::{
+    fleet::{noise, one_file},
+    *,
+};
+
+fn well(_: &mut Report) {}
+
+fn deeds(shore: &Station) -> Vec<Deed> {
+    shore.view().audit.into_iter().map(|entry| entry.deed).collect()
+}
+
+fn hear_record(shore: &mut Station, record: &Record) {
+    shore.receive(Message::Piece(Piece::of(record, 0)));
+}
+
+/// Shores with different boots.
+fn two_shores() -> [Station; 2] {
+    let [first, mut second] = [(); 2].map(|()| Station::new());
+    second.wait(5);
+    second.restart();
+    [first, second]
+}
+
+/// The boats between them pass on every muster. Returns how often those changed boots.
+fn run_together([first, second]: &mut [Station; 2], seconds: u32) -> usize {
+    let mut boots = Vec::new();
+    for _ in 0..seconds {
+        first.receive(Message::Muster(second.signed_muster.clone()));
+        first.wait(1);
+        second.receive(Message::Muster(first.signed_muster.clone()));
+        second.wait(1);
+        boots.extend([first.muster.stamp.shore_boot, second.muster.stamp.shore_boot]);
+    }
+    boots.dedup();
+    boots.len() - 1
+}
+
+#[test]
+fn of_two_shores_the_one_in_use_leads_and_both_alert_until_one_stops() {
+    for used in [0, 1] {
+        let mut shores = two_shores();
+        run_together(&mut shores, 30);
+        shores[used].hear(1..=BOATS, well);
+        assert_eq!(shores[used].order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
+        run_together(&mut shores, 60);
+        assert_eq!(run_together(&mut shores, 1800), 0);
+        for (place, shore) in shores.iter().enumerate() {
+            let alert = Alert::SecondShore { standing_by: place != used };
+            assert_eq!(deeds(shore).iter().filter(|&deed| *deed == Deed::Alerted(alert.clone())).count(), 1);
+            assert_eq!(shore.view().alerts, [alert]);
+        }
+        // Alone, either takes reports under a muster of its own.
+        for shore in &mut shores {
+            shore.wait(125);
+            shore.hear([BOATS], |report| report.hops = 7);
+            assert_eq!(shore.view().alerts, []);
+            assert_eq!(shore.view().boats.last().unwrap().report.as_ref().unwrap().hops, 7);
+            assert_eq!(shore.muster.signer.boot, shore.muster.stamp.shore_boot);
+        }
+    }
+}
+
+#[test]
+fn musters_from_before_a_restart_are_no_second_shore() {
+    let (mut shore, mut recorded) = (Station::new(), Vec::new());
+    for boat in 1..=60 {
+        shore.hear([boat], well);
+        recorded.push(shore.signed_muster.clone());
+        if boat % 20 == 0 {
+            shore.restart();
+            shore.receive(Message::Muster(recorded.last().unwrap().clone()));
+        }
+    }
+    shore.restart();
+    for muster in recorded {
+        shore.receive(Message::Muster(muster));
+        shore.wait(2);
+    }
+    assert!(!deeds(&shore).iter().any(|deed| matches!(deed, Deed::Alerted(_))));
+}
+
+#[test]
+fn a_clone_is_named_until_one_of_the_two_falls_silent() {
+    let mut shore = Station::new();
+    for _ in 0..3 {
+        shore.hear([7], |report| report.boot = 1);
+        shore.hear([7], |report| report.boot = 2);
+        shore.wait(600);
+    }
+    let alert = Alert::Cloned { boat: BoatId(7), name: "boat7".into() };
+    assert_eq!(shore.view().alerts, std::slice::from_ref(&alert));
+    shore.hear([7], |report| report.boot = 2);
+    shore.wait(600);
+    assert!(deeds(&shore).ends_with(&[Deed::Alerted(alert.clone()), Deed::Cleared(alert)]));
+}
+
+#[test]
+fn restarts_replays_and_false_names_are_no_clone() {
+    let (mut shore, mut withheld) = (Station::new(), Vec::new());
+    for boot in 0..5 {
+        for _ in 0..2 {
+            shore.hear([7], |report| report.boot = boot);
+            let forged = Report { boot: 99, ..shore.report(7) };
+            shore.deliver(forged.sign(&key(8), &FLEET.trust));
+            shore.wait(200);
+        }
+        withheld.extend([(); 3].map(|()| Report { boot, ..shore.report(7) }.sign(&key(7), &FLEET.trust)));
+    }
+    for report in withheld {
+        shore.deliver(report);
+        shore.hear([7], |report| report.boot = 5);
+        shore.wait(200);
+    }
+    assert!(!deeds(&shore).iter().any(|deed| matches!(deed, Deed::Alerted(_))));
+}
+
+/// Shore's disk was restored, so it did not know that the fleet already runs another version 2.
+#[test]
+fn a_twin_refuses_a_rollout_and_ends_one_that_is_under_way() {
+    let mut shore = Station::new();
+    assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
+    let twin = FLEET.publish(&FLEET.factory, one_file(&noise(2, 2000)));
+    hear_record(&mut shore, &twin.records[0]);
+    hear_record(&mut shore, &FLEET.stage(&twin.release, 100.0));
+    shore.hear(1..=BOATS, |report| report.state.running = Some(NEW));
+    shore.wait(30);
+    let endings: Vec<_> = deeds(&shore).into_iter().filter(|deed| matches!(deed, Deed::Ended(_))).collect();
+    assert_eq!((endings, shore.view().alerts), (vec![Deed::Ended(Ending::Twins)], vec![Alert::Twins(NEW)]));
+    let refusal = Refusal::Twins(NEW).to_string();
+    assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Err(refusal)));
+    assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
+    assert_eq!(shore.view().alerts, []);
+}
+
+#[test]
+fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_the_next_release() {
+    let mut shore = Station::new();
+    hear_record(&mut shore, &FLEET.rollback(&RELEASE.release));
+    shore.restart();
+    let expected = [Deed::Published { by: Author::Operator }, Deed::RolledBack { by: Author::Elsewhere }];
+    assert_eq!((&deeds(&shore)[..2], shore.view().alerts), (&expected[..], vec![Alert::Recalled(NEW)]));
+    shore.submit(&FLEET.publish(&RELEASE, one_file(&noise(3, 2000))).records[0]);
+    assert_eq!(shore.view().alerts, []);
+}
+
+#[test]
+fn a_rollback_that_is_handed_in_is_audited_once_wherever_the_power_is_cut() {
+    for cut_after in [0, 1, 2, usize::MAX] {
+        let mut shore = Station::new();
+        shore.jobs_until_cut = cut_after;
+        shore.submit(&FLEET.rollback(&RELEASE.release));
+        shore.jobs_until_cut = usize::MAX;
+        shore.submit(&FLEET.rollback(&RELEASE.release));
+        let entries = deeds(&shore).into_iter().filter(|deed| matches!(deed, Deed::RolledBack { .. }));
+        assert_eq!(entries.count(), 1, "{cut_after}");
+    }
+}
