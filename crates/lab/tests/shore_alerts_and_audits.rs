@@ -139,13 +139,16 @@ fn a_twin_refuses_a_rollout_and_ends_one_that_is_under_way() {
 }
 
 #[test]
-fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_the_next_release() {
+fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_a_newer_stage() {
     let mut shore = Station::new();
     hear_record(&mut shore, &FLEET.rollback(&RELEASE.release));
     shore.restart();
     let expected = [Deed::Published { by: Author::Operator }, Deed::RolledBack { by: Author::Elsewhere }];
     assert_eq!((&deeds(&shore)[..2], shore.view().alerts), (&expected[..], vec![Alert::Recalled(NEW)]));
-    shore.submit(&FLEET.publish(&RELEASE, one_file(&noise(3, 2000))).records[0]);
+    let next = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
+    shore.submit(&next.records[0]);
+    assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
+    shore.submit(&FLEET.stage(&next.release, 100.0));
     assert_eq!(shore.view().alerts, []);
 }
 

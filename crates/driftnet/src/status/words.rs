@@ -45,7 +45,7 @@ pub fn deed(deed: &Deed) -> String {
 
 pub fn alert(alert: &Alert) -> String {
     let remedy = match alert {
-        Alert::Recalled(_) => "The audit log says why. Publishing a newer version ends this alert",
+        Alert::Recalled(_) => "The audit log says why. Staging a newer version ends this alert",
         Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
         Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",

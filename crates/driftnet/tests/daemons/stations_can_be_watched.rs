@@ -32,22 +32,22 @@ fn a_recall_alerts_until_the_next_release() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.configure(
         "auk",
-        "[detector]\nhealth = 'test $DRIFTNET_VERSION = 1 && echo 0.9'\nhealth_every = '1s'",
+        "[detector]\nhealth = 'test $DRIFTNET_VERSION != 2 && echo 0.9'\nhealth_every = '1s'",
     );
     harbour.start_all();
     harbour.publish(2);
     harbour.at_shore("rollout 2 --stages 50,100 --soak 6s");
-    harbour.wait_for("shore", "heard_rollback", 2);
-    let metrics = || http(&harbour, "shore", "GET /metrics", "", "");
-    assert!(metrics().contains("driftnet_alerts{reason=\"recalled\"} 1"));
-    for shown in [harbour.at_shore("status"), http(&harbour, "shore", "GET /fleet", "", "")] {
-        assert!(shown.contains("ALERT: version 2 was recalled"), "{shown}");
-    }
     let is_warning =
         |line: &Value| line["level"] == "warn" && line["entry"]["deed"]["alerted"]["recalled"] == 2;
     harbour.wait_until("it is logged", || harbour.events("shore", "audit").iter().any(is_warning));
-    harbour.publish(3);
-    assert!(metrics().contains("driftnet_alerts{reason=\"recalled\"} 0"));
+    let metrics = || http(&harbour, "shore", "GET /metrics", "", "");
+    let recalls = |count: u8| metrics().contains(&format!("driftnet_alerts{{reason=\"recalled\"}} {count}"));
+    harbour.wait_until("the metrics show it", || recalls(1));
+    for shown in [harbour.at_shore("status"), http(&harbour, "shore", "GET /fleet", "", "")] {
+        assert!(shown.contains("ALERT: version 2 was recalled"), "{shown}");
+    }
+    harbour.release(3);
+    harbour.wait_until("it is over", || recalls(0));
 }
 
 #[test]
@@ -56,7 +56,8 @@ fn what_the_operator_hands_to_shore_is_audited() {
     harbour.start("shore");
     harbour.publish(2);
     harbour.at_shore("rollback 2");
-    harbour.at_shore("revoke auk --fleet fleet");
+    harbour.ok("revoke auk --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
     let log = harbour.at_shore("status --audit");
     for entry in ["published by the operator", "rolled back by the operator", "amendment 1"] {
         assert!(log.contains(entry), "{log}");

@@ -20,6 +20,10 @@ const STALE_AFTER: Duration = seconds(60);
 /// The queue after those for each haste.
 const STALE: usize = 4;
 
+pub(super) fn is_stale(now: Time, leave_at: Time) -> bool {
+    now - leave_at >= STALE_AFTER
+}
+
 /// Whether it has the length of a report.
 pub(super) fn could_be_report(letter: &Letter) -> bool {
     (SHORTEST..=MAX_REPORT_SIZE).contains(&letter.report.len())
@@ -48,11 +52,16 @@ impl Bag {
         }
     }
 
+    /// Letters that were taken out, and did not get through, keep their places and their age.
+    pub fn put_back(&mut self, letters: impl DoubleEndedIterator<Item = (Letter, Time)>) {
+        letters.rev().for_each(|(letter, at)| self.0[letter.haste as usize].push_front((letter, at)));
+    }
+
     /// Puts the letters that are long overdue behind all others, so that what a liar left here delays nothing newer.
     pub fn age(&mut self, now: Time) {
         let [fresh @ .., stale] = &mut self.0;
         for queue in fresh {
-            let overdue = queue.partition_point(|&(_, leave_at)| now - leave_at >= STALE_AFTER);
+            let overdue = queue.partition_point(|&(_, leave_at)| is_stale(now, leave_at));
             let demoted = |(letter, at)| (Letter { haste: Haste::Whenever, ..letter }, at);
             stale.extend(queue.drain(..overdue).map(demoted));
         }
@@ -73,12 +82,12 @@ impl Bag {
     }
 
     /// As many with at least this haste as fit in `room` bytes, most urgent first.
-    pub fn take(&mut self, least: Haste, mut room: usize) -> Vec<Letter> {
+    pub fn take(&mut self, least: Haste, mut room: usize) -> Vec<(Letter, Time)> {
         let mut letters = Vec::new();
         for queue in &mut self.0[..=last_queue(least)] {
             while let Some(left) = queue.front().and_then(|(letter, _)| room.checked_sub(letter.size())) {
                 room = left;
-                letters.extend(queue.pop_front().map(|(letter, _)| letter));
+                letters.extend(queue.pop_front());
             }
         }
         letters

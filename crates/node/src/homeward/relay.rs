@@ -11,7 +11,7 @@ use driftnet_release::BoatId;
 
 use super::{
     BUSY, FREE, LONGEST_WAIT, Pace,
-    bag::{Bag, could_be_report},
+    bag::{Bag, could_be_report, is_stale},
     is_busy, is_downloading,
     slope::Slope,
 };
@@ -59,10 +59,23 @@ pub(super) struct Relay {
 
 struct Flight {
     batch: Batch,
+    /// When each of its letters was due to leave.
+    due: Vec<Time>,
     tries: u8,
     retry_at: Time,
     /// It found no room on the air, and gives way to any letter of more haste.
     crowded_out: bool,
+}
+
+impl Flight {
+    fn into_letters(self) -> impl DoubleEndedIterator<Item = (Letter, Time)> + ExactSizeIterator {
+        self.batch.letters.into_iter().zip(self.due)
+    }
+
+    fn has_lost_its_haste(&self, now: Time) -> bool {
+        let mut letters = self.batch.letters.iter().zip(&self.due);
+        letters.any(|(letter, &due)| letter.haste < Haste::Whenever && is_stale(now, due))
+    }
 }
 
 struct Receipt {
@@ -122,9 +135,9 @@ impl Relay {
             &Message::Taken { from, number, count } if from == io.id && count > 0 => {
                 let answered =
                     |flight: &mut Flight| (flight.batch.to, flight.batch.number) == (sender, number);
-                let letters =
-                    self.flight.take_if(answered).into_iter().flat_map(|flight| flight.batch.letters);
-                letters.skip(count.into()).for_each(|letter| self.bag.add(io.now, letter));
+                if let Some(flight) = self.flight.take_if(answered) {
+                    self.bag.put_back(flight.into_letters().skip(count.into()));
+                }
                 self.plan(io);
             }
             _ => {}
@@ -140,6 +153,9 @@ impl Relay {
         // Hellos are scarce during a download.
         if !is_downloading(io) {
             self.slope.forget_the_silent(io.now);
+        }
+        if let Some(flight) = self.flight.take_if(|flight| flight.has_lost_its_haste(io.now)) {
+            self.bag.put_back(flight.into_letters());
         }
         self.bag.age(io.now);
         self.taken.retain(|taken| io.now - taken.heard_at < REMEMBERED_FOR);
@@ -211,7 +227,7 @@ impl Relay {
             flight.crowded_out && self.bag.most_urgent().is_some_and(|haste| haste < kind(&flight.batch))
         };
         if let Some(flight) = self.flight.take_if(is_in_the_way) {
-            flight.batch.letters.into_iter().for_each(|letter| self.bag.add(io.now, letter));
+            self.bag.put_back(flight.into_letters());
         }
         let owed = self.taken.front().filter(|newest| newest.owed);
         if self.speak_at != Time::NEVER || owed.is_none() && !self.has_batch(io) {
@@ -242,27 +258,34 @@ impl Relay {
     fn send_batch(&mut self, io: &mut Io) {
         let pace = self.pace(io);
         let size = |batch: &Batch| batch.letters.iter().map(Letter::size).sum::<usize>();
-        let (mut batch, tries) = match self.flight.take() {
-            Some(Flight { batch, tries, .. }) if tries < pace.tries && size(&batch) <= pace.room => {
-                (batch, tries)
+        let (mut batch, mut due, tries) = match self.flight.take() {
+            Some(Flight { batch, due, tries, .. }) if tries < pace.tries && size(&batch) <= pace.room => {
+                (batch, due, tries)
             }
-            Some(Flight { batch, tries, .. }) => {
-                if tries >= pace.tries {
-                    self.slope.forget(batch.to);
+            Some(flight) => {
+                if flight.tries >= pace.tries {
+                    self.slope.forget(flight.batch.to);
                 }
-                batch.letters.into_iter().for_each(|letter| self.bag.add(io.now, letter));
+                self.bag.put_back(flight.into_letters());
                 return self.plan(io);
             }
             None => {
                 let Some(to) = self.slope.next_hop(io) else { return };
                 self.number = self.number.wrapping_add(1);
-                (Batch { to, number: self.number, hops: self.slope.hops(), letters: Vec::new() }, 0)
+                (
+                    Batch { to, number: self.number, hops: self.slope.hops(), letters: Vec::new() },
+                    Vec::new(),
+                    0,
+                )
             }
         };
-        batch.letters.extend(self.bag.take(self.least(io), pace.room - size(&batch)));
+        for (letter, at) in self.bag.take(self.least(io), pace.room - size(&batch)) {
+            batch.letters.push(letter);
+            due.push(at);
+        }
         if !self.has_room_for(io, &batch) {
             let retry_at = io.between(CROWDED_OUT / 4, CROWDED_OUT);
-            self.flight = Some(Flight { batch, tries, retry_at, crowded_out: true });
+            self.flight = Some(Flight { batch, due, tries, retry_at, crowded_out: true });
             return;
         }
         io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
@@ -274,6 +297,7 @@ impl Relay {
         self.rested_at = io.now + rest;
         self.flight = Some(Flight {
             batch,
+            due,
             tries: tries + 1,
             retry_at: io.between(wait, wait * 2),
             crowded_out: false,

@@ -10,7 +10,7 @@ use crate::{Ledger, Time, io::Io};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Alert {
-    /// The newest version was rolled back, and not by the operator here. Publishing another ends this.
+    /// This version was rolled back, and not by the operator here. Staging a newer one ends this.
     Recalled(Version),
     /// Two releases have this number, which is the newest.
     Twins(Version),
@@ -24,11 +24,13 @@ pub enum Alert {
 
 impl Autopilot {
     pub(super) fn alerts(&self, now: Time, ledger: &Ledger) -> Vec<Alert> {
-        let (newest, live) = (ledger.releases()[0], ledger.newest_live());
-        let recalled = ledger.is_rolled_back(newest) && self.clerk.audit.was_recalled(newest.version);
+        let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
+        let rolled_back = ledger.releases().into_iter().find(|release| ledger.is_rolled_back(release));
+        let is_recall =
+            |&version: &Version| Some(version) > on_trial && self.clerk.audit.was_recalled(version);
         let standing_by = self.second_shore.leads();
         let of_fleet = [
-            recalled.then_some(Alert::Recalled(newest.version)),
+            rolled_back.map(|release| release.version).filter(is_recall).map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
