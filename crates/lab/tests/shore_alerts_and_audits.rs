@@ -101,6 +101,21 @@ fn a_clone_is_named_until_one_of_the_two_falls_silent() {
 }
 
 #[test]
+fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
+    let mut shore = Station::new();
+    for boot in [1, 2] {
+        let report = Report { boot, ..shore.report(7) };
+        shore.deliver(report.sign(&key(7), &FLEET.trust));
+    }
+    shore.wait(11);
+    assert_eq!(Muster::claimed(&shore.signed_muster).unwrap().polled, [BoatId(7)]);
+    shore.hear([7], |report| report.boot = 1);
+    shore.hear([7], |report| report.boot = 2);
+    assert!(matches!(shore.view().alerts[..], [Alert::Cloned { .. }]));
+    assert_eq!(Muster::claimed(&shore.signed_muster).unwrap().polled, []);
+}
+
+#[test]
 fn restarts_replays_and_false_names_are_no_clone() {
     let (mut shore, mut withheld) = (Station::new(), Vec::new());
     for boot in 0..5 {

@@ -4,13 +4,17 @@
 //! written a report since shore first heard the other. A report proves its age by the muster that it names, under the
 //! boat's own signature: neither delay, replay nor a false name can make one boat look like two.
 
+use std::time::Duration;
+
 use driftnet_release::Report;
 
 use super::LATELY;
-use crate::{Time, recent::Recent};
+use crate::{Time, recent::Recent, time::seconds};
 
 /// A report could be replayed once its boat has restarted this often since.
 const KEPT: usize = 16;
+/// Long enough for a few musters. After that, the boat's routine reports settle it.
+const POLL_FOR: Duration = seconds(60);
 
 /// The one that was heard last comes first.
 #[derive(Default)]
@@ -42,6 +46,14 @@ impl Boots {
             ran_until: named,
         });
         true
+    }
+
+    /// Whether a new boot has just been heard, so that a poll would show whether the one before still runs.
+    pub fn is_worth_a_poll(&self, now: Time) -> bool {
+        let Some(began_by) = self.0.iter().map(|boot| boot.began_by).max() else { return false };
+        self.0.len() > 1
+            && now - self.0[0].heard_at < POLL_FOR
+            && self.0.iter().all(|boot| boot.ran_until <= began_by)
     }
 
     /// Whether two that ran at the same time have both been heard lately.

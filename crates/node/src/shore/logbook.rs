@@ -88,6 +88,11 @@ impl Logbook {
         self.pages.iter().filter(move |(_, page)| page.boots.overlap(now)).map(|(&boat, _)| boat)
     }
 
+    /// The boats that have either just restarted, or been joined by a clone.
+    pub(super) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        self.pages.iter().filter(move |(_, page)| page.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
+    }
+
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
         self.pages.get(&boat).map(|page| now - page.heard_at)
     }

@@ -11,6 +11,8 @@ use crate::{Time, health::HEARTBEAT, time::seconds};
 const SOONEST: Duration = seconds(10);
 /// A boat shouts once for each muster, so shore signs one even with no news: after this, then ever more rarely.
 const FIRST_REPEAT: Duration = seconds(60);
+/// Boats that are polled at once in case they have a clone. A muster must fit in one frame.
+const MOST_RESTARTED: usize = 8;
 
 pub(super) struct Musters {
     /// The last that was signed since the start.
@@ -64,6 +66,7 @@ impl Autopilot {
         let stage = ledger.on_trial().map(|(_, stage)| stage);
         let mut muster = draw_up(&self.shore.roster(ledger), stage, &self.logbook, io.now);
         muster.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.logbook)).collect();
+        muster.polled.extend(self.logbook.restarted(io.now).take(MOST_RESTARTED));
         (muster.stamp, muster.signer) = (at_sea, self.second_shore.signer());
         musters.repeat = match standing {
             Some(last) if *last == muster && waited < musters.repeat => return,
