@@ -67,7 +67,8 @@ now and then for a moment too short to send in. Four real boats on `channel`, on
 
 A limit from the delta's size would still be 30 minutes for 45 MB. A limit from the start of the symbols can be renewed by a pause. So routine reports wait
 only within 60 s of this boat's own last gain, a manifest or a verified chunk. Frames stay small and rationed while symbols are heard.
-In the same run, shore now had every boat's state, that of the one with the bad disk included.
+In the same run, shore now had every boat's state, that of the one with the bad disk included. The main job in `sim`, one seed: the last
+boat had the delta after 844 s before and 821 s after, and the median after 787 s and 789 s.
 
 ## Each unsigned field
 

@@ -48,6 +48,11 @@ impl Boots {
         true
     }
 
+    /// A rotation has begun the musters' numbers again, so the old ones date nothing.
+    pub fn renumber(&mut self, muster: u32) {
+        self.0.iter_mut().for_each(|boot| (boot.began_by, boot.ran_until) = (muster, 0));
+    }
+
     /// Whether a new boot has just been heard, so that a poll would show whether the one before still runs.
     pub fn is_worth_a_poll(&self, now: Time) -> bool {
         let Some(began_by) = self.0.iter().map(|boot| boot.began_by).max() else { return false };

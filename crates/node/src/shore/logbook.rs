@@ -49,6 +49,9 @@ impl Logbook {
     }
 
     pub(super) fn note_muster(&mut self, number: u32) {
+        if number < self.muster {
+            self.pages.values_mut().for_each(|page| page.boots.renumber(number));
+        }
         self.muster = number;
     }
 
