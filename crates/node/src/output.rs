@@ -165,7 +165,7 @@ impl Event {
                 Self::CannotSign { .. } | Self::NothingToRun { .. } | Self::StopFailed { .. }
             );
         };
-        let Deed::Judged { finding, .. } = &entry.deed else { return false };
+        let Deed::Judged { finding, .. } = &entry.deed else { return matches!(entry.deed, Deed::Alerted(_)) };
         matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::FleetWideDrop))
     }
 }

@@ -1,0 +1,51 @@
+//! What needs the operator. Each alert is worked out afresh from what shore knows, and so ends with its cause.
+
+use driftnet_release::{BoatId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Autopilot, Deed, signing::has_twin};
+use crate::{Ledger, Time, io::Io};
+
+/// New kinds go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Alert {
+    /// This version was rolled back, and not by the operator here. Staging a newer one ends this.
+    Recalled(Version),
+    /// Two releases have this number, which is the newest.
+    Twins(Version),
+    SecondShore {
+        /// Whether this one leaves the reports and the verdict to the other.
+        standing_by: bool,
+    },
+    /// Two boats are running with this one's identity.
+    Cloned { boat: BoatId, name: String },
+}
+
+impl Autopilot {
+    pub(super) fn alerts(&self, now: Time, ledger: &Ledger) -> Vec<Alert> {
+        let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
+        let rolled_back = ledger.releases().into_iter().find(|release| ledger.is_rolled_back(release));
+        let is_recall =
+            |&version: &Version| Some(version) > on_trial && self.clerk.audit.was_recalled(version);
+        let standing_by = self.second_shore.leads();
+        let of_fleet = [
+            rolled_back.map(|release| release.version).filter(is_recall).map(Alert::Recalled),
+            has_twin(ledger, live).then_some(Alert::Twins(live.version)),
+            self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
+        ];
+        let cloned = self.logbook.cloned(now).filter_map(|boat| {
+            Some(Alert::Cloned { boat, name: self.shore.roster.member(ledger.trust(), boat)?.name.clone() })
+        });
+        of_fleet.into_iter().flatten().chain(cloned).collect()
+    }
+
+    /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
+    pub(super) fn log_alerts(&mut self, io: &mut Io, ledger: &Ledger) {
+        let (alerts, version) = (self.alerts(io.now, ledger), ledger.releases()[0].version);
+        let ended = self.alerted.iter().filter(|alert| !alerts.contains(alert)).cloned().map(Deed::Cleared);
+        let begun = alerts.iter().filter(|alert| !self.alerted.contains(alert)).cloned().map(Deed::Alerted);
+        ended.chain(begun).for_each(|deed| self.clerk.write(io, version, deed, None));
+        self.alerted = alerts;
+    }
+}
