@@ -103,11 +103,12 @@ class Thief:
         record = self.dice.choice(self.records)
         statement, signature = record[: -wire.SIGNATURE], record[-wire.SIGNATURE :]
         if record[0] in (wire.STAGE, wire.ROLLBACK):
-            # Both begin with a manifest's name, a version and an epoch.
-            version, rest = wire.take_varint(statement[33:])
-            release = statement[1:33] + wire.varint(version) + rest[:1]
-            for_all = bytes([wire.STAGE]) + release + struct.pack("<d", 100) + b"\0\1\1"
-            statement = self.dice.choice([for_all, bytes([wire.ROLLBACK]) + release])
+            # A stage has a manifest's name before its version and epoch. A rollback has those two alone.
+            manifest = statement[1:33] if record[0] == wire.STAGE else bytes(32)
+            version, rest = wire.take_varint(statement[33:] if record[0] == wire.STAGE else statement[1:])
+            number = wire.varint(version) + rest[:1]
+            for_all = bytes([wire.STAGE]) + manifest + number + struct.pack("<d", 100) + b"\0\1\1"
+            statement = self.dice.choice([for_all, bytes([wire.ROLLBACK]) + number])
         else:
             statement = statement[:1] + bytes([statement[1] ^ 64]) + statement[2:]
         forged = self.dice.choice([statement + signature, self.keys.sign(statement, self.key)])

@@ -119,7 +119,7 @@ def body_of(*messages):
 
 def records_in(messages):
     """Those that fit in one piece."""
-    return [take_string(it[11:])[0] for it in messages if it[0] == PIECE and it[10] == 1]
+    return [take_string(it[11:])[0] for it in messages if it[0] == PIECE and it[9:11] == b"\0\1"]
 
 
 def piece(tag, record):

@@ -26,6 +26,12 @@ impl Allowance {
         allowed
     }
 
+    /// Spends `cost` whatever is left, and returns when there will be something again.
+    pub fn overdraw(&mut self, now: Time, cost: Duration) -> Time {
+        self.full_at = self.full_at.max(now) + cost;
+        now + (self.full_at - now).saturating_sub(self.savings)
+    }
+
     pub fn refill(&mut self) {
         self.full_at = Time::default();
     }

@@ -25,6 +25,14 @@ impl Circulars {
         }
     }
 
+    /// Made-up names must not hold up circulars once they are forgotten. `neighbours` are in order.
+    pub fn keep_to(&mut self, neighbours: &[BoatId]) {
+        for (_, waiting) in self.waiting.iter_mut() {
+            waiting.retain(|boat| neighbours.binary_search(boat).is_ok());
+        }
+        self.waiting.retain(|(_, waiting)| !waiting.is_empty());
+    }
+
     pub fn deadline(&self) -> Time {
         if self.waiting.is_empty() { Time::NEVER } else { self.next_at }
     }

@@ -13,6 +13,10 @@ use crate::{
 
 /// Frames that a radio can hold.
 const LONGEST_QUEUE: u32 = 64;
+/// Many waits grow with the crowd, and a liar can make up names. So no more than this many are counted.
+pub(crate) const LARGEST_CROWD: usize = 256;
+/// No radio's queue is longer, however many copies of each broadcast made-up names seem to call for.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(30);
 /// A usual offer, inventory or report, and the part of a cap that each such kind of talk gets. See journal/31.
 const TALK_SIZE: usize = 64;
 const TALK_PARTS: u32 = 6;
@@ -86,8 +90,10 @@ impl Io {
         }
     }
 
+    /// They must be in order.
     pub fn set_neighbours(&mut self, neighbours: Vec<BoatId>) {
-        (self.degree, self.neighbours) = (neighbours.len() as u32, neighbours);
+        self.circulars.keep_to(&neighbours);
+        (self.degree, self.neighbours) = (neighbours.len().min(LARGEST_CROWD) as u32, neighbours);
     }
 
     /// Broadcasts something small that can wait. During a beat it rides on this boat's next ballot, where it
@@ -205,6 +211,7 @@ impl Io {
         let links = self.radio.kind == RadioKind::Links;
         let copies = if links && to.is_none() { self.degree.max(1) } else { 1 };
         self.air_free_at = self.air_free_at.max(self.now) + self.radio.airtime(datagram.len()) * copies;
+        self.air_free_at = self.air_free_at.min(self.now + LONGEST_BACKLOG);
         self.outputs.push_back(Output::Send { to: to.filter(|_| links), datagram });
     }
 }

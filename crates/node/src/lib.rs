@@ -32,7 +32,7 @@ mod upkeep;
 pub mod wire;
 
 pub use health::{Gauge, MOST_CANARIES};
-pub use ledger::Ledger;
+pub use ledger::{Ledger, Withdrawal};
 pub use node::{Node, ReleaseStatus, Role, Settings, Status};
 pub use output::{DetectorCall, Event, Hook, Output};
 pub use radio::{LEAST_SHARE, Radio, RadioKind};

@@ -27,7 +27,7 @@ fn the_largest_of_everything_under_every_name_fills_no_memory() {
             if frame % 100 == 0 {
                 bench.wait(0.6);
                 bench.work(&Lane::ALL);
-                (bench.sent, bench.events) = Default::default();
+                (bench.sent, bench.addressed, bench.events) = Default::default();
             }
         }
     }
@@ -46,7 +46,7 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
         2 => Message::Inventory((0..170).map(|_| RecordTag(dice.u64(..))).collect()),
         3 => Message::Piece(Piece {
             record: RecordTag(dice.u64(..8)),
-            number: dice.u8(..214),
+            number: dice.u16(..214),
             count: 215,
             bytes,
         }),

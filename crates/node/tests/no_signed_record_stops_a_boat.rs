@@ -16,8 +16,7 @@ const SEEDS: u64 = 40;
 #[test]
 fn a_rollback_of_number_one_does_not_reach_the_factory_version() {
     let mut bench = Bench::new();
-    let release = ReleaseId(Hash::of(b"not the factory version's name"));
-    let rollback = Rollback { release, version: Version::FACTORY, epoch: Epoch::FIRST };
+    let rollback = Rollback { version: Version::FACTORY, epoch: Epoch::FIRST };
     rollback.sign(&FLEET.rollout_key, &FLEET.trust).iter().for_each(|record| bench.hear(record));
     bench.pass(30);
     assert!(bench.runs(&FLEET.factory));
@@ -72,8 +71,7 @@ fn records_that_contradict_each_other_leave_a_boat_with_a_model() {
                     bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
                 }
                 6 => {
-                    let rollback =
-                        Rollback { release, version, epoch }.sign(&FLEET.rollout_key, &FLEET.trust);
+                    let rollback = Rollback { version, epoch }.sign(&FLEET.rollout_key, &FLEET.trust);
                     rollback.iter().for_each(|record| bench.hear(record));
                 }
                 _ => bench = bench.restart(),

@@ -5,7 +5,7 @@ mod office;
 
 use bench::{Bench, FLEET, fleet::Published};
 use driftnet_node::{
-    Frame, Keyring, shore,
+    Bundle, Frame, Keyring, Withdrawal, shore,
     wire::{BadFrame, Body, ChunkId, Digest, Message, StreamId},
 };
 use driftnet_release::*;
@@ -99,7 +99,10 @@ fn withdrawn_versions_do_not_crowd_honest_stages_out_of_a_rotation() {
         let published = office.publish(version.0);
         office.stage(&published);
     }
-    assert_eq!(office.ledger().closing(&forged).unwrap().stages, [stage.id].into());
+    assert_eq!(
+        office.ledger().closing(&[Withdrawal::Versions(Version(3)..=Version(u32::MAX))]).unwrap().stages,
+        [stage.id].into()
+    );
 }
 
 #[test]
@@ -133,16 +136,92 @@ fn a_rotation_never_undoes_a_rollback_even_one_that_the_root_never_saw() {
 }
 
 #[test]
+fn a_rotation_does_not_undo_the_rollback_of_a_twin_that_the_root_never_saw() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let (mut island, second) = (office.clone(), office.release_to(&mut bench, 2));
+    let twin = island.publish(3);
+    let (release, _) = island.keys.sign(&Manifest { version: Version(2), ..(*twin.release).clone() });
+    bench.hear(&island.rollback(&Published { release, ..twin }));
+    bench.pass(30);
+    assert!(bench.runs(&FLEET.factory));
+
+    bench.hear(&office.rotate());
+    bench.pass(1);
+    let mut bench = bench.restart();
+    assert!(bench.node.ledger().is_rolled_back(&second.release));
+    bench.pass(1);
+    bench.hear_part(&second, Part::Delta);
+    bench.pass(60);
+    assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn a_rotation_fits_whatever_a_thief_of_the_rollout_key_has_signed_and_clears_it_off_the_disk() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let second = office.release_to(&mut bench, 2);
+    let (release, epoch, keys) = (second.release.id(), Epoch::FIRST, &office.keys);
+    for serial in 0..10_000 {
+        let watch = Watch { soak_s: serial, ..Watch::default() };
+        let stage = Stage {
+            release,
+            version: Version(2),
+            epoch,
+            percent: 100.0,
+            boats: Some(BitSet::full(900)),
+            watch,
+        };
+        let rollback = keys
+            .rollback(&keys.sign(&Manifest { version: Version(serial + 3), ..(*second.release).clone() }).0);
+        office.records.extend([stage.sign(&keys.rollout_key, &keys.trust).unwrap(), rollback]);
+    }
+    bench.node.submit(bench.now, Bundle { records: office.records.clone(), chunks: Vec::new() });
+    bench.pass(2);
+    let log_size = |bench: &Bench| bench.path("records.a").metadata().unwrap().len();
+    assert!(log_size(&bench) > 10_000_000);
+
+    bench.hear(&office.rotate());
+    bench.pass(2);
+    assert!(log_size(&bench) < 2_000_000);
+    let mut bench = bench.restart();
+    bench.pass(30);
+    assert!(bench.runs(&second) && bench.node.ledger().allows(&second.release, BoatId(901)));
+    assert_eq!(bench.node.ledger().digest(), office.ledger().digest());
+}
+
+#[test]
+fn a_rotation_can_leave_out_any_number_of_releases_and_twins() {
+    let mut office = Office::new();
+    let honest = office.publish(2);
+    office.stage(&honest);
+    for serial in 0..9000 {
+        let version = Version(2 + serial % 4500 * 900_000);
+        let model = Model { len: 30_000 + u64::from(serial), ..honest.release.model };
+        office.records.push(office.keys.sign(&Manifest { version, model, ..(*honest.release).clone() }).1);
+    }
+    let ledger = office.ledger();
+    assert_eq!(ledger.closing(&[]), Err(shore::Refusal::TooManyToKeep(9001)));
+    let kept = |withdrawal| ledger.closing(&[withdrawal]).unwrap().releases;
+    assert_eq!(kept(Withdrawal::Unstaged), [(Version(2), honest.release.id())].into());
+    assert_eq!(kept(Withdrawal::Versions(Version(3)..=Version(u32::MAX))).len(), 3);
+    let largest = ledger.closing(&[Withdrawal::Versions(Version(3)..=Version(2001 * 900_000 + 2))]).unwrap();
+    assert_eq!(largest.releases.len(), 4999);
+    let stages = (0..2000_u32).map(|serial| RecordId(Hash::of(&serial.to_le_bytes()))).collect();
+    assert!(
+        Change::Rotate(Rotation { stages, ..largest }).sign(&office.keys.root, &office.keys.trust).is_ok()
+    );
+}
+
+#[test]
 fn a_retired_rollout_key_has_one_rollback_for_each_old_release_and_cannot_fill_a_disk() {
     let mut office = Office::new();
-    let (second, thief) = (office.publish(2).release, office.keys.clone());
+    office.publish(2);
+    let thief = office.keys.clone();
     office.rotate();
-    let stands = |release, version| {
-        let rollback = Rollback { release, version: Version(version), epoch: Epoch::FIRST };
+    let stands = |version| {
+        let rollback = Rollback { version: Version(version), epoch: Epoch::FIRST };
         office.keys.trust.upholds(&rollback.sign(&thief.rollout_key, &thief.trust).unwrap())
     };
-    assert!(stands(second.id(), 2));
-    assert!(!stands(second.id(), 3) && !stands(ReleaseId(Hash::of(b"made up")), 2));
+    assert!(stands(2) && !stands(3));
 }
 
 #[test]

@@ -56,6 +56,14 @@ pub struct Rotation {
     pub stages: BTreeSet<RecordId>,
 }
 
+impl Rotation {
+    /// Whether it keeps a release with this number.
+    pub(crate) fn keeps(&self, version: Version) -> bool {
+        let first = self.releases.range((version, ReleaseId(Hash([0; 32])))..).next();
+        first.is_some_and(|(kept, _)| *kept == version)
+    }
+}
+
 impl Change {
     /// Revokes `boats`, and sends a new frame key to `shore` and the rest of `fleet`. `seeds` must be random.
     pub fn revoke(

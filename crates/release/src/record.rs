@@ -42,11 +42,14 @@ impl Stage {
     }
 }
 
-/// Forbids a release for good, whatever any stage says.
+/// Forbids a version for good, whatever any stage says.
+///
+/// It names a number and no manifest. So a key can sign only one for each version, and a rotation can let them all
+/// stand without having seen them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rollback {
-    pub release: ReleaseId,
     pub version: Version,
+    /// The signer's.
     pub epoch: Epoch,
 }
 
@@ -60,9 +63,9 @@ impl Change {
 
 impl Rollback {
     /// Two stations that are out of touch can each publish under one number. The operator rolls back a number,
-    /// so this forbids the named release's twins too, unless they are of a later epoch.
+    /// so this forbids every release that has it, but for those of a later epoch.
     pub fn forbids(&self, release: &Release) -> bool {
-        self.release == release.id() || self.version == release.version && self.epoch >= release.epoch
+        self.version == release.version && self.epoch >= release.epoch
     }
 }
 

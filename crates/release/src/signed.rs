@@ -2,6 +2,9 @@
 //!
 //! The signature covers a format label, the fleet's identity and the kind, so a statement means nothing
 //! in another fleet or as another kind.
+//!
+//! A statement has exactly one encoding, and so one name. Whoever holds a key cannot pad what it signs, or say one
+//! thing in many ways.
 
 use std::ops::Deref;
 
@@ -11,7 +14,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{FleetId, Hash, Public, Role, Secret};
 
 const LABEL: &[u8] = b"driftnet statement 1";
-const SIGNATURE_SIZE: usize = 64;
+pub(crate) const PREFIX_SIZE: usize = LABEL.len() + size_of::<FleetId>();
+pub(crate) const SIGNATURE_SIZE: usize = 64;
+
+pub type Signature = [u8; SIGNATURE_SIZE];
 
 /// A value that passed its signature or hash check. Only this crate can make one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,18 +83,17 @@ pub(crate) fn verify<T: Statement>(
     if !key.signed(&name.0, signature) {
         return Err(VerifyError::WrongKey(T::Signer::NAME));
     }
-    Ok((peek(signed)?, name))
+    let statement = peek(signed)?;
+    if encode(&statement) != signed {
+        return Err(VerifyError::Malformed);
+    }
+    Ok((statement, name))
 }
 
-/// Reads a statement without believing it. Fields that a later format appends are skipped.
+/// Reads a statement without believing it.
 pub(crate) fn peek<T: Statement>(bytes: &[u8]) -> Result<T, VerifyError> {
     let body = bytes.strip_prefix(&[T::KIND]).ok_or(VerifyError::Malformed)?;
     postcard::from_bytes(body).map_err(|_| VerifyError::Malformed)
-}
-
-/// The name that a statement has when this program signs it.
-pub(crate) fn name_of<T: Statement>(statement: &T, fleet: FleetId) -> Hash {
-    name(&encode(statement), fleet)
 }
 
 fn encode<T: Statement>(statement: &T) -> Vec<u8> {
@@ -96,5 +101,10 @@ fn encode<T: Statement>(statement: &T) -> Vec<u8> {
 }
 
 fn name(signed: &[u8], fleet: FleetId) -> Hash {
-    Hash(blake3::Hasher::new().update(LABEL).update(&fleet.0.0).update(signed).finalize().into())
+    Hash(blake3::Hasher::new().update(&prefix(fleet)).update(signed).finalize().into())
+}
+
+/// What is hashed before a statement to make its name.
+pub(crate) fn prefix(fleet: FleetId) -> Vec<u8> {
+    [LABEL, &fleet.0.0].concat()
 }

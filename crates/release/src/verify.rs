@@ -3,15 +3,15 @@
 //! Invariants:
 //! - A record is checked against the keys of the epoch that it names.
 //! - Once an epoch is closed, its keys can add nothing but the rollback of a release made by then.
-//! - A record that has ceased to stand never stands again. A rollback ceases only together with its release.
+//! - A record that has ceased to stand never stands again. A rollback ceases only once all that it forbids has.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use crate::{
-    Amendment, Content, Epoch, Hash, Keys, MAX_RECORD_SIZE, Manifest, Record, RecordId, Release, ReleaseId,
-    Rollback, Stage, Trust, Verified, VerifyError, Version,
+    Amendment, Content, Epoch, Hash, Keys, MAX_RECORD_SIZE, Manifest, Public, Record, RecordId, Release,
+    ReleaseId, Role, Rollback, Signature, Stage, Trust, Verified, VerifyError, Version,
     signed::{self, kind},
 };
 
@@ -44,7 +44,7 @@ impl Trust {
                     || self.closing(stage.epoch).is_some_and(|closing| closing.stages.contains(&record.id))
             }
             Content::Rollback(rollback) => {
-                rollback.epoch == self.epoch() || self.upholds_old_rollback(rollback, record.id)
+                rollback.epoch == self.epoch() || self.upholds_old_rollback(rollback)
             }
             Content::Amendment(amendment) => self.fits(amendment, record.id),
         }
@@ -57,13 +57,33 @@ impl Trust {
             || self.closing(release.epoch).is_some_and(|closing| closing.releases.contains(&listed))
     }
 
-    /// A crew on an island may have signed one that the root never saw, so these cannot be listed. Each has
-    /// only one spelling, or a retired key could fill the boats' disks with them.
-    fn upholds_old_rollback(&self, rollback: &Rollback, id: RecordId) -> bool {
+    /// A crew on an island may have signed one that the root never saw, so these cannot be listed. One stands for
+    /// as long as it forbids a release that stands.
+    fn upholds_old_rollback(&self, rollback: &Rollback) -> bool {
         let mut by_then = self.rotations().take(rollback.epoch.0 as usize);
-        rollback.epoch < self.epoch()
-            && by_then.any(|rotation| rotation.releases.contains(&(rollback.version, rollback.release)))
-            && signed::name_of(rollback, self.fleet()) == id.0
+        rollback.epoch < self.epoch() && by_then.any(|rotation| rotation.keeps(rollback.version))
+    }
+
+    /// The key that made this signature, if a record with this name could stand under it. It can be asked before the
+    /// record is here.
+    pub fn signer_of(&self, RecordId(name): RecordId, signature: &Signature) -> Option<[u8; 32]> {
+        fn check<R: Role>(key: Public<R>, name: Hash, signature: &Signature) -> Option<[u8; 32]> {
+            key.signed(&name.0, signature).then_some(*key.as_bytes())
+        }
+        let listed = self.rotations().zip(Epoch::FIRST.0..).find_map(|(rotation, epoch)| {
+            if rotation.stages.contains(&RecordId(name)) {
+                check(self.keys_of(Epoch(epoch))?.rollout, name, signature)
+            } else if rotation.releases.iter().any(|(_, release)| release.0 == name) {
+                check(self.keys_of(Epoch(epoch))?.release, name, signature)
+            } else {
+                None
+            }
+        });
+        let Keys { root, release, rollout } = self.keys();
+        listed
+            .or_else(|| check(release, name, signature))
+            .or_else(|| check(root, name, signature))
+            .or_else(|| check(rollout, name, signature))
     }
 
     fn verify_manifest(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
@@ -86,8 +106,7 @@ impl Trust {
     fn verify_rollback(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
         let keys = self.known_keys(signed::peek::<Rollback>(bytes)?.epoch)?;
         let (rollback, name) = signed::verify::<Rollback>(bytes, &keys.rollout, self.fleet())?;
-        // Either would forbid it: see `Rollback::forbids`.
-        if rollback.release == self.factory().id() || rollback.version == Version::FACTORY {
+        if rollback.version == Version::FACTORY {
             return Err(VerifyError::Invalid("the factory version cannot be rolled back"));
         }
         Ok((Content::Rollback(rollback), name))

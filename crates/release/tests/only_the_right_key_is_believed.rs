@@ -50,9 +50,12 @@ fn a_record_means_nothing_in_another_fleet_with_the_same_keys() {
 
 #[test]
 fn a_stage_cannot_pass_for_a_rollback() {
-    // A stage's body begins with a rollback's, and the same key signs both.
+    // The same key signs both, and this stage's body begins with a rollback's: version 2, epoch 1.
     let (fleet, second) = fleet();
     let [_, stage, rollback] = one_of_each(&fleet, &second);
+    let Content::Stage(stage) = stage.content.clone() else { unreachable!() };
+    let release = ReleaseId(Hash(std::array::from_fn(|at| 2 - at as u8 % 2)));
+    let stage = Stage { release, ..stage }.sign(&fleet.rollout_key, &fleet.trust).unwrap();
     let relabelled = [&rollback.bytes[..1], &stage.bytes[1..]].concat();
     assert_eq!(fleet.trust.verify(relabelled.into()), Err(VerifyError::WrongKey("rollout")));
 }
@@ -69,8 +72,7 @@ fn the_rollout_key_cannot_sign_a_model() {
 #[test]
 fn nobody_can_roll_back_or_replace_the_factory_version() {
     let (fleet, second) = fleet();
-    let rollback =
-        Rollback { release: fleet.trust.factory().id(), version: Version::FACTORY, epoch: Epoch::FIRST };
+    let rollback = Rollback { version: Version::FACTORY, epoch: Epoch::FIRST };
     assert!(matches!(rollback.sign(&fleet.rollout_key, &fleet.trust), Err(VerifyError::Invalid(_))));
     let usurper = Manifest { version: Version::FACTORY, ..(*second.release).clone() };
     assert!(matches!(usurper.sign(&fleet.release_key, &fleet.trust), Err(VerifyError::Invalid(_))));

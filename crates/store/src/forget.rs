@@ -9,7 +9,7 @@ use crate::{CHUNKS, Store, VERSIONS, paths};
 /// What a boat has no more use for.
 #[derive(Clone, Debug)]
 pub struct Past {
-    /// Manifests and stages, never rollbacks.
+    /// Manifests and stages, and what a rotation did not keep. Never a rollback that stands.
     pub records: Vec<Verified<Record>>,
     /// Files of versions older than this go too, but for those of the releases that are `kept`. There are such files
     /// if a removal failed, an import was abandoned, or a manifest rotted.

@@ -4,11 +4,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    num::ParseIntError,
     path::PathBuf,
 };
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
+use driftnet_node::Withdrawal;
 use driftnet_release::{BoatId, Change, Public, Role, Roster, Version, role};
 use serde_json::json;
 
@@ -26,9 +28,18 @@ pub struct Rotate {
     /// A fresh `driftnet export`. Of the releases and stages signed so far, only those in it will stand
     #[arg(long, value_name = "FILE")]
     records: PathBuf,
-    /// Do not keep this version, since a thief signed it. Can be given more than once
-    #[arg(long, value_name = "VERSION")]
-    withdraw: Vec<u32>,
+    /// Do not keep what a thief signed: a version, a range such as 66-90 or 66-, or `unstaged`. Can be given more than once
+    #[arg(long, value_name = "VERSIONS", value_parser = withdrawal)]
+    withdraw: Vec<Withdrawal>,
+}
+
+fn withdrawal(text: &str) -> Result<Withdrawal, ParseIntError> {
+    if text == "unstaged" {
+        return Ok(Withdrawal::Unstaged);
+    }
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let last = if last.is_empty() { u32::MAX } else { last.parse()? };
+    Ok(Withdrawal::Versions(Version(first.parse()?)..=Version(last)))
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -46,8 +57,7 @@ impl Rotate {
             .and_then(|_| carry::read_records(&self.records, Some(fleet.ledger)))
             .with_context(|| format!("cannot use {}", self.records.display()))?;
         let root = fleet.root_key()?;
-        let withdrawn: Vec<_> = self.withdraw.iter().copied().map(Version).collect();
-        let mut rotation = fleet.ledger.closing(&withdrawn)?;
+        let mut rotation = fleet.ledger.closing(&self.withdraw)?;
         let made = [
             self.replace(Key::Root, &mut rotation.keys.root)?,
             self.replace(Key::Release, &mut rotation.keys.release)?,

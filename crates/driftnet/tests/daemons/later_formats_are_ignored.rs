@@ -45,12 +45,13 @@ fn a_rollback_is_obeyed_among_frames_messages_records_and_fields_that_are_not_kn
     harbour.release(2);
     harbour.wait_running("auk", 2);
 
-    // It names no manifest that the boat has, but forbids version 2 of epoch 1.
-    let rollback = [&[0; 32][..], &[2, 1], NEW_FIELDS].concat();
+    // These name a version and an epoch. A signed record cannot have new fields, so the first is no rollback.
+    let (padded, rollback) = ([&[3, 1], NEW_FIELDS].concat(), [2, 1]);
     let messages = [
         vec![MESSAGES],
         with_length(&[UNKNOWN, 1, 2, 3]),
         piece(&harbour, UNKNOWN, NEW_FIELDS),
+        piece(&harbour, ROLLBACK, &padded),
         piece(&harbour, ROLLBACK, &rollback),
     ];
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -58,7 +59,7 @@ fn a_rollback_is_obeyed_among_frames_messages_records_and_fields_that_are_not_kn
         socket.send_to(&frame(&harbour, sequence, &body), harbour.address("auk")).unwrap();
     }
     harbour.wait_running("auk", 1);
-    // It is passed on as it was signed, new fields and all.
+    assert_eq!(harbour.count("auk", "heard_rollback", 3), 0);
     harbour.wait_for("shore", "heard_rollback", 2);
 
     harbour.stop("auk", Signal::TERM);

@@ -49,7 +49,7 @@ pub(super) fn record(ledger: &Ledger, dice: &mut Dice) -> Option<Verified<Record
             .sign(&release_key, &trust),
         1 => Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default() }
             .sign(&rollout_key, &trust),
-        _ => Rollback { release, version, epoch }.sign(&rollout_key, &trust),
+        _ => Rollback { version, epoch }.sign(&rollout_key, &trust),
     }
     .ok()
 }

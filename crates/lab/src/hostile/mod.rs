@@ -7,6 +7,7 @@
 mod forgery;
 mod lure;
 mod puppet;
+mod spoil;
 mod tricks;
 
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub enum Tactic {
     Flatter,
     Garbage,
     Lure,
+    Spoil,
 }
 
 impl Tactic {

@@ -16,7 +16,7 @@ use driftnet_node::{
 use driftnet_release::{BitSet, BoatId, Muster, Part, Record, Secret, Symbol, role};
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{Shot, Tactic, forgery, lure::Lure};
+use super::{Shot, Tactic, forgery, lure::Lure, spoil::Spoiler};
 use crate::seed::{Dice, dice};
 
 /// Of the newest frames, and of all frames ever heard.
@@ -50,6 +50,7 @@ pub(super) struct Tricks {
     /// The latest heard.
     muster: Muster,
     lure: Lure,
+    spoiler: Spoiler,
 }
 
 impl Tricks {
@@ -69,6 +70,7 @@ impl Tricks {
             serial: 0,
             muster: Muster::default(),
             lure: Lure::default(),
+            spoiler: Spoiler::default(),
         }
     }
 
@@ -103,6 +105,10 @@ impl Tricks {
             Tactic::Greedy => (name, Body::Messages(vec![self.beg(ledger, to)?])),
             Tactic::Slander => return self.report(ledger, 0.0),
             Tactic::Flatter => return self.report(ledger, 1.0),
+            Tactic::Spoil => {
+                let name = if self.dice.random() { self.victim()? } else { BoatId(self.dice.random()) };
+                (name, Body::Messages(self.spoiler.lies(to, ledger, &mut self.dice)))
+            }
             Tactic::Lure => return self.play_shore(ledger, to),
             Tactic::Garbage if self.dice.random_ratio(1, 5) => {
                 let length = self.dice.random_range(..=MAX_DATAGRAM);
@@ -122,6 +128,9 @@ impl Tricks {
                 }
             }
             _ => {}
+        }
+        if self.tactic == Tactic::Spoil {
+            self.spoiler.hear(message);
         }
         if self.tactic == Tactic::Lure {
             self.lure.hear(sender, message, &mut self.dice);
@@ -160,14 +169,14 @@ impl Tricks {
             return Some(vec![Message::Hello(Digest(self.dice.random())), Message::Inventory(tags)]);
         }
         let record = forgery::record(ledger, &mut self.dice)?;
-        Some(vec![self.piece_of(&record)])
+        Some(vec![self.piece_of(ledger, &record)])
     }
 
     fn replay(&mut self, ledger: &Ledger) -> Option<(BoatId, Body)> {
         let frame = match self.dice.random_range(0..5) {
             0 => {
                 let record = ledger.records().choose(&mut self.dice)?;
-                return Some((self.id, Body::Messages(vec![self.piece_of(record)])));
+                return Some((self.id, Body::Messages(vec![self.piece_of(ledger, record)])));
             }
             1 | 2 => self.recent.iter().choose(&mut self.dice)?,
             _ => self.archive.iter().choose(&mut self.dice)?,
@@ -262,8 +271,8 @@ impl Tricks {
         Some((ChunkId { stream, number }, layout.code(number).needed()))
     }
 
-    fn piece_of(&mut self, record: &Record) -> Message {
+    fn piece_of(&mut self, ledger: &Ledger, record: &Record) -> Message {
         let number = self.dice.random_range(..usize::from(Piece::count(record)));
-        Message::Piece(Piece::of(record, number as u8))
+        Message::Piece(Piece::of(record, ledger.trust().fleet(), number as u16))
     }
 }

@@ -1,4 +1,8 @@
-use driftnet_lab::{history::Happening, hostile::Tactic, sim};
+use driftnet_lab::{
+    history::{Happening, Line},
+    hostile::Tactic,
+    sim,
+};
 
 use crate::{
     common,
@@ -117,4 +121,24 @@ fn a_captured_boat_that_is_killed_stays_out_of_the_counts() {
         release("at = '4s'", 2, ""),
     ];
     assert_eq!(Run::passing(RADIOS[0], &events, "running = 2").report.running[&2], 11);
+}
+
+/// The other boats are out of range, and only make the revocation as long as it is in a real fleet.
+#[test]
+fn a_spoiler_does_not_hold_up_its_own_revocation() {
+    let boats: Vec<_> = STRAIT.into_iter().chain((3..900).map(|at| [3.0 * f64::from(at), 9.0])).collect();
+    let events = [
+        event("at = '0s'", "hostile", "boats = 'boat3'\ntactic = 'spoil'"),
+        event("at = '10s'", "revoke", "boats = 'boat3'"),
+        event("at = '2m'", "kill", "boats = 'same'"),
+    ];
+    for radio in RADIOS {
+        let scenario = common::scenario(&boats, &format!("[radio]\n{radio}\n{}", events.concat()));
+        let history = sim::run(&scenario, Default::default()).unwrap().history;
+        let heard =
+            |line: &&Line| line.boat == "boat2" && matches!(line.event, Happening::HeardAmendment { .. });
+        let took = history.iter().find(heard).map_or(f64::INFINITY, |line| line.t - 10.0);
+        println!("{radio}: {took} s");
+        assert!(took < 60.0, "{radio}: {took} s");
+    }
 }

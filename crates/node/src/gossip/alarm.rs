@@ -9,7 +9,7 @@ use driftnet_release::{Record, Verified};
 
 use super::replies;
 use crate::{
-    Time,
+    Ledger, Time,
     io::Io,
     time::{millis, seconds},
 };
@@ -38,10 +38,10 @@ impl Alarm {
     }
 
     /// Returns whether the alarm goes on.
-    pub fn poll(&mut self, io: &mut Io) -> bool {
+    pub fn poll(&mut self, io: &mut Io, ledger: &Ledger) -> bool {
         if io.now >= self.at {
             if io.rng.u32(..io.degree.max(1)) < VOICES {
-                io.send(None, &[replies::piece(&self.rollback, 0)]);
+                io.send(None, &[replies::piece(ledger, &self.rollback, 0)]);
             }
             let silence = io.next_silence();
             self.at = if silence > io.now { silence } else { io.between(PERIOD / 2, PERIOD * 3 / 2) };

@@ -1,7 +1,5 @@
-//! Amendments can be verified only in order, and a revocation is as large as 25 frames. So they are left out of
+//! Amendments can be verified only in order, and a revocation is as large as 30 frames. So they are left out of
 //! inventories and listed apart, with their places, and a boat fetches only the one that it needs next.
-
-use driftnet_release::BoatId;
 
 use super::fetches::Fetches;
 use crate::{
@@ -27,16 +25,8 @@ pub(super) fn listing(io: &mut Io, ledger: &Ledger) -> Option<Message> {
     })
 }
 
-pub(super) fn follow(
-    io: &mut Io,
-    ledger: &Ledger,
-    fetches: &mut AmendmentFetches,
-    sender: BoatId,
-    first: u32,
-    tags: &[RecordTag],
-) {
-    let next = ledger.trust().changes().count().checked_sub(first as usize).and_then(|at| tags.get(at));
-    if let Some(&tag) = next.filter(|&&tag| ledger.record(tag).is_none()) {
-        fetches.offered(io, sender, tag);
-    }
+/// The amendment that this boat needs next, if the listing has it.
+pub(super) fn next(ledger: &Ledger, first: u32, tags: &[RecordTag]) -> Option<RecordTag> {
+    let at = ledger.trust().changes().count().checked_sub(first as usize)?;
+    tags.get(at).copied().filter(|&tag| ledger.record(tag).is_none())
 }

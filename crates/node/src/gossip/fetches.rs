@@ -1,29 +1,32 @@
-//! Records that a neighbour says it has and we lack: asking for them, and joining their pieces.
+//! Records that a neighbour says it has and we lack: asking for them.
 //!
 //! A liar can offer any number that do not exist. So asking in vain is rationed, and both the ration and the
-//! places go to the neighbours that have the fewest places.
+//! places go to the neighbours that have the fewest places. It can use any name and choose its tags, so ties go by lot.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use bytes::Bytes;
-use driftnet_release::{BoatId, MAX_RECORD_SIZE};
+use driftnet_release::BoatId;
 
+use super::{LONGEST_WAIT, partials::Partials};
 use crate::{
     RadioKind, Time,
     allowance::Allowance,
     io::Io,
     time::millis,
-    wire::{Message, PIECE_SIZE, Piece, RecordTag},
+    wire::{Message, RecordTag},
 };
 
-const MAX_PIECES: usize = MAX_RECORD_SIZE.div_ceil(PIECE_SIZE);
 /// Spreads out the boats that heard the same inventory, so that one asks for all.
 const SPREAD: Duration = millis(100);
 /// How long to wait for pieces before asking again: a round trip on a slow radio.
 const PATIENCE: Duration = millis(250);
 /// Unanswered wants before giving up, until the record is offered again.
 const TRIES: u8 = 8;
-/// Wants before they are rationed, until a record comes. The largest takes about a dozen.
+/// After this many, a record that has begun to come is asked of anyone: a liar may have sent the last piece.
+const LOYAL_TRIES: u8 = 3;
+/// How often in a row another's want can take the place of ours.
+const DEFERRALS: u8 = 4;
+/// Wants before they are rationed, until a record comes. Each new piece earns one back.
 const FREE_WANTS: u32 = 32;
 /// On a channel one answer serves all, so a crowd has about as many of those as this many boats.
 const SHARERS: u32 = 12;
@@ -39,18 +42,14 @@ pub(super) struct Fetches<const PLACES: usize> {
 
 struct Fetch {
     provider: BoatId,
-    pieces: BTreeMap<u8, Bytes>,
     ask_at: Time,
     tries: u8,
+    deferrals: u8,
 }
 
 impl<const PLACES: usize> Fetches<PLACES> {
     pub fn is_empty(&self) -> bool {
         self.open.is_empty()
-    }
-
-    pub fn awaits(&self, record: RecordTag) -> bool {
-        self.open.contains_key(&record)
     }
 
     pub fn learnt(&mut self, record: RecordTag) {
@@ -73,53 +72,45 @@ impl<const PLACES: usize> Fetches<PLACES> {
 
     /// Someone else asked, and the answer may reach us too.
     pub fn overheard_want(&mut self, io: &mut Io, record: RecordTag) {
-        if let Some(fetch) = self.open.get_mut(&record) {
+        if let Some(fetch) = self.open.get_mut(&record).filter(|fetch| fetch.deferrals < DEFERRALS) {
+            fetch.deferrals += 1;
             fetch.ask_at = io.between(SPREAD, PATIENCE);
             self.ask_at = self.ask_at.min(Some(fetch.ask_at));
         }
     }
 
-    /// Returns the record's bytes, unverified, once they are all here.
-    pub fn piece(&mut self, io: &mut Io, sender: BoatId, piece: &Piece) -> Option<Bytes> {
-        if piece.count == 1 {
-            return Some(piece.bytes.clone());
+    /// `sender` has sent a true piece that was not here, and more are probably on their way.
+    pub fn progressed(&mut self, io: &mut Io, sender: BoatId, record: RecordTag) {
+        self.asked = self.asked.min(FREE_WANTS).saturating_sub(weight(io));
+        if let Some(fetch) = self.entry(io, sender, record) {
+            let ask_at = io.between(SPREAD / 2, PATIENCE / 2);
+            *fetch = Fetch { provider: sender, ask_at, tries: 0, deferrals: 0 };
         }
-        if piece.number >= piece.count || usize::from(piece.count) > MAX_PIECES {
-            return None;
-        }
-        let fetch = self.entry(io, sender, piece.record)?;
-        if fetch.pieces.insert(piece.number, piece.bytes.clone()).is_none() {
-            (fetch.provider, fetch.tries, fetch.ask_at) = (sender, 0, io.between(SPREAD / 2, PATIENCE / 2));
-        }
-        if fetch.pieces.len() < piece.count.into() {
-            return None;
-        }
-        Some(self.open.remove(&piece.record)?.pieces.into_values().flatten().collect())
     }
 
     pub fn deadline(&self) -> Time {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, io: &mut Io) {
+    pub fn poll(&mut self, io: &mut Io, partials: &Partials) {
         if io.now < self.deadline() {
             return;
         }
         let due = self.open.iter().filter(|(_, fetch)| io.now >= fetch.ask_at);
-        let due: Vec<_> = due.map(|(&record, fetch)| (record, self.places_of(fetch.provider))).collect();
+        let mut due: Vec<_> = due.map(|(&record, fetch)| (record, self.places_of(fetch.provider))).collect();
+        io.rng.shuffle(&mut due);
         let fewest = self.open.values().map(|fetch| self.places_of(fetch.provider)).min();
-        // On a channel, every neighbour of a liar is asking too.
-        let crowd = if io.radio.kind == RadioKind::Channel { io.degree.max(1) } else { 1 };
-        let cost = PATIENCE * crowd;
+        let cost = (PATIENCE * askers(io)).min(LONGEST_WAIT);
         for (record, places) in due {
             let fetch = self.open.get_mut(&record).expect("it is due");
             if self.asked < FREE_WANTS || Some(places) == fewest && self.wants.take(io.now, cost) {
-                self.asked = self.asked.saturating_add(1 + crowd / SHARERS);
-                let have = fetch.pieces.keys().map(|&number| number.into()).collect();
-                io.send(Some(fetch.provider), &[Message::WantRecord { from: fetch.provider, record, have }]);
+                self.asked = self.asked.saturating_add(weight(io));
+                let have = partials.held(record);
+                let to = Some(fetch.provider).filter(|_| have.is_empty() || fetch.tries < LOYAL_TRIES);
+                io.send(to, &[Message::WantRecord { from: to.unwrap_or(io.id), record, have }]);
             }
             fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD + io.crowd_gap()).max(io.next_pause());
-            fetch.tries += 1;
+            (fetch.tries, fetch.deferrals) = (fetch.tries + 1, 0);
         }
         self.open.retain(|_, fetch| fetch.tries <= TRIES);
         self.ask_at = self.open.values().map(|fetch| fetch.ask_at).min();
@@ -132,9 +123,10 @@ impl<const PLACES: usize> Fetches<PLACES> {
     fn entry(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) -> Option<&mut Fetch> {
         if self.open.len() >= PLACES && !self.open.contains_key(&record) {
             let own = Some(self.places_of(provider)).filter(|own| own * 2 < PLACES)?;
-            let crowding =
-                |(&tag, fetch): (&RecordTag, &Fetch)| (self.places_of(fetch.provider), fetch.tries, tag);
-            let (places, _, tag) = self.open.iter().map(crowding).max()?;
+            let crowding = |(&tag, fetch): (&RecordTag, &Fetch)| {
+                (self.places_of(fetch.provider), fetch.tries, io.rng.u16(..), tag)
+            };
+            let (places, .., tag) = self.open.iter().map(crowding).max()?;
             if places <= own {
                 return None;
             }
@@ -143,9 +135,19 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.ask_at = Some(io.now);
         Some(self.open.entry(record).or_insert_with(|| Fetch {
             provider,
-            pieces: BTreeMap::new(),
             ask_at: io.between(Duration::ZERO, SPREAD).max(io.next_pause()),
             tries: 0,
+            deferrals: 0,
         }))
     }
+}
+
+/// On a channel, every neighbour of a liar is asking too.
+fn askers(io: &Io) -> u32 {
+    if io.radio.kind == RadioKind::Channel { io.degree.max(1) } else { 1 }
+}
+
+/// How many of the free wants one takes.
+fn weight(io: &Io) -> u32 {
+    1 + askers(io) / SHARERS
 }

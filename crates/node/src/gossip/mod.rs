@@ -4,20 +4,31 @@
 //! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked,
 //! so a rollback crosses a hop in one frame. A boat that is far behind says what it has on its shelf, and is sent
 //! the rollbacks of those ahead of all that it lacks.
+//!
+//! Only a piece can be verified. Every other message is a mere claim, under any name, so what it can make a boat spend
+//! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
 
 mod alarm;
 mod chain;
 mod fetches;
 mod neighbours;
+mod partials;
+mod reminders;
 mod replies;
 mod shelved;
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, mem::discriminant, time::Duration};
 
 use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
 use self::{
-    alarm::Alarm, chain::AmendmentFetches, fetches::Fetches, neighbours::Neighbours, replies::Replies,
+    alarm::Alarm,
+    chain::AmendmentFetches,
+    fetches::Fetches,
+    neighbours::Neighbours,
+    partials::{Gain, Partials},
+    reminders::Reminders,
+    replies::Replies,
     shelved::Shelved,
 };
 use crate::{
@@ -28,7 +39,7 @@ use crate::{
     rollout::Shelf,
     time::{millis, seconds},
     trickle::Trickle,
-    wire::{Digest, Message, PIECE_SIZE, RecordTag},
+    wire::{Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
 
 /// Short enough that a passing boat is noticed within seconds.
@@ -36,6 +47,14 @@ const HELLO_PERIOD: Duration = seconds(4);
 /// In a crowd the period stretches, to keep hellos to this share of the air.
 const HELLO_SHARE: f64 = 0.005;
 const HELLO_SIZE: usize = 39;
+/// A crowd of 225 on slow links under a cap needs nearly this. Made-up names cannot stretch the period further.
+const LONGEST_HELLO_PERIOD: Duration = seconds(180);
+/// The next hello goes early if the crowd has become this many times smaller.
+const SHRUNK: u32 = 4;
+
+/// However large the crowd seems, a ration comes back within two of these, and the silent are looked for in each.
+/// With the minute that it takes to forget a name, a liar's effects end within two minutes of its last word.
+const LONGEST_WAIT: Duration = seconds(30);
 
 /// Trickle's settings. The shortest interval is a few radio latencies; a guess.
 const SHORTEST: Duration = millis(200);
@@ -52,7 +71,6 @@ const STIRRED: u32 = 8;
 /// So they wait for a beat's pauses, except for this long after a new record.
 const LIVELY_FOR: Duration = seconds(10);
 
-/// With the largest records, 5 MB.
 const MAX_FETCHES: usize = 16;
 
 /// How long a record is pushed unasked, and how many are at once.
@@ -71,6 +89,11 @@ pub(crate) struct Gossip {
     neighbours: Neighbours,
     fetches: Fetches<MAX_FETCHES>,
     amendments: AmendmentFetches,
+    /// Those of `partials`. They are known to exist, so made-up records cannot take their places or their wants.
+    begun: Fetches<MAX_FETCHES>,
+    partials: Partials,
+    reminders: Reminders,
+    remind_at: Time,
     replies: Replies,
     shelved: Shelved,
     trickle: Trickle,
@@ -82,6 +105,8 @@ pub(crate) struct Gossip {
     alarm: Option<Alarm>,
     next_listed: usize,
     hello_at: Time,
+    /// When to look for the silent, if no hello comes sooner, and how many neighbours there were at the last hello.
+    recount: (Time, u32),
     /// `None` once this boat has compared records with its neighbours, or given up.
     waking_since: Option<Time>,
 }
@@ -94,7 +119,11 @@ impl Gossip {
             neighbours: Neighbours::new(ledger.digest()),
             fetches: Fetches::default(),
             amendments: Fetches::default(),
-            replies: Replies::default(),
+            begun: Fetches::default(),
+            partials: Partials::default(),
+            reminders: Reminders::default(),
+            remind_at: Time::NEVER,
+            replies: Replies::new(io),
             shelved: Shelved::default(),
             trickle,
             stirs: Allowance::new(STIR_EVERY * STIRS),
@@ -105,6 +134,7 @@ impl Gossip {
             alarm: None,
             next_listed: 0,
             hello_at: io.between(Duration::ZERO, HELLO_PERIOD),
+            recount: (Time::NEVER, 0),
             waking_since: Some(io.now),
         }
     }
@@ -116,7 +146,8 @@ impl Gossip {
 
     /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
     pub fn in_doubt(&self, now: Time) -> bool {
-        !self.fetches.is_empty() || !self.amendments.is_empty() || self.neighbours.may_know_more(now)
+        let is_fetching = !self.fetches.is_empty() || !self.amendments.is_empty() || !self.begun.is_empty();
+        is_fetching || self.neighbours.may_know_more(now)
     }
 
     /// Call once the ledger holds the record.
@@ -124,6 +155,10 @@ impl Gossip {
         self.neighbours.outgrow(ledger.digest());
         self.fetches.learnt(record.id.into());
         self.amendments.learnt(record.id.into());
+        self.begun.learnt(record.id.into());
+        self.partials.forget(record.id);
+        self.reminders.learnt();
+        self.replies.refill();
         self.stirs.refill();
         self.lively_until = io.now + LIVELY_FOR;
         let is_rollback = matches!(record.content, Content::Rollback(_));
@@ -151,50 +186,84 @@ impl Gossip {
                 if self.neighbours.digest_of(sender) == Some(ledger.digest()) {
                     self.trickle.agree();
                 }
+                let mut has_room = true;
                 for &tag in tags.iter().filter(|&&tag| ledger.record(tag).is_none()) {
-                    if !self.fetches.offered(io, sender, tag) {
-                        break;
+                    if self.partials.has_begun(tag) {
+                        self.begun.offered(io, sender, tag);
+                    } else if has_room {
+                        has_room = self.fetches.offered(io, sender, tag);
                     }
                 }
             }
             Message::Shelved(versions) => {
                 self.shelved.answer(io, ledger, &mut self.replies, sender, versions)
             }
-            Message::Chain { first, tags } => {
-                chain::follow(io, ledger, &mut self.amendments, sender, *first, tags)
-            }
-            Message::WantRecord { from, record, have } => match ledger.record(*record) {
-                Some(record) if *from == io.id => self.replies.add(io, sender, record, have),
-                Some(_) => {}
-                None if self.amendments.awaits(*record) => self.amendments.overheard_want(io, *record),
-                None => self.fetches.overheard_want(io, *record),
+            Message::Chain { first, tags } => match chain::next(ledger, *first, tags) {
+                Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(io, sender, tag),
+                Some(tag) => _ = self.amendments.offered(io, sender, tag),
+                None => {}
             },
-            Message::Piece(piece) if ledger.record(piece.record).is_some() => {
-                self.replies.overheard(io, piece)
-            }
-            Message::Piece(piece) => {
-                let bytes = match self.amendments.awaits(piece.record) {
-                    true => self.amendments.piece(io, sender, piece),
-                    false => self.fetches.piece(io, sender, piece),
-                };
-                let record = ledger.trust().verify(bytes?).ok()?;
-                if ledger.is_worth_having(&record) {
-                    return Some(record);
+            Message::WantRecord { from, record, have } => match ledger.record(*record) {
+                Some(record) if *from == io.id => {
+                    self.replies.add(io, sender, record, have, io.now < self.lively_until)
                 }
-                self.fetches.abandon(record.id.into());
-            }
+                Some(record) if *from == sender => self.replies.volunteer(io, sender, record, have),
+                Some(_) => {}
+                None => {
+                    self.fetches.overheard_want(io, *record);
+                    self.amendments.overheard_want(io, *record);
+                    self.begun.overheard_want(io, *record);
+                }
+            },
+            Message::Piece(piece) => match ledger.record(piece.record) {
+                Some(record) => self.replies.overheard(io, ledger, record, piece),
+                None => return self.take_piece(io, ledger, sender, piece),
+            },
             _ => {}
         }
         None
     }
 
+    fn take_piece(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        sender: BoatId,
+        piece: &Piece,
+    ) -> Option<Verified<Record>> {
+        let gain = match piece.count {
+            1 => Gain::Record(ledger.trust().verify(piece.bytes.clone()).ok()?),
+            _ => self.partials.add(ledger.trust(), piece)?,
+        };
+        match gain {
+            Gain::Record(record) if ledger.is_worth_having(&record) => return Some(record),
+            Gain::Record(record) => self.abandon(record.id.into()),
+            Gain::Refused(tag) => self.abandon(tag),
+            Gain::Piece(tag) => {
+                self.fetches.abandon(tag);
+                self.amendments.abandon(tag);
+                self.begun.progressed(io, sender, tag);
+            }
+        }
+        None
+    }
+
+    fn abandon(&mut self, record: RecordTag) {
+        self.fetches.abandon(record);
+        self.amendments.abandon(record);
+        self.begun.abandon(record);
+    }
+
     fn greeted(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, digest: Digest) {
         self.neighbours.heard(io, sender, digest);
+        if digest != ledger.digest() && self.reminders.is_due(io) {
+            self.remind_at = self.remind_at.min(io.next_pause());
+        }
         let one_in = if io.radio.kind == RadioKind::Channel { io.degree.div_ceil(STIRRED).max(1) } else { 1 };
         if digest != ledger.digest()
             && self.trickle.has_slowed()
             && io.rng.u32(..one_in) == 0
-            && self.stirs.take(io.now, STIR_EVERY * one_in)
+            && self.stirs.take(io.now, (STIR_EVERY * one_in).min(LONGEST_WAIT * 2))
         {
             self.trickle.disagree(io);
         }
@@ -205,6 +274,9 @@ impl Gossip {
         self.hello_at
             .min(alarm)
             .min(self.list_at)
+            .min(self.remind_at)
+            .min(self.recount.0)
+            .min(self.begun.deadline())
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
             .min(self.amendments.deadline())
@@ -224,11 +296,15 @@ impl Gossip {
         if self.trickle.poll(io) {
             self.news.retain(|&(_, until)| io.now < until);
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
-                io.send(None, &[replies::piece(record, 0), hello.clone()]);
+                io.send(None, &[replies::piece(ledger, record, 0), hello.clone()]);
             }
             if self.listings.take(io.now, io.crowd_gap()) {
                 self.list_at = self.list_at.min(if is_lively { io.now } else { io.next_pause() });
             }
+        }
+        if io.now >= self.remind_at {
+            (self.remind_at, self.list_at) = (Time::NEVER, io.now);
+            reminders::samples(io, ledger).into_iter().for_each(|piece| io.circulate(&[piece]));
         }
         if io.now >= self.list_at {
             self.list_at = Time::NEVER;
@@ -240,18 +316,28 @@ impl Gossip {
             ];
             io.circulate(&lists.into_iter().flatten().collect::<Vec<_>>());
         }
-        if io.now >= self.hello_at {
-            self.neighbours.forget_the_silent(io);
+        self.greet(io, hello, greetings);
+        self.alarm.take_if(|alarm| !alarm.poll(io, ledger));
+        self.begun.poll(io, &self.partials);
+        self.amendments.poll(io, &self.partials);
+        self.fetches.poll(io, &self.partials);
+        self.replies.poll(io, ledger, is_lively);
+    }
+
+    fn greet(&mut self, io: &mut Io, hello: Message, greetings: impl Iterator<Item = Message>) {
+        if io.now < self.hello_at.min(self.recount.0) {
+            return;
+        }
+        self.neighbours.forget_the_silent(io);
+        self.recount.0 = io.now + LONGEST_WAIT;
+        // A long period must not outlast the crowd that it was for.
+        if io.now >= self.hello_at || io.degree * SHRUNK < self.recount.1 {
             // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
             let bare = io.sealer.keyring.generation() > Generation::FOUNDING && io.rng.bool();
             io.piggyback(&[hello].into_iter().chain(greetings.filter(|_| !bare)).collect::<Vec<_>>());
-            let period = (io.radio.airtime(HELLO_SIZE) * io.degree).div_f64(HELLO_SHARE).max(HELLO_PERIOD);
-            self.hello_at = io.between(period * 3 / 4, period * 5 / 4);
+            let period = hello_period(io, io.degree);
+            (self.hello_at, self.recount.1) = (io.between(period * 3 / 4, period * 5 / 4), io.degree);
         }
-        self.alarm.take_if(|alarm| !alarm.poll(io));
-        self.amendments.poll(io);
-        self.fetches.poll(io);
-        self.replies.poll(io, ledger, is_lively);
     }
 
     pub fn try_to_wake(&mut self, io: &Io) {
@@ -270,4 +356,28 @@ impl Gossip {
         self.next_listed = (self.next_listed + OLDER_LISTED) % older.len().max(1);
         Message::Inventory(newest.iter().chain(turn).map(|record| record.id.into()).collect())
     }
+}
+
+fn hello_period(io: &Io, crowd: u32) -> Duration {
+    (io.radio.airtime(HELLO_SIZE) * crowd).div_f64(HELLO_SHARE).clamp(HELLO_PERIOD, LONGEST_HELLO_PERIOD)
+}
+
+/// No honest frame has two of the messages that ask for work. So the work that a liar causes grows only with its frames.
+pub(crate) fn is_modest(messages: &[Message]) -> bool {
+    let mut seen = Vec::new();
+    let asks = |message: &&Message| {
+        matches!(
+            message,
+            Message::Hello(_)
+                | Message::Inventory(_)
+                | Message::WantRecord { .. }
+                | Message::Chain { .. }
+                | Message::Shelved(_)
+        )
+    };
+    messages.iter().filter(asks).map(discriminant).all(|kind| {
+        let is_first = !seen.contains(&kind);
+        seen.push(kind);
+        is_first
+    })
 }

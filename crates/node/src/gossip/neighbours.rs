@@ -29,8 +29,11 @@ impl Neighbours {
     }
 
     pub fn heard(&mut self, io: &mut Io, boat: BoatId, digest: Digest) {
-        let has_room = self.heard.len() < MAX_NEIGHBOURS || self.heard.contains_key(&boat);
-        if has_room && self.heard.insert(boat, (digest, io.now)).is_none() {
+        if self.heard.insert(boat, (digest, io.now)).is_none() {
+            if self.heard.len() > MAX_NEIGHBOURS {
+                let quietest = self.heard.iter().min_by_key(|(_, (_, at))| *at).map(|(&boat, _)| boat);
+                self.heard.retain(|&boat, _| Some(boat) != quietest);
+            }
             io.set_neighbours(self.heard.keys().copied().collect());
         }
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use driftnet_release::{BitSet, BoatId, Content, Version};
+use driftnet_release::{BitSet, BoatId, Version};
 
 use super::replies::Replies;
 use crate::{
@@ -32,18 +32,16 @@ impl Default for Shelved {
 impl Shelved {
     pub fn answer(
         &mut self,
-        io: &Io,
+        io: &mut Io,
         ledger: &Ledger,
         replies: &mut Replies,
         asker: BoatId,
         versions: &[Version],
     ) {
         let versions = &versions[..versions.len().min(LISTED)];
-        for record in ledger.records() {
-            if matches!(&record.content, Content::Rollback(rollback) if versions.contains(&rollback.version))
-                && self.0.take(io.now, ANSWER_EVERY * io.degree.max(1))
-            {
-                replies.add(io, asker, record, &BitSet::default());
+        for record in versions.iter().filter_map(|&version| ledger.rollback_of(version)) {
+            if self.0.take(io.now, ANSWER_EVERY * io.degree.max(1)) {
+                replies.add(io, asker, record, &BitSet::default(), false);
             }
         }
     }

@@ -1,60 +1,100 @@
-//! What a rotation keeps of the epoch that it closes.
+//! What a rotation keeps of the epoch that it closes. It must fit in one record, whatever a thief has signed.
 
-use std::collections::BTreeSet;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
-use driftnet_release::{Content, Release, Rotation, Version};
+use driftnet_release::{BitSet, Content, RecordId, Release, ReleaseId, Rotation, Stage, Version};
 
 use super::window::Window;
 use crate::{Ledger, shore::Refusal};
 
+/// At 37 and 32 bytes each, these leave a rotation well within the largest record.
+const MOST_RELEASES: usize = 5000;
+const MOST_STAGES: usize = 2000;
+/// Each of shore's stages includes the earlier ones, so the widest would do.
+const STAGES_OF_A_RELEASE: usize = 16;
+
+/// Releases that a rotation is not to keep, since a thief signed them.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Withdrawal {
+    Versions(RangeInclusive<Version>),
+    /// Those that have no stage and are no base of one that has. A thief of the release key alone can make no other.
+    Unstaged,
+}
+
 impl Ledger {
-    /// A rotation that keeps this epoch's releases, but for those `withdrawn`, and the stages of every recent release
-    /// that stands. It names the keys in force: replace some, and sign it.
-    pub fn closing(&self, withdrawn: &[Version]) -> Result<Rotation, Refusal> {
-        let epoch = self.trust().epoch();
-        let open = |release: &Release| release.epoch == epoch && release.version != Version::FACTORY;
-        let (dropped, kept): (Vec<_>, Vec<_>) = self
-            .releases()
-            .into_iter()
-            .partition(|release| open(release) && withdrawn.contains(&release.version));
-        if let Some(&version) =
-            withdrawn.iter().find(|&&v| dropped.iter().all(|release| release.version != v))
-        {
-            return Err(Refusal::CannotWithdraw(version));
+    /// A rotation that keeps this epoch's releases, but for those `withdrawn`, and the widest stages of every recent
+    /// release that stands. It names the keys in force: replace some, and sign it.
+    pub fn closing(&self, withdrawn: &[Withdrawal]) -> Result<Rotation, Refusal> {
+        let is_open =
+            |release: &Release| release.epoch == self.trust().epoch() && release.version != Version::FACTORY;
+        let (mut kept, staged) = (self.releases(), self.staged_and_their_bases());
+        for withdrawal in withdrawn {
+            let names = |release: &Release| match withdrawal {
+                Withdrawal::Versions(versions) => is_open(release) && versions.contains(&release.version),
+                Withdrawal::Unstaged => is_open(release) && !staged.contains(&release.id()),
+            };
+            if let Withdrawal::Versions(versions) = withdrawal
+                && !self.releases.values().any(names)
+            {
+                return Err(Refusal::CannotWithdraw(*versions.start()));
+            }
+            kept.retain(|release| !names(release));
         }
-        let releases =
-            kept.iter().filter(|release| open(release)).map(|release| (release.version, release.id()));
-        let (mut releases, mut stages) = (releases.collect::<BTreeSet<_>>(), BTreeSet::new());
-        let window = self.window_of(&kept);
-        for record in self.records() {
-            match &record.content {
-                Content::Stage(stage)
-                    if stage.epoch == epoch
-                        && window.has(stage.version)
-                        && kept.iter().any(|r| r.id() == stage.release) =>
-                {
-                    stages.insert(record.id);
-                }
-                // It may name a twin that is not known here, and must go on forbidding the one that is.
-                Content::Rollback(rollback)
-                    if rollback.epoch == epoch && kept.iter().any(|release| rollback.forbids(release)) =>
-                {
-                    releases.insert((rollback.version, rollback.release));
-                }
-                _ => {}
+        let listed = kept.iter().filter(|release| is_open(release));
+        let releases: BTreeSet<_> = listed.map(|release| (release.version, release.id())).collect();
+        if releases.len() > MOST_RELEASES {
+            return Err(Refusal::TooManyToKeep(releases.len()));
+        }
+        Ok(Rotation { keys: self.trust().keys(), releases, stages: self.stages_to_keep(&kept) })
+    }
+
+    fn staged_and_their_bases(&self) -> BTreeSet<ReleaseId> {
+        let mut found = BTreeSet::new();
+        for release in self.releases() {
+            if found.contains(&release.id()) || !self.stages(release).is_empty() {
+                found.extend([release.id()].into_iter().chain(release.base()));
             }
         }
-        Ok(Rotation { keys: self.trust().keys(), releases, stages })
+        found
+    }
+
+    /// If there are too many, every release's widest comes before any release's second.
+    fn stages_to_keep(&self, kept: &[&Release]) -> BTreeSet<RecordId> {
+        let window = self.window_of(kept);
+        let recent = kept.iter().filter(|release| window.has(release.version));
+        let mut stages: BTreeMap<_, Vec<(&Stage, RecordId)>> =
+            recent.map(|release| ((release.version, release.id()), Vec::new())).collect();
+        for record in self.records() {
+            if let Content::Stage(stage) = &record.content
+                && stage.epoch == self.trust().epoch()
+                && let Some(of_release) = stages.get_mut(&(stage.version, stage.release))
+            {
+                of_release.push((stage, record.id));
+            }
+        }
+        let width =
+            |stage: &Stage| (stage.boats.as_ref().map_or(usize::MAX, BitSet::len), stage.percent.to_bits());
+        let mut ranked = Vec::new();
+        for mut of_release in stages.into_values().rev() {
+            of_release.sort_by_cached_key(|(stage, _)| Reverse(width(stage)));
+            ranked.extend(of_release.into_iter().take(STAGES_OF_A_RELEASE).enumerate());
+        }
+        ranked.sort_by_key(|(rank, _)| *rank);
+        ranked.into_iter().take(MOST_STAGES).map(|(_, (_, id))| id).collect()
     }
 
     /// What will be recent once only `kept` stand. Until then a thief's versions may crowd out every honest one.
     fn window_of(&self, kept: &[&Release]) -> Window {
-        let kept: BTreeSet<_> = kept.iter().map(|release| release.id()).collect();
+        let kept: BTreeSet<_> = kept.iter().map(|release| (release.version, release.id())).collect();
         let mut window = Window::new(self.trust().charter().history.into());
         for record in self.records() {
             match &record.content {
-                Content::Release(release) if !kept.contains(&release.id()) => {}
-                Content::Stage(stage) if !kept.contains(&stage.release) => {}
+                Content::Release(release) if !kept.contains(&(release.version, release.id())) => {}
+                Content::Stage(stage) if !kept.contains(&(stage.version, stage.release)) => {}
                 content => window.note(content),
             }
         }

@@ -15,9 +15,10 @@ use std::{
 };
 
 use driftnet_release::{
-    BoatId, Content, Record, Release, ReleaseId, Rollback, Stage, Trust, Verified, Version,
+    BoatId, Content, Record, RecordId, Release, ReleaseId, Rollback, Stage, Trust, Verified, Version,
 };
 
+pub use self::closing::Withdrawal;
 use self::window::Window;
 use crate::wire::{Digest, RecordTag};
 
@@ -28,7 +29,8 @@ pub struct Ledger {
     digest: Digest,
     releases: BTreeMap<ReleaseId, Release>,
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
-    rollbacks: Vec<Rollback>,
+    /// For each version, that of the latest epoch, which forbids all that the others do.
+    rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
 }
 
 impl Ledger {
@@ -41,7 +43,7 @@ impl Ledger {
             digest: Digest::default(),
             releases: BTreeMap::from([(factory.id(), factory)]),
             stages: BTreeMap::new(),
-            rollbacks: Vec::new(),
+            rollbacks: BTreeMap::new(),
         }
     }
 
@@ -55,9 +57,17 @@ impl Ledger {
 
     /// Returns whether the record is new, and stands.
     pub fn insert(&mut self, record: Verified<Record>) -> bool {
-        let new = self.enter(record);
-        self.recount();
-        new
+        let (window, tag) = (self.window.clone(), RecordTag::from(record.id));
+        if !self.enter(record) {
+            return false;
+        }
+        // A thief can sign any number of records, so one more must not usually cost a pass over them all.
+        if self.window != window {
+            self.recount();
+        } else if self.window.covers(&self.records[&tag].content) {
+            self.digest.0 ^= tag.0;
+        }
+        true
     }
 
     fn enter(&mut self, record: Verified<Record>) -> bool {
@@ -68,7 +78,12 @@ impl Ledger {
         match &record.content {
             Content::Release(release) => drop(self.releases.insert(release.id(), release.clone())),
             Content::Stage(stage) => self.stages.entry(stage.release).or_default().push(stage.clone()),
-            Content::Rollback(rollback) => self.rollbacks.push(rollback.clone()),
+            Content::Rollback(rollback) => {
+                if self.rollbacks.get(&rollback.version).is_none_or(|(other, _)| other.epoch < rollback.epoch)
+                {
+                    self.rollbacks.insert(rollback.version, (rollback.clone(), tag));
+                }
+            }
             Content::Amendment(amendment) => {
                 if self.trust.amend(&record) && amendment.change.rotation().is_some() {
                     *self =
@@ -106,6 +121,13 @@ impl Ledger {
         placed.collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
+    /// The amendments, the manifests and their rollbacks. A thief of the rollout key can add next to nothing to these.
+    pub fn outline(&self) -> impl Iterator<Item = &Verified<Record>> {
+        let manifests = self.releases.keys().filter_map(|id| self.record(RecordId(id.0).into()));
+        let rollbacks = self.releases.values().filter_map(|release| self.rollback_of(release.version));
+        self.amendments().into_iter().chain(manifests).chain(rollbacks)
+    }
+
     /// Every release, the factory version included, newest first.
     pub fn releases(&self) -> Vec<&Release> {
         let mut releases: Vec<_> = self.releases.values().collect();
@@ -133,8 +155,12 @@ impl Ledger {
 
     /// By the rollout key, or by a rotation that did not keep it.
     pub fn is_rolled_back(&self, release: &Release) -> bool {
-        self.rollbacks.iter().any(|rollback| rollback.forbids(release))
+        self.rollbacks.get(&release.version).is_some_and(|(rollback, _)| rollback.forbids(release))
             || !self.trust.upholds_release(release)
+    }
+
+    pub(crate) fn rollback_of(&self, version: Version) -> Option<&Verified<Record>> {
+        self.record(self.rollbacks.get(&version)?.1)
     }
 
     pub fn stages(&self, release: &Release) -> &[Stage] {

@@ -13,13 +13,13 @@ use crate::Upkeep;
 /// as shore keeps built, in case some of them are rolled back.
 const STAGED_FOR_ALL: usize = Upkeep::SHORE.versions;
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Window {
     published: Newest,
     staged_for_all: Newest,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 struct Newest {
     versions: BTreeSet<Version>,
     most: usize,

@@ -18,7 +18,7 @@ pub use self::{
 };
 use crate::{
     Frame, Hook, Keyring, Ledger, Output, Radio, Ticket, Time, Upkeep,
-    gossip::Gossip,
+    gossip::{self, Gossip},
     health,
     holdings::Holdings,
     homeward::Courier,
@@ -74,6 +74,8 @@ pub struct Node {
     unheard: Vec<Verified<Record>>,
     /// Records that the disk refused, and when to try again.
     unsaved: (Vec<Verified<Record>>, Time),
+    /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
+    lapsed: Vec<Verified<Record>>,
     review_at: Time,
 }
 
@@ -103,6 +105,7 @@ impl Node {
             duty,
             unheard: Vec::new(),
             unsaved: (Vec::new(), now),
+            lapsed: Vec::new(),
             review_at: now,
             key: settings.key,
             io,
@@ -133,6 +136,7 @@ impl Node {
                     );
                 }
             }
+            Body::Messages(messages) if !gossip::is_modest(messages) => {}
             Body::Messages(messages) => {
                 for message in self.keyring().heeded(frame, messages) {
                     if let Some(record) =

@@ -37,8 +37,12 @@ impl Node {
 
     /// A verified record counts, and spreads, at once. Returns whether it is new.
     pub(super) fn admit(&mut self, record: &Verified<Record>) -> bool {
+        let may_close =
+            matches!(&record.content, Content::Amendment(next) if next.change.rotation().is_some());
+        let before: Vec<_> = if may_close { self.ledger.records().cloned().collect() } else { Vec::new() };
         let new = self.ledger.insert(record.clone());
         if new {
+            self.lapsed.extend(before.into_iter().filter(|old| self.ledger.record(old.id.into()).is_none()));
             self.rekey();
             self.gossip.learnt(&mut self.io, &self.ledger, record);
             self.activator.interrupt(&mut self.io, &self.ledger);
@@ -54,8 +58,10 @@ impl Node {
     pub(super) fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
         let claim = self.submissions.claim(&records);
         for record in records {
-            // The operator can try anything else again, but a rollback must not wait for a disk.
-            if claim.is_some() && (result.is_ok() || matches!(record.content, Content::Rollback(_))) {
+            // The operator can try anything else again, but a rollback must not wait for a disk. Nor must an
+            // amendment: a rollback may need it, and the thief whom it shuts out may have filled the disk.
+            let is_urgent = matches!(record.content, Content::Rollback(_) | Content::Amendment(_));
+            if claim.is_some() && (result.is_ok() || is_urgent) {
                 self.admit(&record);
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
@@ -76,9 +82,14 @@ impl Node {
         }
     }
 
-    /// Shore forgets nothing, so that it can roll back whatever a boat may still run.
+    /// Call only once every record's first save has ended: what a rotation dropped must not leave the disk before the
+    /// rotation is there. Shore forgets nothing else, so that it can roll back whatever a boat may still run.
     pub(super) fn forget_the_past(&mut self) {
-        let Self { io, ledger, shelf, holdings, .. } = self;
+        let Self { io, ledger, shelf, holdings, lapsed, .. } = self;
+        if !lapsed.is_empty() {
+            let records = std::mem::take(lapsed);
+            io.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
+        }
         if io.id == BoatId::SHORE || shelf.is_clearing() || ledger.window_start() == Version::FACTORY {
             return;
         }

@@ -35,6 +35,11 @@ pub enum Refusal {
     RetiredKey(String),
     #[error("version {0} is not in the records, or an earlier rotation kept it; roll it back instead")]
     CannotWithdraw(Version),
+    #[error(
+        "the records hold {0} releases, which is more than a rotation can keep; leave out the thief's, with \
+         `--withdraw unstaged` or a range such as `--withdraw 66-`"
+    )]
+    TooManyToKeep(usize),
     #[error("version {0} is so old that boats have forgotten it; publish its model again")]
     Forgotten(Version),
     #[error("stages must rise, as in 3,25,100")]

@@ -70,9 +70,8 @@ pub fn rollback(
     ledger: &Ledger,
     version: Version,
 ) -> Result<Verified<Record>, Refusal> {
-    let release = published(ledger, version)?;
-    Ok(Rollback { release: release.id(), version, epoch: ledger.trust().epoch() }
-        .sign(key, ledger.trust())?)
+    published(ledger, version)?;
+    Ok(Rollback { version, epoch: ledger.trust().epoch() }.sign(key, ledger.trust())?)
 }
 
 /// The release to make `version` from: `base`, or the newest that is not rolled back.

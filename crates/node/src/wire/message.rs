@@ -3,12 +3,12 @@
 //! New kinds go at the end of [`Message`], and new fields at the end of their message.
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, BoatId, Part, Record, RecordId, ReleaseId, Version};
+use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Ballot, Batch, Bearing, Following, Fraction, Shout};
 
-/// A record travels in pieces of this size, which leaves room for a `Hello` in the same frame.
+/// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
 
 /// Points at a record.
@@ -47,7 +47,7 @@ pub enum Message {
     Hello(Digest),
     /// Some of my records.
     Inventory(Vec<RecordTag>),
-    /// `from`, send me the pieces of this record that I do not `have`.
+    /// `from`, send me the pieces of this record that I do not `have`. If `from` is my own name: anyone, send me one.
     WantRecord {
         from: BoatId,
         record: RecordTag,
@@ -182,23 +182,24 @@ pub struct Receipt {
     pub missing: u16,
 }
 
+/// A whole record if `count` is one, and otherwise a [`Slice`] of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Piece {
     pub record: RecordTag,
-    pub number: u8,
-    pub count: u8,
+    pub number: u16,
+    pub count: u16,
     pub bytes: Bytes,
 }
 
 impl Piece {
-    pub fn of(record: &Record, number: u8) -> Self {
-        let start = usize::from(number) * PIECE_SIZE;
-        let bytes = record.bytes.slice(start..record.bytes.len().min(start + PIECE_SIZE));
-        Self { record: record.id.into(), number, count: Self::count(record), bytes }
+    pub fn of(record: &Record, fleet: FleetId, number: u16) -> Self {
+        let count = Self::count(record);
+        let bytes = if count == 1 { record.bytes.clone() } else { Slice::cut(record, fleet, number) };
+        Self { record: record.id.into(), number, count, bytes }
     }
 
-    pub fn count(record: &Record) -> u8 {
-        record.bytes.len().div_ceil(PIECE_SIZE) as u8
+    pub fn count(record: &Record) -> u16 {
+        if record.bytes.len() <= PIECE_SIZE { 1 } else { Slice::count(record.bytes.len()) }
     }
 }
 

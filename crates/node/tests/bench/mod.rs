@@ -35,10 +35,12 @@ pub struct Bench {
     pub call: Option<DetectorCall>,
     pub events: Vec<Event>,
     pub sent: Vec<bytes::Bytes>,
+    /// Whom each frame so far was for, if not for everyone.
+    pub addressed: Vec<Option<BoatId>>,
     /// Of the key that the neighbours send under.
     pub generation: Generation,
     pub now: Time,
-    kind: RadioKind,
+    radio: Radio,
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
@@ -53,21 +55,24 @@ impl Bench {
     }
 
     pub fn on(kind: RadioKind) -> Self {
+        Self::capped(kind, 1.0)
+    }
+
+    pub fn capped(kind: RadioKind, share: f64) -> Self {
         let folder = TempDir::new().unwrap();
         Store::provision(&RealDisk::new(folder.path()), &FLEET.trust, &FLEET.factory.model).unwrap();
-        let mut bench = Self::start(folder, kind, Time(0));
+        let mut bench = Self::start(folder, Radio { kind, bits_per_second: 2_000_000, share }, Time(0));
         bench.pass(1);
         bench
     }
 
     pub fn restart(self) -> Self {
-        Self::start(self.folder, self.kind, self.now)
+        Self::start(self.folder, self.radio, self.now)
     }
 
-    fn start(folder: TempDir, kind: RadioKind, now: Time) -> Self {
+    fn start(folder: TempDir, radio: Radio, now: Time) -> Self {
         let (store, contents) =
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
-        let radio = Radio { kind, bits_per_second: 2_000_000, share: 1.0 };
         let node = Node::new(
             Settings {
                 id: BoatId(1),
@@ -87,9 +92,10 @@ impl Bench {
             call: None,
             events: vec![],
             sent: vec![],
+            addressed: vec![],
             generation: Generation::FOUNDING,
             now,
-            kind,
+            radio,
             store,
             waiting: vec![],
             ended: vec![],
@@ -241,7 +247,10 @@ impl Bench {
                 Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
                 Output::AbortDetector => self.call = None,
                 Output::Event(event) => self.events.push(event),
-                Output::Send { datagram, .. } => self.sent.push(datagram),
+                Output::Send { to, datagram } => {
+                    self.sent.push(datagram);
+                    self.addressed.push(to);
+                }
                 Output::Sample(_) | Output::Submitted { .. } => {}
             }
         }

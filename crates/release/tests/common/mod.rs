@@ -76,8 +76,7 @@ impl Fleet {
     }
 
     pub fn rollback(&self, release: &Release) -> Verified<Record> {
-        let rollback =
-            Rollback { release: release.id(), version: release.version, epoch: self.trust.epoch() };
+        let rollback = Rollback { version: release.version, epoch: self.trust.epoch() };
         rollback.sign(&self.rollout_key, &self.trust).unwrap()
     }
 }
