@@ -4,7 +4,7 @@
 
 use std::{
     fs::File,
-    io::{self, Read, Write},
+    io::{self, BufWriter, Read, Write},
     net::Shutdown,
     os::{fd::AsRawFd, unix::net::UnixStream},
     path::{Path, PathBuf},
@@ -22,8 +22,6 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{config::Config, status::StationStatus};
 
-/// The largest is all of a station's records, which have to fit in its memory.
-const MAX_MESSAGE: u32 = 64 << 20;
 /// Time to sync the largest delta on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
 const MISMATCH: &str = "the station runs another version of driftnet; restart it";
@@ -36,6 +34,8 @@ pub enum Request {
     /// A parcel follows.
     Submit,
     Hold(Duration),
+    /// Of the records, only [`Ledger::outline`].
+    Outline,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,17 +75,19 @@ pub fn socket_path(data: &File) -> PathBuf {
     format!("/proc/self/fd/{}/control.sock", data.as_raw_fd()).into()
 }
 
-/// The length goes first, so that a parcel can follow.
-pub fn send(mut stream: &UnixStream, message: &impl Serialize) -> Result<()> {
-    let message = postcard::to_stdvec(message)?;
-    Ok(stream.write_all(&[&(message.len() as u32).to_le_bytes()[..], &message].concat())?)
+/// The length goes first, so that a parcel can follow. The message is not copied: it may be all of a station's records.
+pub fn send(stream: &UnixStream, message: &impl Serialize) -> Result<()> {
+    let (len, mut out) = (postcard::experimental::serialized_size(message)?, BufWriter::new(stream));
+    out.write_all(&u32::try_from(len)?.to_le_bytes())?;
+    Ok(postcard::to_io(message, out)?.flush()?)
 }
 
-pub fn receive<T: DeserializeOwned>(mut stream: &UnixStream) -> Result<T> {
+/// Takes no more than `most` bytes.
+pub fn receive<T: DeserializeOwned>(mut stream: &UnixStream, most: u32) -> Result<T> {
     let (mut len, mut message) = ([0; 4], Vec::new());
     stream.read_exact(&mut len).context("the connection was closed")?;
     let len = u32::from_le_bytes(len);
-    stream.take(len.min(MAX_MESSAGE).into()).read_to_end(&mut message)?;
+    stream.take(len.min(most).into()).read_to_end(&mut message)?;
     ensure!(message.len() == len as usize, "the message was cut short");
     postcard::from_bytes(&message).ok().context(MISMATCH)
 }
@@ -123,6 +125,11 @@ impl<'a> Client<'a> {
         ledger_from(self.ask(&Request::Records)?)
     }
 
+    /// Has no stages, and so comes quickly however many there are.
+    pub fn outline(&self) -> Result<Ledger> {
+        ledger_from(self.ask(&Request::Outline)?)
+    }
+
     pub fn order(&self, order: Order) -> Result<FleetView> {
         let Reply::Obeyed(fleet) = self.ask(&Request::Order(order))? else { bail!(MISMATCH) };
         Ok(fleet)
@@ -149,7 +156,8 @@ impl<'a> Client<'a> {
         let sent = send(&stream, request).and_then(|()| Ok(io::copy(&mut attachment, &mut stream)?));
         // A station that refuses a parcel stops reading it, and its reply says more than the broken pipe.
         let _ = stream.shutdown(Shutdown::Write);
-        let reply = receive(&stream).map_err(|error| sent.err().unwrap_or(error));
+        // A reply has no limit, or a thief could sign enough records to put them beyond `export`.
+        let reply = receive(&stream, u32::MAX).map_err(|error| sent.err().unwrap_or(error));
         match reply.context("the station did not confirm; see with `driftnet status` what took effect")? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),

@@ -6,22 +6,25 @@ use anyhow::{Context, Result};
 use driftnet_release::Direct;
 use driftnet_store::{Contents, RealDisk, Store};
 
-use crate::files;
+use crate::lock::Lock;
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 
 pub struct Data {
-    /// The folder itself. Keep it for as long as the store is in use.
-    pub lock: File,
+    pub folder: File,
+    /// Keep it for as long as the store is in use.
+    pub lock: Lock,
     pub store: Store,
     pub contents: Contents,
 }
 
 impl Data {
     pub fn open(folder: &Path) -> Result<Self> {
-        let lock = files::lock(folder, ADVICE)?;
+        let opened =
+            File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
+        let lock = Lock::take(folder)?;
         let (store, contents) = Store::open(Arc::new(RealDisk::new(folder)), Arc::new(Direct))
             .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
-        Ok(Self { lock, store, contents })
+        Ok(Self { folder: opened, lock, store, contents })
     }
 }

@@ -1,13 +1,13 @@
 //! Files and folders that the commands make: whole or not at all, synced, and never in place of a key.
 
 use std::{
-    fs::{self, File, Permissions, TryLockError},
+    fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use tempfile::{NamedTempFile, TempDir};
 
 pub const SECRET: u32 = 0o600;
@@ -82,19 +82,6 @@ impl DraftFolder {
         finish.with_context(|| {
             format!("cannot move {} to {}; do it by hand", draft.display(), self.target.display())
         })
-    }
-}
-
-/// Holds the folder against other Driftnet processes until the file is dropped or this process dies.
-pub fn lock(folder: &Path, advice_if_missing: &str) -> Result<File> {
-    let name = folder.display();
-    let file = File::open(folder).with_context(|| format!("cannot open {name}; {advice_if_missing}"))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => {
-            bail!("another driftnet is already running on {name}; stop it first")
-        }
-        Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
     }
 }
 

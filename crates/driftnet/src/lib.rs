@@ -14,8 +14,10 @@ mod forecast;
 mod identity;
 mod process_group;
 
+mod lock;
 mod parcel;
 mod probe;
+mod secrets;
 mod size;
 mod status;
 mod web;

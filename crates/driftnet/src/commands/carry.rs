@@ -100,7 +100,7 @@ impl Import {
     fn import(&self) -> Result<()> {
         let config = self.station.config()?;
         let station = Client::new(&config);
-        let before = station.ledger()?;
+        let before = station.outline()?;
         let live: Vec<_> = before.live().cloned().collect();
         // This also reads all of the file, so that a damaged one has no effect at all.
         let after = busy("Verifying", || read_records(&self.file, Some(before)))?;

@@ -22,6 +22,7 @@ use crate::{
     data::Data,
     files::{self, DraftFolder},
     identity::{self, random_seed},
+    lock::Lock,
 };
 
 const FACTORY: &str = "factory";
@@ -42,7 +43,7 @@ pub struct NewFleet {
 
 impl NewFleet {
     pub fn run(self, format: Format) -> Result<()> {
-        let model = super::open_model(&self.model)?;
+        let model = super::open_new_model(&self.model)?;
         let factory = busy("Reading the model", || Index::of(&model, &Direct))?.model();
         let [root, release, rollout, frame] = [(); 4].map(|()| random_seed());
         let (root, release, rollout) =
@@ -198,6 +199,7 @@ impl Fleet {
         } else {
             Store::provision(&disk, self.trust(), &self.factory.store.model(self.trust().factory())?)?;
         }
+        Lock::provide(&station.path().join(config::DATA))?;
         let identity = station.path().join(config::IDENTITY);
         fs::create_dir(&identity)?;
         identity::write_frame_key(&identity, &self.frame_key)?;

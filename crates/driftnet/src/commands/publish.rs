@@ -18,7 +18,7 @@ use serde::Serialize;
 use super::{
     Format, StationArgs,
     carry::{self, Destination},
-    open_model,
+    open_model, open_new_model,
     terminal::bar,
 };
 use crate::{ParcelWriter, control::Client, forecast::Forecast, identity};
@@ -65,7 +65,7 @@ impl Publish {
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
         let base = shore::base_for(&ledger, version, self.base.map(Version))?;
-        let model = open_model(&self.model)?;
+        let model = open_new_model(&self.model)?;
 
         let base_model = match &self.base_model {
             Some(path) => open_model(path)?,
@@ -106,7 +106,7 @@ impl Publish {
         }
         let at_shore = station.status()?.status.id == BoatId::SHORE;
         ensure!(at_shore, "only shore can publish; name its config with --config");
-        station.ledger()
+        station.outline()
     }
 }
 

@@ -80,7 +80,7 @@ impl Rollback {
     pub fn run(self, format: Format) -> Result<()> {
         let config = self.station.config()?;
         let station = Client::new(&config);
-        let ledger = station.ledger()?;
+        let ledger = station.outline()?;
         let wanted = ledger.trust().keys().rollout;
         let key = match &self.key {
             Some(path) => identity::read_key(path, &wanted),

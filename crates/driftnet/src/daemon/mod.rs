@@ -60,11 +60,11 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
 
-    let Data { lock, store, contents } = Data::open(&config.data)?;
+    let Data { folder, lock, store, contents } = Data::open(&config.data)?;
     let (name, settings) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = Udp::open(&config.radio)?;
-    match (server::open(&lock, &config.data, &post), role) {
+    match (server::open(&folder, &config.data, &post), role) {
         // On a full disk, a boat must still hear a rollback.
         (Err(error), Role::Boat) => tracing::warn!(%error, "running without a control socket"),
         (result, _) => result.context("cannot make the control socket in the data folder")?,
@@ -88,7 +88,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     };
     tracing::info!(event = "started", name, number = id.0);
     let result = station.run(&inbox);
-    server::close(&lock);
+    server::close(&folder);
     tracing::info!(event = "stopped");
     // A worker may still be writing, so the lock must last until the process is gone.
     mem::forget(lock);

@@ -30,6 +30,7 @@ impl Operator {
                 return caller.reply(Reply::Status { name, status, traffic, fleet });
             }
             VerifiedRequest::Records => return caller.reply(records(ledger, ledger.records())),
+            VerifiedRequest::Outline => return caller.reply(records(ledger, ledger.outline())),
             VerifiedRequest::Amendments => return caller.reply(records(ledger, ledger.amendments())),
             VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, lease)),
             VerifiedRequest::Order(order) => (node.order(now, order), obeyed),

@@ -15,6 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use driftnet_node::{Bundle, shore::Order};
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::{
     inbox::{Input, Post},
@@ -28,6 +29,9 @@ use crate::{
 
 /// Each serves one command at a time. More than one, so that a rollback need not wait behind a release.
 const THREADS: usize = 3;
+/// The largest is an order that names every boat.
+const MAX_REQUEST: u32 = 4 << 20;
+const BACKLOG: i32 = 128;
 /// A command that stalls for this long is dropped.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Accepting fails when descriptors run out, which takes time to pass.
@@ -38,6 +42,7 @@ pub enum VerifiedRequest {
     Status,
     Records,
     /// Of the records, only these.
+    Outline,
     Amendments,
     Order(Order),
     Submit(Bundle),
@@ -62,8 +67,12 @@ impl Caller {
 pub fn open(data: &File, folder: &Path, post: &Post) -> io::Result<()> {
     close(data);
     let path = control::socket_path(data);
-    let listener = UnixListener::bind(&path)?;
+    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    socket.bind(&SockAddr::unix(&path)?)?;
+    // Before it listens, or under a lax umask another user could connect in between.
     fs::set_permissions(&path, Permissions::from_mode(files::SECRET))?;
+    socket.listen(BACKLOG)?;
+    let listener = UnixListener::from(socket);
     let holds = Arc::new(Mutex::new(folder.to_owned()));
     for _ in 0..THREADS {
         let server = Server { listener: listener.try_clone()?, holds: holds.clone(), post: post.clone() };
@@ -101,9 +110,10 @@ impl Server {
     fn serve(&self, stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        match control::receive(stream)? {
+        match control::receive(stream, MAX_REQUEST)? {
             Request::Status => self.ask(VerifiedRequest::Status),
             Request::Records => self.ask(VerifiedRequest::Records),
+            Request::Outline => self.ask(VerifiedRequest::Outline),
             Request::Order(order) => self.ask(VerifiedRequest::Order(order)),
             Request::Submit => self.submit(stream),
             Request::Hold(length) => self.hold(length),

@@ -1,4 +1,4 @@
-//! Who may use the dashboard.
+//! Who may use the dashboard and the metrics.
 //!
 //! - Anyone who can reach the port may look. Nothing changes without the token.
 //! - The token travels in a header and never in a cookie, so a browser cannot be tricked into sending it.
@@ -41,7 +41,11 @@ impl fmt::Display for Token {
     }
 }
 
-pub async fn guard(State(token): State<Token>, request: Request, next: Next) -> Result<Response, Refusal> {
+pub async fn guard(
+    State(token): State<Option<Token>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
     admit(token, request.headers(), !request.method().is_safe())?;
     let mut response = next.run(request).await;
     let rules =
@@ -50,17 +54,17 @@ pub async fn guard(State(token): State<Token>, request: Request, next: Next) -> 
     Ok(response)
 }
 
-fn admit(token: Token, headers: &HeaderMap, changes: bool) -> Result<(), Refusal> {
+fn admit(token: Option<Token>, headers: &HeaderMap, changes: bool) -> Result<(), Refusal> {
     let header = |name| headers.get(name).map(|value: &HeaderValue| value.to_str().unwrap_or_default());
     let host = header(HOST).unwrap_or_default();
     if !is_beyond_dns(host) {
-        return Err((StatusCode::FORBIDDEN, "open the dashboard by its IP address, or as localhost"));
+        return Err((StatusCode::FORBIDDEN, "name the station by its IP address, or as localhost"));
     }
     if header(ORIGIN).is_some_and(|origin| origin.split_once("://").is_none_or(|(_, site)| site != host)) {
         return Err((StatusCode::FORBIDDEN, "another site may not use the dashboard"));
     }
     let shown = header(AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer ")?.parse().ok());
-    if changes && shown.map(Token) != Some(token) {
+    if changes && token.is_none_or(|token| shown.map(Token) != Some(token)) {
         return Err((StatusCode::UNAUTHORIZED, "open the address that `driftnet dashboard` prints now"));
     }
     Ok(())

@@ -3,6 +3,7 @@
 //! It is one more client of the control socket. Pages and scrapes are served from a [`Snapshot`] that is taken
 //! once a second, so no number of them can slow the protocol loop or stand in a rollback's way.
 
+mod connections;
 mod delivery;
 mod guard;
 mod metrics;
@@ -89,18 +90,18 @@ pub fn start(config: &Config, address: SocketAddr, dashboard: bool) -> Result<()
             thread::sleep(REFRESH);
         }
     });
-    let serve = move || runtime.block_on(axum::serve(listener, routes).into_future());
+    let serve = move || runtime.block_on(connections::serve(listener, routes));
     thread::Builder::new().name("web".into()).spawn(serve)?;
     tracing::info!(event = "serving", address = %address);
     Ok(())
 }
 
-fn dashboard_routes(token: Token) -> Router<Site> {
+fn dashboard_routes() -> Router<Site> {
     let routes = Router::new().route("/fleet", get(serve_picture)).route("/order", post(obey));
     let add = |routes: Router<Site>, (path, kind, text): (&str, &'static str, &'static str)| {
         routes.route(path, get(([(CONTENT_TYPE, kind)], text)))
     };
-    PAGE.into_iter().fold(routes, add).layer(middleware::from_fn_with_state(token, guard::guard))
+    PAGE.into_iter().fold(routes, add)
 }
 
 /// What takes the snapshots, for the routes that serve them.
@@ -120,7 +121,9 @@ impl Snapshots {
 
     /// With no token there is no dashboard.
     pub fn routes(&self, token: Option<Token>) -> Router {
-        let routes = token.map(dashboard_routes).unwrap_or_default().route("/metrics", get(serve_metrics));
+        let routes =
+            token.map(|_| dashboard_routes()).unwrap_or_default().route("/metrics", get(serve_metrics));
+        let routes = routes.route_layer(middleware::from_fn_with_state(token, guard::guard));
         routes.with_state(Site { data: self.data.clone(), latest: self.latest.subscribe() })
     }
 

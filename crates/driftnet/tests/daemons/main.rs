@@ -3,10 +3,13 @@
 mod harbour;
 
 mod a_hold_delays_activation;
+mod a_local_user_holds_nothing_up;
 mod a_replay_diverts_no_frames;
+mod a_thief_cannot_block_recovery;
 mod bad_input_loses_nothing;
 mod detector_takes_part;
 mod doctor_finds_what_is_wrong;
+mod keys_are_never_published;
 mod keys_change_at_sea;
 mod later_formats_are_ignored;
 mod publishing_tells_the_cost_first;

@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::harbour::{DRIFTNET, Harbour};
 
 /// Returns the whole reply. `Host` is the address unless `headers` has one.
-fn http(harbour: &Harbour, station: &str, line: &str, headers: &str, body: &str) -> String {
+pub fn http(harbour: &Harbour, station: &str, line: &str, headers: &str, body: &str) -> String {
     let address = harbour.events(station, "serving")[0]["address"].as_str().unwrap().to_owned();
     let host = if headers.contains("Host:") { String::new() } else { format!("Host: {address}\r\n") };
     let (mut stream, mut reply) = (TcpStream::connect(&address).unwrap(), String::new());

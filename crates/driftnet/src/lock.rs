@@ -1,0 +1,51 @@
+//! Holds a data folder against other Driftnet processes.
+//!
+//! Whoever can open a file can lock it, and the detector's user can open the folder. So the lock is on a file in it
+//! that only the station's own user can open.
+
+use std::{
+    fs::{self, File, OpenOptions, Permissions, TryLockError},
+    io,
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail};
+
+use crate::files::SECRET;
+
+const FILE: &str = "lock";
+
+/// Lasts until it is dropped, or this process dies.
+pub struct Lock(#[expect(dead_code, reason = "it is only kept open")] File);
+
+impl Lock {
+    /// Makes the file while there is sure to be room for it.
+    pub fn provide(folder: &Path) -> io::Result<File> {
+        let file = OpenOptions::new().append(true).create(true).mode(SECRET).open(folder.join(FILE))?;
+        // If root runs a command here, the station's own user must still be able to open it.
+        let owner = fs::metadata(folder)?;
+        let _ = fchown(&file, Some(owner.uid()), None);
+        Ok(file)
+    }
+
+    pub fn take(folder: &Path) -> Result<Self> {
+        let name = folder.display();
+        let file = match File::open(folder.join(FILE)) {
+            // A boat must start on a disk that is full or read-only, even if the file is gone.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Self::provide(folder).or_else(|_| File::open(folder))
+            }
+            // A `chmod -R` for the detector's sake may have opened it up. On a read-only disk that cannot be undone.
+            found => found.inspect(|file| _ = file.set_permissions(Permissions::from_mode(SECRET))),
+        };
+        let file = file.with_context(|| format!("cannot lock {name}; run this as the station's user"))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self(file)),
+            Err(TryLockError::WouldBlock) => {
+                bail!("another driftnet is already running on {name}; stop it first")
+            }
+            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Finds private keys in a model by their content, whatever the file is called and wherever in it they lie.
+//!
+//! It guards against a slip, such as publishing the folder that holds the keys. It does not see into compressed files.
+
+use std::io;
+
+use driftnet_release::{BLOCK_SIZE, ModelSource};
+use memchr::memmem;
+
+/// More than any mark and what is looked at after it.
+const OVERLAP: u64 = 256;
+
+struct Kind {
+    name: &'static str,
+    mark: &'static str,
+    /// Whether a secret follows the mark. Programs and manuals hold the marks alone.
+    confirm: fn(&[u8]) -> bool,
+}
+
+const KINDS: [Kind; 5] = [
+    Kind { name: "a Driftnet key", mark: "driftnet-", confirm: is_driftnet_key },
+    Kind { name: "a dashboard's token", mark: "http://", confirm: is_dashboard_link },
+    Kind { name: "a private key", mark: "PRIVATE KEY-----", confirm: is_pem_body },
+    Kind { name: "a private key", mark: "PRIVATE KEY BLOCK-----", confirm: is_pem_body },
+    Kind {
+        name: "a private key",
+        mark: "Private-Lines: ",
+        confirm: |rest| is_pem_body(skip(rest, u8::is_ascii_digit)),
+    },
+];
+
+/// The first file that holds one, and what it is.
+pub fn find(model: &impl ModelSource) -> io::Result<Option<(&str, &'static str)>> {
+    let mut start = 0;
+    for file in model.files() {
+        let end = start + file.len;
+        for from in (start..end).step_by(BLOCK_SIZE) {
+            if let Some(name) = find_in(&model.read(from..end.min(from + BLOCK_SIZE as u64 + OVERLAP))?) {
+                return Ok(Some((&file.path, name)));
+            }
+        }
+        start = end;
+    }
+    Ok(None)
+}
+
+fn find_in(bytes: &[u8]) -> Option<&'static str> {
+    let is_here = |kind: &&Kind| {
+        let after = |at: usize| &bytes[at + kind.mark.len()..bytes.len().min(at + OVERLAP as usize)];
+        memmem::find_iter(bytes, kind.mark).map(after).any(kind.confirm)
+    };
+    KINDS.iter().find(is_here).map(|kind| kind.name)
+}
+
+/// `ROLE-key HEX`, for any role.
+fn is_driftnet_key(rest: &[u8]) -> bool {
+    skip(rest, u8::is_ascii_lowercase).strip_prefix(b"-key ").is_some_and(is_hex_secret)
+}
+
+/// `ADDRESS/#HEX`.
+fn is_dashboard_link(rest: &[u8]) -> bool {
+    skip(rest, |byte| byte.is_ascii_hexdigit() || b".:[]".contains(byte))
+        .strip_prefix(b"/#")
+        .is_some_and(is_hex_secret)
+}
+
+/// Base64 or a header on the next line. In JSON the line ends in an escape, and in YAML the next is indented.
+fn is_pem_body(rest: &[u8]) -> bool {
+    let rest = [&br"\r\n"[..], br"\n"].iter().find_map(|escape| rest.strip_prefix(*escape)).unwrap_or(rest);
+    let line = rest.trim_ascii_start();
+    ["Proc-Type:", "Version:", "Comment:"].iter().any(|header| line.starts_with(header.as_bytes()))
+        || line.len() - skip(line, |byte| byte.is_ascii_alphanumeric() || b"+/".contains(byte)).len() >= 40
+}
+
+fn is_hex_secret(rest: &[u8]) -> bool {
+    rest.get(..64).is_some_and(|secret| secret.iter().all(u8::is_ascii_hexdigit))
+}
+
+fn skip(bytes: &[u8], skipped: impl Fn(&u8) -> bool) -> &[u8] {
+    &bytes[bytes.iter().take_while(|byte| skipped(byte)).count()..]
+}

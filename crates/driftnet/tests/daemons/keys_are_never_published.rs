@@ -1,0 +1,37 @@
+use std::fs;
+
+use crate::harbour::{Harbour, noise};
+
+#[test]
+fn whatever_their_file_is_called_and_wherever_in_it_they_lie() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.write_model(2);
+    let publish = "publish model2 --version 2 --key fleet/release.key --config shore/driftnet.toml";
+    let pem = |kind: &str, line_end: &str| {
+        format!("-----BEGIN {kind}-----{line_end}{}{line_end}", "Ab1+".repeat(16))
+    };
+    harbour.wait_until("shore has a link", || !harbour.read("shore/data/dashboard.url").is_empty());
+    let own = ["root", "release", "rollout", "boat", "frame"]
+        .map(|role| harbour.read(&format!("fleet/{role}.key")));
+    let others = [
+        harbour.read("shore/data/dashboard.url"),
+        pem("PRIVATE KEY", "\n"),
+        pem("OPENSSH PRIVATE KEY", "\n"),
+        pem("EC PRIVATE KEY", "\r\n"),
+        pem("PRIVATE KEY", "\\n"),
+        pem("RSA PRIVATE KEY", "\nProc-Type: 4,ENCRYPTED\n"),
+        pem("PGP PRIVATE KEY BLOCK", "\n\n"),
+    ];
+    for secret in own.into_iter().chain(others) {
+        // Across the edge of a block.
+        let bytes = [noise(1, (1 << 20) - 30), secret.into_bytes(), noise(2, 1000)].concat();
+        fs::write(harbour.path("model2/weights/layer"), bytes).unwrap();
+        harbour.refused(publish, &["weights/layer", "every boat would get"]);
+    }
+    harbour.refused("new-fleet other --model model2", &["weights/layer"]);
+
+    let harmless = [&pem("PUBLIC KEY", "\n"), "-----BEGIN PRIVATE KEY-----\0", "driftnet-root-key HEX"];
+    fs::write(harbour.path("model2/weights/layer"), harmless.concat()).unwrap();
+    harbour.ok(publish);
+}
