@@ -16,7 +16,8 @@ fn deeds(shore: &Station) -> Vec<Deed> {
 }
 
 fn hear_record(shore: &mut Station, record: &Record) {
-    shore.receive(Message::Piece(Piece::of(record, 0)));
+    let piece = Piece { record: record.id.into(), number: 0, count: 1, bytes: record.bytes.clone() };
+    shore.receive(Message::Piece(piece));
 }
 
 /// Shores with different boots.

@@ -8,6 +8,7 @@ mod edges;
 mod forgery;
 mod lure;
 mod puppet;
+mod spoil;
 mod tricks;
 mod usurp;
 
@@ -43,6 +44,7 @@ pub enum Tactic {
     Lure,
     Edges,
     Usurp,
+    Spoil,
 }
 
 impl Tactic {

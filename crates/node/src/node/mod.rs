@@ -30,7 +30,7 @@ use crate::{
     submissions::{self, Submissions},
     time::seconds,
     transfer::{self, Transfer},
-    wire::Body,
+    wire::{self, Body},
 };
 
 /// Everything slower than the radio (retries, bounded waits) is looked at this often.
@@ -77,6 +77,8 @@ pub struct Node {
     unheard: Vec<Verified<Record>>,
     /// Records that the disk refused, and when to try again.
     unsaved: (Vec<Verified<Record>>, Time),
+    /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
+    lapsed: Vec<Verified<Record>>,
     review_at: Time,
 }
 
@@ -110,6 +112,7 @@ impl Node {
             duty,
             unheard: Vec::new(),
             unsaved: (Vec::new(), now),
+            lapsed: Vec::new(),
             review_at: now,
             key: settings.key,
             io,
@@ -140,6 +143,7 @@ impl Node {
                     );
                 }
             }
+            Body::Messages(messages) if wire::repeats_a_kind(messages) => {}
             Body::Messages(messages) => {
                 for message in self.keyring().heeded(frame, messages) {
                     if let Some(record) =

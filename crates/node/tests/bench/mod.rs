@@ -35,6 +35,8 @@ pub struct Bench {
     pub call: Option<DetectorCall>,
     pub events: Vec<Event>,
     pub sent: Vec<bytes::Bytes>,
+    /// Whom each frame so far was for, if not for everyone.
+    pub addressed: Vec<Option<BoatId>>,
     /// Of the key that the neighbours send under.
     pub generation: Generation,
     pub now: Time,
@@ -53,7 +55,11 @@ impl Bench {
     }
 
     pub fn on(kind: RadioKind) -> Self {
-        Self::with(Radio { kind, bits_per_second: 2_000_000, share: 1.0 })
+        Self::capped(kind, 1.0)
+    }
+
+    pub fn capped(kind: RadioKind, share: f64) -> Self {
+        Self::with(Radio { kind, bits_per_second: 2_000_000, share })
     }
 
     pub fn with(radio: Radio) -> Self {
@@ -90,6 +96,7 @@ impl Bench {
             call: None,
             events: vec![],
             sent: vec![],
+            addressed: vec![],
             generation: Generation::FOUNDING,
             now,
             radio,
@@ -246,7 +253,10 @@ impl Bench {
                 Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
                 Output::AbortDetector => self.call = None,
                 Output::Event(event) => self.events.push(event),
-                Output::Send { datagram, .. } => self.sent.push(datagram),
+                Output::Send { to, datagram } => {
+                    self.sent.push(datagram);
+                    self.addressed.push(to);
+                }
                 Output::Sample(_) | Output::Submitted { .. } => {}
             }
         }
