@@ -39,7 +39,7 @@ use crate::{
     rollout::Shelf,
     time::{millis, seconds},
     trickle::Trickle,
-    wire::{Digest, Message, PIECE_SIZE, Piece, RecordTag},
+    wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
 
 /// Short enough that a passing boat is noticed within seconds.
@@ -314,7 +314,13 @@ impl Gossip {
                 shelved::listing(ledger, shelf),
                 Some(self.inventory(ledger)),
             ];
-            io.circulate(&lists.into_iter().flatten().collect::<Vec<_>>());
+            let mut lists: Vec<_> = lists.into_iter().flatten().collect();
+            // A neighbour under a hidden sender's burst hears few frames, so one must be enough to stop that sender.
+            lists.extend(ledger.newest_rollback().map(|record| replies::piece(ledger, record, 0)));
+            if !wire::fits(&lists) {
+                lists.pop();
+            }
+            io.circulate(&lists);
         }
         self.greet(io, hello, greetings);
         self.alarm.take_if(|alarm| !alarm.poll(io, ledger));

@@ -163,6 +163,10 @@ impl Ledger {
         self.record(self.rollbacks.get(&version)?.1)
     }
 
+    pub(crate) fn newest_rollback(&self) -> Option<&Verified<Record>> {
+        self.rollback_of(*self.rollbacks.last_key_value()?.0)
+    }
+
     pub fn stages(&self, release: &Release) -> &[Stage] {
         self.stages.get(&release.id()).map_or(&[], Vec::as_slice)
     }

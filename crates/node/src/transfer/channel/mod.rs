@@ -31,9 +31,9 @@ pub(super) struct Channel {
 
 impl Transfer for Channel {
     fn handle_message(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, message: &Message) {
-        if let Message::Ask { chunk, missing, more, .. } = *message {
+        if let Message::Ask { from, chunk, missing, more } = *message {
             if !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing))
-                && self.beat.has_room_for(io, holdings, chunk, missing))
+                && self.beat.has_room_for(io, holdings, from, chunk, missing))
             {
                 return;
             }

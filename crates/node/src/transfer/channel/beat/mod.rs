@@ -62,6 +62,7 @@ const SOUNDING_LASTS: Duration = millis(600);
 /// Soundings get at most half of the time, after a few in a row. During a beat, pulls get at most this share.
 const SOUNDINGS: Duration = seconds(60);
 const PULL_SHARE: f64 = 0.1;
+const LONGEST_DEBT: Duration = seconds(60);
 
 /// After a sounding fails. Holders that sound at once fill each other's queues, and so would all fail for ever.
 const SOUND_AGAIN: Range<Duration> = seconds(10)..seconds(60);
@@ -116,11 +117,12 @@ impl Keeper {
         self.rounds.as_ref().is_some_and(Rounds::is_engaged)
     }
 
-    /// Whether the neighbourhood can spare the air for this ask, whoever is to answer it.
-    pub fn has_room_for(&mut self, io: &Io, holdings: &Holdings, chunk: ChunkId, missing: u16) -> bool {
+    /// Whether the neighbourhood can spare the air for this ask. One that another boat is to answer may come to nothing,
+    /// so it is charged as its symbols are heard, unless they cannot be told from the beat's.
+    pub fn has_room_for(&mut self, io: &Io, holdings: &Holdings, from: BoatId, chunk: ChunkId, missing: u16) -> bool {
         let symbols = holdings.code(chunk).map_or(0, |code| missing.min(code.needed()));
         let cost = (io.radio.airtime(MAX_DATAGRAM) * symbols.into()).div_f64(PULL_SHARE);
-        !self.is_engaged() || self.pulls.take(io.now, cost)
+        !self.is_engaged() || from != io.id && !self.carries(chunk.stream) || self.pulls.take(io.now, cost)
     }
 
     /// Answers an ask by starting a beat, if that is worth it. The asker lacks `more` chunks.
@@ -193,6 +195,13 @@ impl Keeper {
 
     pub fn overhear(&mut self, io: &Io, sender: BoatId, body: &Body) {
         self.rounds.iter_mut().for_each(|rounds| rounds.overhear(io, body));
+        if matches!(body, Body::Symbol(chunk, _) if self.is_engaged() && !self.carries(chunk.stream)) {
+            let cost = io.radio.airtime(MAX_DATAGRAM).div_f64(PULL_SHARE);
+            // However many are sent, the debt is soon paid.
+            if self.pulls.overdraw(io.now, Duration::ZERO) < io.now + LONGEST_DEBT {
+                self.pulls.overdraw(io.now, cost);
+            }
+        }
         if let Body::Messages(messages) = body
             && sender != io.id
         {
