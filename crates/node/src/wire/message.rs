@@ -148,11 +148,11 @@ pub enum Message {
     },
 }
 
-/// No honest frame has two messages of one kind, adverts and shouts aside. Any other frame is ignored, or it could
+/// No honest frame has two messages of one kind, but for those that ask for nothing. Any other frame is ignored, or it could
 /// draw a hundred answers, or be its own witness.
 pub(crate) fn repeats_a_kind(messages: &[Message]) -> bool {
     messages.iter().enumerate().any(|(at, message)| {
-        !matches!(message, Message::Advert(_) | Message::Shout(_))
+        !matches!(message, Message::Advert(_) | Message::Shout(_) | Message::Piece(_))
             && messages[..at].iter().any(|earlier| discriminant(earlier) == discriminant(message))
     })
 }

@@ -119,7 +119,14 @@ impl Keeper {
 
     /// Whether the neighbourhood can spare the air for this ask. One that another boat is to answer may come to nothing,
     /// so it is charged as its symbols are heard, unless they cannot be told from the beat's.
-    pub fn has_room_for(&mut self, io: &Io, holdings: &Holdings, from: BoatId, chunk: ChunkId, missing: u16) -> bool {
+    pub fn has_room_for(
+        &mut self,
+        io: &Io,
+        holdings: &Holdings,
+        from: BoatId,
+        chunk: ChunkId,
+        missing: u16,
+    ) -> bool {
         let symbols = holdings.code(chunk).map_or(0, |code| missing.min(code.needed()));
         let cost = (io.radio.airtime(MAX_DATAGRAM) * symbols.into()).div_f64(PULL_SHARE);
         !self.is_engaged() || from != io.id && !self.carries(chunk.stream) || self.pulls.take(io.now, cost)

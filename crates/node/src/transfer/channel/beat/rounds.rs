@@ -118,6 +118,8 @@ impl Rounds {
             pulse,
         };
         if conducting {
+            // It has sent a chunk in its sounding, and is the likeliest of all to be jammed by a weaker sender.
+            rounds.thrift.begin_ahead();
             let frame = u64::from(rounds.pulse.schedule.tempo.frame_time);
             rounds.voice.speak_at((0..ANNOUNCEMENTS).map(|n| now + n * frame));
         }

@@ -16,6 +16,11 @@ pub(super) struct Thrift {
 }
 
 impl Thrift {
+    /// Leaves no turns free.
+    pub fn begin_ahead(&mut self) {
+        self.excess = FREE + 2.0 * SHARE;
+    }
+
     pub fn begin_round(&mut self, wins: bool) {
         self.excess = (self.excess + f64::from(wins) - SHARE).clamp(0.0, MOST);
     }
