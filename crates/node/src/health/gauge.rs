@@ -22,6 +22,8 @@ const LIMIT: f64 = 3.0;
 pub struct Gauge {
     samples: Recent<f64, KEPT>,
     running: Option<Version>,
+    /// How many of the samples are of that version.
+    of_running: usize,
     watched: Duration,
     trial: Option<Trial>,
 }
@@ -32,6 +34,8 @@ struct Trial {
     baseline: Option<Baseline>,
     /// In drops.
     shortfall: f64,
+    /// How many scores there have been since the shortfall was last nil.
+    falling_for: usize,
     fell_at: Option<Duration>,
 }
 
@@ -54,7 +58,7 @@ impl Gauge {
         if self.running > Some(version) {
             self.samples.clear();
         }
-        (self.running, self.watched) = (Some(version), Duration::ZERO);
+        (self.running, self.of_running, self.watched) = (Some(version), 0, Duration::ZERO);
         if let Some(trial) = &mut self.trial {
             trial.fell_at = trial.fell_at.and(Some(Duration::ZERO));
         }
@@ -67,7 +71,14 @@ impl Gauge {
         match &mut self.trial {
             Some(trial) if trial.version == version => trial.drop = drop,
             trial => {
-                *trial = Some(Trial { version, drop, baseline: None, shortfall: 0.0, fell_at: None });
+                *trial = Some(Trial {
+                    version,
+                    drop,
+                    baseline: None,
+                    shortfall: 0.0,
+                    falling_for: 0,
+                    fell_at: None,
+                });
                 self.fix_baseline();
             }
         }
@@ -81,6 +92,7 @@ impl Gauge {
         }
         if let Some(score) = score {
             self.samples.push(score);
+            self.of_running += 1;
         }
         if self.samples.len() >= RECENT {
             self.fix_baseline();
@@ -90,8 +102,11 @@ impl Gauge {
     pub fn health(&self) -> Health {
         let trial = self.trial.as_ref();
         let baseline = trial.and_then(|trial| trial.baseline).filter(|baseline| baseline.earlier);
+        // A score from another version, or from before a fall, would make the fall look smaller than it is.
+        let since_fall =
+            trial.filter(|trial| trial.fell_at.is_some()).map_or(RECENT, |trial| trial.falling_for);
         Health {
-            score: self.mean(RECENT).map(Score::new),
+            score: self.mean(RECENT.min(self.of_running).min(since_fall)).map(Score::new),
             trial: trial.map(|trial| trial.version),
             baseline: baseline.map(|baseline| Score::new(baseline.mean)),
             watched_s: self.watched.as_secs() as u32,
@@ -128,10 +143,11 @@ impl Trial {
         };
         // The ceiling lets a boat recover within a few samples, however long the storm was.
         self.shortfall = self.shortfall.clamp(0.0, 2.0 * LIMIT);
+        self.falling_for += usize::from(score.is_some());
         if self.shortfall >= LIMIT {
             self.fell_at.get_or_insert(watched);
         } else if self.shortfall == 0.0 {
-            self.fell_at = None;
+            (self.falling_for, self.fell_at) = (0, None);
         }
     }
 }
