@@ -7,11 +7,12 @@ use crate::{hostile::Tactic, scenario::Version, seed::Dice};
 
 /// From the end of the faults. It leaves room for a few rounds of the scrub, and of every retry.
 const SETTLE_MINUTES: u64 = 30;
-/// If the attackers stay. They may double a delivery, but after an hour shore forgets their reports, and may then
-/// rightly sign something new.
+/// If the attackers stay, they may slow a delivery. The run then goes on past the hour after which shore forgets a
+/// silent boat, so that it sees whatever shore signs only then.
 const SETTLE_MINUTES_UNDER_ATTACK: u64 = 45;
-/// What the run's limit allows for a `when` to fire. Not if the attackers stay, or it would outlast that hour.
-const AMBUSH_MINUTES: u64 = 10;
+const RUN_MINUTES_UNDER_ATTACK: u64 = 60;
+/// What the run's limit allows for a `when` to fire.
+const AMBUSH_MILLIS: u64 = 10 * 60_000;
 
 /// An event, and the one that ends it.
 type Fault = (&'static str, Option<&'static str>);
@@ -72,15 +73,18 @@ pub fn tell(fleet: &Fleet, dice: Dice) -> String {
         }
     }
     let pirates_stay = fleet.pirates > 0 && story.dice.random();
-    let minutes = if pirates_stay { SETTLE_MINUTES_UNDER_ATTACK } else { SETTLE_MINUTES };
-    let slack = if story.events.contains("when") && !pirates_stay { AMBUSH_MINUTES } else { 0 };
+    let (minutes, run_minutes) = if pirates_stay {
+        (SETTLE_MINUTES_UNDER_ATTACK, RUN_MINUTES_UNDER_ATTACK)
+    } else {
+        (SETTLE_MINUTES, SETTLE_MINUTES)
+    };
     story.heal(pirates_stay);
     let running =
         if story.dice.random() { format!("running = {}, ", story.last_word()) } else { String::new() };
     format!(
         "warm_up = '10s'\nlimit = '{}m'\nsettled_for = '150s'\nevent = [\n{}]\n\
          expect = {{ {running}settled_within = '{minutes}m' }}",
-        story.clock.div_ceil(60_000) + slack + minutes,
+        story.clock.div_ceil(60_000) + run_minutes,
         story.events,
     )
 }
@@ -164,6 +168,7 @@ impl Story<'_> {
         let watched = pick(&mut self.dice, &["boat1", "all", "group:far", "random:1"]);
         let hold = pick(&mut self.dice, &[0.01, 0.5, 0.9, 1.0]);
         let when = format!("{{ version = {}, boats = '{watched}', hold = {hold} }}", self.newest());
+        self.clock += AMBUSH_MILLIS;
         self.events += &format!("    {{ when = {when}, do = {fault}, boats = '{boats}' }},\n");
         self.endings.extend(ending.map(|ending| format!("{ending}, boats = '{boats}'")));
     }
