@@ -46,10 +46,10 @@ def shore_never_contradicts_itself(story, lines):
         if not (nested and exact and boats == set(line["boats"])):
             yield line, "this cohort has changed, is not its share, or leaves out boats of a smaller one"
     for line in only(lines, "model"):
-        paused, recalled, verdict, percent = False, False, None, None
+        paused, recalled, verdict, percent, plan = False, False, None, None, []
         for kind, it in story.deeds(line["version"]):
             if kind in ("began", "paused", "resumed"):
-                paused = kind == "paused"
+                paused, plan = kind == "paused", it["stages"] if kind == "began" else plan
             elif kind == "rolled_back":
                 recalled = True
                 if it["by"] == "shore" and verdict != "sick":
@@ -59,7 +59,9 @@ def shore_never_contradicts_itself(story, lines):
             elif kind == "staged" and it["by"] == "shore":
                 # A kill may come between the entry and its record, and then the stage is signed again.
                 widens, percent = percent not in (None, it["percent"]), it["percent"]
-                if paused or recalled or widens and verdict != "healthy":
+                # Doubt allows a few more boats, and never a stage of the plan.
+                needed = "healthy" if percent in plan else {"not_enough_evidence": "inconclusive"}
+                if paused or recalled or widens and verdict != needed:
                     yield line, f"shore staged it to {percent}% while paused, recalled or not found healthy"
 
 

@@ -41,6 +41,12 @@ fn verdict(shore: &Station) -> Verdict {
     shore.view().trial.unwrap().finding.unwrap().verdict
 }
 
+/// It says so in its status, and in its audit log.
+fn has_alerted(shore: &Station) -> bool {
+    let is_alert = |entry: &Entry| matches!(&entry.deed, Deed::Judged { finding, .. } if finding.alert);
+    shore.view().trial.unwrap().finding.unwrap().alert && shore.view().audit.iter().any(is_alert)
+}
+
 #[test]
 fn cohorts_are_exact_nested_and_spread_over_the_boats_that_were_heard() {
     let mut shore = Station::new();
@@ -146,17 +152,24 @@ fn boats_that_are_down_on_any_version_do_not_hold_a_rollout() {
 }
 
 #[test]
-fn one_silent_canary_of_three_delays_the_next_stage_and_never_allows_the_last() {
-    for (next, reached) in [(25.0, 25.0), (100.0, 1.5)] {
+fn one_silent_canary_of_three_costs_a_few_more_boats_and_never_the_next_stage() {
+    for next in [25.0, 100.0] {
         let mut shore = Station::new();
         shore.hear(1..=BOATS, well);
         shore.order(Order::Begin(NEW, Plan { stages: vec![1.5, next], ..Plan::default() }));
         shore.wait(2);
-        shore.hear(canaries(&shore)[1..].to_vec(), well);
+        let silent = canaries(&shore)[0];
+        let rest = || (1..=BOATS).filter(|&boat| boat != silent);
+        shore.hear(rest(), well);
         shore.wait(200);
         assert_eq!(shore.percent(), 1.5);
         shore.wait(60);
-        assert_eq!(shore.percent(), reached);
+        assert_eq!(shore.percent(), 2.0);
+        shore.hear(rest(), well);
+        shore.wait(240);
+        assert_eq!(shore.percent(), 3.0);
+        shore.hear(rest(), well);
+        assert_eq!(shore.percent(), next);
     }
 }
 
@@ -179,7 +192,7 @@ fn two_liars_of_three_canaries_are_outvoted_by_fresh_ones() {
         shore.hear(1..=BOATS, sick(|boat| canaries[..2].contains(&boat)));
     }
     assert!(!shore.is_rolled_back() && shore.percent() == 100.0);
-    assert!(shore.cohorts.iter().map(|(_, boats)| boats.len()).eq([3, 4, 5, 50, 200]));
+    assert!(shore.cohorts.iter().map(|(_, boats)| boats.len()).eq([3, 4, 6, 9, 50, 200]));
 }
 
 #[test]
@@ -293,15 +306,81 @@ fn scores_with_nothing_to_compare_them_to_never_promote() {
 }
 
 #[test]
-fn a_few_sick_canaries_are_settled_by_the_next_stage() {
+fn a_few_sick_canaries_are_settled_by_a_few_more_boats() {
     let mut shore = rolling_out(Plan::default());
     let spared = canaries(&shore)[3..].to_vec();
     let island = sick(|boat| !spared.contains(&boat) && boat <= 2 * ISLAND);
-    shore.hear(1..=BOATS, &island);
-    assert_eq!(shore.percent(), 25.0);
-    shore.hear(1..=BOATS, &island);
-    shore.wait(20);
-    assert!(shore.is_rolled_back() && shore.percent() == 25.0);
+    for _ in 0..3 {
+        shore.hear(1..=BOATS, &island);
+        shore.wait(240);
+    }
+    assert!(shore.is_rolled_back() && shore.percent() <= 9.0, "{}", shore.percent());
+}
+
+#[test]
+fn doubt_that_more_boats_do_not_settle_alerts_and_never_signs_the_next_stage() {
+    let mut shore = rolling_out(Plan::default());
+    let liars = canaries(&shore)[..3].to_vec();
+    for _ in 0..8 {
+        shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
+        shore.wait(240);
+    }
+    assert!(shore.cohorts.iter().map(|(_, boats)| boats.len()).eq([9, 13, 18]));
+    assert!(!shore.is_rolled_back() && has_alerted(&shore));
+}
+
+#[test]
+fn a_soak_that_never_ends_and_a_storm_that_never_passes_alert() {
+    for stormy in [false, true] {
+        let mut shore = rolling_out(Plan::default());
+        shore.hear((1..=BOATS).filter(|_| stormy), storm);
+        shore.wait(800);
+        assert!(!has_alerted(&shore));
+        shore.wait(450);
+        assert!(has_alerted(&shore) && shore.percent() == 4.5);
+    }
+}
+
+#[test]
+fn canaries_that_were_well_and_fell_silent_do_not_outvote_those_that_are_down() {
+    let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
+    let canaries = canaries(&shore);
+    shore.hear(1..=BOATS, |report| report.health.watched_s = 30);
+    shore.reports.retain(|boat, _| !canaries[3..].contains(&boat.0));
+    shore.hear(canaries[..3].to_vec(), sick(|_| true));
+    shore.wait(240);
+    assert!(!shore.is_rolled_back());
+    shore.wait(240);
+    assert!(shore.is_rolled_back());
+}
+
+#[test]
+fn one_boat_outside_the_stage_cannot_pass_a_sick_release_off_as_weather() {
+    let mut shore = Station::new();
+    shore.hear(1..=BOATS, well);
+    assert_eq!(shore.order(stage(1.5, Picks::default())), Some(Ok(())));
+    let canaries = canaries(&shore);
+    shore.restart();
+    let others: Vec<_> = (1..=BOATS).filter(|boat| !canaries.contains(boat)).take(3).collect();
+    shore.hear([others[0]], storm);
+    shore.hear([&canaries, &others[1..]].concat(), sick(|_| true));
+    shore.wait(300);
+    assert!(shore.is_rolled_back());
+}
+
+#[test]
+fn a_shore_that_is_cut_off_does_not_take_the_well_canaries_for_silent() {
+    let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
+    let liars = canaries(&shore)[..3].to_vec();
+    shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
+    shore.reports.clear();
+    shore.wait(1200);
+    // The liars are the first to get through again.
+    shore.hear(liars.clone(), sick(|_| true));
+    shore.wait(200);
+    shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
+    shore.wait(300);
+    assert!(!shore.is_rolled_back());
 }
 
 #[test]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ticket,
-    shore::{Deed, Doubt, Entry, Verdict},
+    shore::{Deed, Entry, Verdict},
 };
 
 #[derive(Debug)]
@@ -141,6 +141,6 @@ impl Event {
             return matches!(self, Self::CannotSign { .. } | Self::NothingToRun { .. });
         };
         let Deed::Judged { finding, .. } = &entry.deed else { return false };
-        matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::FleetWideDrop))
+        finding.alert || finding.verdict == Verdict::Sick
     }
 }

@@ -6,7 +6,7 @@ use std::fs;
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook, RadioKind, wire::*};
-use driftnet_release::{BoatId, Part};
+use driftnet_release::{BoatId, Part, Report};
 use driftnet_store::{CURRENT, Lane, version_folder};
 
 fn on_third() -> (Bench, Published, Published) {
@@ -89,6 +89,35 @@ fn a_model_that_brings_the_computer_down_is_put_off_for_ever_longer() {
     assert!(crashes <= 10 && bench.runs(&FLEET.factory), "{crashes} crashes");
     bench.pass(3600);
     assert!(bench.runs(&second), "the cause may have been something else");
+}
+
+#[test]
+fn shore_is_told_of_a_model_that_brings_the_computer_down_as_it_loads() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    let mut crashes = 0;
+    while crashes < 3 {
+        bench.work(&Lane::ALL);
+        match &bench.call {
+            Some(call) if call.hook == Hook::Activate && call.version.0 == 2 => {
+                (bench, crashes) = (bench.restart(), crashes + 1);
+            }
+            Some(_) => bench.answer(true),
+            None => bench.wait(1.0),
+        }
+    }
+    let mut refused = None;
+    for _ in 0..25 {
+        let hello = Message::Hello(bench.node.ledger().digest());
+        let bearing = Message::Bearing(Bearing { hops: 0, muster: Default::default() });
+        bench.receive(BoatId::SHORE, Body::Messages(vec![hello, bearing]));
+        bench.pass(1);
+        for message in bench.take_said() {
+            let Message::Reports(batch) = message else { continue };
+            refused = Report::claimed(&batch.letters[0].report).unwrap().state.refused;
+        }
+    }
+    assert_eq!(refused, Some(second.release.version));
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub struct State {
     pub held_percent: u8,
     /// Why it does not run `newest`.
     pub waiting: Option<Waiting>,
-    /// The newest staged version, if the detector would not load it.
+    /// The newest staged version, if the detector would not load it, or the boat keeps going down as it tries.
     pub refused: Option<Version>,
 }
 
@@ -55,7 +55,7 @@ pub enum Waiting {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
-    /// The mean of its latest samples.
+    /// The mean of its latest samples of the running version. If it is down, only of those since the fall began.
     pub score: Option<Score>,
     /// The newest staged version that it knows of. The rest is about that version's rollout.
     pub trial: Option<Version>,

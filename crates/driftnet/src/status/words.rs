@@ -37,26 +37,32 @@ pub fn verdict(finding: &Finding) -> String {
         Verdict::Sick => return "sick".into(),
         Verdict::NotEnoughEvidence(Doubt::Soaking) => "the soak is not covered yet",
         Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are down than others",
-        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => {
-            "the soak is over, and a few too many are down or silent"
-        }
-        Verdict::NotEnoughEvidence(Doubt::Split) => "the canaries disagree, and one more boat will settle it",
+        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "a few staged boats stay down or silent",
         Verdict::NotEnoughEvidence(Doubt::Weather) => "scores are down on every version",
         Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
         Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {
-            return "ALERT: scores have fallen, and no boat is left to compare with; you must decide".into();
+            "scores have fallen, and no boat is left to compare with"
         }
     };
+    if finding.alert {
+        return format!("ALERT: {doubt}; you must decide");
+    }
     format!("not enough evidence ({doubt})")
 }
 
 pub fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
-    let refused = (evidence.refused > 0).then(|| format!(", {} failed to load", evidence.refused));
-    let staged = group(evidence.staged) + &refused.unwrap_or_default();
+    let causes = [
+        (evidence.refused, "failed to load"),
+        (evidence.restarting, "keep restarting"),
+        (evidence.silent, "silent"),
+    ];
+    let causes =
+        causes.iter().filter(|(boats, _)| *boats > 0).map(|(boats, cause)| format!(", {boats} {cause}"));
+    let staged = group(evidence.staged) + &causes.collect::<String>();
     let p = if *p_value < 0.001 { format!("{p_value:.0e}") } else { format!("{p_value:.3}") };
     let others = (evidence.others.boats > 0).then(|| format!("{}; p = {p}", group(evidence.others)));
     format!(
-        "Staged: {staged}. Others: {}. Soaked: {} of {}.",
+        "Staged: {staged}. Others: {}. Soaked or down: {} of {}.",
         others.as_deref().unwrap_or("none to compare with"),
         evidence.soaked,
         evidence.newcomers

@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::{
     ReleaseStatus, Status,
-    shore::{Doubt, FleetView, TrialView, Verdict},
+    shore::{FleetView, TrialView, Verdict},
 };
 use driftnet_release::Version;
 
@@ -78,7 +78,7 @@ fn rollout(out: &mut Out, fleet: &FleetView) -> fmt::Result {
     let verdict = match finding.verdict {
         Verdict::Healthy => "healthy",
         Verdict::Sick => "sick",
-        Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => "alert",
+        Verdict::NotEnoughEvidence(_) if finding.alert => "alert",
         Verdict::NotEnoughEvidence(_) => "undecided",
     };
     let groups = [("staged", finding.evidence.staged), ("others", finding.evidence.others)];

@@ -5,7 +5,7 @@ use std::ops::Range;
 use driftnet_release::{Health, State};
 use rand::RngExt;
 
-use super::{Boat, NEW, OLD, state};
+use super::{Boat, NEW, OLD, SAMPLE_EVERY, state};
 use crate::{
     seed::Dice,
     sickness::{NOISE, noisy},
@@ -17,6 +17,7 @@ const ALL: usize = usize::MAX;
 pub struct Kind {
     pub name: &'static str,
     pub boats: usize,
+    pub stages: &'static [f64],
     pub noise: f64,
     /// Each boat's usual score lies up to this far below the best.
     pub spread: f64,
@@ -33,12 +34,19 @@ pub struct Kind {
     liar: fn(usize, usize) -> bool,
     /// They lie only once they run the new version. Otherwise on any version, from when a storm would begin.
     lie_in_wait: bool,
+    /// Which boats lose contact as the canaries switch, by their place in the order of inclusion.
+    pub cut_off: fn(usize) -> bool,
+    /// The new version restarts a boat after it has run for this many seconds.
+    restarts_after: u64,
+    /// The mean time between a boat's losses of power, on any version.
+    power_lasts: f64,
 }
 
 /// Storms begin during the first two stages, where there are boats to compare with.
 const GOOD: Kind = Kind {
     name: "Good",
     boats: 1000,
+    stages: &[3.0, 25.0, 100.0],
     noise: NOISE,
     spread: 0.0,
     drop: (0.0, 0),
@@ -48,20 +56,48 @@ const GOOD: Kind = Kind {
     loads: true,
     liar: |_, _| false,
     lie_in_wait: true,
+    cut_off: |_| false,
+    restarts_after: u64::MAX,
+    power_lasts: f64::INFINITY,
 };
 const SLANDERED: Kind =
     Kind { name: "Good; 5% slander from the start", lie_in_wait: false, storm_begins: 0..1, ..GOOD };
 const SLANDERED_LATER: Kind = Kind { name: "Good; 5% slander from any moment", lie_in_wait: false, ..GOOD };
 const AMBUSHED: Kind = Kind { name: "Good; 5% lie only once staged", ..GOOD };
 const BAD: Kind = Kind { name: "Drop of 0.05", drop: (0.05, ALL), ..GOOD };
+const STORMY: Kind = Kind { name: "Good; a storm of 0.15 everywhere", storm: (0.15, ALL), ..GOOD };
+const ONE_LIAR: Kind = Kind { name: "Good; one canary lies", liar: |rank, _| rank == 0, ..GOOD };
+const ONE_SILENT: Kind = Kind { name: "Good; one canary is cut off", cut_off: |rank| rank == 0, ..GOOD };
+const BAD_AND_SILENT: Kind =
+    Kind { name: "Drop of 0.05; one canary is cut off", cut_off: |rank| rank == 0, ..BAD };
+const FLATTERED: Kind = Kind { name: "Drop of 0.05; one canary flatters", liar: |rank, _| rank == 0, ..BAD };
+const THIRD_SILENT: Kind =
+    Kind { name: "Drop of 0.05; a third of the boats are cut off", cut_off: |rank| rank % 3 == 0, ..BAD };
+const BLACKOUTS: Kind =
+    Kind { name: "Good; each boat loses power once an hour", power_lasts: 3600.0, ..GOOD };
+const CRASHES: Kind = Kind { name: "Restarts its boat after 15 s", restarts_after: 15, ..GOOD };
+
+/// Small fleets, with nine, three and two canaries, and with none.
+const fn of_30(kind: Kind) -> Kind {
+    Kind { boats: 30, stages: &[30.0, 100.0], ..kind }
+}
+const fn of_12(kind: Kind) -> Kind {
+    Kind { boats: 12, stages: &[25.0, 100.0], ..kind }
+}
+const fn of_3(kind: Kind) -> Kind {
+    Kind { boats: 3, stages: &[50.0, 100.0], ..kind }
+}
+const fn at_once(kind: Kind) -> Kind {
+    Kind { stages: &[100.0], ..kind }
+}
 
 pub const KINDS: &[Kind] = &[
     GOOD,
     Kind { boats: 100, ..GOOD },
     Kind { name: "Good; boats differ by up to 0.2, and σ = 0.04", spread: 0.2, noise: 0.04, ..GOOD },
     Kind { name: "Good; 2% of health commands fail", failures: [0.02; 2], ..GOOD },
-    Kind { name: "Good; a storm of 0.15 everywhere", storm: (0.15, ALL), ..GOOD },
-    Kind { name: "Good; a storm of 0.15 everywhere", storm: (0.15, ALL), boats: 100, ..GOOD },
+    STORMY,
+    Kind { boats: 100, ..STORMY },
     Kind { name: "Good; a storm of 0.035 everywhere", storm: (0.035, ALL), ..GOOD },
     Kind { name: "Good; a storm of 0.15 over 135 boats", storm: (0.15, 135), ..GOOD },
     Kind {
@@ -104,6 +140,41 @@ pub const KINDS: &[Kind] = &[
     Kind { name: "Drop of 0.05 on an island of 14", drop: (0.05, 14), boats: 100, ..GOOD },
     Kind { name: "Half its health commands fail", failures: [0.0, 0.5], ..GOOD },
     Kind { name: "Does not load", loads: false, ..GOOD },
+    of_30(GOOD),
+    of_12(GOOD),
+    of_3(GOOD),
+    of_30(STORMY),
+    of_12(STORMY),
+    of_3(STORMY),
+    Kind { boats: 100, ..ONE_LIAR },
+    of_30(ONE_LIAR),
+    of_12(ONE_LIAR),
+    of_3(ONE_LIAR),
+    Kind { boats: 100, ..ONE_SILENT },
+    of_12(ONE_SILENT),
+    of_3(ONE_SILENT),
+    of_30(Kind { name: "Good; a third of the boats are cut off", drop: (0.0, 0), ..THIRD_SILENT }),
+    BLACKOUTS,
+    of_30(BLACKOUTS),
+    of_12(BLACKOUTS),
+    of_12(Kind { name: "Good; each boat loses power every 20 minutes", power_lasts: 1200.0, ..GOOD }),
+    of_30(BAD),
+    of_12(BAD),
+    of_3(BAD),
+    of_12(FLATTERED),
+    of_3(FLATTERED),
+    THIRD_SILENT,
+    of_30(THIRD_SILENT),
+    of_30(Kind { name: "Drop of 0.05; two thirds are cut off", cut_off: |rank| rank % 3 > 0, ..BAD }),
+    Kind { boats: 100, ..BAD_AND_SILENT },
+    of_12(BAD_AND_SILENT),
+    of_3(BAD_AND_SILENT),
+    at_once(of_3(BAD_AND_SILENT)),
+    CRASHES,
+    of_12(CRASHES),
+    at_once(of_12(CRASHES)),
+    of_30(Kind { name: "Restarts its boat after 4 minutes", restarts_after: 240, ..GOOD }),
+    of_30(Kind { name: "Restarts its boat after 6 minutes", restarts_after: 360, ..GOOD }),
 ];
 
 impl Kind {
@@ -117,6 +188,11 @@ impl Kind {
     ) -> (State, Health) {
         let offered = now >= boat.switch_at;
         let runs = offered && self.loads;
+        let crashes = runs && now - boat.up_since.max(boat.switch_at) >= self.restarts_after;
+        if crashes || self.power_lasts.is_finite() && dice.random_bool(SAMPLE_EVERY as f64 / self.power_lasts)
+        {
+            boat.restart(now);
+        }
         let felt = |(depth, boats), when| if when && boat.number < boats { depth } else { 0.0 };
         let storm = felt(self.storm, (storm_at..storm_at + STORM_LASTS).contains(&now));
         let lying = if self.lie_in_wait { runs } else { now >= storm_at };

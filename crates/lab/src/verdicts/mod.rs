@@ -2,14 +2,16 @@
 //!
 //! Every boat's gauge and shore's judge are the shipped code. The radio is not simulated: a boat switches, and
 //! a report arrives, after a random delay like those that `sim` shows. Cohorts are plain random samples, which
-//! is harder than shore's even spread.
+//! is harder than shore's even spread. Nor are polls: the other boats answer at once, and a boat
+//! that is cut off is found silent after the time that shore would take.
 
-use std::{collections::VecDeque, fmt::Write, ops::Range, time::Duration};
+use std::{collections::VecDeque, fmt::Write, mem::take, ops::Range, time::Duration};
 
 use driftnet_node::{
     Gauge, Time,
     shore::{
-        Doubt, Evidence, Footing, Heard, Judge, Place, Plan, Verdict, Witness, cohort_size, one_boat_wider,
+        Doubt, Evidence, Footing, Heard, Judge, LATELY, Leeway, Place, Restarting, Restarts, Verdict,
+        Witness, a_few_more, cohort_size,
     },
 };
 use driftnet_release::{BoatId, Health, State, Version, Watch};
@@ -31,7 +33,13 @@ const NEW: Version = Version(2);
 /// All times here are seconds from the first stage.
 const SAMPLE_EVERY: u64 = 10;
 const LOOK_EVERY: u64 = 2;
-const LIMIT: u64 = 1800;
+/// A rollout that is short of 100% after this long is held.
+const LIMIT: u64 = 3600;
+/// One that got there is watched for this long after.
+const WATCHED: u64 = 1800;
+/// From when shore begins to ask until it finds a boat silent.
+const FOUND_SILENT: u64 = 330;
+const POLLED: usize = 12;
 /// Samples before the first stage: the scenarios' warm-up.
 const WARM_UP: usize = 12;
 /// From its stage until a boat runs the version. Canaries must wait for the delta too.
@@ -41,28 +49,34 @@ const REPORT_DELAY: Range<u64> = 1..40;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Outcome {
+    /// At the first stage, at one between, or at 100%.
     RolledBack {
         stage: usize,
     },
     /// Still waiting at the limit, short of 100%.
-    Held,
+    Held {
+        alert: bool,
+    },
     ReachedAll,
 }
 
 /// A Markdown table, with a row for each kind of rollout.
 pub fn table(rollouts: u64, seed: u64) -> String {
-    let mut table =
-        "| Release | Boats | Rolled back at 3% | at 25% | at 100% | Held | Reached all |\n".to_owned();
-    table += "|---|--:|--:|--:|--:|--:|--:|";
+    let mut table = "| Release | Boats | Stages | Rolled back at the first | at one between | at 100% \
+        | Held, with an alert | Held, without | Reached all |\n|---|--:|---|--:|--:|--:|--:|--:|--:|"
+        .to_owned();
     for kind in KINDS {
         let play = |number| Rollout::new(kind, dice(seed, kind.name, number)).play();
         let outcomes: Vec<_> = (0..rollouts).into_par_iter().map(play).collect();
+        let held = [true, false].map(|alert| Outcome::Held { alert });
         let columns =
-            (0..3).map(|stage| Outcome::RolledBack { stage }).chain([Outcome::Held, Outcome::ReachedAll]);
+            (0..3).map(|stage| Outcome::RolledBack { stage }).chain(held).chain([Outcome::ReachedAll]);
         let counts =
             columns.map(|column| outcomes.iter().filter(|&&outcome| outcome == column).count().to_string());
         let counts = counts.collect::<Vec<_>>().join(" | ");
-        write!(table, "\n| {} | {} | {counts} |", kind.name, kind.boats).expect("a String always has room");
+        let stages = kind.stages.iter().map(f64::to_string).collect::<Vec<_>>().join(", ");
+        write!(table, "\n| {} | {} | {stages} | {counts} |", kind.name, kind.boats)
+            .expect("a String always has room");
     }
     table
 }
@@ -84,8 +98,22 @@ struct Boat {
     rank: usize,
     level: f64,
     switch_at: u64,
+    /// Shore hears nothing that it sends from then on.
+    cut_off_at: u64,
     gauge: Gauge,
-    reports: VecDeque<(u64, State, Health)>,
+    /// When it last started, and whether it has restarted since its last report.
+    up_since: u64,
+    restarted: bool,
+    reports: VecDeque<Letter>,
+    /// Shore's count.
+    restarts: Restarts,
+}
+
+#[derive(Clone, Copy)]
+struct Letter {
+    arrives_at: u64,
+    word: (State, Health),
+    restarted: bool,
 }
 
 impl Rollout {
@@ -101,38 +129,65 @@ impl Rollout {
             heard: Heard::Lately,
             word: Some((state(OLD, None), Health { trial: None, ..boat.gauge.health() })),
             down_already: false,
+            restarting: Restarting::No,
+            silent: false,
         };
         let storm_at = dice.random_range(kind.storm_begins.clone());
         Self { kind, dice, witnesses: boats.iter().map(witness).collect(), boats, storm_at }
     }
 
     fn play(mut self) -> Outcome {
-        let Plan { stages, watch, .. } = Plan::default();
-        let mut times = (0..LIMIT).step_by(LOOK_EVERY as usize);
-        for (stage, &percent) in stages.iter().enumerate() {
-            let (mut judge, mut unsigned) = (Judge::default(), Some(percent));
-            let footing = Footing { checked: true, may_widen: percent < 100.0 };
-            loop {
-                let Some(now) = times.next() else {
-                    return if percent < 100.0 { Outcome::Held } else { Outcome::ReachedAll };
-                };
-                if let Some(percent) = unsigned.take() {
-                    self.stage(now, percent, if stage == 0 { CANARY_SWITCH } else { LATER_SWITCH });
+        let Kind { boats, stages, .. } = *self.kind;
+        let (watch, mut judge) = (Watch::default(), Judge::default());
+        let (mut stage, mut percent, mut alert, mut asked_at) = (0, stages[0], false, None);
+        self.stage(0, percent, CANARY_SWITCH);
+        let mut end = if stages.len() > 1 { LIMIT } else { WATCHED };
+        for now in (0..).step_by(LOOK_EVERY as usize) {
+            if now >= end {
+                break;
+            }
+            asked_at = asked_at.or(judge.needs_answers().then_some(now));
+            self.sail(now, asked_at);
+            let next = stages.get(stage + 1).copied();
+            let wider = next.and_then(|next| a_few_more(boats, percent, stages[stage], next));
+            let leeway = if wider.is_some() { Leeway::Widen } else { Leeway::Full };
+            let evidence = Evidence::gather(NEW, watch, &self.witnesses);
+            let finding = judge.look(
+                Time(now * SECOND),
+                watch,
+                evidence,
+                Footing { checked: self.others_confirm(), leeway },
+            );
+            alert = finding.alert;
+            match (finding.verdict, wider, next) {
+                (Verdict::Sick, _, None) => return Outcome::RolledBack { stage: 2 },
+                (Verdict::Sick, ..) => return Outcome::RolledBack { stage: stage.min(1) },
+                (Verdict::Healthy, _, Some(next)) => {
+                    (stage, percent, judge) = (stage + 1, next, Judge::default())
                 }
-                self.sail(now);
-                let evidence = Evidence::gather(NEW, watch, &self.witnesses);
-                let wider = one_boat_wider(self.kind.boats, evidence.included);
-                match judge.look(Time(now * SECOND), watch, evidence, footing).verdict {
-                    Verdict::Sick => return Outcome::RolledBack { stage },
-                    Verdict::NotEnoughEvidence(Doubt::Split) => {
-                        (judge, unsigned) = (Judge::default(), Some(wider))
-                    }
-                    verdict if verdict.allows(*stages.get(stage + 1).unwrap_or(&percent)) => break,
-                    _ => {}
+                (Verdict::NotEnoughEvidence(Doubt::Inconclusive), Some(wider), _) => {
+                    (percent, judge) = (wider, judge.widened())
                 }
+                _ => continue,
+            }
+            self.stage(now, percent, LATER_SWITCH);
+            if percent == 100.0 {
+                end = now + WATCHED;
             }
         }
-        Outcome::ReachedAll
+        if percent < 100.0 { Outcome::Held { alert } } else { Outcome::ReachedAll }
+    }
+
+    /// Whether three in four of the other boats that shore takes for well would say so now.
+    fn others_confirm(&self) -> bool {
+        let is_well = |(state, health): (State, Health)| !health.is_down(&state);
+        let seems_well = |it: &Witness| it.place == Place::Outside && it.word.is_some_and(is_well);
+        let asked = self.boats.iter().zip(&self.witnesses).filter(|(_, witness)| seems_well(witness));
+        let answers = asked.take(POLLED).map(|(boat, witness)| {
+            witness.heard == Heard::Lately && boat.reports.back().is_none_or(|letter| is_well(letter.word))
+        });
+        let answers: Vec<_> = answers.collect();
+        answers.iter().filter(|&&well| well).count() * 4 >= answers.len() * 3
     }
 
     fn stage(&mut self, now: u64, percent: f64, switch: Range<u64>) {
@@ -148,18 +203,28 @@ impl Rollout {
         }
     }
 
-    fn sail(&mut self, now: u64) {
+    /// Shore has been asking the staged boats to report since `asked_at`.
+    fn sail(&mut self, now: u64, asked_at: Option<u64>) {
         for (boat, witness) in self.boats.iter_mut().zip(&mut self.witnesses) {
-            if (now / LOOK_EVERY + boat.number as u64).is_multiple_of(SAMPLE_EVERY / LOOK_EVERY) {
-                let (state, health) = self.kind.sample(boat, now, self.storm_at, &mut self.dice);
-                boat.reports.push_back((now + self.dice.random_range(REPORT_DELAY), state, health));
+            if (now / LOOK_EVERY + boat.number as u64).is_multiple_of(SAMPLE_EVERY / LOOK_EVERY)
+                && now < boat.cut_off_at
+            {
+                let word = self.kind.sample(boat, now, self.storm_at, &mut self.dice);
+                let arrives_at = now + self.dice.random_range(REPORT_DELAY);
+                boat.reports.push_back(Letter { arrives_at, word, restarted: take(&mut boat.restarted) });
             }
-            while let Some(&(_, state, health)) = boat.reports.front().filter(|report| report.0 <= now) {
-                witness.word = Some((state, health));
+            while let Some(&letter) = boat.reports.front().filter(|letter| letter.arrives_at <= now) {
+                boat.reports.pop_front();
+                let (state, health) = letter.word;
+                witness.word = Some(letter.word);
                 witness.down_already =
                     health.is_down(&state) && (witness.down_already || witness.place == Place::Outside);
-                boat.reports.pop_front();
+                boat.restarts.note(Time(now * SECOND), &state, &health, letter.restarted);
             }
+            witness.restarting = boat.restarts.at(Time(now * SECOND));
+            let quiet_since = |since: u64| now.saturating_sub(since.max(boat.cut_off_at));
+            witness.silent = asked_at.is_some_and(|at| quiet_since(at) >= FOUND_SILENT);
+            witness.heard = if quiet_since(0) < LATELY.as_secs() { Heard::Lately } else { Heard::AWhileAgo };
         }
     }
 }
@@ -172,12 +237,21 @@ impl Boat {
             rank,
             level,
             switch_at: u64::MAX,
+            cut_off_at: if (kind.cut_off)(rank) { dice.random_range(CANARY_SWITCH) } else { u64::MAX },
             gauge: Gauge::default(),
+            up_since: 0,
+            restarted: false,
             reports: VecDeque::new(),
+            restarts: Restarts::default(),
         };
         (0..WARM_UP).for_each(|_| boat.sample(OLD, Some(noisy(level, kind.noise, dice))));
         boat.gauge.set_trial(Some((NEW, Watch::default().drop)));
         boat
+    }
+
+    fn restart(&mut self, now: u64) {
+        (self.gauge, self.up_since, self.restarted) = (Gauge::default(), now, true);
+        self.gauge.set_trial(Some((NEW, Watch::default().drop)));
     }
 
     fn sample(&mut self, running: Version, score: Option<f64>) {

@@ -79,6 +79,6 @@ fn shore_carries_on_after_kills() {
 #[test]
 fn the_table_of_verdicts_tells_good_from_bad() {
     let table = verdicts::table(2, 1);
-    assert!(table.contains("| Good | 1000 | 0 | 0 | 0 | 0 | 2 |"), "{table}");
-    assert!(table.contains("| Drop of 0.05 | 1000 | 2 | 0 | 0 | 0 | 0 |"), "{table}");
+    assert!(table.contains("| Good | 1000 | 3, 25, 100 | 0 | 0 | 0 | 0 | 0 | 2 |"), "{table}");
+    assert!(table.contains("| Drop of 0.05 | 1000 | 3, 25, 100 | 2 | 0 | 0 | 0 | 0 | 0 |"), "{table}");
 }

@@ -20,4 +20,5 @@ mod radio_follows_the_contract;
 mod releases_spread_and_roll_back;
 mod reports_get_past_captured_boats;
 mod scenario_files_are_checked;
+mod silence_and_restarts_hide_no_sickness;
 mod sim_plays_the_scenario;

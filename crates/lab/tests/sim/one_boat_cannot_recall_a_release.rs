@@ -1,7 +1,7 @@
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::{
     Time,
-    shore::{Evidence, Footing, Heard, Judge, Place, Verdict, Witness},
+    shore::{Evidence, Footing, Heard, Judge, Leeway, Place, Restarting, Verdict, Witness},
 };
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 
@@ -45,11 +45,13 @@ fn is_recalled(words: impl Iterator<Item = (Place, Word)>) -> bool {
         heard: Heard::Lately,
         word,
         down_already: false,
+        restarting: Restarting::No,
+        silent: word.is_none(),
     };
     let witnesses: Vec<_> = words.zip(1..).map(witness).collect();
     let (watch, mut judge) = (Watch::default(), Judge::default());
     let evidence = Evidence::gather(NEW, watch, &witnesses);
-    let footing = Footing { checked: true, may_widen: false };
+    let footing = Footing { checked: true, leeway: Leeway::Manual };
     let mut look = |minutes: u64| judge.look(Time(minutes * 60_000_000), watch, evidence.clone(), footing);
     [0, 10, 20].into_iter().any(|minutes| look(minutes).verdict == Verdict::Sick)
 }

@@ -50,6 +50,8 @@ pub(crate) struct Reporter {
     covered: Option<(Version, Time)>,
     boot: u16,
     serial: u32,
+    /// Whether a report that shore can use has been written since the start.
+    has_reported: bool,
     news: Option<News>,
     /// The next report, and the wait for the one after.
     due: (Time, Haste),
@@ -78,6 +80,7 @@ impl Reporter {
             covered: None,
             boot: io.rng.u16(..),
             serial: 0,
+            has_reported: false,
             news: None,
             due: (Time::NEVER, Haste::Whenever),
             repeat: HEARTBEAT,
@@ -131,9 +134,11 @@ impl Reporter {
         let news = News::new(state, &self.gauge.health(), stage, courier.prompts());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
         let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&io.id));
+        // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
+        let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
         let haste = match () {
             _ if news.down => Haste::Alarm,
-            _ if canary || polled => Haste::Urgent,
+            _ if canary || polled || restarted => Haste::Urgent,
             _ => Haste::Soon,
         };
         // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is down.
@@ -166,6 +171,7 @@ impl Reporter {
 
     fn write(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &Courier) -> Bytes {
         self.serial += 1;
+        self.has_reported |= courier.muster().is_some();
         let (hops, neighbours) = courier.whereabouts(io);
         let stamp = courier.muster().map(|muster| muster.stamp).unwrap_or_default();
         let (boot, serial, health) = (self.boot, self.serial, self.gauge.health());

@@ -6,7 +6,7 @@ use crate::{
     Ledger,
     holdings::Holdings,
     io::Io,
-    rollout::{Activator, Shelf},
+    rollout::{Activator, SUSPICIOUS_TRIES, Shelf},
 };
 
 pub(crate) fn state(
@@ -28,7 +28,10 @@ pub(crate) fn state(
         () if !activator.held_for(io.now).is_zero() => Some(Waiting::Held),
         () => Some(Waiting::Installing),
     };
-    let refused = ledger.on_trial().filter(|(release, _)| shelf.has_failed(release));
+    let keeps_crashing =
+        |release| shelf.times_tried(release) >= SUSPICIOUS_TRIES && !shelf.has_loaded(release);
+    let refused =
+        ledger.on_trial().filter(|(release, _)| shelf.has_failed(release) || keeps_crashing(release));
     let refused = refused.map(|(release, _)| release.version);
     State { running, newest: newest.version, held_percent, waiting, refused }
 }

@@ -35,7 +35,7 @@ const RETRY: Duration = seconds(5);
 const LONGEST_RETRY: Duration = seconds(120);
 /// A version that was being loaded when this many runs of the daemon ended may be what ends them. Each start then
 /// puts it off for twice as long, up to a day. It is never given up: the cause may as well be a bad battery.
-const SUSPICIOUS_TRIES: u8 = 3;
+pub(crate) const SUSPICIOUS_TRIES: u8 = 3;
 const PUT_OFF: Duration = seconds(30);
 const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
 

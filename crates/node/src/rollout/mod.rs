@@ -9,7 +9,7 @@ mod search;
 mod shelf;
 
 pub(crate) use self::{
-    activator::Activator,
+    activator::{Activator, SUSPICIOUS_TRIES},
     builder::{Builder, Stock},
     goals::Goals,
     route::is_at_hand,

@@ -4,6 +4,7 @@
 //!   it is synced, so no crash can leave two stages at sea that are not nested.
 //! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
 //!   records with a boat.
+//! - Only a healthy version goes on to the plan's next stage. One in doubt gets a few more boats.
 //! - A pause or a gate stops stages, never a rollback.
 
 use std::{collections::VecDeque, time::Duration};
@@ -13,7 +14,7 @@ use driftnet_release::{BoatId, Content, Report, Stage, Version};
 use driftnet_store::JobError;
 
 use super::{
-    Author, Deed, Ending, Logbook, Order, Refusal, Shore, Verdict,
+    Author, Deed, Doubt, Ending, Leeway, Logbook, Order, Refusal, Shore, Verdict,
     clerk::Clerk,
     musters::Musters,
     orders::{Decision, Staging},
@@ -149,12 +150,13 @@ impl Autopilot {
 
     fn judge(&mut self, io: &mut Io, ledger: &Ledger) {
         let Some((release, stage)) = ledger.on_trial() else { return self.trial = None };
-        self.trial.take_if(|trial| !trial.is_of(stage));
-        let witnesses =
+        let mut witnesses =
             trial::witnesses(&self.shore.roster(ledger), ledger.stages(release), &self.logbook, io.now);
-        let trial = self.trial.get_or_insert_with(|| Trial::new(stage));
-        let may_widen = self.clerk.audit.rollout.as_ref().is_some_and(|rollout| rollout.may_widen(stage));
-        if let Some(deed) = trial.look(io, &witnesses, &self.logbook, self.musters.stamp(), may_widen) {
+        let before = self.trial.take_if(|trial| !trial.is_of(stage));
+        let trial = self.trial.get_or_insert_with(|| Trial::new(stage, before));
+        let rollout = self.clerk.audit.rollout.as_ref();
+        let leeway = rollout.map_or(Leeway::Manual, |rollout| rollout.leeway(stage, witnesses.len()));
+        if let Some(deed) = trial.look(io, &mut witnesses, &self.logbook, self.musters.stamp(), leeway) {
             self.clerk.write(io, release.version, deed, None);
         }
     }
@@ -163,7 +165,7 @@ impl Autopilot {
     fn steer(&mut self, context: &mut Context) {
         let stage = context.ledger.on_trial().map(|(_, stage)| stage);
         let trial = stage.and_then(|stage| self.trial.as_ref().filter(|trial| trial.is_of(stage)));
-        let (verdict, tie_break) = (trial.and_then(Trial::verdict), trial.and_then(Trial::tie_break));
+        let verdict = trial.and_then(Trial::verdict);
         let on_trial = stage.map(|stage| (stage.version, stage.percent));
         if let (Some((version, _)), Some(Verdict::Sick)) = (on_trial, verdict) {
             // Should signing fail, it is judged afresh before the next try.
@@ -177,18 +179,19 @@ impl Autopilot {
         let version = rollout.version;
         let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
         let verdict = verdict.filter(|_| percent > 0.0);
-        let free = stage.is_some_and(|stage| rollout.may_widen(stage));
-        let may_widen = |to| free && verdict.is_some_and(|verdict| verdict.allows(to));
+        let free = stage.filter(|stage| rollout.is_free_after(stage));
+        let has_passed = free.is_some() && verdict == Some(Verdict::Healthy);
         let ending = match rollout.next(percent) {
             _ if !context.ledger.live().any(|release| release.version == version) => Ending::RolledBack,
             _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
             None if verdict == Some(Verdict::Healthy) => Ending::Complete,
-            Some(next) if !rollout.paused && (percent == 0.0 || may_widen(next.percent)) => {
+            Some(next) if !rollout.paused && (percent == 0.0 || has_passed) => {
                 return self.advance(context, &next);
             }
-            Some(next) if free => {
-                let Some(wider) = tie_break else { return };
-                return self.advance(context, &Staging { percent: wider.min(next.percent), ..next });
+            Some(_) if verdict == Some(Verdict::NotEnoughEvidence(Doubt::Inconclusive)) => {
+                let fleet = self.shore.roster(context.ledger).boats.len();
+                let Some(wider) = free.and_then(|stage| rollout.widened(stage, fleet)) else { return };
+                return self.advance(context, &wider);
             }
             _ => return,
         };

@@ -9,8 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftnet_release::{BitSet, BoatId, Hash, ReleaseId, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::{Logbook, Refusal, logbook::Heard};
+use super::{FEWEST_CANARIES, Logbook, Refusal, logbook::Heard};
 use crate::{Time, wire::UNREACHABLE};
+
+/// The most boats that shore adds to a stage in doubt, at once and in all.
+const MOST_AT_ONCE: usize = 8;
+const MOST_ADDED: usize = 24;
 
 /// The operator's wishes, by name, for stages below 100%.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,9 +36,14 @@ pub fn cohort_size(fleet: usize, percent: f64) -> usize {
     ((percent * fleet as f64 / 100.0 - 1e-9).ceil() as usize).max(1)
 }
 
-/// The percent whose cohort has one boat more than `boats`, to two decimals.
-pub fn one_boat_wider(fleet: usize, boats: usize) -> f64 {
-    ((boats + 1) * 10_000 / fleet.max(1)) as f64 / 100.0
+/// The percent that puts a few more boats beside a stage in doubt: half as many again, within limits. `None` if it
+/// has grown enough since the `planned` stage, or if one more boat would make it the `next`.
+pub fn a_few_more(fleet: usize, percent: f64, planned: f64, next: f64) -> Option<f64> {
+    let [boats, planned, next] = [percent, planned, next].map(|percent| cohort_size(fleet, percent));
+    let most = (planned + planned.min(MOST_ADDED)).max(FEWEST_CANARIES).min(next - 1);
+    let wider = most.min(boats + (boats / 2).clamp(1, MOST_AT_ONCE));
+    // Rounded down to two decimals, which still rounds up to that many boats.
+    (wider > boats).then(|| (wider * 10_000 / fleet) as f64 / 100.0)
 }
 
 impl Picks {

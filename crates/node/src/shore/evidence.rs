@@ -6,7 +6,7 @@
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::Heard;
+use super::{Heard, Restarting};
 
 /// Boats named in the evidence, of each kind.
 const NAMED: usize = 32;
@@ -23,6 +23,24 @@ pub struct Witness {
     pub word: Option<(State, Health)>,
     /// It has said that it is down since before any stage included it.
     pub down_already: bool,
+    pub restarting: Restarting,
+    /// Shore has asked it for a report, and had none.
+    pub silent: bool,
+}
+
+impl Witness {
+    /// By its own word, or because it keeps restarting.
+    pub(super) fn is_down(&self) -> bool {
+        self.restarting != Restarting::No || self.word.is_some_and(|(state, health)| health.is_down(&state))
+    }
+
+    fn has_soaked(&self, version: Version, watch: Watch, needs_baseline: bool) -> bool {
+        let covers = |(state, health): (State, Health)| {
+            let telling = health.score.is_some() && (health.baseline.is_some() || !needs_baseline);
+            state.running == Some(version) && telling && health.watched_s >= watch.soak_s
+        };
+        self.heard == Heard::Lately && !self.silent && self.word.is_some_and(covers)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,17 +64,24 @@ pub struct Evidence {
     /// Staged boats that went down during their own soak.
     pub down_in_soak: usize,
     pub refused: usize,
-    /// Boats of earlier stages whose own soak is over, and how many of them are down now.
+    pub restarting: usize,
+    /// Staged boats that were not down when last heard, and do not answer.
+    pub silent: usize,
+    /// Staged boats that have reported a whole soak, or are down.
+    pub answered: usize,
+    /// Boats of earlier stages that have been through their own soak, how many of them are down now, and how many
+    /// of those fell only after it.
     pub proven: usize,
     pub proven_down: usize,
+    pub proven_fell_later: usize,
     /// Staged boats that are down and have not switched yet, so that the version is not to blame.
     pub down_before: usize,
     /// Staged boats that are down on the version, and were before it came to them.
     pub down_already: usize,
-    /// The boats that the widest stage added, and how many of them have reported a whole soak.
+    /// The boats that the widest stage added, and how many of them have answered.
     pub newcomers: usize,
     pub soaked: usize,
-    /// Some of the staged boats that are down, and some of the newcomers that shore is waiting for.
+    /// Some of the staged boats that are down, and some of those that shore is waiting for.
     pub down: Vec<BoatId>,
     pub awaited: Vec<BoatId>,
 }
@@ -79,61 +104,76 @@ impl Evidence {
         let (corroborated, floor) = (earlier.len() > 1, floor(watch, earlier, witnesses.len()));
         let (mut staged, mut others) = (Vec::new(), Vec::new());
         for witness in witnesses {
-            let low = witness.word.is_some_and(|(_, health)| {
-                health.baseline.is_none() && health.score.is_some() && health.score < floor
+            let word = witness.word.filter(|_| witness.heard != Heard::Never);
+            let low =
+                word.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some() && it.score < floor);
+            let fell = |health: Health| health.fell_at_s.is_some() || low && corroborated;
+            let down = word.is_some_and(|(_, health)| {
+                health.trial == Some(version) && fell(health) || witness.restarting != Restarting::No
             });
-            if witness.place == Place::Newcomer {
-                // A score says nothing if it cannot be found low, or is low by one boat's word. That matters
-                // while there are boats left to spare.
-                let needs_baseline = outside > 0 && (floor.is_none() || low && !corroborated);
-                evidence.count_newcomer(version, watch, witness, needs_baseline);
-            }
-            let Some((state, health)) = witness.word.filter(|_| witness.heard != Heard::Never) else {
-                continue;
-            };
-            let on_trial = health.trial == Some(version);
-            let down = on_trial && (health.fell_at_s.is_some() || low && corroborated);
             if witness.place == Place::Outside {
-                evidence.others.count(down);
-                others.push(health);
+                // A boat that is down keeps saying so. Once it has stopped, it cannot make a storm of a sick version.
+                let word = word.filter(|_| !down || witness.heard == Heard::Lately);
+                word.inspect(|_| evidence.others.count(down));
+                others.extend(word.map(|(_, health)| health));
                 continue;
             }
-            let runs = state.running == Some(version);
-            staged.extend(runs.then_some(health));
-            let refused = state.refused == Some(version);
-            // Without a baseline the boat has restarted since it switched, and this is not its first soak.
-            let early =
-                health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
-            let proven = witness.place == Place::Veteran && runs && health.watched_s >= watch.soak_s;
-            evidence.count_staged(witness.boat, refused || runs && down, refused || early, proven);
-            evidence.down_before += usize::from(down && !runs && !refused);
-            evidence.down_already += usize::from(down && runs && witness.down_already);
-            evidence.refused += usize::from(refused);
+            let blamed = word.is_some_and(|word| evidence.count_staged(version, watch, witness, word, down));
+            // A score says nothing if it cannot be found low, or is low by one boat's word. That matters
+            // while there are boats left to spare.
+            let needs_baseline = outside > 0 && (floor.is_none() || low && !corroborated);
+            let answered = blamed || witness.has_soaked(version, watch, needs_baseline);
+            evidence.count_answer(witness, answered);
+            let is_silent = witness.silent && !blamed;
+            evidence.silent += usize::from(is_silent);
+            let on_version = word.filter(|(state, _)| state.running == Some(version) && !is_silent);
+            staged.extend(on_version.map(|(_, health)| health));
         }
         evidence.staged.describe(&staged);
         evidence.others.describe(&others);
         evidence
     }
 
-    fn count_staged(&mut self, boat: BoatId, down: bool, in_soak: bool, proven: bool) {
-        self.staged.count(down);
+    /// Returns whether it counts against the version.
+    fn count_staged(
+        &mut self,
+        version: Version,
+        watch: Watch,
+        witness: &Witness,
+        (state, health): (State, Health),
+        down: bool,
+    ) -> bool {
+        let (runs, refused) = (state.running == Some(version), state.refused == Some(version));
+        // A boat that keeps restarting may seldom get as far as to say what it runs.
+        let restarting = witness.restarting != Restarting::No && (runs || state.running.is_none());
+        let blamed = refused || restarting || runs && down;
+        // Without a baseline the boat has restarted since it switched, and this is not its first soak.
+        let fell_early =
+            health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
+        let in_soak = blamed && (refused || fell_early || witness.restarting == Restarting::FromTheStart);
+        let proven = witness.place == Place::Veteran && runs && health.watched_s >= watch.soak_s;
+
+        self.staged.count(blamed);
+        self.down_in_soak += usize::from(in_soak);
+        self.refused += usize::from(refused);
+        self.restarting += usize::from(restarting);
         self.proven += usize::from(proven);
-        if down {
-            self.down_in_soak += usize::from(in_soak);
-            self.proven_down += usize::from(proven);
-            name(&mut self.down, boat);
+        self.proven_down += usize::from(proven && blamed);
+        self.proven_fell_later += usize::from(proven && blamed && !in_soak);
+        self.down_before += usize::from(down && !blamed);
+        self.down_already += usize::from(down && runs && witness.down_already);
+        if blamed {
+            name(&mut self.down, witness.boat);
         }
+        blamed
     }
 
-    fn count_newcomer(&mut self, version: Version, watch: Watch, witness: &Witness, needs_baseline: bool) {
-        self.newcomers += 1;
-        let covers = |(state, health): (State, Health)| {
-            let telling = health.score.is_some() && (health.baseline.is_some() || !needs_baseline);
-            state.running == Some(version) && telling && health.watched_s >= watch.soak_s
-        };
-        if witness.heard == Heard::Lately && witness.word.is_some_and(covers) {
-            self.soaked += 1;
-        } else {
+    fn count_answer(&mut self, witness: &Witness, answered: bool) {
+        let is_new = witness.place == Place::Newcomer;
+        self.answered += usize::from(answered);
+        self.newcomers += usize::from(is_new);
+        self.soaked += usize::from(is_new && answered);
+        if !answered {
             name(&mut self.awaited, witness.boat);
         }
     }

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BoatId, Report, Verified};
 
+use super::{Restarting, Restarts};
 use crate::{Time, health::HEARTBEAT, recent::Recent, time::seconds};
 
 /// A boat that is silent for longer has missed a heartbeat.
@@ -37,6 +38,7 @@ struct Page {
     /// The highest serial number of each boot.
     serials: Recent<(u16, u32), BOOTS_KEPT>,
     down_already: bool,
+    restarts: Restarts,
 }
 
 impl Logbook {
@@ -58,11 +60,20 @@ impl Logbook {
             heard_at: now,
             serials: Recent::default(),
             down_already: false,
+            restarts: Restarts::default(),
         };
         let page = self.pages.entry(report.boat).or_insert_with(new);
         if page.serials.iter().any(|&(boot, serial)| boot == report.boot && serial >= report.serial) {
             return;
         }
+        // An old boot's report that comes late, or is replayed, names an old muster.
+        let is_new_boot = !page.serials.is_empty() && page.serials.iter().all(|it| it.0 != report.boot);
+        page.restarts.note(
+            now,
+            &report.state,
+            &report.health,
+            is_new_boot && report.stamp >= page.report.stamp,
+        );
         page.serials.retain(|&(boot, _)| boot != report.boot);
         page.serials.push((report.boot, report.serial));
         page.down_already = report.is_down() && (page.down_already || !staged);
@@ -81,6 +92,10 @@ impl Logbook {
     /// Whether it has been down since before any stage included it.
     pub fn was_down_already(&self, boat: BoatId) -> bool {
         self.pages.get(&boat).is_some_and(|page| page.down_already)
+    }
+
+    pub fn restarting(&self, boat: BoatId, now: Time) -> Restarting {
+        self.pages.get(&boat).map_or(Restarting::No, |page| page.restarts.at(now))
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {

@@ -1,8 +1,8 @@
 //! What only shore does: it signs stages and rollbacks, and judges the fleet's health.
 //!
 //! - `signing`, `refusal`: what may be signed, and why not.
-//! - `logbook`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
-//! - `evidence`, `verdict`, `poll`, `trial`: whether the newest staged version is healthy.
+//! - `logbook`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
+//! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `clerk`, `view`: the record of it all, and the picture for the operator.
 
@@ -16,20 +16,26 @@ mod musters;
 mod orders;
 mod poll;
 mod refusal;
+mod restarts;
+mod rules;
 mod signing;
+mod silence;
+mod tally;
 mod trial;
 mod verdict;
 mod view;
 
 pub use self::{
     audit::{Author, Deed, Ending, Entry, Heading, Plan, Rollout},
-    cohort::{Picks, cohort_size, one_boat_wider},
+    cohort::{Picks, a_few_more, cohort_size},
     evidence::{Evidence, Group, Place, Witness},
     logbook::{Heard, LATELY},
     orders::{Order, Staging},
     refusal::Refusal,
+    restarts::{Restarting, Restarts},
+    rules::FEWEST_CANARIES,
     signing::{Shore, base_for, rollback},
-    verdict::{Doubt, FEWEST_CANARIES, Finding, Footing, Judge, Verdict},
+    verdict::{Doubt, Finding, Footing, Judge, Leeway, Verdict},
     view::{BoatView, FleetView, TrialView},
 };
 pub(crate) use self::{

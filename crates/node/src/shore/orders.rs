@@ -3,7 +3,9 @@
 use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{Deed, Picks, Plan, Refusal, Rollout, check_percent, cohort_size, live, published};
+use super::{
+    Deed, Leeway, Picks, Plan, Refusal, Rollout, a_few_more, check_percent, cohort_size, live, published,
+};
 use crate::Ledger;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,8 +64,25 @@ impl Order {
 
 impl Rollout {
     /// Whether shore may sign a stage after this one without the operator.
-    pub(super) fn may_widen(&self, stage: &Stage) -> bool {
-        self.version == stage.version && !self.paused && !self.plan.gate && self.next(stage.percent).is_some()
+    pub(super) fn is_free_after(&self, stage: &Stage) -> bool {
+        self.version == stage.version && !self.paused && !self.plan.gate
+    }
+
+    /// This stage with a few more boats, if there is room for them.
+    pub(super) fn widened(&self, stage: &Stage, fleet: usize) -> Option<Staging> {
+        let next = self.next(stage.percent)?;
+        let planned = self.plan.stages.iter().copied().rfind(|&planned| planned <= stage.percent);
+        let percent = a_few_more(fleet, stage.percent, planned.unwrap_or(0.0), next.percent)?;
+        Some(Staging { percent, ..next })
+    }
+
+    pub(super) fn leeway(&self, stage: &Stage, fleet: usize) -> Leeway {
+        let is_last = self.version == stage.version && self.next(stage.percent).is_none();
+        match self.widened(stage, fleet) {
+            _ if !self.is_free_after(stage) && !is_last => Leeway::Manual,
+            Some(_) => Leeway::Widen,
+            None => Leeway::Full,
+        }
     }
 
     /// The stage that follows `percent`.

@@ -8,7 +8,7 @@ use driftnet_release::{BoatId, MUSTERED, Stamp};
 use super::{Logbook, Place, Witness};
 
 /// Three in four must say that they are well, which leaves room for a few that are captured or dead.
-const ASKED: usize = 12;
+pub(super) const ASKED: usize = 12;
 
 pub(super) struct Poll {
     boats: Vec<BoatId>,
@@ -17,10 +17,9 @@ pub(super) struct Poll {
 }
 
 impl Poll {
-    pub fn begin(witnesses: &[Witness], logbook: &Logbook, after: Stamp, rng: &mut fastrand::Rng) -> Self {
+    pub fn begin(witnesses: &[Witness], after: Stamp, rng: &mut fastrand::Rng) -> Self {
         let seems_well = |witness: &&Witness| {
-            let is_down = logbook.word(witness.boat).is_some_and(|report| report.is_down());
-            witness.place == Place::Outside && witness.boat < MUSTERED && !is_down
+            witness.place == Place::Outside && witness.boat < MUSTERED && !witness.is_down()
         };
         let mut others: Vec<_> = witnesses.iter().filter(seems_well).collect();
         rng.shuffle(&mut others);

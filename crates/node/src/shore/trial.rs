@@ -5,8 +5,9 @@ use std::time::Duration;
 use driftnet_release::{BoatId, Roster, Stage, Stamp};
 
 use super::{
-    Deed, Doubt, Evidence, Finding, Footing, Judge, Logbook, Place, Verdict, Witness, one_boat_wider,
-    poll::Poll,
+    Deed, Doubt, Evidence, Finding, Footing, Judge, Leeway, Logbook, Place, Verdict, Witness,
+    poll::{ASKED, Poll},
+    silence::Silence,
 };
 use crate::{Time, io::Io, time::seconds};
 
@@ -19,12 +20,18 @@ pub(super) struct Trial {
     judge: Judge,
     /// While the version looks sick.
     poll: Option<Poll>,
-    logged: Option<(Verdict, Time)>,
+    silence: Silence,
+    /// The verdict and the alert that were last written down.
+    logged: Option<((Verdict, bool), Time)>,
 }
 
 impl Trial {
-    pub fn new(stage: &Stage) -> Self {
-        Self { stage: stage.clone(), finding: None, judge: Judge::default(), poll: None, logged: None }
+    /// It takes over the doubt of the trial `before`, if this stage is there to settle that.
+    pub fn new(stage: &Stage, before: Option<Self>) -> Self {
+        let doubtful = Some(Verdict::NotEnoughEvidence(Doubt::Inconclusive));
+        let before = before.filter(|it| it.stage.release == stage.release && it.verdict() == doubtful);
+        let (judge, silence) = before.map(|it| (it.judge.widened(), it.silence)).unwrap_or_default();
+        Self { stage: stage.clone(), finding: None, judge, poll: None, silence, logged: None }
     }
 
     pub fn is_of(&self, stage: &Stage) -> bool {
@@ -33,48 +40,42 @@ impl Trial {
 
     /// The boats that should report at once.
     pub fn polled(&self, logbook: &Logbook) -> impl Iterator<Item = BoatId> {
-        self.poll.iter().flat_map(|poll| poll.unanswered(logbook))
+        let others = self.poll.iter().flat_map(|poll| poll.unanswered(logbook));
+        others.chain(self.silence.asking.iter().copied()).take(ASKED)
     }
 
     /// `stamp` is the latest muster's. Returns an entry for the log if the verdict has changed.
     pub fn look(
         &mut self,
         io: &mut Io,
-        witnesses: &[Witness],
+        witnesses: &mut [Witness],
         logbook: &Logbook,
         stamp: Stamp,
-        may_widen: bool,
+        leeway: Leeway,
     ) -> Option<Deed> {
         let now = io.now;
         let Stage { version, percent, watch, .. } = self.stage;
         let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(logbook));
+        self.silence.review(now, witnesses, logbook, self.judge.needs_answers());
         let evidence = Evidence::gather(version, watch, witnesses);
-        let finding = self.judge.look(now, watch, evidence, Footing { checked, may_widen });
+        let finding = self.judge.look(now, watch, evidence, Footing { checked, leeway });
         let finding = self.finding.insert(finding);
         if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
-            self.poll.get_or_insert_with(|| Poll::begin(witnesses, logbook, stamp, &mut io.rng));
+            self.poll.get_or_insert_with(|| Poll::begin(witnesses, stamp, &mut io.rng));
         } else {
             self.poll = None;
         }
-        let is_news = |(logged, at)| {
-            finding.verdict != logged && (finding.verdict == Verdict::Sick || now - at >= REST)
-        };
+        let news = (finding.verdict, finding.alert);
+        let is_news = |(logged, at)| news != logged && (finding.verdict == Verdict::Sick || now - at >= REST);
         self.logged.is_none_or(is_news).then(|| {
-            self.logged = Some((finding.verdict, now));
+            self.logged = Some((news, now));
             Deed::Judged { percent, finding: finding.clone() }
         })
     }
 
-    /// The percent of the stage that would settle a split.
-    pub fn tie_break(&self) -> Option<f64> {
-        let Evidence { included, outside, .. } = self.finding.as_ref()?.evidence;
-        let is_split = self.verdict()? == Verdict::NotEnoughEvidence(Doubt::Split);
-        is_split.then(|| one_boat_wider(included + outside, included))
-    }
-
     /// The verdict to act on: the present one, once it is in the log.
     pub fn verdict(&self) -> Option<Verdict> {
-        let (logged, _) = self.logged?;
+        let ((logged, _), _) = self.logged?;
         (self.finding.as_ref()?.verdict == logged).then_some(logged)
     }
 }
@@ -96,6 +97,8 @@ pub(super) fn witnesses(roster: &Roster, stages: &[Stage], logbook: &Logbook, no
         heard: logbook.heard(boat, now),
         word: logbook.word(boat).map(|report| (report.state, report.health)),
         down_already: logbook.was_down_already(boat),
+        restarting: logbook.restarting(boat, now),
+        silent: false,
     };
     boats().map(witness).collect()
 }

@@ -16,7 +16,7 @@ function standing({ rollout, verdict }, { release, finding }) {
   if (release.rolled_back) return ["trouble", "Rolled back", "No boat that has heard of it will run it again."];
   if (release.version === 1) return ["newest", "Factory model", "Nothing is published yet. The command is: driftnet publish"];
   if (finding?.verdict === "sick" || doubt === "confirming") return ["trouble", "Sick", `${sentence(verdict)}.`];
-  if (doubt === "fleet_wide_drop") return ["trouble", "Needs you", `${verdict}.`];
+  if (finding?.alert) return ["trouble", "Needs you", `${verdict}.`];
   if (rollout?.paused) return ["warning", "Paused", "No stage is signed, but a sick version is still rolled back."];
   if (doubt === "soaking") return ["holding", "Soaking", "No verdict until this stage's boats have reported a whole soak."];
   if (doubt) return ["warning", "In doubt", `${sentence(verdict)}.`];

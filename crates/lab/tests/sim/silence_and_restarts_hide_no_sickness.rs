@@ -1,0 +1,124 @@
+use driftnet_lab::{
+    director::Outcome,
+    history::Happening,
+    scenario::{Point, Scenario},
+    sim,
+};
+use driftnet_node::shore::{Deed, Verdict};
+
+use crate::{common, simulated::event};
+
+const RECALLED: &str = "rolled_back = [2]";
+const EVERYWHERE: &str = "running = 2\nrolled_back = []";
+
+/// Plays half an hour in a harbour where every boat hears most of the others. Version 2 is published at one minute.
+#[track_caller]
+fn harbour(boats: usize, release: &str, events: &str, expect: &str) -> Outcome {
+    let points: Vec<Point> =
+        (0..boats).map(|at| [0.2 + (at / 5) as f64 * 0.2, (at % 5) as f64 * 0.1]).collect();
+    let publish = event("at = '1m'", "publish", &format!("version = 2\ndelta = '50kB'\n{release}"));
+    let text = format!(
+        "warm_up = '20s'\nlimit = '30m'\nsettled_for = '15m'\nfleet = {{ positions = '', model = '200kB' }}\n\
+         radio = {{ kind = 'links' }}\n{publish}{events}[expect]\n{expect}"
+    );
+    let scenario = Scenario::parse(&text, common::chart(&points)).unwrap();
+    let outcome = sim::run(&scenario, sim::Options::default()).unwrap();
+    assert!(outcome.report.passed(), "{boats} boats, {release}: {:?}", outcome.report.unmet);
+    outcome
+}
+
+fn rollout(stages: &str) -> String {
+    event("after = '0s'", "rollout", &format!("version = 2\nstages = {stages}"))
+}
+
+/// These boats restart so often, each after this many seconds.
+fn restarts(boats: &str, seconds: u64, times: usize) -> String {
+    let kill = event(&format!("after = '{seconds}s'"), "power-cut", &format!("boats = '{boats}'"));
+    (kill + &event("after = '1s'", "start", "boats = 'same'")).repeat(times)
+}
+
+fn recalled_at(outcome: &Outcome) -> f64 {
+    outcome.history.iter().find(|line| matches!(line.event, Happening::Rollback { .. })).unwrap().t
+}
+
+/// The names of the first stage's boats.
+fn canaries(boats: usize, stages: &str) -> Vec<String> {
+    let named =
+        harbour(boats, "", &rollout(stages), "").history.into_iter().find_map(|line| match line.event {
+            Happening::Stage { includes, .. } => Some(includes),
+            _ => None,
+        });
+    named.unwrap()
+}
+
+#[test]
+fn six_sick_canaries_of_nine_are_enough_though_the_other_three_are_out_of_contact() {
+    let lost = &canaries(30, "[30, 100]")[..3];
+    for after in ["1s", "60s"] {
+        let kill = event(&format!("after = '{after}'"), "kill", &format!("boats = {lost:?}"));
+        let outcome =
+            harbour(30, "health = 0.5\nsick_after = '90s'", &(rollout("[30, 100]") + &kill), RECALLED);
+        assert!(recalled_at(&outcome) < 240.0, "{}", recalled_at(&outcome));
+    }
+}
+
+#[test]
+fn one_silent_boat_of_three_does_not_put_off_a_recall() {
+    let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
+        + &event("after = '30s'", "kill", "boats = 'boat3'");
+    assert!(recalled_at(&harbour(3, "health = 0.5\nsick_after = '1m'", &events, RECALLED)) < 240.0);
+}
+
+#[test]
+fn four_silent_boats_of_seven_put_off_a_recall_only_until_they_have_been_asked() {
+    let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
+        + &event("after = '30s'", "kill", "boats = ['boat4', 'boat5', 'boat6', 'boat7']");
+    assert!(recalled_at(&harbour(7, "health = 0.5\nsick_after = '1m'", &events, RECALLED)) < 660.0);
+}
+
+#[test]
+fn one_canary_that_slanders_or_is_dead_holds_up_no_fleet_however_small() {
+    for (boats, stages) in [(3, "[50, 100]"), (4, "[50, 100]"), (12, "[25, 100]")] {
+        let canary = format!("boats = '{}'", canaries(boats, stages)[0]);
+        let slander = event("after = '1s'", "hostile", &format!("{canary}\ntactic = 'slander'"));
+        for fault in [slander, event("after = '1s'", "kill", &canary)] {
+            harbour(boats, "", &(rollout(stages) + &fault), EVERYWHERE);
+        }
+    }
+}
+
+#[test]
+fn a_release_that_keeps_restarting_its_boats_is_recalled() {
+    for (stages, seconds) in [(25, 5), (25, 15), (25, 60), (25, 240), (100, 15)] {
+        let events =
+            rollout(&format!("[{stages}]")) + &restarts("canaries", seconds, 1200 / seconds as usize);
+        let recalled_at = recalled_at(&harbour(12, "", &events, RECALLED));
+        assert!(recalled_at < 180.0 + 5.0 * seconds as f64, "every {seconds} s: {recalled_at}");
+    }
+}
+
+#[test]
+fn a_good_release_is_not_recalled_because_boats_lose_power() {
+    let now_and_then = rollout("[25, 100]") + &restarts("canaries", 40, 3);
+    let on_every_version = rollout("[25, 100]") + &restarts("all", 40, 10);
+    let as_before_it_came = restarts("all", 40, 3) + &rollout("[100]") + &restarts("all", 40, 10);
+    for events in [now_and_then, on_every_version, as_before_it_came] {
+        harbour(12, "", &events, EVERYWHERE);
+    }
+}
+
+#[test]
+fn the_audit_log_gives_the_score_that_the_sick_release_had() {
+    for release in ["health = 0.5", "health = 0.5\nsick_after = '90s'"] {
+        let history = harbour(12, release, &rollout("[25, 100]"), RECALLED).history;
+        let score = history.into_iter().find_map(|line| match line.event {
+            Happening::Audit { deed: Deed::Judged { finding, .. }, .. }
+                if finding.verdict == Verdict::Sick =>
+            {
+                finding.evidence.staged.score
+            }
+            _ => None,
+        });
+        assert!((score.unwrap().value() - 0.5).abs() < 0.05, "{score:?}");
+    }
+}

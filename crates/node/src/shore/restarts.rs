@@ -1,0 +1,67 @@
+//! Whether a boat keeps restarting on the version that it runs.
+//!
+//! A restart wipes all that the boat has measured, so shore keeps this count, from the boot that each report names.
+//! Boats do lose power. So it takes several restarts in a row, much faster than on the boat's last version, and
+//! it counts against the version only as any other boat that is down does.
+
+use std::time::Duration;
+
+use driftnet_release::{Health, State, Version};
+
+use crate::{Time, recent::Recent, time::seconds};
+
+const IN_A_ROW: usize = 4;
+/// A boat that runs for this long between restarts is not restarting all the time.
+const STEADY: Duration = seconds(900);
+/// How many times as often as on its last version a boat must restart.
+const FASTER: u32 = 4;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Restarting {
+    #[default]
+    No,
+    /// It has never run steadily on this version.
+    FromTheStart,
+    /// It ran steadily on this version before, so the cause may as well be its power.
+    OfLate,
+}
+
+#[derive(Default)]
+pub struct Restarts {
+    version: Option<Version>,
+    /// When shore heard of the latest ones on that version.
+    seen: Recent<Time, IN_A_ROW>,
+    /// The mean time between restarts on the version before, if there were several.
+    usual: Option<Duration>,
+    was_steady: bool,
+}
+
+impl Restarts {
+    /// Takes each of the boat's reports, and whether it is the first since a restart.
+    pub fn note(&mut self, now: Time, state: &State, health: &Health, restarted: bool) {
+        let running = state.running;
+        if running.is_some() && running != self.version {
+            // What a rolled-back version did is no measure for any other.
+            let oldest = self.seen.back().filter(|_| self.seen.len() > 1 && self.version < running);
+            let usual = oldest.map(|&oldest| (now - oldest) / self.seen.len() as u32);
+            *self = Self { version: running, usual, ..Self::default() };
+        } else if restarted {
+            self.seen.push(now);
+        }
+        self.was_steady |= u64::from(health.watched_s) >= STEADY.as_secs();
+    }
+
+    /// It is over once the boat has kept running for as long as those restarts took.
+    pub fn at(&self, now: Time) -> Restarting {
+        let Some((&latest, &oldest)) = self.seen.front().zip(self.seen.get(IN_A_ROW - 1)) else {
+            return Restarting::No;
+        };
+        let took = latest - oldest;
+        let limit = self.usual.map_or(STEADY, |usual| STEADY.min(usual / FASTER));
+        match took / (IN_A_ROW as u32 - 1) < limit && now - latest <= took {
+            false => Restarting::No,
+            true if self.was_steady => Restarting::OfLate,
+            true => Restarting::FromTheStart,
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! What the evidence shows at one moment. docs/rollouts.md has these rules in words, and their error rates.
+//!
+//! - A version is sick only if a quorum of staged boats is down. The quorum and the margin for liars go by the
+//!   boats that the stage includes, so no timing or loss of reports can lower them.
+//! - It is healthy only on the word of boats that have soaked.
+//! - A silent boat counts on neither side.
+
+use super::{Doubt, Evidence, Leeway, Verdict, tally::Tally};
+
+/// The test is looked at every second, so it uses the Haybittle-Peto boundary: a strict level for every look during
+/// the soak, and a milder one at its end.
+const DURING_SOAK: f64 = 0.001;
+const AFTER_SOAK: f64 = 0.005;
+/// So many staged boats that say they are down are not believed, as long as they are under one in `FORGIVEN`.
+const LIARS: usize = 2;
+const FORGIVEN: usize = 4;
+pub const FEWEST_CANARIES: usize = LIARS * FORGIVEN + 1;
+/// One boat in this many may be missing at the end of a soak. Over twice the 5% that may be captured.
+const MISSING: usize = 6;
+/// One boat in this many may be down on any version: the 5% that may be captured.
+const USUALLY_DOWN: usize = 20;
+/// It is weather if more than one in so many are down, of the staged boats and of the others.
+const STAGED_IN_STORM: usize = 4;
+const OTHERS_IN_STORM: usize = 8;
+/// A stage of a fifth of the fleet is the last word before 100%. In a small fleet it has too few of an island's
+/// boats for any test, so there it is enough that one staged boat in 25 is down, and no other at all.
+const LAST_WORD: usize = 5;
+const ISLAND: usize = 25;
+
+pub(super) struct Rules<'a> {
+    pub evidence: &'a Evidence,
+    pub leeway: Leeway,
+    /// Shore has waited long enough for the stage's own boats to settle it.
+    pub overdue: bool,
+}
+
+impl Rules<'_> {
+    pub fn verdict(&self) -> Verdict {
+        let believed = self.staged().forgiving(self.liars());
+        let is_weather = believed.exceeds_one_in(STAGED_IN_STORM) && self.others_are_in_a_storm();
+        Verdict::NotEnoughEvidence(match () {
+            () if self.is_sick() => return Verdict::Sick,
+            () if self.is_alone() && self.is_worse_than_usual(self.staged()) => Doubt::FleetWideDrop,
+            () if is_weather => Doubt::Weather,
+            () if self.is_suspect() => Doubt::Suspect,
+            () if !self.is_soak_over(0) => Doubt::Soaking,
+            () => return Verdict::Healthy,
+        })
+    }
+
+    /// The chance of this many staged boats being down, if the version made no difference.
+    pub fn p_value(&self) -> f64 {
+        self.chance(self.staged(), if self.is_alone() { self.usual() } else { self.others() })
+    }
+
+    /// Only a boat or two keep the soak from ending. They may be captured, and never speak.
+    pub fn is_short_handed(&self) -> bool {
+        let Evidence { included, answered, newcomers, soaked, .. } = *self.evidence;
+        let lacks_few = |boats: usize, answered| boats - answered <= LIARS.max(excused(boats));
+        answered * 2 >= included && lacks_few(included, answered) && lacks_few(newcomers, soaked)
+    }
+
+    /// So many are down that it matters whether the rest are silent.
+    pub fn silence_matters(&self) -> bool {
+        self.evidence.staged.down >= LIARS && self.exceeds_the_captured(self.evidence.staged.down)
+    }
+
+    fn is_sick(&self) -> bool {
+        let (staged, others) = (self.staged(), self.others());
+        let level = if self.is_soak_over(self.evidence.silent) { AFTER_SOAK } else { DURING_SOAK };
+        let beyond_chance = self.is_quorum(staged) && self.chance(staged, others) <= level;
+        let most = self.is_majority(staged) && others.boats > 0 && !self.others_are_in_a_storm();
+        beyond_chance || most || if self.is_alone() { self.is_sick_in_last_soak() } else { self.is_island() }
+    }
+
+    fn is_island(&self) -> bool {
+        let (staged, others) = (self.staged(), self.others());
+        // Boats that are down on any version fall into a stage by chance. Only the test allows for that.
+        let fell = staged.forgiving(self.liars() + self.evidence.down_already);
+        let is_last_word = staged.boats * LAST_WORD >= staged.boats + others.boats;
+        let are_enough = self.is_quorum(staged) && fell.down * ISLAND >= fell.boats;
+        is_last_word && are_enough && others.down == 0 && self.is_soak_over(self.evidence.silent)
+    }
+
+    /// Hardly a boat is left on an old version, but some have run the new one much longer than the rest. Weather
+    /// fells both kinds alike, so it is the version if either kind is worse off. A fall during a boat's soak counts
+    /// however late shore hears of it.
+    fn is_sick_in_last_soak(&self) -> bool {
+        let Evidence { down_in_soak, down_before, proven, proven_down, proven_fell_later, .. } =
+            *self.evidence;
+        let (staged, old_hands) = (self.staged(), Tally::new(proven_down, proven));
+        let many_fell = self.is_worse_than_usual(Tally::new(down_in_soak, staged.boats));
+        if proven < FEWEST_CANARIES {
+            // They are too few for the test, but they can show that a storm has felled them too.
+            let felled_too = Tally::new(proven_fell_later, proven).plus(self.others());
+            return many_fell && !is_storm(felled_too, STAGED_IN_STORM);
+        }
+        let rest = Tally::new(staged.down + down_before - proven_down, self.evidence.staged.boats - proven);
+        let is_worse = |these, those| self.chance(these, those) <= DURING_SOAK;
+        !self.is_soak_over(0) && is_worse(old_hands, rest) || many_fell && is_worse(rest, old_hands)
+    }
+
+    /// More are down than the others' rate explains. Only boats that have answered earn a margin for liars.
+    fn is_suspect(&self) -> bool {
+        let Evidence { included, answered, down_already, .. } = *self.evidence;
+        let forgiven = liars(answered).max(self.lone_dissenter().saturating_sub(included - answered));
+        let others = if self.is_alone() { self.usual() } else { self.others() };
+        let staged = self.staged();
+        staged.exceeds_one_in(2) || staged.forgiving(forgiven + down_already).stands_out(others)
+    }
+
+    /// Nearly all have answered, of the new boats and of the whole stage. So many `more` may be missing too.
+    fn is_soak_over(&self, more: usize) -> bool {
+        let Evidence { included, answered, newcomers, soaked, .. } = *self.evidence;
+        let lacks = |boats: usize, answered, margin: usize| {
+            boats - answered > margin.max(self.lone_dissenter()) + more
+        };
+        !lacks(newcomers, soaked, excused(newcomers))
+            && !lacks(included, answered, excused(included).max(self.liars()))
+    }
+
+    /// With no boat left to add, one boat cannot hold out against the rest for ever.
+    fn lone_dissenter(&self) -> usize {
+        usize::from(self.overdue && self.leeway == Leeway::Full && self.evidence.included > 1)
+    }
+
+    fn is_worse_than_usual(&self, staged: Tally) -> bool {
+        self.is_quorum(staged) && self.chance(staged, self.usual()) <= DURING_SOAK || self.is_majority(staged)
+    }
+
+    /// One more than the liars, or the whole of a smaller stage.
+    fn is_quorum(&self, staged: Tally) -> bool {
+        staged.down >= self.evidence.included.clamp(1, LIARS + 1)
+    }
+
+    /// Most of the boats that report are down. Two will do among three or four, if shore cannot ask another.
+    fn is_majority(&self, staged: Tally) -> bool {
+        let cannot_ask = self.leeway != Leeway::Widen && self.evidence.included <= 2 * LIARS;
+        let are_enough = self.is_quorum(staged) || cannot_ask && staged.down >= LIARS;
+        are_enough && staged.exceeds_one_in(2) && self.exceeds_the_captured(staged.down)
+    }
+
+    fn exceeds_the_captured(&self, down: usize) -> bool {
+        Tally::new(down, self.evidence.included).exceeds_one_in(USUALLY_DOWN)
+    }
+
+    fn chance(&self, these: Tally, those: Tally) -> f64 {
+        these.forgiving(self.liars()).chance(those)
+    }
+
+    fn others_are_in_a_storm(&self) -> bool {
+        is_storm(self.others(), OTHERS_IN_STORM)
+    }
+
+    /// Too few other boats are left for the test.
+    fn is_alone(&self) -> bool {
+        self.others().boats < FEWEST_CANARIES && self.others().boats * 2 <= self.evidence.included
+    }
+
+    fn liars(&self) -> usize {
+        liars(self.evidence.included)
+    }
+
+    /// A boat that has not reported yet is not down.
+    fn staged(&self) -> Tally {
+        Tally::new(self.evidence.staged.down, self.evidence.included - self.evidence.silent)
+    }
+
+    fn others(&self) -> Tally {
+        Tally::new(self.evidence.others.down, self.evidence.others.boats)
+    }
+
+    fn usual(&self) -> Tally {
+        Tally::new(self.evidence.included / USUALLY_DOWN, self.evidence.included)
+    }
+}
+
+/// More than one in `parts` are down, and that is not just one boat's word against another's.
+fn is_storm(boats: Tally, parts: usize) -> bool {
+    boats.exceeds_one_in(parts) && boats.down >= boats.boats.min(2)
+}
+
+/// How many of so many boats are not believed if they say that they are down.
+fn liars(boats: usize) -> usize {
+    LIARS.min(boats.saturating_sub(1) / FORGIVEN)
+}
+
+/// How many of so many boats a soak does not wait for.
+fn excused(boats: usize) -> usize {
+    if boats >= FEWEST_CANARIES { LIARS.max(boats / MISSING) } else { 0 }
+}

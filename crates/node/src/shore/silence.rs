@@ -1,0 +1,48 @@
+//! Which staged boats are silent, so that their last word cannot outvote the boats that are down.
+//!
+//! A boat with no news says nothing, so shore has to ask. A boat is silent once it has had time to answer and has
+//! not, though boats that are down have got through all along. So a shore that is cut off finds nobody silent.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_release::{BoatId, MUSTERED};
+
+use super::{Logbook, Place, Witness, poll::ASKED, verdict::SHOUTED};
+use crate::{Time, time::seconds};
+
+/// A boat is asked once it has not been heard for this long. Canaries report more often unasked.
+const ASK_AFTER: Duration = seconds(90);
+
+#[derive(Default)]
+pub(super) struct Silence {
+    /// The boats that have not answered, and when each was first asked.
+    asked: BTreeMap<BoatId, Time>,
+    /// Those to name in the next muster.
+    pub asking: Vec<BoatId>,
+}
+
+impl Silence {
+    /// Marks the witnesses that are silent, and asks more of them if it should `go_on`.
+    pub fn review(&mut self, now: Time, witnesses: &mut [Witness], logbook: &Logbook, go_on: bool) {
+        let quiet = |boat| logbook.silence(boat, now).unwrap_or(Duration::MAX);
+        let mut staged: Vec<_> = witnesses.iter_mut().filter(|it| it.place != Place::Outside).collect();
+        let last_alarm = staged.iter().filter(|it| it.is_down()).map(|it| quiet(it.boat)).min();
+        let gets_through = last_alarm.is_some_and(|quiet| quiet < SHOUTED);
+        self.asked.retain(|&boat, &mut at| gets_through && quiet(boat) > now - at);
+        for witness in &mut staged {
+            let asked = self.asked.get(&witness.boat).zip(last_alarm);
+            witness.silent = asked.is_some_and(|(&at, last_alarm)| now - at >= last_alarm + SHOUTED);
+        }
+
+        staged.retain(|it| go_on && !it.silent && it.boat < MUSTERED && quiet(it.boat) >= ASK_AFTER);
+        // One boat that is down is asked too, if none has been heard, to show that reports get through.
+        let accuser = staged.iter().find(|it| it.is_down() && last_alarm >= Some(ASK_AFTER));
+        let mut rest: Vec<_> = staged.iter().filter(|it| !it.is_down()).map(|it| it.boat).collect();
+        rest.sort_by_key(|boat| !self.asked.contains_key(boat));
+        self.asking = accuser.map(|it| it.boat).into_iter().chain(rest).take(ASKED).collect();
+        // A boat that is no longer named has stopped trying, so its time to answer begins again.
+        let is_silent = |boat| witnesses.iter().any(|it| it.boat == boat && it.silent);
+        self.asked.retain(|&boat, _| self.asking.contains(&boat) || is_silent(boat));
+        self.asking.iter().for_each(|&boat| _ = self.asked.entry(boat).or_insert(now));
+    }
+}
