@@ -220,7 +220,7 @@ The other five, and what the next seeds found. [Backlogs](45-backlogs.md) has th
 | Boats changed guides whenever a relay finished, and a favour that paused was cleared away for older ones. Found by the outside check, whose 157 s of silence this may not wholly explain | A working guide is kept, and so is the last favour | `a_guide_that_is_at_work_gives_way_only_to_a_much_nearer_one`, `a_pause_in_the_asking_does_not_lose_a_favour_to_earlier_ones` |
 | The fix for 205855 kept a staged release's delta past `disk.deltas`. Found when a new test passed too easily | Only deltas in demand are due | `though_an_old_release_is_still_staged_for_other_boats` |
 | A beat that was sounded amid other releases ran at half speed or less (501068) | It follows the last beat | `a_backlog_keeps_its_tempo` |
-| The swarm ran a story with attackers past shore's hour (504385) | It does not lengthen those | None |
+| The swarm ran a story with attackers past shore's hour (504385) | It was the verdict's fault, and [the stories are long again](50-silence-restarts-and-doubt.md) | 504385 |
 
 ## The outside check, on the final code
 
@@ -435,7 +435,7 @@ Each was read by someone who had not made it.
 | A polluter's ban is awaited where it is the only provider | Yes. Beside an honest one it may never sign for a wrong symbol, and `sim` covers that case |
 | The lab does not count a model whose manifest it rotted | At first it also excused versions from after the rot. Now yes |
 | The store's life has one more job; `records_stay_bounded` has a setting | Yes |
-| A swarm story in which attackers stay gets no ten minutes more for a `when` (504385) | As strict as before it drew any. It stops short of the hour after which shore rolled a sick release back in that seed |
+| A swarm story in which attackers stay gets no ten minutes more for a `when` (504385) | **No.** It stopped short of the hour after which shore rolled a sick release back in that seed. It is [undone](50-silence-restarts-and-doubt.md) |
 | From the third check: a rollback is demanded only if some surviving disk saw it | Yes |
 | From the third check: `capped` was given a lighter load | **No.** The heavy load is back with its limit, and the light one is `capped-light` |
 

@@ -1,0 +1,62 @@
+# Silence, restarts and doubt
+
+**The problem.** An independent check on real daemons found that "if canary health drops, every boat reverts" was not true.
+
+| Seen | Cause |
+|---|---|
+| Six of nine canaries fell to 0.50, three were out of contact, and nothing happened in 21 minutes | A silent boat counted as well for an hour, and also kept the soak from ending. In a small fleet the test then needed seven of nine |
+| One silent boat of three put off a recall for an hour | The same: with so few boats the test needed all three |
+| A model that restarts its boat every 15 s was never recalled | All that a boat had measured was in its memory |
+| With a few canaries down, shore signed the next stage | That was [our way to get more evidence](18-the-verdict.md#what-we-got-wrong) |
+| The audit gave 0.872 for a model that scored 0.50 | A boat reports as it falls, and its score was the mean of its last six samples, five of them from before |
+
+## Silent boats
+
+| Option | What goes wrong |
+|---|---|
+| Forget a boat sooner than after an hour | While a release moves, honest boats hold their reports back. Liars would be the only voters |
+| Count only the boats that run the version | The same, at the start of every stage |
+| **A majority of the stage is enough, and a boat leaves the count once it has been asked and has not answered** (chosen) | Up to 330 s more, when the boats that are down are no majority without it |
+
+The majority replaced a special level for small stages. The margin for liars still goes by the boats that the stage includes.
+
+## Restarts
+
+| Option | What goes wrong |
+|---|---|
+| The boat counts its starts on its disk | A write at every start, and a new field in the log and in reports. It still has to get a report out |
+| A soak that does not end in time is sick | Boats out of contact would recall good releases |
+| **Shore counts the boots that reports already name** (chosen) | A boat that never lives long enough to report is only missing, which alerts |
+
+A boat that keeps restarting is down like any other, in or out of the stage, so power that fails all over the fleet is weather. The thresholds (four restarts, 15 minutes,
+four times as often as before) are guesses that the table then bore out. On 12 real daemons the model that restarts every 15 s was recalled after 81 s (one run).
+A model that brings the boat down *while it loads* never runs, so the boat reports it as refused after three tries.
+
+## Doubt
+
+Two kinds of doubt, a split and an inconclusive soak, became one, and it stages a few more boats. A rollout with one liar among three canaries now goes through
+stages of 4 and 6 boats first. Two rules meet in a fleet of three with two canaries: doubt must not sign the next stage, and one liar must not
+hold it up, but the only boat left *is* the next stage. There the other canary's word carries, after 4 minutes.
+
+## Measured
+
+[The table](../docs/rollouts.md#error-rates) is from seed 3, run once. Seeds 1 and 2 were used to settle the rules. The lab now waits an hour before it calls a rollout held, where it
+waited 30 minutes, since adding boats takes time. It watches for 30 minutes after the last stage, and not after the first. It also plays the poll of the other boats, which it used to take as passed.
+
+Against [the last table](44-a-quorum.md), the island of 14 reached everyone 182 times, where it had 247. Worse: 5% of slanderers recalled up to 3 good releases in 1,000, where they had
+recalled none, and liars who wait until they are staged recalled 120 among 100 boats, where they had 99. We take it that a stage that grows gives them more draws.
+
+## What we got wrong
+
+| First version | Seen | Now |
+|---|---|---|
+| Boats that fell in their own soak were left out of the old hands | A mild storm recalled 5 good releases in 100, at 100% | They are left in: 0 in 1,000 on seed 2, and 1 on seed 3 |
+| Boats not heard since shore's restart counted as well among the newer boats, and not among the old hands | A storm recalled a release, in an existing test | Both sides count only boats that were heard |
+| One of three other boats being down was a storm | One captured boat saved a sick release, in an existing test | It takes two, if there are two |
+| A storm recalled 6% of good releases in a fleet of three, and we blamed its start | Playing the poll changed nothing. It was the storm's end: the one other boat came up first | No recall for 2 minutes after a storm: 0 in 1,000 |
+| At 100%, a boat waited 5 to 20 s to report after a start | Shore missed boots, and took 224 s to recall a model that restarts every 15 s | A boat that starts on the version on trial reports at once |
+
+## The swarm
+
+Stories whose attackers stay had been cut short twice, each time to keep them from the hour after which shore forgets a boat. They again run for an hour after their last
+event, and ten minutes more for a `when`. They must still settle within 45 minutes, which is stricter than the first form's 60. So seed 504385 fails on the old code (3,272 s), and is kept in `found/`.
