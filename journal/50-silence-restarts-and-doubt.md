@@ -60,3 +60,5 @@ recalled none, and liars who wait until they are staged recalled 120 among 100 b
 
 Stories whose attackers stay had been cut short twice, each time to keep them from the hour after which shore forgets a boat. They again run for an hour after their last
 event, and ten minutes more for a `when`. They must still settle within 45 minutes, which is stricter than the first form's 60. So seed 504385 fails on the old code (3,272 s), and is kept in `found/`.
+
+Seeds 0 to 299 passed on the final code. Seeds 504,000 to 504,799 passed just before the wait after a storm was extended to fleets with no boat to compare with.
