@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Ticket,
-    shore::{Deed, Doubt, Entry, Verdict},
+    shore::{Deed, Entry, Verdict},
 };
 
 #[derive(Debug)]
@@ -166,6 +166,6 @@ impl Event {
             );
         };
         let Deed::Judged { finding, .. } = &entry.deed else { return matches!(entry.deed, Deed::Alerted(_)) };
-        matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::FleetWideDrop))
+        finding.alert || finding.verdict == Verdict::Sick
     }
 }

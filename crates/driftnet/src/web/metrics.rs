@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::{
     ReleaseStatus, Status, Stop,
-    shore::{Alert, Doubt, FleetView, TrialView, Verdict},
+    shore::{Alert, FleetView, TrialView, Verdict},
 };
 use driftnet_release::Version;
 
@@ -102,7 +102,7 @@ fn rollout(out: &mut Out, fleet: &FleetView) -> fmt::Result {
     let verdict = match finding.verdict {
         Verdict::Healthy => "healthy",
         Verdict::Sick => "sick",
-        Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => "alert",
+        Verdict::NotEnoughEvidence(_) if finding.alert => "alert",
         Verdict::NotEnoughEvidence(_) => "undecided",
     };
     let groups = [("staged", finding.evidence.staged), ("others", finding.evidence.others)];

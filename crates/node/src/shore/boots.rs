@@ -48,6 +48,11 @@ impl Boots {
         true
     }
 
+    /// Whether this boot has not been heard before, and some other has.
+    pub fn is_successor(&self, id: u16) -> bool {
+        !self.0.is_empty() && self.0.iter().all(|boot| boot.id != id)
+    }
+
     /// A rotation has begun the musters' numbers again, so the old ones date nothing.
     pub fn renumber(&mut self, muster: u32) {
         self.0.iter_mut().for_each(|boot| (boot.began_by, boot.ran_until) = (muster, 0));

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_release::{BoatId, Report, Verified};
 
-use super::boots::Boots;
+use super::{Restarting, Restarts, boots::Boots};
 use crate::{Time, health::HEARTBEAT, time::seconds};
 
 /// A boat that is silent for longer has missed a heartbeat.
@@ -37,6 +37,7 @@ struct Page {
     heard_at: Time,
     boots: Boots,
     down_already: bool,
+    restarts: Restarts,
 }
 
 impl Logbook {
@@ -60,14 +61,27 @@ impl Logbook {
         if report.stamp.shore_boot != self.boot && self.word(report.boat).is_some() {
             return;
         }
-        let new =
-            || Page { report: report.clone(), heard_at: now, boots: Boots::default(), down_already: false };
+        let new = || Page {
+            report: report.clone(),
+            heard_at: now,
+            boots: Boots::default(),
+            down_already: false,
+            restarts: Restarts::default(),
+        };
         let page = self.pages.entry(report.boat).or_insert_with(new);
         // Only this shore's own musters date a report. A higher number is from before a rotation.
         let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.muster;
+        let is_new_boot = page.boots.is_successor(report.boot);
         if !page.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.muster) {
             return;
         }
+        // An old boot's report that comes late, or is replayed, names an old muster.
+        page.restarts.note(
+            now,
+            &report.state,
+            &report.health,
+            is_new_boot && report.stamp >= page.report.stamp,
+        );
         page.down_already = report.is_down() && (page.down_already || !staged);
         (page.report, page.heard_at) = (report, now);
     }
@@ -94,6 +108,10 @@ impl Logbook {
     /// The boats that have either just restarted, or been joined by a clone.
     pub(super) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
         self.pages.iter().filter(move |(_, page)| page.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
+    }
+
+    pub fn restarting(&self, boat: BoatId, now: Time) -> Restarting {
+        self.pages.get(&boat).map_or(Restarting::No, |page| page.restarts.at(now))
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
