@@ -20,13 +20,22 @@ use crate::{
     supervisor::{Supervisor, kill_tagged},
 };
 
+/// Killing takes milliseconds, unless a process is stuck on the disk.
+const ABORT_LIMIT: Duration = Duration::from_secs(2);
+
 pub struct Detector {
     commands: config::Detector,
-    tasks: mpsc::Sender<Task>,
+    tasks: mpsc::Sender<(Task, mpsc::Sender<()>)>,
     /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
     serial: u64,
-    /// The socket to the supervisor of the command that is running.
-    running: Option<UnixStream>,
+    running: Option<Running>,
+}
+
+struct Running {
+    /// To the command's supervisor.
+    socket: UnixStream,
+    /// Hangs up once all of the command's processes are gone.
+    ended: mpsc::Receiver<()>,
 }
 
 struct Task {
@@ -65,9 +74,10 @@ impl Detector {
         let Some(line) = line.clone() else { return Some(call.hook.passes_unset()) };
         match UnixStream::pair().and_then(|sockets| Ok((sockets.0.try_clone()?, sockets))) {
             Ok((socket, sockets)) => {
-                (self.serial, self.running) = (self.serial + 1, Some(socket));
+                let (alive, ended) = mpsc::channel();
+                (self.serial, self.running) = (self.serial + 1, Some(Running { socket, ended }));
                 let task = Task { call, serial: self.serial, line, limit, sockets };
-                self.tasks.send(task).expect("the thread lives as long as the daemon");
+                self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
             }
             Err(error) => {
@@ -77,10 +87,12 @@ impl Detector {
         }
     }
 
+    /// Waits for the command to die, or it could load a model after the boat has said that it heard its rollback.
     pub fn abort(&mut self) {
-        if let Some(socket) = self.running.take() {
+        if let Some(Running { socket, ended }) = self.running.take() {
             // This fails only if the command has ended already.
             let _ = socket.shutdown(Shutdown::Both);
+            let _ = ended.recv_timeout(ABORT_LIMIT);
         }
     }
 
@@ -127,10 +139,12 @@ impl Runner {
         Self { boat: boat.to_owned(), working_folder, data, spared: None, unkilled: Vec::new() }
     }
 
-    fn serve(mut self, queue: mpsc::Receiver<Task>, post: &Post) {
-        for task in queue {
+    fn serve(mut self, queue: mpsc::Receiver<(Task, mpsc::Sender<()>)>, post: &Post) {
+        for (task, alive) in queue {
             let (call, serial) = (task.call.clone(), task.serial);
-            post.send(Input::Detector(Exit { call, serial, result: self.run(task) }));
+            let result = self.run(task);
+            drop(alive);
+            post.send(Input::Detector(Exit { call, serial, result }));
         }
     }
 
