@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{BitSet, Blend, BoatId, Fingerprint, Part, SYMBOL_SIZE, Symbol, Voucher};
+use driftnet_release::{BitSet, BoatId, Fingerprint, Part, SYMBOL_SIZE, Symbol, Voucher, XorSet};
 
 use crate::{
     FLEET, boat_key, joined, parts,
@@ -41,12 +41,12 @@ fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let (stream, us) = (StreamId::new(MOVING.0.id(), Part::Delta), BoatId(1));
+    let (stream, us) = (stream_id(MOVING.0.id(), Part::Delta), BoatId(1));
     let (held, all) = (ChunkId { stream, number: 0 }, BitSet::full(6));
     let receipt = Receipt { chunk: held, next: 0, missing: 64 };
     let rollback = FLEET.rollback(&MOVING.0);
     let letter = Letter { haste: Haste::Urgent, report: vec![17; 80].into() };
-    let model = StreamId::new(MOVING.0.id(), Part::Model);
+    let model = stream_id(MOVING.0.id(), Part::Model);
     let lead = Lead { model, lasts_s: 600, hops: Some(1), guide: Some(us), asks: true, is_asked: false };
     let talk = [
         Message::Hello(Digest(1)),
@@ -93,7 +93,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
 }
 
 fn voucher(stream: StreamId) -> Message {
-    let symbol = |number| Symbol { number, blend: Blend::NONE, bytes: vec![1; SYMBOL_SIZE].into() };
+    let symbol = |number| Symbol { number, xor: XorSet::NONE, bytes: vec![1; SYMBOL_SIZE].into() };
     let symbols = (0..8).map(|number| Fingerprint::of(stream.0, 4, &symbol(number))).collect();
     Message::Voucher(
         Voucher { licence: LICENCE.clone(), symbols }.sign(&boat_key(BoatId(1)), FLEET.trust.fleet()),
@@ -104,7 +104,7 @@ fn ballot(stream: StreamId, milliseconds: u64) -> Message {
     let tempo =
         Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: Fraction(200), frames: 100, overhead: 0 };
     let beat = Beat { stream, conductor: BoatId(2), latency: 20_000, expires: 70_000_000, tempo, next: None };
-    let own = Claim { score: 9, chunk: 4, blend: Blend::NONE, revision: 1 };
+    let own = Claim { score: 9, chunk: 4, xor: XorSet::NONE, revision: 1 };
     Message::Ballot(Box::new(Ballot {
         tag: beat.tag(),
         clock: milliseconds * 1000 / Ballot::TICK,

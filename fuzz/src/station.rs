@@ -107,10 +107,10 @@ impl Station {
                     let sound = symbols.iter().all(|symbol| symbol.bytes[0] == 0);
                     Done::Assemble(chunk, sound.then_some(()).ok_or(JobError::Damaged))
                 }
-                Output::Job(Job::Encode(chunk, blend, numbers)) => {
-                    let others = vec![CHUNK.clone(); blend.chunks().len()];
+                Output::Job(Job::Encode(chunk, xor, numbers)) => {
+                    let others = vec![CHUNK.clone(); xor.chunks().len()];
                     let code = chunk.release.layout(chunk.part).code(chunk.number);
-                    Done::Encode(chunk, Ok(CHUNK.encode(code, numbers, blend, &others, &Zeros)))
+                    Done::Encode(chunk, Ok(CHUNK.encode(code, numbers, xor, &others, &Zeros)))
                 }
                 _ => continue,
             };
@@ -124,7 +124,7 @@ struct Zeros;
 impl Math for Zeros {
     fn encode(&self, _: Code, _: &Bytes, wanted: std::ops::Range<u16>) -> Vec<Symbol> {
         wanted
-            .map(|number| Symbol { number, blend: Blend::NONE, bytes: CHUNK.bytes.slice(..SYMBOL_SIZE) })
+            .map(|number| Symbol { number, xor: XorSet::NONE, bytes: CHUNK.bytes.slice(..SYMBOL_SIZE) })
             .collect()
     }
 

@@ -20,7 +20,8 @@ pub fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
         RadioKind::Channel => (3.6, 41.0),
         RadioKind::Links => (1.7, 150.0),
     };
-    let bytes = copies * delta_bytes as f64 + chunks * f64::from(radio.cut(delta_bytes).chunk_size);
+    let bytes = copies * delta_bytes as f64
+        + chunks * f64::from(driftnet_node::cut(radio.kind, delta_bytes).chunk_size);
     Duration::from_secs_f64(radio.slowdown() * 8.0 * bytes / radio.bits_per_second as f64)
 }
 

@@ -99,8 +99,14 @@ impl Signer {
         radio: Radio,
     ) -> Result<(Release, Bundle)> {
         let (base, files) = (shore::base_for(&self.ledger, version, Some(base))?, model.as_file());
-        let Packed { model, delta, chunks } =
-            pack(base, self.model(base.version), &files, &[], |len| radio.cut(len), |_, _| {})?;
+        let Packed { model, delta, chunks } = pack(
+            base,
+            self.model(base.version),
+            &files,
+            &[],
+            |len| driftnet_node::cut(radio.kind, len),
+            |_, _| {},
+        )?;
         let manifest = Manifest { version, epoch: self.trust().epoch(), model, delta: Some(delta) };
         let record = manifest.sign(&self.key(), self.trust())?;
         let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::OnceLock};
 use bytes::Bytes;
 use driftnet_node::{
     Event, Frame,
-    wire::{Body, StreamId},
+    wire::{Body, StreamId, stream_id},
 };
 use driftnet_release::{Code, Math, Part, Release, Symbol, xor_into};
 
@@ -61,7 +61,7 @@ impl Codewords {
         let codeword =
             |(chunk, number)| Codeword { chunk, code: layout.code(number), symbols: OnceLock::new() };
         let codewords = chunks.into_iter().zip(0..).map(codeword).collect();
-        self.streams.insert(StreamId::new(release.id(), part), (release.version.0, codewords));
+        self.streams.insert(stream_id(release.id(), part), (release.version.0, codewords));
     }
 
     pub fn append(&mut self, other: &mut Self) {
@@ -98,7 +98,7 @@ impl Codewords {
             xor_into(&mut sum, &truth(chunk)?);
             Some(sum.into())
         };
-        let truth = truth(chunk.number).and_then(|own| symbol.blend.chunks().iter().try_fold(own, blend_in));
+        let truth = truth(chunk.number).and_then(|own| symbol.xor.chunks().iter().try_fold(own, blend_in));
         let Some(truth) = truth.filter(|truth| *truth == symbol.bytes) else {
             return Some(Happening::SentBad { version: *version });
         };

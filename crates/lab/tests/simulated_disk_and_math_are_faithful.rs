@@ -64,13 +64,13 @@ fn remembered_decoding_differs_from_real_decoding_in_nothing() {
     assert_eq!(symbols, Direct.encode(code, &chunk, 3..3 + code.needed()));
 
     let nearly = [&symbols[0].bytes[..SYMBOL_SIZE - 1], &[!symbols[0].bytes[SYMBOL_SIZE - 1]]].concat();
-    let beyond = Symbol { number: u16::MAX, blend: Blend::NONE, bytes: symbols[0].bytes.clone() };
+    let beyond = Symbol { number: u16::MAX, xor: XorSet::NONE, bytes: symbols[0].bytes.clone() };
     let firsts = [
         vec![symbols[0].clone()],
         vec![],
         vec![symbols[1].clone()],
         vec![beyond],
-        vec![Symbol { number: 3, blend: Blend::NONE, bytes: nearly.into() }],
+        vec![Symbol { number: 3, xor: XorSet::NONE, bytes: nearly.into() }],
     ];
     for first in firsts {
         let given = [&first, &symbols[1..]].concat();

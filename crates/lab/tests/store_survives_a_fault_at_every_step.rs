@@ -102,7 +102,7 @@ fn check(disk: MemoryDisk, confirmed: usize) {
     run_all(&store, contents.built.iter().cloned().map(Job::Verify));
     for (release, held) in &contents.deltas {
         let chunk = |number| ChunkRef { release: release.clone(), part: Part::Delta, number };
-        run_all(&store, held.iter().map(|number| Job::Encode(chunk(number), Blend::NONE, 0..1)));
+        run_all(&store, held.iter().map(|number| Job::Encode(chunk(number), XorSet::NONE, 0..1)));
     }
     done.iter().for_each(|job| {
         assert!(is_kept(job, begun, &contents, &disk.synced(NOW)), "lost after {confirmed} jobs")
@@ -335,7 +335,7 @@ fn one_failed_read_condemns_no_model() {
     run_all(&open(disk.clone()).unwrap().0, upgrade(&SECOND, &FLEET.factory));
     at_every_step(&disk, 1, ErrorKind::Other, |faulty, _| {
         let Ok((store, _)) = open(faulty.clone()) else { return };
-        let serve = |part| Job::Encode(chunk(&SECOND, part, 0), Blend::NONE, 0..1);
+        let serve = |part| Job::Encode(chunk(&SECOND, part, 0), XorSet::NONE, 0..1);
         run_all(&store, [Job::Verify(SECOND.release.clone()), serve(Part::Index), serve(Part::Model)]);
     });
 }

@@ -2,7 +2,7 @@ use bytes::Bytes;
 use driftnet_lab::{history::Happening, witness::Codewords};
 use driftnet_node::{
     Frame,
-    wire::{Body, ChunkId, StreamId},
+    wire::{Body, ChunkId, stream_id},
 };
 use driftnet_release::{BoatId, Charter, Direct, Generation, Index, MemoryModel, Part, Secret, Symbol};
 
@@ -24,7 +24,7 @@ fn only_the_true_symbol_passes() {
     codewords.add(&release, Part::Model, [block.clone()]);
 
     let check = |part, number, symbol| {
-        let chunk = ChunkId { stream: StreamId::new(release.id(), part), number };
+        let chunk = ChunkId { stream: stream_id(release.id(), part), number };
         codewords.check(
             &mut Frame {
                 sender: BoatId(1),

@@ -9,35 +9,29 @@
 //! - `health`, `homeward`: what a boat tells shore, and how it gets there.
 //! - [`shore`]: what may be signed, and the rollout that runs itself.
 
-mod allowance;
-mod circulars;
-mod gossip;
-mod health;
-mod holdings;
-mod homeward;
+mod chunks;
+mod cut;
+mod install;
 mod io;
 mod ledger;
+mod link;
 mod node;
 mod output;
-mod radio;
-mod read_errors;
-mod recent;
-mod rollout;
-mod scrubber;
+mod reports;
+mod routing;
 pub mod shore;
 mod submissions;
-mod time;
+mod sync;
 mod transfer;
-mod trickle;
 mod upkeep;
 pub mod wire;
 
-pub use health::{Gauge, MOST_CANARIES};
+pub use cut::cut;
+pub use driftnet_base::{LEAST_SHARE, Radio, RadioKind, Time};
 pub use ledger::{Ledger, Withdrawal};
 pub use node::{Node, ReleaseStatus, Role, Settings, Status, Stop};
 pub use output::{DetectorCall, Event, Hook, Output};
-pub use radio::{LEAST_SHARE, Radio, RadioKind};
+pub use reports::{Gauge, MOST_CANARIES};
 pub use submissions::{Bundle, Ticket};
-pub use time::Time;
 pub use upkeep::Upkeep;
 pub use wire::{Frame, Keyring};

@@ -1,6 +1,6 @@
 //! What a node asks of the world.
 
-use std::path::PathBuf;
+use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
 use driftnet_release::{BoatId, Version};
@@ -11,6 +11,32 @@ use crate::{
     Ticket,
     shore::{Deed, Entry, Verdict},
 };
+
+/// The queue of all that a node asks for, but for frames.
+#[derive(Default)]
+pub(crate) struct Outputs(VecDeque<Output>);
+
+impl Outputs {
+    pub fn push(&mut self, output: Output) {
+        self.0.push_back(output);
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.0.pop_front()
+    }
+
+    pub fn job(&mut self, job: Job) {
+        self.push(Output::Job(job));
+    }
+
+    pub fn event(&mut self, event: Event) {
+        self.push(Output::Event(event));
+    }
+
+    pub fn disk_error(&mut self, error: &impl ToString) {
+        self.event(Event::DiskError { error: error.to_string() });
+    }
+}
 
 #[derive(Debug)]
 pub enum Output {

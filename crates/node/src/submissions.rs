@@ -3,13 +3,13 @@
 
 use std::collections::VecDeque;
 
+use driftnet_base::Recent;
 use driftnet_release::{BitSet, Chunk, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
 use crate::{
     Ledger, Output,
     io::Io,
-    recent::Recent,
     shore::{self, Refusal},
 };
 
@@ -67,7 +67,7 @@ impl Submissions {
             Some(Ok(release)) => {
                 let numbers = chunks.iter().flat_map(|chunk| release.places_of(chunk.hash)).collect();
                 self.saving_delta.push_back((submission, numbers));
-                io.job(Job::SaveDelta(release, chunks));
+                io.out.job(Job::SaveDelta(release, chunks));
             }
             Some(Err(error)) => answer(io, ticket, Err(error)),
         }
@@ -130,11 +130,11 @@ impl Submissions {
     }
 
     fn save_records(&mut self, io: &mut Io, submission: Submission) {
-        io.job(Job::SaveRecords(submission.records.clone()));
+        io.out.job(Job::SaveRecords(submission.records.clone()));
         self.saving_records.push(submission);
     }
 }
 
 pub(crate) fn answer(io: &mut Io, ticket: Ticket, result: Result<(), String>) {
-    io.outputs.push_back(Output::Submitted { ticket, result });
+    io.out.push(Output::Submitted { ticket, result });
 }

@@ -137,7 +137,7 @@ fn a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved(
     bench.pass(30);
     fs::remove_file(bench.path(version_folder(&second.release).join("model.bin"))).unwrap();
     bench.hear(&publish(3, &second).records[0]);
-    let chunk = ChunkId { stream: StreamId::new(second.release.id(), Part::Model), number: 0 };
+    let chunk = ChunkId { stream: stream_id(second.release.id(), Part::Model), number: 0 };
     let ask = Message::Ask { from: BoatId(1), chunk, missing: 10, more: 1 };
     bench.receive(BoatId(2), Body::Messages(vec![ask]));
     assert!(bench.run_job(Lane::Chunks));

@@ -21,7 +21,7 @@ fn answer(bench: &mut Bench, messages: Vec<Message>) -> Vec<Message> {
 fn when_the_upload_begins_again() {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
     bench.deliver(&second);
-    let chunk = ChunkId { stream: StreamId::new(second.release.id(), Part::Delta), number: 0 };
+    let chunk = ChunkId { stream: stream_id(second.release.id(), Part::Delta), number: 0 };
     for attempt in 1..=3 {
         bench.pass(30);
         let needs = Message::Needs { stream: chunk.stream, chunks: BitSet::full(1) };

@@ -11,7 +11,7 @@ const US: BoatId = BoatId(1);
 const SEEKER: BoatId = BoatId(2);
 
 fn lead(version: &Published) -> Lead {
-    let model = StreamId::new(version.release.id(), Part::Model);
+    let model = stream_id(version.release.id(), Part::Model);
     Lead { model, lasts_s: 600, hops: None, guide: None, asks: false, is_asked: false }
 }
 

@@ -4,7 +4,7 @@ mod bench;
 
 use bench::{Bench, FLEET, fleet::peak_kb, publish};
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{BitSet, Blend, BoatId, Part, SYMBOL_SIZE, Symbol};
+use driftnet_release::{BitSet, BoatId, Part, SYMBOL_SIZE, Symbol, XorSet};
 use driftnet_store::Lane;
 use fastrand::Rng;
 
@@ -22,7 +22,7 @@ fn the_largest_of_everything_under_every_name_fills_no_memory() {
         bench.hear(&wanted.records[0]);
         bench.pass(30);
         for frame in 0..FRAMES {
-            let body = largest(&mut dice, StreamId::new(wanted.release.id(), Part::Delta));
+            let body = largest(&mut dice, stream_id(wanted.release.id(), Part::Delta));
             bench.receive(BoatId(dice.u16(..)), body);
             if frame % 100 == 0 {
                 bench.wait(0.6);
@@ -41,7 +41,7 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
     let letter = || Letter { haste: Haste::Urgent, report: vec![7; 200].into() };
     let message = match dice.u8(..20) {
         10.. => any_kind(dice, stream),
-        0 => return Body::Symbol(chunk, Symbol { number: dice.u16(..32), blend: Blend::NONE, bytes }),
+        0 => return Body::Symbol(chunk, Symbol { number: dice.u16(..32), xor: XorSet::NONE, bytes }),
         1 => Message::Hello(Digest(dice.u64(..))),
         2 => Message::Inventory((0..170).map(|_| RecordTag(dice.u64(..))).collect()),
         3 => Message::Piece(Piece {

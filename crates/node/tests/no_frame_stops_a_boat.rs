@@ -4,7 +4,7 @@ mod bench;
 
 use bench::{Bench, FLEET, publish};
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{Blend, BoatId, Part, SYMBOL_SIZE, Symbol};
+use driftnet_release::{BoatId, Part, SYMBOL_SIZE, Symbol, XorSet};
 use driftnet_store::Lane;
 use fastrand::Rng;
 
@@ -23,7 +23,7 @@ fn nonsense_about_real_streams_and_records_neither_panics_nor_blocks_a_rollback(
         bench.pass(30);
         let streams = [&FLEET.factory, &held, &wanted]
             .map(|version| {
-                [Part::Delta, Part::Index, Part::Model].map(|part| StreamId::new(version.release.id(), part))
+                [Part::Delta, Part::Index, Part::Model].map(|part| stream_id(version.release.id(), part))
             })
             .concat();
         let mut names: Vec<_> = streams.iter().map(|stream| stream.0.to_le_bytes().to_vec()).collect();
@@ -48,7 +48,7 @@ fn symbol(dice: &mut Rng, streams: &[StreamId]) -> Body {
     let mut number = || if dice.bool() { 0 } else { dice.u16(..) >> dice.u8(..16) };
     let (chunk, number) = (number(), number());
     let chunk = ChunkId { stream: streams[dice.usize(..streams.len())], number: chunk };
-    Body::Symbol(chunk, Symbol { number, blend: Blend::NONE, bytes: vec![7; SYMBOL_SIZE].into() })
+    Body::Symbol(chunk, Symbol { number, xor: XorSet::NONE, bytes: vec![7; SYMBOL_SIZE].into() })
 }
 
 /// A kind, then numbers with a true name among the first few.

@@ -25,7 +25,7 @@ fn a_rollback_of_number_one_does_not_reach_the_factory_version() {
 #[test]
 fn two_releases_with_one_stream_number_are_kept_apart() {
     let [(short, short_record), (long, long_record)] = clashing_releases();
-    let stream = StreamId::new(short.id(), Part::Delta);
+    let stream = stream_id(short.id(), Part::Delta);
     for (first, second) in [(&short_record, &long_record), (&long_record, &short_record)] {
         let mut bench = Bench::on(RadioKind::Links);
         for record in [first, second] {
@@ -110,7 +110,7 @@ fn clashing_releases() -> [(Release, Verified<Record>); 2] {
     let mut seen = BTreeMap::new();
     let clash = (0..).find_map(|attempt| {
         let new = made_up(attempt);
-        let mut pair = [made_up(seen.insert(StreamId::new(new.0.id(), Part::Delta), attempt)?), new];
+        let mut pair = [made_up(seen.insert(stream_id(new.0.id(), Part::Delta), attempt)?), new];
         pair.sort_by_key(|(release, _)| release.layout(Part::Delta).len);
         (pair[0].0.layout(Part::Delta) != pair[1].0.layout(Part::Delta)).then_some(pair)
     });

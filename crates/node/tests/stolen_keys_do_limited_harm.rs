@@ -6,7 +6,7 @@ mod office;
 use bench::{Bench, FLEET, fleet::Published};
 use driftnet_node::{
     Bundle, Frame, Keyring, Withdrawal, shore,
-    wire::{BadFrame, Body, ChunkId, Digest, Message, StreamId},
+    wire::{BadFrame, Body, ChunkId, Digest, Message, stream_id},
 };
 use driftnet_release::*;
 use driftnet_store::{Lane, version_folder};
@@ -329,9 +329,9 @@ fn endless_data_is_cut_off_at_its_signed_length() {
 
     bench.hear(&second.records[0]);
     bench.pass(1);
-    let stream = StreamId::new(second.release.id(), Part::Delta);
+    let stream = stream_id(second.release.id(), Part::Delta);
     for number in second.release.layout(Part::Delta).chunks()..=u16::MAX {
-        let symbol = Symbol { number: 0, blend: Blend::NONE, bytes: vec![0; SYMBOL_SIZE].into() };
+        let symbol = Symbol { number: 0, xor: XorSet::NONE, bytes: vec![0; SYMBOL_SIZE].into() };
         bench.receive(BoatId(3), Body::Symbol(ChunkId { stream, number }, symbol));
     }
     assert!(!bench.run_job(Lane::Chunks));

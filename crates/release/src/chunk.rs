@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Blend, Code, Hash, Math, Verified, xor_into};
+use crate::{Code, Hash, Math, Verified, XorSet, xor_into};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
@@ -15,7 +15,7 @@ pub struct Chunk {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Symbol {
     pub number: u16,
-    pub blend: Blend,
+    pub xor: XorSet,
     pub bytes: Bytes,
 }
 
@@ -45,17 +45,17 @@ impl Verified<Chunk> {
         &self,
         code: Code,
         wanted: Range<u16>,
-        blend: Blend,
+        xor: XorSet,
         others: &[Self],
         math: &dyn Math,
     ) -> Vec<Verified<Symbol>> {
-        assert_eq!(blend.chunks().len(), others.len());
-        if blend.is_empty() {
+        assert_eq!(xor.chunks().len(), others.len());
+        if xor.is_empty() {
             return math.encode(code, &self.bytes, wanted).into_iter().map(Verified).collect();
         }
         let chunks: Vec<_> = others.iter().chain([self]).map(|chunk| &chunk.bytes).collect();
         let bytes = math.encode_sum(code, &chunks, &wanted.clone().collect::<Vec<_>>());
-        wanted.zip(bytes).map(|(number, bytes)| Verified(Symbol { number, blend, bytes })).collect()
+        wanted.zip(bytes).map(|(number, bytes)| Verified(Symbol { number, xor, bytes })).collect()
     }
 }
 
@@ -67,7 +67,7 @@ impl Symbol {
         for (symbol, known) in symbols.iter_mut().zip(math.encode_sum(code, &chunks, &numbers)) {
             let mut bytes = symbol.bytes.to_vec();
             xor_into(&mut bytes, &known);
-            (symbol.blend, symbol.bytes) = (Blend::NONE, bytes.into());
+            (symbol.xor, symbol.bytes) = (XorSet::NONE, bytes.into());
         }
     }
 }

@@ -9,7 +9,7 @@ use reed_solomon_simd::{
     rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder},
 };
 
-use crate::{Blend, Symbol, xor_into};
+use crate::{Symbol, XorSet};
 
 /// What is left of a 1,472-byte frame after its headers.
 pub const SYMBOL_SIZE: usize = 1436;
@@ -61,7 +61,7 @@ impl Code {
     pub fn encode(&self, chunk: &[u8], wanted: Range<u16>) -> Vec<Symbol> {
         assert!(chunk.len() == self.chunk_len);
         let bytes = self.encode_sum(&[chunk], &wanted.clone().collect::<Vec<_>>());
-        wanted.zip(bytes).map(|(number, bytes)| Symbol { number, blend: Blend::NONE, bytes }).collect()
+        wanted.zip(bytes).map(|(number, bytes)| Symbol { number, xor: XorSet::NONE, bytes }).collect()
     }
 
     /// These symbols of the XOR of `chunks`, which must all have this code's K.
@@ -124,4 +124,9 @@ impl Code {
 
 fn stripes() -> impl Iterator<Item = Range<usize>> {
     (0..SYMBOL_SIZE).step_by(STRIPE).map(|start| start..SYMBOL_SIZE.min(start + STRIPE))
+}
+
+/// XORs `bytes` into the front of `sum`.
+pub fn xor_into(sum: &mut [u8], bytes: &[u8]) {
+    sum.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
 }

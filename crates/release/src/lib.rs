@@ -4,8 +4,6 @@
 //! signature or hash check in this crate, and the store and the sender accept nothing else.
 
 mod amendment;
-mod bitset;
-mod blend;
 mod bounded;
 mod chunk;
 mod code;
@@ -29,11 +27,10 @@ mod verify;
 mod voucher;
 
 pub use amendment::{Amendment, Change, Keys, Rotation};
-pub use bitset::BitSet;
-pub use blend::{Blend, xor_into};
 pub use chunk::{BadChunk, Chunk, Symbol};
-pub use code::{Code, SYMBOL_SIZE};
+pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use delta::{Hint, Packed, Patch, pack};
+pub use driftnet_base::{BitSet, BoatId, XorSet};
 pub use envelopes::Envelopes;
 pub use hash::Hash;
 pub use index::Index;
@@ -44,7 +41,7 @@ pub use muster::{MUSTERED, Muster, Signer, Stamp};
 pub use planes::Width;
 pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, Rollback, Stage};
 pub use report::{Health, MAX_REPORT_SIZE, Report, Score, State, Waiting, Watch};
-pub use roster::{BoatId, Member, Roster};
+pub use roster::{Member, Roster};
 pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
 pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range};

@@ -100,7 +100,7 @@ impl Layout {
     }
 
     /// Whether both chunks exist and share one code. Only the last can differ.
-    pub fn can_blend(&self, a: u16, b: u16) -> bool {
+    pub fn can_xor(&self, a: u16, b: u16) -> bool {
         a.max(b) < self.chunks() && self.code(a).needed() == self.code(b).needed()
     }
 

@@ -1,28 +1,12 @@
 //! Which boats belong to the fleet. Only shore needs the list.
 
-use std::fmt;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, Public, Secret, Trust, Verified, VerifyError, role,
+    BoatId, Change, Public, Secret, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
 };
-
-/// A station's number on the air and in stages. Numbers are never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct BoatId(pub u16);
-
-impl BoatId {
-    pub const SHORE: Self = Self(0);
-}
-
-impl fmt::Display for BoatId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {

@@ -54,7 +54,7 @@ impl Licence {
 
 impl Fingerprint {
     pub fn of(stream: u32, chunk: u16, symbol: &Symbol) -> Self {
-        let place = postcard::to_stdvec(&(stream, chunk, symbol.number, symbol.blend));
+        let place = postcard::to_stdvec(&(stream, chunk, symbol.number, symbol.xor));
         let mut hasher = blake3::Hasher::new();
         hasher.update(&place.expect("a Vec always has room")).update(&symbol.bytes);
         let mut fingerprint = [0; 8];

@@ -44,9 +44,9 @@ fn one_bad_symbol_is_an_error() {
     let good = &symbols[3..][..usize::from(code.needed())];
     let decode = |symbols: &[Symbol]| Chunk::decode(symbols, code, Hash::of(&chunk), &Direct);
     assert!(decode(good).is_ok());
-    let wrong = Symbol { number: good[0].number, blend: Blend::NONE, bytes: noise(2, SYMBOL_SIZE).into() };
-    let short = Symbol { number: good[0].number, blend: Blend::NONE, bytes: Bytes::new() };
-    let beyond = Symbol { number: u16::MAX, blend: Blend::NONE, bytes: good[0].bytes.clone() };
+    let wrong = Symbol { number: good[0].number, xor: XorSet::NONE, bytes: noise(2, SYMBOL_SIZE).into() };
+    let short = Symbol { number: good[0].number, xor: XorSet::NONE, bytes: Bytes::new() };
+    let beyond = Symbol { number: u16::MAX, xor: XorSet::NONE, bytes: good[0].bytes.clone() };
     for bad in [wrong, short, beyond, good[1].clone()] {
         assert_eq!(decode(&[&[bad], &good[1..]].concat()), Err(BadChunk));
     }

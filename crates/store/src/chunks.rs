@@ -4,7 +4,7 @@
 
 use std::{io, ops::Range, path::Path};
 
-use driftnet_release::{BitSet, Blend, Chunk, Hash, Index, Part, Release, Symbol, Verified};
+use driftnet_release::{BitSet, Chunk, Hash, Index, Part, Release, Symbol, Verified, XorSet};
 
 use crate::{
     ChunkRef, JobError, Lacks, Store,
@@ -29,11 +29,9 @@ impl Store {
     pub(crate) fn assemble(&self, chunk: &ChunkRef, mut symbols: Vec<Symbol>) -> Result<(), JobError> {
         let ChunkRef { release, part, number } = chunk;
         let (code, hash) = (release.layout(*part).code(*number), self.hash_of(chunk)?);
-        symbols.sort_by_key(|symbol| symbol.blend);
-        for alike in
-            symbols.chunk_by_mut(|a, b| a.blend == b.blend).filter(|alike| !alike[0].blend.is_empty())
-        {
-            Symbol::unblend(alike, code, &self.blended(release, alike[0].blend)?, &*self.math);
+        symbols.sort_by_key(|symbol| symbol.xor);
+        for alike in symbols.chunk_by_mut(|a, b| a.xor == b.xor).filter(|alike| !alike[0].xor.is_empty()) {
+            Symbol::unblend(alike, code, &self.blended(release, alike[0].xor)?, &*self.math);
         }
         let decoded = Chunk::decode(&symbols, code, hash, &*self.math)?;
         Ok(self.drafts.save(&*self.disk, &chunk_file(release, *part, *number), &decoded.bytes)?)
@@ -42,7 +40,7 @@ impl Store {
     pub(crate) fn encode(
         &self,
         chunk: &ChunkRef,
-        blend: Blend,
+        xor: XorSet,
         wanted: Range<u16>,
     ) -> Result<Vec<Verified<Symbol>>, JobError> {
         let ChunkRef { release, part, number } = chunk;
@@ -57,12 +55,12 @@ impl Store {
                 self.loose(release, *part, *number, hash).or_else(|_| built())?
             }
         };
-        let others = self.blended(release, blend)?;
-        Ok(found.encode(release.layout(*part).code(*number), wanted, blend, &others, &*self.math))
+        let others = self.blended(release, xor)?;
+        Ok(found.encode(release.layout(*part).code(*number), wanted, xor, &others, &*self.math))
     }
 
     /// Only a delta's chunks are ever blended.
-    fn blended(&self, release: &Release, blend: Blend) -> Result<Vec<Verified<Chunk>>, JobError> {
+    fn blended(&self, release: &Release, xor: XorSet) -> Result<Vec<Verified<Chunk>>, JobError> {
         let read = |&number: &u16| {
             let hash = self.hash_of(&ChunkRef { release: release.clone(), part: Part::Delta, number })?;
             self.loose(release, Part::Delta, number, hash).map_err(|error| match error {
@@ -70,7 +68,7 @@ impl Store {
                 other => other,
             })
         };
-        blend.chunks().iter().map(read).collect()
+        xor.chunks().iter().map(read).collect()
     }
 
     fn hash_of(&self, chunk: &ChunkRef) -> Result<Hash, JobError> {

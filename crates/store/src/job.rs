@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use driftnet_release::{BadChunk, BitSet, Blend, Chunk, Part, Record, Release, Symbol, Verified};
+use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified, XorSet};
 
 use crate::{Mark, Past, Volume};
 
@@ -29,7 +29,7 @@ pub enum Job {
     Assemble(ChunkRef, Vec<Symbol>),
     /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
     /// fails the check is removed.
-    Encode(ChunkRef, Blend, Range<u16>),
+    Encode(ChunkRef, XorSet, Range<u16>),
     /// Makes the version's folder whole. Each block comes from wherever it verifies: the folder itself, the
     /// delta applied to `base`, a chunk fetched for it, or any other built version. For the factory version,
     /// its parity too. A folder that is not whole is never visible under its final name for the first time.

@@ -129,9 +129,7 @@ impl Store {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))
             }
             Job::Assemble(chunk, symbols) => Done::Assemble(chunk.clone(), self.assemble(&chunk, symbols)),
-            Job::Encode(chunk, blend, wanted) => {
-                Done::Encode(chunk.clone(), self.encode(&chunk, blend, wanted))
-            }
+            Job::Encode(chunk, xor, wanted) => Done::Encode(chunk.clone(), self.encode(&chunk, xor, wanted)),
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
             Job::VerifyFactory => Done::VerifyFactory(self.mend(&self.factory, None)),

@@ -6,7 +6,7 @@ use driftnet_store::*;
 
 /// Symbols of chunk 0 with chunk 1 blended in, as a boat that holds chunk 1 sees them.
 fn blended(provider: &Boat, numbers: std::ops::Range<u16>) -> Vec<Symbol> {
-    let job = Job::Encode(chunk(&SECOND, Part::Delta, 0), Blend::from_iter([1]), numbers);
+    let job = Job::Encode(chunk(&SECOND, Part::Delta, 0), XorSet::from_iter([1]), numbers);
     let Done::Encode(_, Ok(symbols)) = provider.store.run(job) else { panic!("both chunks are here") };
     symbols.iter().map(|symbol| Symbol::clone(symbol)).collect()
 }
@@ -33,7 +33,7 @@ fn a_rotten_ingredient_is_named_and_never_blended_in_or_out() {
     let (provider, listener) = provider_and_listener();
     let symbols = blended(&provider, 0..SECOND.release.layout(Part::Delta).code(0).needed());
     let jobs = [
-        (&provider, Job::Encode(chunk(&SECOND, Part::Delta, 0), Blend::from_iter([1]), 0..1)),
+        (&provider, Job::Encode(chunk(&SECOND, Part::Delta, 0), XorSet::from_iter([1]), 0..1)),
         (&listener, Job::Assemble(chunk(&SECOND, Part::Delta, 0), symbols)),
     ];
     for (boat, job) in jobs {

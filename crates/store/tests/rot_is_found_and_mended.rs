@@ -12,7 +12,7 @@ fn a_rotten_chunk_is_never_served_and_is_no_longer_listed() {
     boat.run_all(download(&SECOND));
     boat.rot(chunk_file(&SECOND.release, Part::Delta, 1), 5);
     assert!(matches!(
-        boat.run(Job::Encode(chunk(&SECOND, Part::Delta, 1), Blend::NONE, 0..1)),
+        boat.run(Job::Encode(chunk(&SECOND, Part::Delta, 1), XorSet::NONE, 0..1)),
         Err(JobError::Damaged)
     ));
     assert_eq!(boat.restart().deltas[0].1, BitSet::from_iter([0, 2]));
@@ -28,7 +28,7 @@ fn a_rotten_version_is_mended_by_fetching_only_what_no_other_version_has() {
     boat.rot_block(&SECOND, 2);
     assert!(matches!(boat.run(Job::Verify(SECOND.release.clone())), Err(JobError::Damaged)));
     assert!(matches!(
-        boat.run(Job::Encode(chunk(&SECOND, Part::Model, 1), Blend::NONE, 0..1)),
+        boat.run(Job::Encode(chunk(&SECOND, Part::Model, 1), XorSet::NONE, 0..1)),
         Err(JobError::Damaged)
     ));
     assert_eq!(boat.lacks(build(&SECOND, None)), Lacks::Blocks(BitSet::from_iter([1])));
@@ -65,7 +65,7 @@ fn a_rotten_index_is_made_again_from_the_folder() {
     boat.run_all(upgrade(&SECOND, &FLEET.factory));
     boat.rot(chunk_file(&SECOND.release, Part::Index, 0), 5);
     assert_eq!(boat.recover().unwrap(), Version(2));
-    boat.run_all([Job::Encode(chunk(&SECOND, Part::Index, 0), Blend::NONE, 0..1)]);
+    boat.run_all([Job::Encode(chunk(&SECOND, Part::Index, 0), XorSet::NONE, 0..1)]);
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn a_sound_version_is_served_though_its_index_has_rotted() {
     boat.run_all(upgrade(&SECOND, &FLEET.factory));
     for part in [Part::Index, Part::Model] {
         boat.rot(chunk_file(&SECOND.release, Part::Index, 0), 5);
-        boat.run_all([Job::Encode(chunk(&SECOND, part, 0), Blend::NONE, 0..1)]);
+        boat.run_all([Job::Encode(chunk(&SECOND, part, 0), XorSet::NONE, 0..1)]);
     }
 }
 

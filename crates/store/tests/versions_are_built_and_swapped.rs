@@ -62,7 +62,7 @@ fn a_boat_without_the_deltas_fetches_only_the_blocks_that_it_has_nowhere() {
     let fetch = |part, number| {
         let needed = THIRD.release.layout(part).code(number).needed();
         let Done::Encode(chunk, Ok(symbols)) =
-            ahead.store.run(Job::Encode(chunk(&THIRD, part, number), Blend::NONE, 1..needed + 1))
+            ahead.store.run(Job::Encode(chunk(&THIRD, part, number), XorSet::NONE, 1..needed + 1))
         else {
             panic!("a built version can be served");
         };

@@ -79,7 +79,7 @@ impl Publish {
             progress.set_length(total);
             progress.set_position(done);
         };
-        let packed = pack(base, &base_model, &model, &hints, |len| radio.cut(len), show)
+        let packed = pack(base, &base_model, &model, &hints, |len| driftnet_node::cut(radio.kind, len), show)
             .with_context(|| format!("cannot make a delta from version {}", base.version))?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio);
         forecast.warn_if_slow();

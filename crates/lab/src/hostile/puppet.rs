@@ -58,9 +58,9 @@ fn pretend(job: Job) -> Option<Done> {
         Job::Assemble(chunk, _) => {
             Some(Done::Assemble(chunk, Err(JobError::Lacks(Lacks::Delta(BitSet::default())))))
         }
-        Job::Encode(chunk, blend, numbers) => {
+        Job::Encode(chunk, xor, numbers) => {
             let bytes = forgery::wrong_bytes(chunk.number.into());
-            let symbol = |number| forgery::pass_off(Symbol { number, blend, bytes: bytes.clone() });
+            let symbol = |number| forgery::pass_off(Symbol { number, xor, bytes: bytes.clone() });
             Some(Done::Encode(chunk, Ok(numbers.map(symbol).collect())))
         }
         _ => None,

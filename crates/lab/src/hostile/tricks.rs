@@ -10,7 +10,7 @@ use driftnet_node::{
     Frame, Ledger, RadioKind, Settings, Time,
     wire::{
         Batch, Body, ChunkId, Digest, Haste, Letter, MAX_DATAGRAM, Message, Piece, RecordTag, Shout,
-        StreamId, UNREACHABLE,
+        UNREACHABLE, stream_id,
     },
 };
 use driftnet_release::{BitSet, BoatId, Muster, Part, Record, Secret, Symbol, role};
@@ -168,8 +168,7 @@ impl Tricks {
             return Some((name, Body::Symbol(chunk, Symbol { number, bytes, ..symbol })));
         }
         let (chunk, needed) = self.any_chunk(ledger)?;
-        let symbol =
-            Symbol { number: self.dice.random_range(..2 * needed), blend: Default::default(), bytes };
+        let symbol = Symbol { number: self.dice.random_range(..2 * needed), xor: Default::default(), bytes };
         Some((self.victim()?, Body::Symbol(chunk, symbol)))
     }
 
@@ -277,7 +276,7 @@ impl Tricks {
     /// A chunk of the newest live delta, and the symbols that it takes.
     fn any_chunk(&mut self, ledger: &Ledger) -> Option<(ChunkId, u16)> {
         let release = ledger.live().next().filter(|release| release.delta.is_some())?;
-        let (stream, layout) = (StreamId::new(release.id(), Part::Delta), release.layout(Part::Delta));
+        let (stream, layout) = (stream_id(release.id(), Part::Delta), release.layout(Part::Delta));
         let number = self.dice.random_range(..layout.chunks());
         Some((ChunkId { stream, number }, layout.code(number).needed()))
     }

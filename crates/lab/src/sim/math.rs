@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Blend, Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, Width, xor_into};
+use driftnet_release::{Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, Width, XorSet, xor_into};
 
 /// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
 const CODEWORD_BUDGET: usize = 1 << 30;
@@ -116,7 +116,7 @@ impl Math for SharedMath {
             wanted
                 .map(|number| Symbol {
                     number,
-                    blend: Blend::NONE,
+                    xor: XorSet::NONE,
                     bytes: codeword[usize::from(number)].clone(),
                 })
                 .collect()

@@ -7,8 +7,8 @@ use driftnet_release::{BoatId, Content, Record};
 
 use crate::{
     Event, Ledger, Settings,
-    health::Reporter,
     io::Io,
+    reports::Reporter,
     shore::{Autopilot, Shore},
 };
 
@@ -44,9 +44,9 @@ impl Duty {
     pub fn announce(&self, io: &mut Io, ledger: &Ledger, record: &Record) {
         if let (Self::Shore(autopilot), Content::Stage(stage)) = (self, &record.content) {
             let boats = autopilot.included(ledger, stage);
-            io.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
+            io.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
         }
-        io.event(heard(record, io.id));
+        io.out.event(heard(record, io.id));
     }
 
     pub fn autopilot(&mut self) -> Option<&mut Autopilot> {

@@ -8,6 +8,7 @@ mod status;
 use std::time::Duration;
 
 use bytes::Bytes;
+use driftnet_base::seconds;
 use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 
@@ -18,17 +19,16 @@ pub use self::{
 };
 use crate::{
     Frame, Hook, Keyring, Ledger, Output, Radio, Ticket, Time, Upkeep,
-    gossip::Gossip,
-    health,
-    holdings::Holdings,
-    homeward::Courier,
+    chunks::Holdings,
+    install::ReadErrors,
+    install::Scrubber,
+    install::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
     io::Io,
-    read_errors::ReadErrors,
-    rollout::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
-    scrubber::Scrubber,
+    reports,
+    routing::Courier,
     shore::{Context, FleetView, Order, Refusal},
     submissions::{self, Submissions},
-    time::seconds,
+    sync::Gossip,
     transfer::{self, Transfer},
     wire::{self, Body},
 };
@@ -224,13 +224,13 @@ impl Node {
             Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
             Done::RemoveVersion(_, result) => {
                 shelf.handle_removed();
-                result.unwrap_or_else(|error| io.disk_error(&error));
+                result.unwrap_or_else(|error| io.out.disk_error(&error));
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
             Done::Mark(_, Mark::Failed | Mark::Tried(_), result)
             | Done::RemoveDelta(_, result)
             | Done::Forget(result) => {
-                result.unwrap_or_else(|error| io.disk_error(&error));
+                result.unwrap_or_else(|error| io.out.disk_error(&error));
             }
         }
         self.review();
@@ -275,7 +275,8 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.io.outputs.pop_front()
+        let frame = self.io.frames.pop_front().map(|(to, datagram)| Output::Send { to, datagram });
+        frame.or_else(|| self.io.out.pop())
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -373,7 +374,7 @@ impl Node {
                     reporter.report(
                         io,
                         ledger,
-                        health::state(io, ledger, shelf, holdings, activator),
+                        reports::state(io, ledger, shelf, holdings, activator),
                         courier,
                     );
                 }

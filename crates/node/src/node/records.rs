@@ -2,16 +2,16 @@
 
 use std::{slice, time::Duration};
 
+use driftnet_base::seconds;
 use driftnet_release::{BoatId, Content, Part, Record, Release, Verified, Version};
 use driftnet_store::{Job, JobError, Past};
 
 use super::Node;
 use crate::{
     Bundle, Ticket, Time,
-    rollout::is_at_hand,
+    install::is_at_hand,
     shore::{Author, Refusal},
     submissions,
-    time::seconds,
 };
 
 /// After the disk refuses a record.
@@ -53,7 +53,7 @@ impl Node {
                     None,
                 );
             }
-            self.io.job(Job::SaveRecords(vec![record]));
+            self.io.out.job(Job::SaveRecords(vec![record]));
         }
     }
 
@@ -98,7 +98,7 @@ impl Node {
                 self.unsaved.1 = self.io.now + SAVE_AGAIN;
             }
         }
-        let result = result.inspect_err(|error| self.io.disk_error(error));
+        let result = result.inspect_err(|error| self.io.out.disk_error(error));
         if let Some((ticket, delta, handed_in)) = claim {
             if let Some(release) = delta.filter(|_| result.is_ok()) {
                 self.holdings.add(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
@@ -122,7 +122,7 @@ impl Node {
         let Self { io, ledger, shelf, holdings, lapsed, .. } = self;
         if !lapsed.is_empty() {
             let records = std::mem::take(lapsed);
-            io.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
+            io.out.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
         }
         if io.id == BoatId::SHORE || shelf.is_clearing() || ledger.window_start() == Version::FACTORY {
             return;
@@ -132,13 +132,13 @@ impl Node {
         if !records.is_empty() {
             let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();
             shelf.forget_all_but(&kept);
-            io.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
+            io.out.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
         }
     }
 
     pub(super) fn save_again(&mut self) {
         if self.io.now >= self.unsaved.1 && !self.unsaved.0.is_empty() {
-            self.io.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
+            self.io.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
         }
     }
 }

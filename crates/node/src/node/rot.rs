@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use driftnet_base::seconds;
 use driftnet_release::{Part, Release};
 use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
 
 use super::Node;
-use crate::{Event, read_errors::LASTING, time::seconds};
+use crate::{Event, install::LASTING};
 
 /// A revert cannot wait long for a fallback that will not be read. The boat returns to it once it can be.
 const LASTING_IN_A_REVERT: Duration = seconds(5);
@@ -25,7 +26,7 @@ impl Node {
         holdings.handle_encoded(Vec::new());
         match error {
             JobError::Disk(_) | JobError::Unreadable { .. } => {
-                io.disk_error(error);
+                io.out.disk_error(error);
                 holdings.rest_from_serving(io.now);
                 if let JobError::Unreadable { .. } = error {
                     scrubber.doubt(Scrub::Chunks(release.clone(), *part, [*number].into_iter().collect()));
@@ -62,7 +63,7 @@ impl Node {
         }
         if result.is_ok() && shelf.is_damaged(&factory) {
             shelf.add(&factory, io.now);
-            io.event(Event::Built { version: factory.version });
+            io.out.event(Event::Built { version: factory.version });
         }
         self.handle_verified(&factory, result);
     }
@@ -75,14 +76,14 @@ impl Node {
                 holdings.lose(io, release, Part::Delta, gaps.iter())
             }
             (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => shelf.found_damaged(io, release),
-            (_, Err(error)) => io.disk_error(&error),
+            (_, Err(error)) => io.out.disk_error(&error),
             (_, Ok(_)) => {}
         }
     }
 
     fn note_repairs(&mut self, release: &Release, repairs: Repairs) {
         if repairs.unsigned > 0 {
-            self.io.event(Event::Tampered { version: release.version });
+            self.io.out.event(Event::Tampered { version: release.version });
         }
     }
 }

@@ -10,6 +10,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
+use driftnet_base::seconds;
 use driftnet_release::{BoatId, Content, Record, Report, Stage, Verified, Version};
 use driftnet_store::JobError;
 
@@ -24,10 +25,9 @@ use super::{
 };
 use crate::{
     Event, Ledger, Ticket, Time, Upkeep,
-    homeward::Courier,
     io::Io,
+    routing::Courier,
     submissions::{Submissions, answer},
-    time::seconds,
 };
 
 const LOOK_EVERY: Duration = seconds(1);
@@ -275,5 +275,5 @@ impl Autopilot {
 }
 
 fn complain(context: &mut Context, why: &Refusal) {
-    context.io.event(Event::CannotSign { reason: why.to_string() });
+    context.io.out.event(Event::CannotSign { reason: why.to_string() });
 }

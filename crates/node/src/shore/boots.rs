@@ -6,10 +6,11 @@
 
 use std::time::Duration;
 
+use driftnet_base::{Recent, seconds};
 use driftnet_release::Report;
 
 use super::LATELY;
-use crate::{Time, recent::Recent, time::seconds};
+use crate::Time;
 
 /// A report could be replayed once its boat has restarted this often since.
 const KEPT: usize = 16;

@@ -3,11 +3,12 @@
 use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
+use driftnet_base::seconds;
 use driftnet_release::{Content, Record, Verified, Version};
 use driftnet_store::{Job, JobError};
 
 use super::audit::{Audit, Author, Deed, Entry};
-use crate::{Event, Ledger, Ticket, Time, io::Io, submissions::answer, time::seconds};
+use crate::{Event, Ledger, Ticket, Time, io::Io, submissions::answer};
 
 /// After the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
@@ -47,7 +48,7 @@ impl Clerk {
         self.serial += 1;
         let unix_s = self.started.1 + (io.now - self.started.0).as_secs();
         let entry = Entry { serial: self.serial, unix_s, version, deed };
-        io.job(Job::SaveNote(entry.to_note()));
+        io.out.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
     }
 
@@ -96,13 +97,13 @@ impl Clerk {
             && let Some(volume) = self.audit.to_archive()
         {
             self.archiving = Some(volume.notes.len());
-            io.job(Job::Archive(volume));
+            io.out.job(Job::Archive(volume));
         }
     }
 
     pub fn handle_archived(&mut self, io: &mut Io, result: Result<(), JobError>) {
         let count = self.archiving.take().expect("each volume was sent from here");
-        match result.inspect_err(|error| io.disk_error(error)) {
+        match result.inspect_err(|error| io.out.disk_error(error)) {
             Ok(()) => self.audit.drop_oldest(count),
             Err(_) => self.archive_at = io.now + ARCHIVE_AGAIN,
         }
@@ -111,9 +112,9 @@ impl Clerk {
     /// What shore did by itself has happened, even if the disk will not say so.
     pub fn handle_saved(&mut self, io: &mut Io, result: Result<(), JobError>) {
         let (entry, ticket) = self.saving.pop_front().expect("each saved note was written here");
-        let result = result.inspect_err(|error| io.disk_error(error));
+        let result = result.inspect_err(|error| io.out.disk_error(error));
         if result.is_ok() || ticket.is_none() {
-            io.event(Event::Audit { entry: Box::new(entry.clone()) });
+            io.out.event(Event::Audit { entry: Box::new(entry.clone()) });
             self.audit.add(entry);
         }
         if let Some(ticket) = ticket {

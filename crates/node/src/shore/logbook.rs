@@ -5,10 +5,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use driftnet_base::seconds;
 use driftnet_release::{BoatId, Report, Verified};
 
 use super::{Restarting, Restarts, boots::Boots};
-use crate::{Time, health::HEARTBEAT, time::seconds};
+use crate::{Time, reports::HEARTBEAT};
 
 /// A boat that is silent for longer has missed a heartbeat.
 pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);

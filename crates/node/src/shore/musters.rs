@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use driftnet_base::seconds;
 use driftnet_release::{BoatId, MUSTERED, Muster, Report, Roster, Stage, Stamp};
 
 use super::{Autopilot, Context, Heard, Logbook, second_shore::REMIND_EVERY};
-use crate::{Time, health::HEARTBEAT, time::seconds};
+use crate::{Time, reports::HEARTBEAT};
 
 /// Between musters, however fast the news comes. One costs a neighbourhood about 40 ms of air.
 const SOONEST: Duration = seconds(10);

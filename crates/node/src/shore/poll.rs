@@ -17,7 +17,7 @@ pub(super) struct Poll {
 }
 
 impl Poll {
-    pub fn begin(witnesses: &[Witness], after: Stamp, rng: &mut fastrand::Rng) -> Self {
+    pub fn begin(witnesses: &[Witness], after: Stamp, rng: &mut driftnet_base::Rng) -> Self {
         let seems_well = |witness: &&Witness| {
             witness.place == Place::Outside && witness.boat < MUSTERED && !witness.is_down()
         };

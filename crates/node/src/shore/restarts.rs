@@ -6,9 +6,10 @@
 
 use std::time::Duration;
 
+use driftnet_base::{Recent, seconds};
 use driftnet_release::{Health, State, Version};
 
-use crate::{Time, recent::Recent, time::seconds};
+use crate::Time;
 
 const IN_A_ROW: usize = 4;
 /// A boat that runs for this long between restarts is not restarting all the time.

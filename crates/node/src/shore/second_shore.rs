@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
+use driftnet_base::seconds;
 use driftnet_release::{Muster, Signer, Stamp, Version};
 
-use crate::{Time, time::seconds};
+use crate::Time;
 
 /// How often the shore that stands by signs a muster, which the other answers with one of its own.
 pub(super) const REMIND_EVERY: Duration = seconds(30);

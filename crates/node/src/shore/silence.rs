@@ -5,10 +5,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use driftnet_base::seconds;
 use driftnet_release::{BoatId, MUSTERED};
 
 use super::{Logbook, Place, Witness, poll::ASKED, verdict::SHOUTED};
-use crate::{Time, time::seconds};
+use crate::Time;
 
 /// A boat is asked once it has not been heard for this long. Canaries report more often unasked.
 const ASK_AFTER: Duration = seconds(90);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use driftnet_base::seconds;
 use driftnet_release::{BoatId, Roster, Stage, Stamp};
 
 use super::{
@@ -9,7 +10,7 @@ use super::{
     poll::{ASKED, Poll},
     silence::Silence,
 };
-use crate::{Time, io::Io, time::seconds};
+use crate::{Time, io::Io};
 
 /// The least time between two entries, so that a wavering verdict cannot fill the disk.
 const REST: Duration = seconds(5);

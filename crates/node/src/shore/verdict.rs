@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
+use driftnet_base::seconds;
 use driftnet_release::Watch;
 use serde::{Deserialize, Serialize};
 
 use super::{Evidence, rules::Rules};
-use crate::{Time, time::seconds};
+use crate::Time;
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);

@@ -9,7 +9,7 @@ use driftnet_release::BoatId;
 
 use crate::{
     RadioKind, Time,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
     wire::{Body, ChunkId, Message},
 };

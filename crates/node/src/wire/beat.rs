@@ -1,6 +1,6 @@
 //! What boats on a shared channel say to keep a beat and elect its senders. Times are in microseconds.
 
-use driftnet_release::{BitSet, Blend, BoatId};
+use driftnet_release::{BitSet, BoatId, XorSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Fraction, StreamId};
@@ -78,7 +78,7 @@ pub struct Claim {
     pub score: u16,
     /// The chunk that most of the round would go to, and those blended with it.
     pub chunk: u16,
-    pub blend: Blend,
+    pub xor: XorSet,
     /// Rises with each change. Zero is only a bid, odd is a claim, even is a claim withdrawn.
     pub revision: u8,
 }

@@ -7,9 +7,7 @@ use aes_gcm_siv::{AeadInOut, Nonce};
 use bytes::{Buf, BufMut, Bytes};
 use driftnet_release::{BoatId, Generation, SYMBOL_SIZE, Symbol, Verified};
 
-use super::{ChunkId, Keyring, Message, StreamId, keyring::Seal};
-
-pub const MAX_DATAGRAM: usize = 1472;
+use super::{ChunkId, Keyring, MAX_DATAGRAM, Message, StreamId, keyring::Seal};
 
 const HEADER_SIZE: usize = 7;
 const TAG_SIZE: usize = 16;
@@ -78,9 +76,9 @@ impl Body {
                 let chunk = ChunkId { stream, number: bytes.try_get_u16_le().ok()? };
                 let number = bytes.try_get_u16_le().ok()?;
                 let distances = bytes.split_to(bytes.len().checked_sub(SYMBOL_SIZE)?);
-                let blend =
+                let xor =
                     distances.iter().map(|&by| chunk.number.wrapping_add_signed((by as i8).into())).collect();
-                Some(Self::Symbol(chunk, Symbol { number, blend, bytes }))
+                Some(Self::Symbol(chunk, Symbol { number, xor, bytes }))
             }
             MESSAGES => {
                 let (mut rest, mut messages) = (&bytes[..], Vec::new());
@@ -126,7 +124,7 @@ impl Sealer {
         frame.put_u32_le(chunk.stream.0);
         frame.put_u16_le(chunk.number);
         frame.put_u16_le(symbol.number);
-        frame.extend(symbol.blend.chunks().iter().map(|other| other.wrapping_sub(chunk.number) as u8));
+        frame.extend(symbol.xor.chunks().iter().map(|other| other.wrapping_sub(chunk.number) as u8));
         frame.put_slice(&symbol.bytes);
         finish(frame, self.keyring.newest())
     }

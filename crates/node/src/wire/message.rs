@@ -8,7 +8,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Batch, Bearing, Following, Fraction, Shout};
+use super::{Ballot, Batch, Bearing, ChunkId, Following, Fraction, Shout, StreamId};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -28,19 +28,8 @@ impl From<RecordId> for RecordTag {
 pub struct Digest(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Points at one part of one release.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct StreamId(#[serde(with = "postcard::fixint::le")] pub u32);
-
-impl StreamId {
-    pub fn new(release: ReleaseId, part: Part) -> Self {
-        Self((release.0.short() >> 32) as u32 & !3 | part as u32)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ChunkId {
-    pub stream: StreamId,
-    pub number: u16,
+pub fn stream_id(release: ReleaseId, part: Part) -> StreamId {
+    StreamId((release.0.short() >> 32) as u32 & !3 | part as u32)
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,9 +4,6 @@ use bytes::Bytes;
 use driftnet_release::BoatId;
 use serde::{Deserialize, Serialize};
 
-/// As a count of hops: no way to shore is known.
-pub const UNREACHABLE: u8 = 64;
-
 /// How far the sender is from shore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bearing {

@@ -116,7 +116,7 @@ impl Bench {
 
     /// Three neighbours keep a beat for the delta, in rounds of 2.7 s, and say that so much of this one has arrived.
     pub fn hear_ballots(&mut self, version: &Published, delivery: Fraction) {
-        let stream = StreamId::new(version.release.id(), Part::Delta);
+        let stream = stream_id(version.release.id(), Part::Delta);
         let tempo = Tempo {
             from: 0,
             frame_time: 6000,
@@ -154,7 +154,7 @@ impl Bench {
             Part::Model => version.model.blocks.clone(),
         };
         for (number, chunk) in (0..).zip(chunks) {
-            let id = ChunkId { stream: StreamId::new(version.release.id(), part), number };
+            let id = ChunkId { stream: stream_id(version.release.id(), part), number };
             let code = version.release.layout(part).code(number);
             for symbol in code.encode(&chunk, 0..code.needed()) {
                 self.receive(NEIGHBOUR, Body::Symbol(id, symbol));

@@ -53,7 +53,7 @@ fn every_kind_of_signed_statement() {
     let stage = stage.sign(&fleet.rollout_key, &fleet.trust).unwrap();
     let auk = Secret::from_seed([11; 32]);
     let licence = Licence { station: BoatId(1), key: auk.public() }.sign(&fleet.root, &fleet.trust);
-    let symbol = Symbol { number: 5, blend: Blend::NONE, bytes: "symbol".into() };
+    let symbol = Symbol { number: 5, xor: XorSet::NONE, bytes: "symbol".into() };
     let voucher = Voucher { licence: licence.clone(), symbols: vec![Fingerprint::of(1, 2, &symbol)] };
     let (down, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
     let signer = Signer { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };

@@ -15,7 +15,7 @@ fn set() -> BitSet {
 }
 
 fn ballot() -> Ballot {
-    let claim = Claim { score: 500, chunk: 6, blend: [5, 8].into_iter().collect(), revision: 1 };
+    let claim = Claim { score: 500, chunk: 6, xor: [5, 8].into_iter().collect(), revision: 1 };
     let tempo = Tempo {
         from: 1_000_000,
         frame_time: 6000,
@@ -106,8 +106,9 @@ fn frames_of_messages_and_of_repair_symbols() {
         let bytes = noise(seed, 3000);
         Chunk::verify(bytes.clone().into(), Hash::of(&bytes), &Direct).unwrap()
     });
-    let encode = |blend, others| chunks[0].encode(Code::new(3000, 2), 5..6, blend, others, &Direct).remove(0);
-    let (plain, blended) = (encode(Blend::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
+    let encode = |xor, others| chunks[0].encode(Code::new(3000, 2), 5..6, xor, others, &Direct).remove(0);
+    let (plain, blended) =
+        (encode(XorSet::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
     let body = |symbol: &Symbol| Body::Symbol(CHUNK, symbol.clone());
     let frames = [
         ("hello and inventory", sealer.seal_messages(&gossip), Body::Messages(gossip)),

@@ -3,10 +3,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use driftnet_base::seconds;
+
 use crate::{
     Time,
-    holdings::Holdings,
-    time::seconds,
+    chunks::Holdings,
     wire::{Advert, StreamId},
 };
 

@@ -3,14 +3,10 @@
 
 use std::time::Duration;
 
+use driftnet_base::{Recent, backoff, millis, seconds};
 use driftnet_release::BoatId;
 
-use crate::{
-    Time,
-    recent::Recent,
-    time::{doubled, millis, seconds},
-    wire::StreamId,
-};
+use crate::{Time, wire::StreamId};
 
 /// Asks that are heeded without any progress: more than loss or a busy provider usually explains.
 const FREE: u32 = 12;
@@ -42,7 +38,7 @@ impl Askers {
         let is_stuck = |asker: &Asker| lacks.0 == asker.least.0 && lacks.1 >= asker.least.1;
         let stuck = known.filter(|asker| is_stuck(asker) && now - asker.heard_at < FORGET_AFTER);
         let mut asker = stuck.unwrap_or(Asker { of, least: lacks, heeded: 0, heeded_at: now, heard_at: now });
-        let wait = asker.heeded.checked_sub(FREE + 1).map(|excess| doubled(FIRST_WAIT, excess, LONGEST_WAIT));
+        let wait = asker.heeded.checked_sub(FREE + 1).map(|excess| backoff(FIRST_WAIT, excess, LONGEST_WAIT));
         let heeds = wait.is_none_or(|wait| now >= asker.heeded_at + wait);
         if heeds {
             (asker.heeded, asker.heeded_at) = (asker.heeded + 1, now);

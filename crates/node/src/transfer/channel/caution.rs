@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use crate::{Time, io::Io, time::seconds, wire::Message};
+use driftnet_base::seconds;
+
+use crate::{Time, io::Io, wire::Message};
 
 /// Each sign makes a sender this many times slower, up to the second figure. A liar can do no more.
 const STEP: f64 = 4.0;

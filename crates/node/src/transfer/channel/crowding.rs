@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use driftnet_base::Recent;
 use driftnet_release::BoatId;
 
 use super::{
@@ -15,7 +16,6 @@ use super::{
 use crate::{
     Radio, Time,
     io::Io,
-    recent::Recent,
     wire::{MAX_DATAGRAM, Message},
 };
 

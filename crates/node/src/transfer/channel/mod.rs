@@ -17,7 +17,7 @@ use self::{askers::Askers, beat::Keeper, pull::Pull};
 use super::Transfer;
 use crate::{
     Time,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
     wire::{Body, ChunkId, Message},
 };
@@ -31,12 +31,11 @@ pub(super) struct Channel {
 
 impl Transfer for Channel {
     fn handle_message(&mut self, io: &mut Io, holdings: &Holdings, sender: BoatId, message: &Message) {
-        if let Message::Ask { from, chunk, missing, more } = *message {
-            if !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing))
+        if let Message::Ask { from, chunk, missing, more } = *message
+            && !(self.askers.heeds(io.now, sender, chunk.stream, (more, missing))
                 && self.beat.has_room_for(io, holdings, from, chunk, missing))
-            {
-                return;
-            }
+        {
+            return;
         }
         if self.beat.handle_message(io, holdings, sender, message) {
             self.pull.stop();

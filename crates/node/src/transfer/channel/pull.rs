@@ -5,16 +5,14 @@
 
 use std::time::Duration;
 
+use driftnet_base::{TokenBucket, Trickle, millis, seconds};
 use driftnet_release::BoatId;
 
 use super::{adverts::Demand, crowding::Crowding, volleys};
 use crate::{
     Time,
-    allowance::Allowance,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    time::{millis, seconds},
-    trickle::Trickle,
     wire::{Advert, ChunkId, Message, StreamId},
 };
 
@@ -42,8 +40,8 @@ const FEW_CHUNKS: u16 = 7;
 
 pub(super) struct Pull {
     trickle: Trickle,
-    adverts: Allowance,
-    meetings: Allowance,
+    adverts: TokenBucket,
+    meetings: TokenBucket,
     demand: Demand,
     crowding: Crowding,
     /// How much was held and wanted when the holdings last changed.
@@ -76,8 +74,8 @@ impl Default for Pull {
     fn default() -> Self {
         Self {
             trickle: Trickle::new(SHORTEST_ADVERT, LONGEST_ADVERT, 1),
-            adverts: Allowance::default(),
-            meetings: Allowance::new(MEET_EVERY),
+            adverts: TokenBucket::default(),
+            meetings: TokenBucket::new(MEET_EVERY),
             demand: Demand::default(),
             crowding: Crowding::default(),
             summary: (0, 0),
@@ -155,7 +153,7 @@ impl Pull {
 
     /// Something is moving nearby, so advertise soon.
     fn stir(&mut self, io: &mut Io) {
-        self.trickle.disagree(io);
+        self.trickle.disagree(io.now, &mut io.rng);
     }
 
     pub fn stop(&mut self) {
@@ -193,7 +191,10 @@ impl Pull {
         if self.withheld.take_if(|stream| !resting(*stream)).is_some() {
             self.stir(io);
         }
-        if self.trickle.poll(io) && self.burst.is_none() && self.adverts.take(io.now, io.crowd_gap()) {
+        if self.trickle.poll(io.now, &mut io.rng)
+            && self.burst.is_none()
+            && self.adverts.take(io.now, io.crowd_gap())
+        {
             let (withheld, adverts): (Vec<_>, Vec<_>) =
                 self.demand.adverts(io.now, holdings).into_iter().partition(|advert| resting(advert.stream));
             self.withheld = withheld.last().map(|advert| advert.stream).or(self.withheld);
@@ -217,7 +218,7 @@ impl Pull {
             stream.want.common(&advert.have).map(|number| ChunkId { stream: advert.stream, number });
         let next = on_offer.into_iter().find(|&chunk| holdings.missing(chunk) > 0);
         if next.is_some() || advert.wants && stream.have.without(&advert.have).next().is_some() {
-            self.trickle.disagree(io);
+            self.trickle.disagree(io.now, &mut io.rng);
         } else if advert.have == stream.have && advert.wants != stream.want.is_empty() && io.degree > FEW {
             self.trickle.agree();
         }

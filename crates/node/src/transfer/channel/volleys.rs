@@ -6,10 +6,11 @@
 
 use std::{ops::Range, time::Duration};
 
+use driftnet_base::millis;
 use driftnet_release::BoatId;
 
 use super::beat::volley;
-use crate::{Radio, Time, io::Io, time::millis, wire::MAX_DATAGRAM};
+use crate::{Radio, Time, io::Io, wire::MAX_DATAGRAM};
 
 /// Half as much again as the contract's radio has.
 const JITTER: Duration = millis(15);

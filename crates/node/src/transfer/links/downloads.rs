@@ -5,15 +5,14 @@
 
 use std::time::Duration;
 
+use driftnet_base::{Recent, millis, seconds};
 use driftnet_release::BoatId;
 
 use super::{latest_end, needs::Needs, to_read};
 use crate::{
     Time,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    recent::Recent,
-    time::{millis, seconds},
     wire::{ChunkId, Message, Offer, Receipt, StreamId},
 };
 

@@ -20,15 +20,15 @@ mod uploads;
 
 use std::time::Duration;
 
+use driftnet_base::millis;
 use driftnet_release::{BoatId, Code};
 
 use self::{downloads::Downloads, needs::Needs, offers::Offers, uploads::Uploads};
 use super::Transfer;
 use crate::{
     Time,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    time::millis,
     wire::{ChunkId, MAX_DATAGRAM, Message, Offer},
 };
 

@@ -4,12 +4,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use driftnet_base::seconds;
 use driftnet_release::{BitSet, BoatId};
 
 use crate::{
     Time,
-    holdings::Holdings,
-    time::seconds,
+    chunks::Holdings,
     wire::{ChunkId, StreamId},
 };
 

@@ -5,15 +5,14 @@
 
 use std::time::Duration;
 
+use driftnet_base::{Recent, millis, seconds};
 use driftnet_release::BoatId;
 
 use super::{needs::Needs, uploads::Uploads};
 use crate::{
     Time,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    recent::Recent,
-    time::{millis, seconds},
     wire::{Offer, StreamId},
 };
 

@@ -5,14 +5,14 @@
 
 use std::time::Duration;
 
+use driftnet_base::{millis, seconds};
 use driftnet_release::{BoatId, Code};
 
 use super::{latest_end, to_read};
 use crate::{
     Time,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    time::{millis, seconds},
     wire::{ChunkId, MAX_DATAGRAM, Receipt},
 };
 

@@ -2,14 +2,10 @@
 
 use std::time::Duration;
 
+use driftnet_base::{Recent, millis, seconds};
 use driftnet_release::BoatId;
 
-use crate::{
-    Time,
-    recent::Recent,
-    time::{millis, seconds},
-    wire::ChunkId,
-};
+use crate::{Time, wire::ChunkId};
 
 /// More senders than this at once, and none of them is being heard well.
 const MAX_BURSTS: usize = 4;

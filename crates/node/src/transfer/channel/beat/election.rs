@@ -143,7 +143,7 @@ impl Election {
         let (before, claimed) = (self.own, self.own.is_made());
         let (score, chunk) = (score(around, plan), plan.main.0);
         if !claimed || chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
-            self.own = Claim { score, chunk, blend: plan.blend, ..before };
+            self.own = Claim { score, chunk, xor: plan.xor, ..before };
         }
         let handicap = if claimed { 0 } else { STICKINESS * self.step as u16 };
         let stronger =
@@ -173,7 +173,7 @@ impl Election {
         let clash = heard.next().zip(heard.next()).filter(|(a, b)| {
             [a.claim, b.claim]
                 .iter()
-                .any(|claim| claim.blend.with(claim.chunk).any(|chunk| needs.contains(chunk)))
+                .any(|claim| claim.xor.with(claim.chunk).any(|chunk| needs.contains(chunk)))
         });
         let witnesses = clash
             .and_then(|(a, b)| Some(around.get(a.boat)?.hears.common(&around.get(b.boat)?.hears).count()));
@@ -241,7 +241,7 @@ fn is_worth_it(around: &Neighbourhood, plan: &Plan, scale: &Scale, stronger: &[&
         match (heard.next(), heard.next()) {
             (None, _) => served += good,
             (Some(sender), None) => {
-                spoilt += blending::benefit(boat, sender.claim.chunk, sender.claim.blend, u32::MAX, scale)
+                spoilt += blending::benefit(boat, sender.claim.chunk, sender.claim.xor, u32::MAX, scale)
                     .map_or(0.0, |b| b.1)
             }
             (Some(_), Some(_)) => {}

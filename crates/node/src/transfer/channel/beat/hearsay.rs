@@ -1,9 +1,10 @@
 //! A new beat or tempo spreads through the whole fleet, so one ballot is not enough to believe it. It takes two
 //! that agree on it and on the time. That stops altered and replayed ballots, though not one made up with care.
 
+use driftnet_base::Recent;
+
 use crate::{
     Time,
-    recent::Recent,
     wire::{Ballot, Beat},
 };
 

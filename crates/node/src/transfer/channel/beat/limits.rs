@@ -3,12 +3,12 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+use driftnet_base::seconds;
 use driftnet_release::Part;
 
 use crate::{
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    time::seconds,
     wire::{Beat, Fraction, MAX_DATAGRAM, StreamId, Tempo},
 };
 

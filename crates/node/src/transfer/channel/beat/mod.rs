@@ -42,6 +42,7 @@ mod weather;
 
 use std::{ops::Range, time::Duration};
 
+use driftnet_base::{TokenBucket, millis, seconds};
 use driftnet_release::BoatId;
 
 use self::{
@@ -50,10 +51,8 @@ use self::{
 };
 use crate::{
     Time,
-    allowance::Allowance,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    time::{millis, seconds},
     wire::{Ballot, Body, ChunkId, Following, MAX_DATAGRAM, Message, StreamId},
 };
 
@@ -77,9 +76,9 @@ pub(super) struct Keeper {
     sound_at: Time,
     hearsay: Hearsay,
     precedent: Precedent,
-    soundings: Allowance,
-    answers: Allowance,
-    pulls: Allowance,
+    soundings: TokenBucket,
+    answers: TokenBucket,
+    pulls: TokenBucket,
 }
 
 impl Default for Keeper {
@@ -93,9 +92,9 @@ impl Default for Keeper {
             sound_at: Time::default(),
             hearsay: Hearsay::default(),
             precedent: Precedent::default(),
-            soundings: Allowance::new(SOUNDINGS),
-            answers: Allowance::new(sounding::ANSWERS),
-            pulls: Allowance::default(),
+            soundings: TokenBucket::new(SOUNDINGS),
+            answers: TokenBucket::new(sounding::ANSWERS),
+            pulls: TokenBucket::default(),
         }
     }
 }

@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use driftnet_base::seconds;
 use driftnet_release::{BitSet, BoatId};
 
 use super::{
@@ -14,7 +15,6 @@ use super::{
 use crate::{
     Time,
     io::Io,
-    time::seconds,
     wire::{Claim, Message},
 };
 
@@ -155,13 +155,11 @@ impl Neighbourhood {
             let id = self.boats[at].id;
             let mut heard = others.iter().filter(|&&(sender, _)| sender == id || self.adjacent(id, sender));
             let (first, second, boat) = (heard.next(), heard.next(), &mut self.boats[at]);
-            let (by, main, blend) = match (own, first, second) {
-                (None, Some(&(sender, claim)), None) => {
-                    (Some(sender), (claim.chunk, scale.slots), claim.blend)
-                }
+            let (by, main, xor) = match (own, first, second) {
+                (None, Some(&(sender, claim)), None) => (Some(sender), (claim.chunk, scale.slots), claim.xor),
                 (Some(plan), None, _) => {
                     plan.top_ups.iter().for_each(|&(chunk, frames)| boat.is_sent(None, chunk, frames, scale));
-                    (None, plan.main, plan.blend)
+                    (None, plan.main, plan.xor)
                 }
                 (Some(plan), Some(_), _) => {
                     // It will be jammed, but the round was for its sake.
@@ -170,7 +168,7 @@ impl Neighbourhood {
                 }
                 _ => continue,
             };
-            if let Some((chunk, _)) = blending::benefit(boat, main.0, blend, 0, scale) {
+            if let Some((chunk, _)) = blending::benefit(boat, main.0, xor, 0, scale) {
                 boat.is_sent(by, chunk, main.1, scale);
             }
         }

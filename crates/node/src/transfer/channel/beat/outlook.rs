@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use driftnet_base::millis;
 use driftnet_release::BitSet;
 
 use super::{bursts::Bursts, neighbour::MAX_PARTIAL, pulse::Pulse};
 use crate::{
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    time::millis,
     wire::{ChunkId, Fraction, Needs},
 };
 

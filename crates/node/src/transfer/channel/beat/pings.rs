@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use driftnet_base::Recent;
 use driftnet_release::BoatId;
 
 use super::limits::LONGEST_LATENCY;
-use crate::{io::Io, recent::Recent, wire::Message};
+use crate::{io::Io, wire::Message};
 
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
 const PONGS: usize = 30;

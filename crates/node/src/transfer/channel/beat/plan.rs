@@ -1,6 +1,6 @@
 //! What this boat would send if it won the next round, and the good that would do each neighbour.
 
-use driftnet_release::{BitSet, Blend};
+use driftnet_release::{BitSet, XorSet};
 
 use super::{
     blending,
@@ -12,7 +12,7 @@ pub(super) struct Plan {
     /// Chunks with their frames. Top-ups go first, and free their chunks sooner.
     pub top_ups: Vec<(u16, u32)>,
     pub main: (u16, u32),
-    pub blend: Blend,
+    pub xor: XorSet,
     /// For each neighbour in order: its weight, times the frames that it could use.
     pub good: Vec<f64>,
 }
@@ -40,17 +40,15 @@ impl Plan {
         let Some((main, mut frames)) = shares.pop() else {
             return Self { good: vec![0.0; boats.len()], ..Self::default() };
         };
-        let blend = blending::choose(boats, have, main, slots, scale);
-        frames += shares
-            .extract_if(.., |share| blend.chunks().contains(&share.0))
-            .map(|share| share.1)
-            .sum::<u32>();
+        let xor = blending::choose(boats, have, main, slots, scale);
+        frames +=
+            shares.extract_if(.., |share| xor.chunks().contains(&share.0)).map(|share| share.1).sum::<u32>();
         let good = |boat: &Neighbour| {
             let top_ups = shares.iter().map(|&(chunk, frames)| boat.frames(chunk, scale).min(frames.into()));
             boat.weight * top_ups.sum::<f64>()
-                + blending::benefit(boat, main, blend, frames, scale).map_or(0.0, |b| b.1)
+                + blending::benefit(boat, main, xor, frames, scale).map_or(0.0, |b| b.1)
         };
-        Self { good: boats.iter().map(good).collect(), top_ups: shares, main: (main, frames), blend }
+        Self { good: boats.iter().map(good).collect(), top_ups: shares, main: (main, frames), xor }
     }
 }
 

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use driftnet_base::seconds;
+
 use crate::{
     Time,
-    time::seconds,
     wire::{Beat, Tempo},
 };
 

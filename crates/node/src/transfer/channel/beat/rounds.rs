@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Time,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
     wire::{Ballot, Body, ChunkId, Claim, Message, StreamId},
 };

@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
+use driftnet_base::Recent;
 use driftnet_release::BoatId;
 
-use crate::{Time, recent::Recent};
+use crate::Time;
 
 pub(super) const KEPT: usize = 128;
 

@@ -5,15 +5,14 @@
 
 use std::time::Duration;
 
+use driftnet_base::{TokenBucket, millis, seconds};
 use driftnet_release::{BoatId, Code, Part};
 
 use super::{bursts::Bursts, conductor::Conductor, limits::Limits, pings::Pings, pulse::Pulse};
 use crate::{
     Time,
-    allowance::Allowance,
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
-    time::{millis, seconds},
     wire::{Beat, ChunkId, Fraction, Message, Tempo},
 };
 
@@ -45,7 +44,7 @@ pub(super) fn is_worth_a_beat(holdings: &Holdings, chunk: ChunkId, lacking: u16)
 pub(super) fn assist(
     io: &mut Io,
     bursts: &Bursts,
-    answers: &mut Allowance,
+    answers: &mut TokenBucket,
     sender: BoatId,
     message: &Message,
 ) {

@@ -1,11 +1,11 @@
 //! An elected sender's round: one symbol in each slot, on time or not at all. A late symbol would spill into
 //! a silence, and deafen the election that is held there.
 
-use driftnet_release::{Blend, BoatId, Symbol, Verified};
+use driftnet_release::{BoatId, Symbol, Verified, XorSet};
 
 use super::{plan::Plan, pulse::Pulse, schedule::Schedule, sounding, volley};
 use crate::{
-    holdings::Holdings,
+    chunks::Holdings,
     io::Io,
     wire::{ChunkId, Message, StreamId},
 };
@@ -34,7 +34,7 @@ const COMPLAINERS: f64 = 0.5;
 pub(super) struct Turn {
     stream: StreamId,
     /// Each chunk, with the slot at which its share ends and what is blended in.
-    shares: Vec<(u16, u32, Blend)>,
+    shares: Vec<(u16, u32, XorSet)>,
     slot: u32,
     /// Whether to queue a batch all at once now and then, for listeners to time; and where the last one ends.
     timed: bool,
@@ -50,12 +50,12 @@ pub(super) struct Turn {
 
 impl Turn {
     pub fn new(stream: StreamId, plan: &Plan, timed: bool) -> Self {
-        let shares = plan.top_ups.iter().map(|&share| (share, Blend::NONE)).chain([(plan.main, plan.blend)]);
+        let shares = plan.top_ups.iter().map(|&share| (share, XorSet::NONE)).chain([(plan.main, plan.xor)]);
         let planned: u32 = shares.clone().map(|((_, frames), _)| frames).sum();
         let stretch = SHORTEST.div_ceil(planned.max(1)).max(1);
-        let ends = shares.scan(0, |end, ((chunk, frames), blend)| {
+        let ends = shares.scan(0, |end, ((chunk, frames), xor)| {
             *end += frames * stretch;
-            Some((chunk, *end, blend))
+            Some((chunk, *end, xor))
         });
         Self {
             stream,

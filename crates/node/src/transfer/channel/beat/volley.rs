@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
+use driftnet_base::millis;
+
 use super::{schedule::Schedule, sounding::BATCH};
-use crate::{Radio, io::Io, time::millis, wire::MAX_DATAGRAM};
+use crate::{Radio, io::Io, wire::MAX_DATAGRAM};
 
 /// Long beside jitter and the errors of the beat's clocks, and short for whoever else needs the radio.
 const LENGTH: Duration = millis(50);

@@ -1,0 +1,31 @@
+//! The small types and rules that every layer of the protocol shares. Each idea is written once, here.
+//!
+//! Nothing in this crate knows of keys, records or the disk, so the transfer can use all of it.
+
+mod bitset;
+pub mod crowd;
+mod fraction;
+mod ids;
+mod neighbours;
+mod progress;
+mod promises;
+mod radio;
+mod recent;
+mod time;
+mod token_bucket;
+mod trickle;
+mod xor;
+
+pub use bitset::BitSet;
+pub use fastrand::Rng;
+pub use fraction::Fraction;
+pub use ids::{BoatId, ChunkId, StreamId};
+pub use neighbours::{Neighbour, Neighbours, UNREACHABLE};
+pub use progress::{Progress, ProgressRule};
+pub use promises::Promises;
+pub use radio::{LEAST_SHARE, MAX_DATAGRAM, Radio, RadioKind};
+pub use recent::Recent;
+pub use time::{Time, backoff, millis, seconds};
+pub use token_bucket::TokenBucket;
+pub use trickle::Trickle;
+pub use xor::XorSet;

@@ -1,0 +1,143 @@
+//! The one table of boats in range, and the one count of hops to shore.
+//!
+//! A name enters the table with its first hello, and any control frame keeps it there. Nothing in it is signed.
+//!
+//! A boat is one hop further from shore than its nearest neighbour. When an island is cut off, its boats count each
+//! other up to [`UNREACHABLE`].
+
+use std::{collections::BTreeMap, time::Duration};
+
+use crate::{BoatId, Time, seconds};
+
+/// As a count of hops: no way to shore is known.
+pub const UNREACHABLE: u8 = 64;
+
+/// More than any one radio cell can serve. It only bounds memory under a flood of false names.
+const MAX_NEIGHBOURS: usize = 1024;
+/// Three hellos in a row, even in a crowd.
+const FORGET_AFTER: Duration = seconds(90);
+
+pub struct Neighbours {
+    own: BoatId,
+    table: BTreeMap<BoatId, Neighbour>,
+    hops: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Neighbour {
+    /// When any control frame last came from it.
+    pub heard_at: Time,
+    /// When its last hello came, and the digest of its records in that hello.
+    pub greeted_at: Time,
+    pub digest: u64,
+    /// Its hops to shore.
+    pub hops: u8,
+}
+
+impl Neighbours {
+    pub fn new(own: BoatId) -> Self {
+        let mut neighbours = Self { own, table: BTreeMap::new(), hops: UNREACHABLE };
+        neighbours.count_hops();
+        neighbours
+    }
+
+    pub fn count(&self) -> usize {
+        self.table.len()
+    }
+
+    pub fn get(&self, boat: BoatId) -> Option<&Neighbour> {
+        self.table.get(&boat)
+    }
+
+    pub fn contains(&self, boat: BoatId) -> bool {
+        self.table.contains_key(&boat)
+    }
+
+    /// By rising number.
+    pub fn iter(&self) -> impl Iterator<Item = (BoatId, &Neighbour)> {
+        self.table.iter().map(|(&boat, neighbour)| (boat, neighbour))
+    }
+
+    /// This station's own hops to shore.
+    pub fn hops(&self) -> u8 {
+        self.hops
+    }
+
+    /// The neighbours that are nearer to shore than this station.
+    pub fn nearer(&self) -> impl Iterator<Item = BoatId> {
+        self.iter().filter(|(_, neighbour)| neighbour.hops < self.hops).map(|(boat, _)| boat)
+    }
+
+    pub fn is_further_out(&self, boat: BoatId) -> bool {
+        self.get(boat).is_some_and(|neighbour| neighbour.hops > self.hops)
+    }
+
+    pub fn heard(&mut self, now: Time, boat: BoatId) {
+        if let Some(neighbour) = self.table.get_mut(&boat) {
+            neighbour.heard_at = now;
+        }
+    }
+
+    pub fn greeted(&mut self, now: Time, boat: BoatId, digest: u64) {
+        if self.count() < MAX_NEIGHBOURS || self.contains(boat) {
+            let hops = self.get(boat).map_or(UNREACHABLE, |neighbour| neighbour.hops);
+            self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops });
+        }
+    }
+
+    /// Only shore can be no hops from shore.
+    pub fn set_hops(&mut self, boat: BoatId, hops: u8) {
+        let is_possible = hops < UNREACHABLE - 1 && (hops == 0) == (boat == BoatId::SHORE);
+        let hops = if is_possible { hops } else { UNREACHABLE };
+        if let Some(neighbour) = self.table.get_mut(&boat).filter(|neighbour| neighbour.hops != hops) {
+            neighbour.hops = hops;
+            self.count_hops();
+        }
+    }
+
+    pub fn forget_the_silent(&mut self, now: Time) {
+        self.table.retain(|_, neighbour| now - neighbour.heard_at < FORGET_AFTER);
+        self.count_hops();
+    }
+
+    fn count_hops(&mut self) {
+        let nearest = self.table.values().map(|neighbour| neighbour.hops).min().unwrap_or(UNREACHABLE);
+        self.hops = if self.own == BoatId::SHORE { 0 } else { UNREACHABLE.min(nearest + 1) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn among(hops: &[(u16, u8)]) -> Neighbours {
+        let mut neighbours = Neighbours::new(BoatId(9));
+        for &(boat, hops) in hops {
+            neighbours.greeted(Time(0), BoatId(boat), 0);
+            neighbours.set_hops(BoatId(boat), hops);
+        }
+        neighbours
+    }
+
+    #[test]
+    fn a_boat_is_one_hop_beyond_its_nearest_neighbour() {
+        let neighbours = among(&[(1, 2), (2, 3), (3, 4)]);
+        assert_eq!(neighbours.hops(), 3);
+        assert_eq!(neighbours.nearer().collect::<Vec<_>>(), [BoatId(1)]);
+        assert!(neighbours.is_further_out(BoatId(3)) && !neighbours.is_further_out(BoatId(2)));
+    }
+
+    #[test]
+    fn only_shore_is_believed_to_be_shore() {
+        assert_eq!(among(&[(1, 0)]).hops(), UNREACHABLE);
+        assert_eq!(among(&[(0, 0)]).hops(), 1);
+    }
+
+    #[test]
+    fn the_silent_are_forgotten_with_their_way_to_shore() {
+        let mut neighbours = among(&[(1, 1), (2, 5)]);
+        neighbours.heard(Time(0) + FORGET_AFTER / 2, BoatId(2));
+        neighbours.forget_the_silent(Time(0) + FORGET_AFTER);
+        assert_eq!((neighbours.count(), neighbours.hops()), (1, 6));
+    }
+}

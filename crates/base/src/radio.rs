@@ -1,0 +1,81 @@
+//! All that a boat is told about its radio.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The longest UDP payload that a radio carries in one frame.
+pub const MAX_DATAGRAM: usize = 1472;
+
+/// IPv4 and UDP headers.
+const DATAGRAM_OVERHEAD: u64 = 28;
+/// A guess at the preamble and the wait for a free channel.
+const FRAME_GAP: Duration = Duration::from_micros(100);
+const MEAN_BACKOFF: Duration = Duration::from_micros(150);
+
+/// The radio of promise 5.
+const USUAL_BITS_PER_SECOND: f64 = 2e6;
+
+/// A cap of 0.1 did not hold among 200 neighbours.
+pub const LEAST_SHARE: f64 = 0.2;
+/// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel a second, hidden sender
+/// whose frames miss the first one's. journal/31 has the measurements.
+const LINKS_HEADROOM: f64 = 1.3;
+const CHANNEL_HEADROOM: f64 = 2.4;
+/// A cap that leaves fewer bits a second than this needs that much more room: talk takes more of it, and ten
+/// seconds hold too few symbols to even out.
+const SCANT: f64 = 400e3;
+const SCANT_HEADROOM: f64 = 1.2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RadioKind {
+    /// A frame goes to one neighbour, and nobody overhears it.
+    Links,
+    /// One shared frequency: every frame reaches everyone in range.
+    Channel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Radio {
+    pub kind: RadioKind,
+    /// The nominal rate.
+    pub bits_per_second: u64,
+    /// The most of any station's radio that the fleet may hold, from [`LEAST_SHARE`] to 1. Every station must
+    /// be told the same.
+    pub share: f64,
+}
+
+impl Radio {
+    pub fn is_capped(&self) -> bool {
+        self.share < 1.0
+    }
+
+    /// A cap works by making the radio seem this many times slower, to all that paces itself by it.
+    pub fn slowdown(&self) -> f64 {
+        let more = if self.share * (self.bits_per_second as f64) < SCANT { SCANT_HEADROOM } else { 1.0 };
+        match self.kind {
+            _ if !self.is_capped() => 1.0,
+            RadioKind::Links => more * LINKS_HEADROOM / self.share,
+            RadioKind::Channel => more * CHANNEL_HEADROOM / self.share,
+        }
+    }
+
+    /// A wait for chunks that suits the usual radio, made as much longer as a cap makes this one slower.
+    pub fn patience(&self, usual: Duration) -> Duration {
+        let slower = self.slowdown() * USUAL_BITS_PER_SECOND / self.bits_per_second as f64;
+        if self.is_capped() { usual.mul_f64(slower.max(1.0)) } else { usual }
+    }
+
+    /// How long a datagram should hold the air, with the rest that a cap demands after it.
+    pub fn airtime(&self, len: usize) -> Duration {
+        let bare = self.bare_airtime(len);
+        if self.is_capped() { bare.mul_f64(self.slowdown()) } else { bare }
+    }
+
+    pub fn bare_airtime(&self, len: usize) -> Duration {
+        let bits = (len as u64 + DATAGRAM_OVERHEAD) * 8;
+        let backoff = if self.kind == RadioKind::Channel { MEAN_BACKOFF } else { Duration::ZERO };
+        Duration::from_micros(bits * 1_000_000 / self.bits_per_second) + FRAME_GAP + backoff
+    }
+}

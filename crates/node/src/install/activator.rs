@@ -1,0 +1,454 @@
+//! Decides what the detector runs, one change at a time.
+//!
+//! ```text
+//! forward:   Verify → Check → VerifyAgain → Swap → Activate → Mark
+//! fallback:  Verify ──────────────────────→ Swap → Activate → Mark
+//! ```
+//!
+//! - It is only ever given a version that has just been verified and is not rolled back. `check` may take minutes,
+//!   so a version is verified again after it, and only then is the answer believed.
+//! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
+//! - Only in a revert does it fall past a version that no longer loads. At any other time that would be an unsigned
+//!   step back, so it keeps trying.
+//! - A hold stops it moving forward, and nothing else.
+//! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
+//!
+//! `stop` is no step of a change. [`Detector`] runs it when a revert is late, whatever step the change has reached.
+
+use std::{collections::VecDeque, time::Duration};
+
+use driftnet_base::{backoff, seconds};
+use driftnet_release::{Release, ReleaseId, Version};
+use driftnet_store::{Job, JobError, Mark};
+
+use super::{Shelf, detector::Detector};
+use crate::{Event, Hook, Ledger, Stop, Time, io::Io};
+
+/// The longest that neighbours who claim to know more can delay an activation.
+const DOUBT_LIMIT: Duration = seconds(20);
+/// A build verifies every block, so a version that has not had to wait since goes straight to `check`.
+const FRESH: Duration = seconds(1);
+/// Once the running version is rolled back, how long the loading of its successor may go on. On the slowest disk that
+/// keeps the promise, the revert needs the rest of its 30 seconds.
+const GRACE: Duration = seconds(3);
+/// After the disk fails a verification.
+const VERIFY_AGAIN: Duration = seconds(1);
+/// A version that is found damaged after this many of its checks has failed them. Once or twice may be rot.
+const SPOILT_CHECKS: u8 = 3;
+/// After the disk fails, or the detector does not take back a version that it once ran. It doubles while that lasts.
+const RETRY: Duration = seconds(5);
+const LONGEST_RETRY: Duration = seconds(120);
+/// A version that was being loaded when this many runs of the daemon ended may be what ends them. Each start then
+/// puts it off for twice as long, up to a day. It is never given up: the cause may as well be a bad battery.
+pub(crate) const SUSPICIOUS_TRIES: u8 = 3;
+const PUT_OFF: Duration = seconds(30);
+const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
+
+pub(crate) struct Activator {
+    detector: Detector,
+    /// The version that the last change ended on. The detector may have refused it.
+    chosen: Option<Release>,
+    standing: Standing,
+    change: Option<Transition>,
+    /// The releases whose verification is queued, oldest first.
+    verifying: VecDeque<ReleaseId>,
+    verify_again_at: Time,
+    /// A version that had loaded before, if the detector has refused it and loaded nothing since. Its word then
+    /// condemns no new one.
+    refuses: Option<Version>,
+    /// The last version that was found damaged after its `check`, and how many times.
+    spoilt: Option<(ReleaseId, u8)>,
+    /// Tries that have failed since the detector last loaded a version.
+    setbacks: u32,
+    started: Time,
+    ready_since: Option<Time>,
+    /// Not before then: another try at falling back, and at moving forward.
+    retry_at: Time,
+    advance_at: Time,
+    held_until: Time,
+}
+
+/// How far `chosen` has taken hold, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    /// The detector must load it.
+    Unloaded,
+    /// The detector has it, but `current` may point at another.
+    Unswapped,
+    /// It lacks only its mark.
+    Unmarked,
+    Settled,
+}
+
+struct Transition {
+    release: Release,
+    forward: bool,
+    step: Step,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Verify,
+    Check,
+    VerifyAgain {
+        passed: bool,
+    },
+    Swap,
+    /// A fallback goes on even if the disk would not move `current`.
+    Activate {
+        swapped: bool,
+    },
+    Mark {
+        swapped: bool,
+    },
+}
+
+impl Step {
+    fn verifies(self) -> bool {
+        matches!(self, Self::Verify | Self::VerifyAgain { .. })
+    }
+
+    /// A swap or a mark that is queued will happen whatever is decided later.
+    fn can_be_abandoned(self) -> bool {
+        !matches!(self, Self::Swap | Self::Mark { .. })
+    }
+
+    /// The detector's command for this step. The other steps are the disk's.
+    fn hook(self) -> Option<Hook> {
+        match self {
+            Self::Check => Some(Hook::Check),
+            Self::Activate { swapped: true } => Some(Hook::Activate),
+            // `activate` would load `current`, which is some other version, and say that all was well.
+            Self::Activate { swapped: false } => Some(Hook::ActivateFolder),
+            _ => None,
+        }
+    }
+}
+
+impl Activator {
+    pub fn new(io: &Io, ledger: &Ledger, shelf: &Shelf) -> Self {
+        Self {
+            detector: Detector::new(io, ledger, shelf),
+            chosen: None,
+            standing: Standing::Unloaded,
+            change: None,
+            verifying: VecDeque::new(),
+            verify_again_at: io.now,
+            refuses: None,
+            spoilt: None,
+            setbacks: 0,
+            started: io.now,
+            ready_since: None,
+            retry_at: io.now,
+            advance_at: io.now,
+            held_until: io.now,
+        }
+    }
+
+    /// What the detector has confirmed, from the end of the change that brought it.
+    pub fn running(&self) -> Option<&Release> {
+        self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
+    }
+
+    pub fn stop(&self) -> Option<Stop> {
+        self.detector.stop()
+    }
+
+    pub fn refuses(&self, release: &Release) -> bool {
+        self.refuses == Some(release.version)
+    }
+
+    /// The versions that must stay on the shelf. A rolled-back one stays until the detector is rid of it, which is
+    /// how the next run of the daemon would know that it is not.
+    pub fn in_use<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
+        let chosen = self.chosen.iter().filter(|chosen| !ledger.is_rolled_back(chosen));
+        chosen.chain(self.detector.forbidden(ledger))
+    }
+
+    /// The versions that the detector may have, though they never loaded. They should stay on the shelf while there is
+    /// room, in case one is rolled back after a restart.
+    pub fn unconfirmed<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = Release> {
+        self.detector.may_have().iter().rev().filter(|release| !shelf.has_loaded(release)).cloned()
+    }
+
+    /// Whether a fallback is on its way to replace a version that is rolled back.
+    pub fn is_reverting(&self) -> bool {
+        self.detector.is_reverting() && self.change.as_ref().is_some_and(|change| !change.forward)
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.change.is_some()
+    }
+
+    /// The version whose `check` is running, which may take minutes.
+    pub fn checking(&self) -> Option<&Release> {
+        self.change.as_ref().filter(|change| change.step == Step::Check).map(|change| &change.release)
+    }
+
+    pub fn held_for(&self, now: Time) -> Duration {
+        self.held_until - now
+    }
+
+    /// When [`command`](Self::command) must next be called, to the moment.
+    pub fn wake_at(&self, now: Time) -> Time {
+        self.detector.wake_at(now)
+    }
+
+    /// Gives up a move forward that has not yet touched `current`. One that has must run its course.
+    pub fn hold(&mut self, io: &mut Io, lease: Duration) -> Result<(), Version> {
+        if let Some(change) = self.change.as_ref().filter(|change| change.forward && !lease.is_zero()) {
+            if !change.step.verifies() && change.step != Step::Check {
+                return Err(change.release.version);
+            }
+            self.abandon(io);
+        }
+        self.held_until = io.now + lease;
+        Ok(())
+    }
+
+    /// Starts and aborts the detector's commands. It needs nothing of the disk, so call it whatever that is doing.
+    pub fn command(&mut self, io: &mut Io, ledger: &Ledger) {
+        if self.detector.notice_rollbacks(io.now, ledger) {
+            self.retry_at = io.now;
+        }
+        let unwanted =
+            |change: &Transition| change.step.can_be_abandoned() && self.gives_way(io, ledger, change);
+        if self.change.as_ref().is_some_and(unwanted) {
+            self.abandon(io);
+        }
+        self.detector.stop_if_due(io);
+        // A command that `stop` broke into, or came before, has its turn afterwards.
+        if let Some(change) = &self.change
+            && let Some(hook) = change.step.hook()
+        {
+            self.detector.call_if_idle(io, hook, &change.release);
+        }
+    }
+
+    /// Whether a rollback has made the change wrong, or the change stands in a revert's way.
+    fn gives_way(&self, io: &Io, ledger: &Ledger, change: &Transition) -> bool {
+        let grace = if matches!(change.step, Step::Activate { .. }) { GRACE } else { Duration::ZERO };
+        ledger.is_rolled_back(&change.release)
+            || change.forward && self.detector.time_gone(io.now).is_some_and(|gone| gone >= grace)
+    }
+
+    fn abandon(&mut self, io: &mut Io) {
+        self.detector.abort(io);
+        self.change = None;
+    }
+
+    /// Begins the next change, if one is due. `next` is built and allowed, and `in_doubt` is the gossip's.
+    pub fn poll(
+        &mut self,
+        io: &mut Io,
+        ledger: &Ledger,
+        shelf: &Shelf,
+        next: Option<&Release>,
+        in_doubt: bool,
+    ) {
+        if self.verifying.is_empty()
+            && io.now >= self.verify_again_at
+            && let Some(change) = self.change.take_if(|change| change.step.verifies())
+        {
+            let step = change.step;
+            self.go_on(io, change, step);
+        }
+        if self.change.is_some() {
+            return;
+        }
+        // If a damaged version has nothing to fall back to, the detector must at least load it again once it is mended.
+        let is_sure = |chosen| self.detector.surely_runs(chosen) && !shelf.is_damaged(chosen);
+        if !self.chosen.as_ref().is_some_and(is_sure) {
+            self.standing = Standing::Unloaded;
+        }
+        let is_urgent = self.detector.time_gone(io.now).is_some();
+        match shelf.last_known_good(ledger) {
+            Some(good) if self.chosen.as_ref() != Some(good) => self.begin(io, good, false, Step::Verify),
+            Some(good) if self.standing != Standing::Settled && io.now >= self.retry_at => {
+                let marks = self.standing == Standing::Unmarked;
+                self.begin(io, good, false, if marks { Step::Mark { swapped: true } } else { Step::Verify });
+            }
+            // Verifying the factory version may mend it, long before a build would have its turn.
+            None if is_urgent && io.now >= self.retry_at => {
+                self.begin(io, ledger.trust().factory(), false, Step::Verify);
+            }
+            // While a fallback waits to be tried again, the detector may as well be offered the new version.
+            _ if !is_urgent => self.advance(io, shelf, next, in_doubt),
+            _ => {}
+        }
+        self.command(io, ledger);
+    }
+
+    fn advance(&mut self, io: &mut Io, shelf: &Shelf, target: Option<&Release>, in_doubt: bool) {
+        let Some(target) = target.filter(|_| io.now >= self.held_until) else {
+            self.ready_since = None;
+            return;
+        };
+        let (waited, tries) = (io.now - *self.ready_since.get_or_insert(io.now), shelf.times_tried(target));
+        let put_off =
+            tries.checked_sub(SUSPICIOUS_TRIES).map(|more| backoff(PUT_OFF, more.into(), LONGEST_PUT_OFF));
+        let due = self.advance_at.max(self.started + put_off.unwrap_or_default());
+        if io.now >= due && (!in_doubt || waited >= DOUBT_LIMIT) {
+            if !shelf.has_loaded(target) {
+                io.out.job(Job::Mark(target.clone(), Mark::Tried(tries.saturating_add(1))));
+            }
+            let fresh = shelf.made_at(target).is_some_and(|at| io.now - at < FRESH);
+            self.begin(io, target, true, if fresh { Step::Check } else { Step::Verify });
+        }
+    }
+
+    /// A verification ended with no answer. Unless it was given up for a later one, it is tried again.
+    pub fn handle_unverified(&mut self, io: &mut Io, error: &JobError) {
+        self.verifying.pop_front();
+        if self.verifying.is_empty() {
+            io.out.disk_error(error);
+            self.verify_again_at = io.now + VERIFY_AGAIN;
+        }
+    }
+
+    pub fn handle_verified(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, release: &Release) {
+        self.verifying.pop_front();
+        // Only the last answer counts: an earlier one may have read the files before `check` ended.
+        if self.verifying.contains(&release.id()) {
+            return;
+        }
+        let Some(change) = self.change.take_if(|change| change.step.verifies() && change.release == *release)
+        else {
+            return;
+        };
+        if !shelf.has(release) {
+            return self.handle_damaged(io, shelf, change);
+        }
+        match change.step {
+            Step::VerifyAgain { passed: false } => self.refuse(io, shelf, change, Hook::Check),
+            _ if self.gives_way(io, ledger, &change) => {}
+            Step::Verify if change.forward => self.go_on(io, change, Step::Check),
+            _ => self.go_on(io, change, Step::Swap),
+        }
+    }
+
+    fn handle_damaged(&mut self, io: &mut Io, shelf: &mut Shelf, change: Transition) {
+        if let Step::VerifyAgain { .. } = change.step {
+            let id = change.release.id();
+            let times =
+                self.spoilt.filter(|(spoilt, _)| *spoilt == id).map_or(1, |(_, n)| n.saturating_add(1));
+            self.spoilt = Some((id, times));
+            if times >= SPOILT_CHECKS {
+                self.refuse(io, shelf, change, Hook::Check);
+            }
+        } else if change.release.version == Version::FACTORY && self.detector.time_gone(io.now).is_some() {
+            self.detector.stop_now(io.now);
+            self.retry_at = self.rest(io);
+        }
+    }
+
+    pub fn handle_swapped(&mut self, io: &mut Io, result: Result<(), JobError>) {
+        let change = self.change.take().expect("a swap is never abandoned");
+        let swapped = result.inspect_err(|error| io.out.disk_error(error)).is_ok();
+        let is_loaded = self.standing != Standing::Unloaded && self.detector.surely_runs(&change.release);
+        match (swapped, is_loaded) {
+            (false, _) if change.forward => self.advance_at = self.rest(io),
+            (false, true) => self.retry_at = self.rest(io),
+            (true, true) => self.go_on(io, change, Step::Mark { swapped }),
+            (_, false) => self.go_on(io, change, Step::Activate { swapped }),
+        }
+    }
+
+    pub fn handle_detector(&mut self, io: &mut Io, shelf: &mut Shelf, hook: Hook, ok: bool) {
+        if hook == Hook::Stop {
+            return self.detector.handle_stopped(io, ok);
+        }
+        let Some(change) = self.change.take_if(|change| change.step.hook() == Some(hook)) else { return };
+        match change.step {
+            Step::Activate { swapped } if ok => {
+                self.detector.handle_loaded(&change.release);
+                (self.refuses, self.setbacks) = (None, 0);
+                self.go_on(io, change, Step::Mark { swapped });
+            }
+            Step::Activate { .. } => {
+                self.detector.handle_ended();
+                self.refuse(io, shelf, change, hook);
+            }
+            _ => {
+                self.detector.handle_ended();
+                self.go_on(io, change, Step::VerifyAgain { passed: ok });
+            }
+        }
+    }
+
+    /// The next [`poll`](Self::poll) goes back to the last-known-good.
+    fn refuse(&mut self, io: &mut Io, shelf: &mut Shelf, change: Transition, hook: Hook) {
+        let Transition { release, forward, .. } = change;
+        io.out.event(Event::LoadFailed { version: release.version, hook });
+        if forward && self.refuses.is_some() {
+            self.advance_at = self.rest(io);
+        } else if forward {
+            shelf.mark(&release, Mark::Failed);
+            io.out.job(Job::Mark(release, Mark::Failed));
+        } else if self.detector.is_reverting() && release.version != Version::FACTORY {
+            self.refuses = Some(release.version);
+            shelf.pass_over(&release);
+        } else {
+            self.refuses = Some(release.version);
+            self.detector.stop_now(io.now);
+            self.finish(io, release, Standing::Unloaded);
+        }
+    }
+
+    pub fn handle_marked_loaded(&mut self, io: &mut Io, shelf: &mut Shelf, result: Result<(), JobError>) {
+        let change = self.change.take().expect("a mark is never abandoned");
+        // Stepping back because the disk failed would break promise 4, so the detector keeps what it loaded.
+        shelf.mark(&change.release, Mark::Loaded);
+        let standing = match result.inspect_err(|error| io.out.disk_error(error)) {
+            _ if change.step == (Step::Mark { swapped: false }) => Standing::Unswapped,
+            Err(_) => Standing::Unmarked,
+            Ok(()) => Standing::Settled,
+        };
+        self.finish(io, change.release, standing);
+    }
+
+    fn finish(&mut self, io: &mut Io, release: Release, standing: Standing) {
+        if standing == Standing::Settled {
+            io.out.event(Event::Activated { version: release.version });
+        } else {
+            self.retry_at = self.rest(io);
+        }
+        (self.chosen, self.standing, self.ready_since) = (Some(release), standing, None);
+    }
+
+    /// When to try again.
+    fn rest(&mut self, io: &Io) -> Time {
+        self.setbacks += 1;
+        io.now + backoff(RETRY, self.setbacks - 1, LONGEST_RETRY)
+    }
+
+    fn begin(&mut self, io: &mut Io, release: &Release, forward: bool, step: Step) {
+        self.go_on(io, Transition { release: release.clone(), forward, step }, step);
+    }
+
+    /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
+    fn go_on(&mut self, io: &mut Io, change: Transition, step: Step) {
+        let release = change.release.clone();
+        match step {
+            Step::Verify | Step::VerifyAgain { .. } => {
+                self.verifying.push_back(release.id());
+                io.out.job(if release.version == Version::FACTORY {
+                    Job::VerifyFactory
+                } else {
+                    Job::Verify(release)
+                });
+            }
+            Step::Swap => {
+                if self.chosen.as_ref() != Some(&release) {
+                    // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
+                    (self.standing, self.retry_at) = (self.standing.min(Standing::Unswapped), io.now);
+                }
+                self.detector.offer(&release);
+                io.out.job(Job::Swap(release));
+            }
+            Step::Mark { .. } => io.out.job(Job::Mark(release, Mark::Loaded)),
+            Step::Check | Step::Activate { .. } => {}
+        }
+        self.change = Some(Transition { step, ..change });
+    }
+}

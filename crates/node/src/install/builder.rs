@@ -1,0 +1,281 @@
+//! Builds each version that should be on the shelf, along its route, and says which chunks that needs.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use driftnet_base::seconds;
+use driftnet_release::{BitSet, Part, Release, ReleaseId};
+use driftnet_store::{ChunkRef, Job, JobError, Lacks};
+
+use super::{Goals, Search, Shelf, freight::Freight, route::Route};
+use crate::{
+    Event, Ledger, RadioKind, Time,
+    chunks::{Holdings, Want},
+    install::{LASTING, ReadErrors},
+    io::Io,
+};
+
+/// With nothing arriving for this long, perhaps no neighbour has it: ask for the blocks of a model, or of another.
+const STARVED_AFTER: Duration = seconds(180);
+/// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
+const LOOK_AGAIN: Duration = seconds(180);
+/// After each chunk of a delta that is due, so that nobody's asking can slow a release that is moving.
+const FAVOURS_WAIT: Duration = seconds(30);
+/// After the disk fails a build.
+const RETRY: Duration = seconds(30);
+
+pub(crate) struct Builder {
+    /// The release being built, and its base.
+    building: Option<(Release, Option<Release>)>,
+    /// What earlier builds could not find, less what has arrived since.
+    lacks: BTreeMap<ReleaseId, Shortfall>,
+    /// The releases that this station's own goals need next, and when a chunk of one last arrived. Others may go on
+    /// arriving for an hour while these are nowhere to be had.
+    awaited: Vec<ReleaseId>,
+    fed_at: Time,
+    /// All that this boat or another may be waiting for.
+    due: Vec<ReleaseId>,
+    favours_at: Time,
+    /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
+    starving: bool,
+    retry_at: Time,
+    read_errors: ReadErrors,
+}
+
+struct Shortfall {
+    part: Part,
+    chunks: BitSet,
+    /// The blocks that have arrived, and lie loose on the disk.
+    fetched: BitSet,
+    /// Whether that build had the delta and its base. If not, one that has them may do better.
+    had_base: bool,
+    stale_at: Time,
+}
+
+pub(crate) struct Plan {
+    /// Most urgent first.
+    pub wants: Vec<Want>,
+    /// Versions that should stay on the shelf, most urgent first.
+    pub ingredients: Vec<Release>,
+    /// Models that this station needs, and may not get without a search.
+    pub sought: Vec<Release>,
+}
+
+/// What a plan is made from.
+pub(crate) struct Stock<'a> {
+    pub ledger: &'a Ledger,
+    pub holdings: &'a Holdings,
+    pub search: &'a Search,
+    pub in_demand: &'a [&'a Release],
+    pub radio: RadioKind,
+}
+
+impl Builder {
+    pub fn new(now: Time) -> Self {
+        Self {
+            building: None,
+            lacks: BTreeMap::new(),
+            awaited: Vec::new(),
+            fed_at: now,
+            due: Vec::new(),
+            favours_at: now,
+            starving: false,
+            retry_at: now,
+            read_errors: ReadErrors::default(),
+        }
+    }
+
+    pub fn is_starving(&self) -> bool {
+        self.starving
+    }
+
+    /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
+    pub fn plan(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, goals: Goals) -> Plan {
+        if goals.to_build.iter().all(|goal| shelf.has(goal)) {
+            (self.fed_at, self.starving) = (io.now, false);
+        } else if io.now - self.fed_at >= io.radio.patience(STARVED_AFTER) {
+            self.starving = true;
+        }
+        let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
+        let last_resort: Vec<_> =
+            goals.to_build.iter().filter_map(|goal| self.pursue(io, shelf, stock, goal, &mut plan)).collect();
+        let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
+        let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
+        self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
+
+        let Freight { due, spare } = Freight::of(shelf, stock);
+        plan.wants.extend(due.iter().map(|release| delta(stock.holdings, release)));
+        self.do_favours(io, shelf, stock, &mut plan);
+        self.due = plan.wants.iter().map(|want| want.release.id()).collect();
+        plan.wants.extend(last_resort);
+        plan.wants
+            .extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.holdings, release) }));
+
+        plan.ingredients.extend(shelf.runner_up(stock.ledger, io.id, &goals.to_build).cloned());
+        let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
+        plan.ingredients.splice(..0, in_hand.cloned());
+        // The shelf clears away the loose blocks of any other.
+        self.lacks.retain(|id, _| plan.ingredients.iter().any(|release| release.id() == *id));
+        plan
+    }
+
+    /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
+    fn pursue(
+        &mut self,
+        io: &mut Io,
+        shelf: &mut Shelf,
+        stock: &Stock,
+        goal: &Release,
+        plan: &mut Plan,
+    ) -> Option<Want> {
+        let route = Route::to(goal, shelf, stock);
+        self.build_from_delta(io, shelf, stock.holdings, &route, plan);
+        plan.ingredients.extend(route.shortcut.cloned());
+        if !route.by_blocks {
+            plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
+        }
+        let shortcut = route.shortcut.filter(|_| route.by_blocks || self.starving)?;
+        plan.sought.extend([goal.clone(), shortcut.clone()]);
+        // A version that the detector refused has most of the blocks of the one before.
+        plan.ingredients.extend(shelf.sound().find(|built| shelf.has_failed(built)).cloned());
+        let mut blocks = self.fetch_blocks(io, shelf, self.choose(stock.search, goal, shortcut));
+        plan.wants.extend(blocks.take_if(|_| route.by_blocks));
+        blocks
+    }
+
+    /// One at a time. The other is kept, for a neighbour that has nearly all of it.
+    fn do_favours(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, plan: &mut Plan) {
+        plan.ingredients.extend(stock.search.kept(io.now).cloned());
+        let Some(favour) = stock.search.favours(io.now).find(|favour| !shelf.has(favour)) else { return };
+        let route = Route::to(favour, shelf, stock);
+        self.build_from_delta(io, shelf, stock.holdings, &route, plan);
+        if route.shortcut.is_some() && io.now >= self.favours_at {
+            plan.wants.extend(self.fetch_blocks(io, shelf, favour));
+        }
+        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
+    }
+
+    /// Takes the route's first step, if its delta is here.
+    fn build_from_delta(
+        &mut self,
+        io: &mut Io,
+        shelf: &mut Shelf,
+        holdings: &Holdings,
+        route: &Route,
+        plan: &mut Plan,
+    ) {
+        let Some(&(first, base)) = route.chain.first() else { return };
+        plan.ingredients.extend([base.clone(), first.clone()]);
+        if holdings.lacking(first).is_empty() {
+            self.build(io, shelf, first, Some(base));
+            plan.wants.extend(self.want(first));
+        }
+    }
+
+    /// Whose blocks to ask for. Of those that have been found, and not asked for in vain: the one that has begun to
+    /// arrive, or else the nearer, or else the shortcut, which boats with other goals may share.
+    fn choose<'a>(&self, search: &Search, goal: &'a Release, shortcut: &'a Release) -> &'a Release {
+        let fetched = |model: &Release| self.lacks.get(&model.id()).map_or(0, |lacks| lacks.fetched.len());
+        let found = [shortcut, goal].into_iter().filter_map(|model| Some((model, search.hops_to(model)?)));
+        found
+            .min_by_key(|&(model, hops)| (search.is_in_vain(model), Reverse(fetched(model)), hops))
+            .map_or(shortcut, |(model, _)| model)
+    }
+
+    fn fetch_blocks(&mut self, io: &mut Io, shelf: &mut Shelf, model: &Release) -> Option<Want> {
+        self.build(io, shelf, model, None);
+        self.want(model)
+    }
+
+    pub fn handle_fetched(&mut self, now: Time, chunk: &ChunkRef) {
+        let id = chunk.release.id();
+        if self.awaited.contains(&id) {
+            self.fed_at = now;
+            self.starving &= chunk.part != Part::Delta;
+        }
+        if chunk.part == Part::Delta && self.due.contains(&id) {
+            self.favours_at = now + FAVOURS_WAIT;
+        }
+        if let Some(lacks) = self.lacks.get_mut(&id).filter(|lacks| lacks.part == chunk.part) {
+            lacks.chunks.remove(chunk.number);
+            if chunk.part == Part::Model {
+                lacks.fetched.insert(chunk.number);
+            }
+            lacks.stale_at = now + LOOK_AGAIN;
+        }
+    }
+
+    /// Something that was fetched for the release is no longer on the disk, so the next build looks again.
+    pub fn handle_lost(&mut self, release: &Release) {
+        self.lacks.remove(&release.id());
+    }
+
+    /// Returns a version that should be verified, if there is cause to doubt one.
+    pub fn handle_built(
+        &mut self,
+        io: &mut Io,
+        shelf: &mut Shelf,
+        holdings: &mut Holdings,
+        result: Result<(), JobError>,
+    ) -> Option<Release> {
+        let (release, base) = self.building.take().expect("a build is never abandoned");
+        let (part, chunks) = match self.read_errors.judge(io.now, LASTING, &release, result) {
+            Ok(()) => {
+                shelf.add(&release, io.now);
+                self.lacks.remove(&release.id());
+                // It may have blocks that others lack.
+                self.lacks.values_mut().for_each(|lacks| lacks.stale_at = io.now);
+                io.out.event(Event::Built { version: release.version });
+                return None;
+            }
+            Err(JobError::Lacks(Lacks::Delta(chunks))) => {
+                holdings.lose(io, &release, Part::Delta, chunks.iter());
+                return None;
+            }
+            Err(JobError::Lacks(Lacks::Index)) => (Part::Index, BitSet::full(1)),
+            Err(JobError::Lacks(Lacks::Blocks(blocks))) => (Part::Model, blocks),
+            Err(error) => {
+                self.retry_at = io.now + RETRY;
+                io.out.disk_error(&error);
+                return None;
+            }
+        };
+        let (had_base, stale_at) = (base.is_some(), io.now + LOOK_AGAIN);
+        let earlier = self.lacks.get(&release.id()).filter(|earlier| earlier.part == part);
+        let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
+        self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, had_base, stale_at });
+        // A whole delta on a sound base lacks nothing, so the base has probably rotted.
+        base
+    }
+
+    fn build(&mut self, io: &mut Io, shelf: &mut Shelf, release: &Release, base: Option<&Release>) {
+        let lacks = self.lacks.get(&release.id()).filter(|lacks| io.now < lacks.stale_at);
+        let futile =
+            lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
+        let free = self.building.is_none() && io.now >= self.retry_at && !shelf.is_clearing();
+        if free && !futile && shelf.begin(release) {
+            self.building = Some((release.clone(), base.cloned()));
+            io.out.job(Job::Build { release: release.clone(), base: base.cloned() });
+        }
+    }
+
+    fn want(&self, release: &Release) -> Option<Want> {
+        let Shortfall { part, chunks, fetched, .. } = self.lacks.get(&release.id())?;
+        Some(Want {
+            release: release.clone(),
+            part: *part,
+            chunks: chunks.clone(),
+            fetched: fetched.clone(),
+            can_wait: false,
+        })
+    }
+}
+
+fn delta(holdings: &Holdings, release: &Release) -> Want {
+    Want {
+        release: release.clone(),
+        part: Part::Delta,
+        chunks: holdings.lacking(release),
+        fetched: BitSet::default(),
+        can_wait: false,
+    }
+}

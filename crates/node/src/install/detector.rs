@@ -1,0 +1,180 @@
+//! What the detector is known to have, and the deadline that ends in `stop`.
+//!
+//! - It runs a version only once a command has confirmed that. A command that failed, hung or was aborted may have
+//!   loaded its version, or kept the one before.
+//! - If it may have a version that is rolled back, it confirms another in time or it is stopped. Nothing here waits
+//!   for the disk.
+
+use std::time::Duration;
+
+use driftnet_base::{backoff, seconds};
+use driftnet_release::Release;
+use driftnet_store::version_folder;
+
+use super::Shelf;
+use crate::{DetectorCall, Event, Hook, Ledger, Output, Stop, Time, io::Io};
+
+/// From a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready late.
+const STOP_AFTER: Duration = seconds(20);
+/// A fallback that is loading by then has this much longer, which leaves `stop` four seconds.
+const LAST_CHANCE: Duration = seconds(6);
+/// After `stop` fails. It doubles while that lasts.
+const RETRY: Duration = seconds(5);
+const LONGEST_RETRY: Duration = seconds(60);
+
+pub(super) struct Detector {
+    confirmed: Option<Release>,
+    /// Every version that it has been offered since it last confirmed one, and that one.
+    may_have: Vec<Release>,
+    /// The command that is running.
+    call: Option<DetectorCall>,
+    /// Set while some version in `may_have` is rolled back.
+    deadline: Option<Deadline>,
+    /// How the last `stop` ended, until a version is confirmed.
+    stop: Option<Stop>,
+}
+
+struct Deadline {
+    /// The version whose rollback set it.
+    release: Release,
+    since: Time,
+    stop_at: Time,
+    failed_stops: u32,
+}
+
+impl Detector {
+    /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
+    pub fn new(io: &Io, ledger: &Ledger, shelf: &Shelf) -> Self {
+        let may_have = shelf.ever_offered();
+        let mut detector = Self { confirmed: None, may_have, call: None, deadline: None, stop: None };
+        // A rolled-back version stays on the shelf until the detector is rid of it. So if there is one, a revert was
+        // cut short, and nobody knows how much of its time is left.
+        detector.notice_rollbacks(io.now, ledger);
+        detector.stop_now(io.now);
+        detector
+    }
+
+    pub fn may_have(&self) -> &[Release] {
+        &self.may_have
+    }
+
+    pub fn confirmed(&self) -> Option<&Release> {
+        self.confirmed.as_ref()
+    }
+
+    /// Whether it has confirmed this version, and can have nothing that is rolled back.
+    pub fn surely_runs(&self, release: &Release) -> bool {
+        self.confirmed() == Some(release) && self.deadline.is_none()
+    }
+
+    /// The rolled-back versions that it may have.
+    pub fn forbidden<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
+        self.may_have.iter().filter(|release| ledger.is_rolled_back(release))
+    }
+
+    pub fn stop(&self) -> Option<Stop> {
+        self.stop
+    }
+
+    /// From a rollback until a version is confirmed, even if the detector is stopped in between.
+    pub fn is_reverting(&self) -> bool {
+        self.deadline.is_some() || self.stop.is_some()
+    }
+
+    /// How much of a revert's time has gone, until the first `stop` has ended.
+    pub fn time_gone(&self, now: Time) -> Option<Duration> {
+        self.first_deadline().map(|deadline| now - deadline.since)
+    }
+
+    /// The next moment at which [`stop_if_due`](Self::stop_if_due) may have something to do.
+    pub fn wake_at(&self, now: Time) -> Time {
+        let times =
+            self.deadline.iter().flat_map(|deadline| [deadline.stop_at, deadline.stop_at + LAST_CHANCE]);
+        times.filter(|&at| at > now).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Returns whether a revert has just begun.
+    pub fn notice_rollbacks(&mut self, now: Time, ledger: &Ledger) -> bool {
+        let Some(release) = self.forbidden(ledger).last().filter(|_| self.deadline.is_none()).cloned() else {
+            return false;
+        };
+        self.deadline = Some(Deadline { release, since: now, stop_at: now + STOP_AFTER, failed_stops: 0 });
+        self.stop = None;
+        true
+    }
+
+    /// There is no fallback left to wait for.
+    pub fn stop_now(&mut self, now: Time) {
+        if let Some(deadline) = self.deadline.as_mut().filter(|deadline| deadline.failed_stops == 0) {
+            deadline.stop_at = deadline.stop_at.min(now);
+        }
+    }
+
+    /// Only the first `stop` breaks into another command. If it keeps failing, a slow `activate` is the best hope.
+    pub fn stop_if_due(&mut self, io: &mut Io) {
+        if self.first_deadline().is_some_and(|deadline| io.now >= deadline.stop_at + LAST_CHANCE) {
+            self.abort(io);
+        }
+        if let Some(deadline) = self.deadline.as_ref().filter(|deadline| io.now >= deadline.stop_at) {
+            self.call_if_idle(io, Hook::Stop, &deadline.release.clone());
+        }
+    }
+
+    /// A detector that restarts by itself loads `current`, so a version is offered as soon as that may point at it.
+    pub fn offer(&mut self, release: &Release) {
+        if !self.may_have.contains(release) {
+            self.may_have.push(release.clone());
+        }
+    }
+
+    pub fn call_if_idle(&mut self, io: &mut Io, hook: Hook, release: &Release) {
+        if self.call.is_some() {
+            return;
+        }
+        if hook.loads() {
+            self.offer(release);
+        }
+        if hook != Hook::Check {
+            self.confirmed = None;
+        }
+        let call = DetectorCall { hook, version: release.version, folder: version_folder(release) };
+        io.out.push(Output::Detector(self.call.insert(call).clone()));
+    }
+
+    /// Ends any command but `stop`.
+    pub fn abort(&mut self, io: &mut Io) {
+        if self.call.take_if(|call| call.hook != Hook::Stop).is_some() {
+            io.out.push(Output::AbortDetector);
+        }
+    }
+
+    /// `check` has ended, or a command that loads has failed. Neither tells what the detector has.
+    pub fn handle_ended(&mut self) {
+        self.call = None;
+    }
+
+    pub fn handle_loaded(&mut self, release: &Release) {
+        (self.confirmed, self.may_have) = (Some(release.clone()), vec![release.clone()]);
+        (self.call, self.deadline, self.stop) = (None, None, None);
+    }
+
+    pub fn handle_stopped(&mut self, io: &mut Io, ok: bool) {
+        let (Some(DetectorCall { version, .. }), Some(deadline)) = (self.call.take(), &mut self.deadline)
+        else {
+            panic!("`stop` answered, and nobody had called it");
+        };
+        if ok {
+            io.out.event(Event::NothingToRun { version });
+            (self.may_have, self.deadline, self.stop) = (Vec::new(), None, Some(Stop::Confirmed));
+        } else {
+            io.out.event(Event::StopFailed { version });
+            deadline.stop_at = io.now + backoff(RETRY, deadline.failed_stops, LONGEST_RETRY);
+            deadline.failed_stops += 1;
+            self.stop = Some(Stop::Failed);
+        }
+    }
+
+    fn first_deadline(&self) -> Option<&Deadline> {
+        self.deadline.as_ref().filter(|deadline| deadline.failed_stops == 0)
+    }
+}

@@ -1,0 +1,90 @@
+//! The ways from what is on the shelf to a version that should be.
+//!
+//! The usual route is a chain of deltas from a version that is already built. The other is the blocks of a
+//! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
+//! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
+
+use driftnet_release::{Part, Release};
+
+use super::{Shelf, Stock};
+use crate::{Ledger, RadioKind, chunks::Holdings};
+
+/// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
+/// save nothing then.
+const FRAMING: u64 = 32;
+/// On a channel blocks come by plain pull, which takes this many times as long as a delta's beat.
+const PULL_COST: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct Route<'a> {
+    /// Each release to build on the way, with its base, oldest first. Empty if a delta that it needs is gone.
+    pub chain: Vec<(&'a Release, &'a Release)>,
+    /// Whether to ask for blocks from the start, and not only when no delta comes.
+    pub by_blocks: bool,
+    /// Of the models whose blocks would help, the one that neighbours most likely have.
+    pub shortcut: Option<&'a Release>,
+}
+
+impl<'a> Route<'a> {
+    pub fn to(
+        goal: &'a Release,
+        shelf: &Shelf,
+        &Stock { ledger, holdings, in_demand, radio, .. }: &Stock<'a>,
+    ) -> Self {
+        if shelf.has(goal) {
+            return Self::default();
+        }
+        let chain = chain(ledger, shelf, goal);
+        let lacks = |&(release, _): &(&Release, &Release)| !holdings.lacking(release).is_empty();
+        let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
+        let gone = gone.or((!is_rooted(&chain, shelf)).then_some(0));
+        let gap = gone.or_else(|| chain.iter().position(lacks));
+        if chain.is_empty() || shelf.is_damaged(goal) && gap.is_some() {
+            return Self { chain: Vec::new(), by_blocks: true, shortcut: Some(goal) };
+        }
+        let beyond = chain[gap.unwrap_or(chain.len())..].iter().map(|&(release, _)| release);
+        let mut live = beyond.filter(|release| !ledger.is_rolled_back(release));
+        // Neighbours run the newest version that is staged for all, or else they keep their anchor.
+        let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
+        let shortcut = for_all.or_else(|| live.next());
+        let by_blocks =
+            gone.is_some() || shortcut.is_some_and(|model| is_cheaper(model, &chain, holdings, radio));
+        Self { chain: if gone.is_some() { Vec::new() } else { chain }, by_blocks, shortcut }
+    }
+}
+
+/// Whether what is left of the model costs less than what is left of the deltas that lead to it.
+fn is_cheaper(
+    model: &Release,
+    chain: &[(&Release, &Release)],
+    holdings: &Holdings,
+    radio: RadioKind,
+) -> bool {
+    let deltas = chain.iter().map(|&(release, _)| release).filter(|release| release.version <= model.version);
+    let deltas: u64 = deltas.map(|release| holdings.bytes_lacking(release, Part::Delta)).sum();
+    let blocks =
+        holdings.bytes_lacking(model, Part::Model) * if radio == RadioKind::Channel { PULL_COST } else { 1 };
+    deltas > blocks + blocks / FRAMING
+}
+
+/// Whether it is built, or can be with nothing more from the air.
+pub(crate) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, holdings: &Holdings) -> bool {
+    let chain = chain(ledger, shelf, release);
+    shelf.has(release)
+        || is_rooted(&chain, shelf) && chain.iter().all(|(link, _)| holdings.lacking(link).is_empty())
+}
+
+/// Back to a version that is built, or as far as manifests are known.
+fn chain<'a>(ledger: &'a Ledger, shelf: &Shelf, goal: &'a Release) -> Vec<(&'a Release, &'a Release)> {
+    let (mut chain, mut release) = (Vec::new(), goal);
+    while let Some(base) = ledger.base_of(release).filter(|_| !shelf.has(release)) {
+        chain.push((release, base));
+        release = base;
+    }
+    chain.reverse();
+    chain
+}
+
+fn is_rooted(chain: &[(&Release, &Release)], shelf: &Shelf) -> bool {
+    chain.first().is_some_and(|(_, base)| shelf.has(base))
+}

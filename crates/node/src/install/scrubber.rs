@@ -1,0 +1,147 @@
+//! Reads the disk slowly and for ever, so that rot is found while there is time to mend it.
+//!
+//! Each round covers what would hurt at once: the records, the running model and the newest delta. It also
+//! takes a stretch of everything else, which thus comes round more slowly.
+
+use std::{collections::VecDeque, num::NonZero, time::Duration};
+
+use driftnet_base::seconds;
+use driftnet_release::{BitSet, Part, Release};
+use driftnet_store::{Job, JobError, Repairs, Scrub};
+
+use crate::{
+    Time,
+    chunks::Holdings,
+    install::Shelf,
+    install::{LASTING, ReadErrors},
+    io::Io,
+};
+
+/// So that a small disk is not read all the time. The first round waits as long, since a start checks enough.
+const SHORTEST_ROUND: Duration = seconds(60);
+/// In one job. It holds up a build for a sixth of a second, at 100 MB/s.
+const PIECE_BYTES: u32 = 15_000_000;
+/// Pieces of the rest in each round: a quarter of a 600 MB model.
+const STRETCH: usize = 10;
+/// While symbols are in the air the disk has better things to do. It only slows, or a liar could stop it.
+const BUSY_FOR: Duration = seconds(10);
+const BUSY_SLOWDOWN: u32 = 4;
+/// After a piece could not be read.
+const READ_AGAIN: Duration = seconds(10);
+/// Any more are left for their turn in a round.
+const MOST_DOUBTS: usize = 8;
+
+pub(crate) struct Scrubber {
+    bytes_per_second: NonZero<u64>,
+    /// What there is cause to look at now. These go first, and as fast as the disk can.
+    doubts: VecDeque<Scrub>,
+    doubts_at: Time,
+    read_errors: ReadErrors,
+    round: VecDeque<Scrub>,
+    rest: VecDeque<Scrub>,
+    /// Not before then: the next piece, and the next round.
+    piece_at: Time,
+    round_at: Time,
+    reading: bool,
+}
+
+impl Scrubber {
+    pub fn new(now: Time, bytes_per_second: NonZero<u64>) -> Self {
+        let (round, rest) = Default::default();
+        Self {
+            bytes_per_second,
+            doubts: VecDeque::new(),
+            doubts_at: now,
+            read_errors: ReadErrors::default(),
+            round,
+            rest,
+            piece_at: now,
+            round_at: now + SHORTEST_ROUND,
+            reading: false,
+        }
+    }
+
+    pub fn doubt(&mut self, scrub: Scrub) {
+        if self.doubts.len() < MOST_DOUBTS && !self.doubts.contains(&scrub) {
+            self.doubts.push_back(scrub);
+        }
+    }
+
+    pub fn poll(&mut self, io: &mut Io, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {
+        let due = if self.doubts.is_empty() { self.piece_at } else { self.doubts_at };
+        if self.reading || io.now < due {
+            return;
+        }
+        if self.round.is_empty() && io.now >= self.round_at {
+            self.begin_round(shelf, holdings, running);
+            self.round_at = io.now + SHORTEST_ROUND;
+        }
+        // What has left the disk since the round began would look damaged.
+        let still_here = |scrub| match scrub {
+            Scrub::Chunks(release, Part::Delta, chunks) => {
+                let chunks = holdings.held(&release, Part::Delta)?.common(&chunks).collect();
+                Some(Scrub::Chunks(release, Part::Delta, chunks))
+            }
+            Scrub::Chunks(ref release, ..) if !shelf.has(release) => None,
+            other => Some(other),
+        };
+        if let Some(scrub) = std::iter::from_fn(|| self.doubts.pop_front()).find_map(still_here) {
+            self.reading = true;
+            return io.out.job(Job::Scrub(scrub));
+        }
+        let Some(scrub) = std::iter::from_fn(|| self.round.pop_front()).find_map(still_here) else { return };
+        let busy = io.symbols_within(BUSY_FOR);
+        let takes = Duration::from_secs_f64(size(&scrub) as f64 / self.bytes_per_second.get() as f64);
+        self.piece_at = io.now + takes * if busy { BUSY_SLOWDOWN } else { 1 };
+        self.reading = true;
+        io.out.job(Job::Scrub(scrub));
+    }
+
+    /// Returns what to make of the answer. A piece that cannot be read is tried until it can, or counts as rotten.
+    pub fn handle_done(
+        &mut self,
+        now: Time,
+        scrub: &Scrub,
+        result: Result<Repairs, JobError>,
+    ) -> Result<Repairs, JobError> {
+        self.reading = false;
+        let Scrub::Chunks(release, ..) = scrub else { return result };
+        let result = self.read_errors.judge(now, LASTING, release, result);
+        if let Err(JobError::Unreadable { .. }) = result {
+            self.doubts.push_front(scrub.clone());
+            self.doubts_at = now + READ_AGAIN;
+        }
+        result
+    }
+
+    fn begin_round(&mut self, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {
+        let mut deltas: Vec<_> = holdings.deltas().collect();
+        deltas.sort_by_key(|release| release.version);
+        let newest = deltas.pop();
+        if self.rest.is_empty() {
+            let others = shelf.sound().filter(|&release| Some(release) != running);
+            self.rest.extend(others.flat_map(|release| pieces(release, Part::Model)));
+            self.rest.extend(deltas.into_iter().flat_map(|release| pieces(release, Part::Delta)));
+            self.rest.push_back(Scrub::Parity);
+        }
+        self.round.push_back(Scrub::Records);
+        self.round.extend(running.into_iter().flat_map(|release| pieces(release, Part::Model)));
+        self.round.extend(newest.into_iter().flat_map(|release| pieces(release, Part::Delta)));
+        self.round.extend(self.rest.drain(..STRETCH.min(self.rest.len())));
+    }
+}
+
+fn pieces(release: &Release, part: Part) -> impl Iterator<Item = Scrub> {
+    let layout = release.layout(part);
+    let step = (PIECE_BYTES / layout.cut.chunk_size) as usize;
+    (0..layout.chunks()).step_by(step).map(move |first| {
+        let chunks: BitSet = (first..layout.chunks()).take(step).collect();
+        Scrub::Chunks(release.clone(), part, chunks)
+    })
+}
+
+/// The records and the parity are too small to count.
+fn size(scrub: &Scrub) -> u64 {
+    let Scrub::Chunks(release, part, chunks) = scrub else { return 0 };
+    chunks.iter().map(|number| release.layout(*part).code(number).chunk_len() as u64).sum()
+}

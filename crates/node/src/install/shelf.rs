@@ -1,0 +1,256 @@
+//! The versions that are built on this disk, and what is known of each.
+//!
+//! Invariant: no build begins that would take the shelf past its size, whatever keeps it from being cleared out.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use driftnet_release::{BoatId, Release, ReleaseId, Version};
+use driftnet_store::{Contents, Job, Mark};
+
+use crate::{Event, Ledger, Time, io::Io};
+
+/// Places besides the fallbacks: for the factory version, one that is being built, its base, an anchor and two favours.
+const OTHER_PLACES: usize = 6;
+
+pub(crate) struct Shelf {
+    built: BTreeMap<(Version, ReleaseId), Built>,
+    /// Builds that were begun, and may have left an index or loose blocks.
+    unfinished: Vec<Release>,
+    failed: BTreeSet<ReleaseId>,
+    /// How many earlier runs of the daemon ended while the detector had this version.
+    tried: BTreeMap<ReleaseId, u8>,
+    /// How many fallbacks to keep, the running one among them, besides the factory version.
+    kept: usize,
+    /// The most urgent version that found no place since the shelf was last cleared out.
+    waiting: Option<Release>,
+    /// Removals that have not ended.
+    removing: usize,
+}
+
+struct Built {
+    release: Release,
+    loaded: bool,
+    damaged: bool,
+    /// It would not load again in a revert. It stays a fallback, but the boat does not wait for it.
+    passed_over: bool,
+    /// When a build last read or wrote all of it.
+    made_at: Option<Time>,
+}
+
+impl Shelf {
+    pub fn new(contents: &Contents, kept: usize) -> Self {
+        let entry = |release: &Release| {
+            let (release, made_at) = (release.clone(), None);
+            (key(&release), Built { release, loaded: false, damaged: false, passed_over: false, made_at })
+        };
+        let mut shelf = Self {
+            built: contents.built.iter().map(entry).collect(),
+            unfinished: contents.unfinished.clone(),
+            failed: BTreeSet::new(),
+            tried: BTreeMap::new(),
+            kept,
+            waiting: None,
+            removing: 0,
+        };
+        contents.marks.iter().for_each(|(release, mark)| shelf.mark(release, *mark));
+        shelf
+    }
+
+    /// Built, and not known to be damaged.
+    pub fn has(&self, release: &Release) -> bool {
+        self.built.get(&key(release)).is_some_and(|built| !built.damaged)
+    }
+
+    pub fn is_damaged(&self, release: &Release) -> bool {
+        self.built.get(&key(release)).is_some_and(|built| built.damaged)
+    }
+
+    pub fn has_failed(&self, release: &Release) -> bool {
+        self.failed.contains(&release.id())
+    }
+
+    pub fn has_loaded(&self, release: &Release) -> bool {
+        self.built.get(&key(release)).is_some_and(|built| built.loaded)
+    }
+
+    pub fn times_tried(&self, release: &Release) -> u8 {
+        self.tried.get(&release.id()).copied().unwrap_or(0)
+    }
+
+    /// The versions here that the detector may ever have been given, oldest first.
+    pub fn ever_offered(&self) -> Vec<Release> {
+        let tried = |release| self.has_failed(release) || self.times_tried(release) > 0;
+        let offered = self.built.values().filter(|built| built.loaded || tried(&built.release));
+        offered.map(|built| built.release.clone()).collect()
+    }
+
+    pub fn made_at(&self, release: &Release) -> Option<Time> {
+        self.built.get(&key(release))?.made_at
+    }
+
+    /// The newest version that loaded on this boat, is not rolled back, and is not known to be damaged.
+    pub fn last_known_good(&self, ledger: &Ledger) -> Option<&Release> {
+        self.fallbacks(ledger).find(|built| !built.damaged && !built.passed_over).map(|built| &built.release)
+    }
+
+    /// The versions that the boat may move forward to, newest first.
+    pub fn targets<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
+        let floor = self.last_known_good(ledger).map(|release| release.version);
+        let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
+        newer.filter(move |release| ledger.allows(release, boat) && !self.has_failed(release))
+    }
+
+    /// The newest model that the boat may run but passed by, as a base or a favour, since it last loaded one that
+    /// the whole fleet runs. A rollback would have it fetched again.
+    pub fn runner_up(&self, ledger: &Ledger, boat: BoatId, goals: &[Release]) -> Option<&Release> {
+        let live = self.built.values().rev().filter(|built| !ledger.is_rolled_back(&built.release));
+        live.take_while(|built| !(built.loaded && ledger.staged_percent(&built.release) == 100.0))
+            .filter(|built| !built.loaded && !built.damaged)
+            .map(|built| &built.release)
+            .find(|model| ledger.allows(model, boat) && !self.has_failed(model) && !goals.contains(model))
+    }
+
+    /// Fallbacks that need mending, oldest first, since the older may be an ingredient of the newer.
+    pub fn damaged(&self, ledger: &Ledger) -> Vec<Release> {
+        self.fallbacks(ledger)
+            .rev()
+            .filter(|built| built.damaged)
+            .map(|built| built.release.clone())
+            .collect()
+    }
+
+    /// Damaged versions that the fleet has forgotten stop being fallbacks, if there is a newer one. No boat could
+    /// relay their blocks, so they would be sought for ever.
+    pub fn give_up_on_forgotten(&mut self, ledger: &Ledger) {
+        let Some(good) = self.last_known_good(ledger).map(key) else { return };
+        for (&(version, _), built) in self.built.range_mut(..good) {
+            let is_forgotten = version != Version::FACTORY && !ledger.is_recent(version);
+            built.loaded &= !(built.damaged && is_forgotten && !ledger.is_rolled_back(&built.release));
+        }
+    }
+
+    /// Every version that is built or begun.
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = &Release> {
+        self.built.values().map(|built| &built.release).chain(&self.unfinished)
+    }
+
+    /// Every version that is not known to be damaged.
+    pub fn sound(&self) -> impl Iterator<Item = &Release> {
+        self.built.values().filter(|built| !built.damaged).map(|built| &built.release)
+    }
+
+    /// The models that neighbours may fetch blocks of.
+    pub fn servable(&self, ledger: &Ledger) -> Vec<&Release> {
+        self.sound().filter(|release| !ledger.is_rolled_back(release)).collect()
+    }
+
+    /// Returns whether there is a place to build it. One that is to be mended has its own.
+    pub fn begin(&mut self, release: &Release) -> bool {
+        if self.built.contains_key(&key(release)) {
+            return true;
+        }
+        if self.built.len() >= self.size() {
+            self.waiting.get_or_insert_with(|| release.clone());
+            return false;
+        }
+        if !self.unfinished.contains(release) {
+            self.unfinished.push(release.clone());
+        }
+        true
+    }
+
+    pub fn add(&mut self, release: &Release, now: Time) {
+        self.unfinished.retain(|other| other != release);
+        let loaded = self.has_loaded(release);
+        self.built.insert(
+            key(release),
+            Built {
+                release: release.clone(),
+                loaded,
+                damaged: false,
+                passed_over: false,
+                made_at: Some(now),
+            },
+        );
+    }
+
+    pub fn mark(&mut self, release: &Release, mark: Mark) {
+        match mark {
+            Mark::Failed => _ = self.failed.insert(release.id()),
+            Mark::Tried(times) => _ = self.tried.insert(release.id(), times),
+            // The detector works, so this version and those before it are worth falling back to again.
+            Mark::Loaded => {
+                self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = false)
+            }
+        }
+        if let Some(built) = self.built.get_mut(&key(release)) {
+            built.loaded = mark == Mark::Loaded;
+        }
+    }
+
+    pub fn pass_over(&mut self, release: &Release) {
+        self.built.entry(key(release)).and_modify(|built| built.passed_over = true);
+    }
+
+    pub fn found_damaged(&mut self, io: &mut Io, release: &Release) {
+        if let Some(built) = self.built.get_mut(&key(release)).filter(|built| !built.damaged) {
+            built.damaged = true;
+            io.out.event(Event::Damaged { version: release.version });
+        }
+    }
+
+    /// Removes every version that is not a fallback, `in_use`, or an ingredient. Those come most urgent first, and
+    /// the last give way to one that is waiting for a place. A rolled-back version that once loaded goes even if it
+    /// is an ingredient, so that no restart can find it; it can be built again.
+    pub fn clear_out(&mut self, io: &mut Io, ledger: &Ledger, in_use: &[&Release], ingredients: &[Release]) {
+        let waiting = self.waiting.take();
+        let fallbacks = self.fallbacks(ledger).take(self.kept).map(|built| &built.release);
+        let mut kept: BTreeSet<_> =
+            fallbacks.chain(in_use.iter().copied()).chain([ledger.trust().factory()]).map(key).collect();
+        for release in ingredients {
+            let is_forbidden = self.has_loaded(release) && ledger.is_rolled_back(release);
+            let takes_a_place = self.built.contains_key(&key(release)) || waiting.as_ref() == Some(release);
+            if takes_a_place && !is_forbidden && kept.len() < self.size() {
+                kept.insert(key(release));
+            }
+        }
+        let spare;
+        (self.built, spare) = mem::take(&mut self.built).into_iter().partition(|(key, _)| kept.contains(key));
+        let built = spare.into_values().map(|built| built.release);
+        for release in built.chain(self.unfinished.extract_if(.., |release| !ingredients.contains(release))) {
+            io.out.job(Job::RemoveVersion(release));
+            self.removing += 1;
+        }
+    }
+
+    pub fn forget_all_but(&mut self, known: &[Release]) {
+        let is_known = |id: &ReleaseId| known.iter().any(|release| release.id() == *id);
+        self.failed.retain(is_known);
+        self.tried.retain(|id, _| is_known(id));
+    }
+
+    pub fn handle_removed(&mut self) {
+        self.removing -= 1;
+    }
+
+    /// Removals run in another lane than builds, so a build begun now could adopt a folder that is about to go.
+    pub fn is_clearing(&self) -> bool {
+        self.removing > 0
+    }
+
+    fn size(&self) -> usize {
+        self.kept + OTHER_PLACES
+    }
+
+    /// Newest first.
+    fn fallbacks<'a>(&'a self, ledger: &Ledger) -> impl DoubleEndedIterator<Item = &'a Built> {
+        self.built.values().rev().filter(|built| built.loaded && !ledger.is_rolled_back(&built.release))
+    }
+}
+
+fn key(release: &Release) -> (Version, ReleaseId) {
+    (release.version, release.id())
+}

@@ -1,0 +1,152 @@
+//! Turns a boat's samples into one fact: has its score fallen since the newest version was first staged?
+//!
+//! This is Page's CUSUM test, which is made to be looked at after every sample. Every boat runs the same one
+//! from the same moment, whether or not the stage includes it. So weather fells old and new versions alike,
+//! and only the version can set them apart.
+
+use std::time::Duration;
+
+use driftnet_base::Recent;
+use driftnet_release::{Health, Score, Version};
+
+/// Samples in a baseline, at most: five minutes of them.
+const KEPT: usize = 30;
+/// Samples in a reported score; and in the baseline of a boat that had none when the trial began.
+const RECENT: usize = 6;
+/// The score is down once the shortfalls add up to this many drops. With noise of two thirds of a drop, that
+/// happens by chance about once in 100,000 samples.
+const LIMIT: f64 = 3.0;
+
+#[derive(Default)]
+pub struct Gauge {
+    samples: Recent<f64, KEPT>,
+    running: Option<Version>,
+    /// How many of the samples are of that version.
+    of_running: usize,
+    watched: Duration,
+    trial: Option<Trial>,
+}
+
+struct Trial {
+    version: Version,
+    drop: f64,
+    baseline: Option<Baseline>,
+    /// In drops.
+    shortfall: f64,
+    /// How many scores there have been since the shortfall was last nil.
+    falling_for: usize,
+    fell_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy)]
+struct Baseline {
+    mean: f64,
+    samples: usize,
+    /// Whether it was measured on a version older than the one on trial.
+    earlier: bool,
+}
+
+impl Gauge {
+    /// The detector runs this version.
+    pub fn set_running(&mut self, version: Version) {
+        if self.running == Some(version) {
+            return;
+        }
+        self.fix_baseline();
+        // What a rolled-back version scored is no measure for any other.
+        if self.running > Some(version) {
+            self.samples.clear();
+        }
+        (self.running, self.of_running, self.watched) = (Some(version), 0, Duration::ZERO);
+        if let Some(trial) = &mut self.trial {
+            trial.fell_at = trial.fell_at.and(Some(Duration::ZERO));
+        }
+    }
+
+    /// The newest staged version, and the smallest drop that matters to it.
+    pub fn set_trial(&mut self, staged: Option<(Version, Score)>) {
+        let Some((version, drop)) = staged else { return self.trial = None };
+        let drop = drop.value().max(f64::EPSILON);
+        match &mut self.trial {
+            Some(trial) if trial.version == version => trial.drop = drop,
+            trial => {
+                *trial = Some(Trial {
+                    version,
+                    drop,
+                    baseline: None,
+                    shortfall: 0.0,
+                    falling_for: 0,
+                    fell_at: None,
+                });
+                self.fix_baseline();
+            }
+        }
+    }
+
+    /// One run of the `health` command, which stands for this much time. `None` if it failed or hung.
+    pub fn sample(&mut self, score: Option<f64>, covers: Duration) {
+        self.watched += covers;
+        if let Some(trial) = &mut self.trial {
+            trial.sample(score, self.watched);
+        }
+        if let Some(score) = score {
+            self.samples.push(score);
+            self.of_running += 1;
+        }
+        if self.samples.len() >= RECENT {
+            self.fix_baseline();
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        let trial = self.trial.as_ref();
+        let baseline = trial.and_then(|trial| trial.baseline).filter(|baseline| baseline.earlier);
+        // A score from another version, or from before a fall, would make the fall look smaller than it is.
+        let since_fall =
+            trial.filter(|trial| trial.fell_at.is_some()).map_or(RECENT, |trial| trial.falling_for);
+        Health {
+            score: self.mean(RECENT.min(self.of_running).min(since_fall)).map(Score::new),
+            trial: trial.map(|trial| trial.version),
+            baseline: baseline.map(|baseline| Score::new(baseline.mean)),
+            watched_s: self.watched.as_secs() as u32,
+            fell_at_s: trial.and_then(|trial| trial.fell_at).map(|at| at.as_secs() as u32),
+        }
+    }
+
+    fn fix_baseline(&mut self) {
+        if self.trial.as_ref().is_some_and(|trial| trial.baseline.is_none())
+            && let Some(mean) = self.mean(KEPT)
+            && let Some(trial) = &mut self.trial
+        {
+            let earlier = self.running < Some(trial.version);
+            trial.baseline = Some(Baseline { mean, samples: self.samples.len(), earlier });
+        }
+    }
+
+    fn mean(&self, most: usize) -> Option<f64> {
+        let count = self.samples.len().min(most);
+        (count > 0).then(|| self.samples.iter().take(count).sum::<f64>() / count as f64)
+    }
+}
+
+impl Trial {
+    fn sample(&mut self, score: Option<f64>, watched: Duration) {
+        self.shortfall += match (score, self.baseline) {
+            // Two failures in a row fell a boat.
+            (None, _) => LIMIT / 2.0,
+            // A baseline of few samples is itself noisy, so it is given more slack.
+            (Some(score), Some(Baseline { mean, samples, .. })) => {
+                (mean - score) / self.drop - (1.0 + 1.0 / samples as f64)
+            }
+            (Some(_), None) => -1.0,
+        };
+        // The ceiling lets a boat recover within a few samples, however long the storm was.
+        self.shortfall = self.shortfall.clamp(0.0, 2.0 * LIMIT);
+        self.falling_for += usize::from(score.is_some());
+        if self.shortfall >= LIMIT {
+            self.fell_at.get_or_insert(watched);
+        } else if self.shortfall == 0.0 {
+            (self.falling_for, self.fell_at) = (0, None);
+        }
+    }
+}

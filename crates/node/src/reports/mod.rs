@@ -1,0 +1,208 @@
+//! A boat's side of a rollout: it samples the detector's health, and decides when shore needs to hear from it.
+//!
+//! A thousand reports pass through one strait, so a boat speaks when something has changed and seldom
+//! otherwise. A report is written only at the moment that it can leave, so none grows stale at its source.
+
+mod gauge;
+mod patience;
+mod state;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftnet_base::seconds;
+use driftnet_release::{Health, Report, Secret, Stage, State, Version, Waiting, role};
+use driftnet_store::version_folder;
+
+pub use self::gauge::Gauge;
+use self::patience::Patience;
+pub(crate) use self::state::state;
+use crate::{
+    DetectorCall, Hook, Ledger, Output, Settings, Time,
+    install::Activator,
+    io::Io,
+    routing::Courier,
+    wire::{Haste, Shout},
+};
+
+/// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
+/// The least leaves the air to a rollback.
+const SOONEST: Duration = seconds(5);
+const LATEST: Duration = seconds(20);
+/// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
+/// In a small stage they do not, so that the operator sees the canaries' scores.
+const FIRST_REPEAT: Duration = seconds(60);
+/// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
+pub(crate) const HEARTBEAT: Duration = seconds(600);
+/// A score is reported for this long after its last sample, or for three periods if they are longer.
+const SCORE_LIFE: Duration = seconds(30);
+/// The boats of a stage this small may report while a release is moving.
+pub const MOST_CANARIES: usize = 64;
+
+pub(crate) struct Reporter {
+    key: Secret<role::Boat>,
+    licence: Bytes,
+    gauge: Gauge,
+    /// `None` if the detector has no `health` command.
+    sample_every: Option<Duration>,
+    sample_at: Time,
+    /// The version that the `health` command is now being asked about.
+    sampling: Option<Version>,
+    /// The version that runs, and the moment up to which samples have stood for it.
+    covered: Option<(Version, Time)>,
+    /// The version that the last score was of, and when that score stops being current.
+    scored: Option<(Version, Time)>,
+    boot: u16,
+    serial: u32,
+    /// Whether a report that shore can use has been written since the start.
+    has_reported: bool,
+    news: Option<News>,
+    /// The next report, and the wait for the one after.
+    due: (Time, Haste),
+    repeat: Duration,
+    patience: Patience,
+}
+
+/// Shore is told whenever any of this changes.
+#[derive(Clone, Copy, PartialEq)]
+struct News {
+    state: State,
+    down: bool,
+    soaked: bool,
+    prompts: u32,
+}
+
+impl Reporter {
+    pub fn new(io: &mut Io, settings: &Settings, sample_every: Option<Duration>) -> Self {
+        Self {
+            key: settings.key.clone(),
+            licence: settings.licence.clone(),
+            gauge: Gauge::default(),
+            sample_every,
+            sample_at: io.now,
+            sampling: None,
+            covered: None,
+            scored: None,
+            boot: io.rng.u16(..),
+            serial: 0,
+            has_reported: false,
+            news: None,
+            due: (Time::NEVER, Haste::Whenever),
+            repeat: HEARTBEAT,
+            patience: Patience::default(),
+        }
+    }
+
+    /// Runs the `health` command if it is due, and the detector is settled on a version.
+    pub fn sample(&mut self, io: &mut Io, ledger: &Ledger, activator: &Activator) {
+        self.gauge.set_trial(ledger.on_trial().map(|(release, stage)| (release.version, stage.watch.drop)));
+        let Some(release) = activator.running() else { return };
+        self.gauge.set_running(release.version);
+        self.covered = self
+            .covered
+            .filter(|&(version, _)| version == release.version)
+            .or(Some((release.version, io.now)));
+        if let Some(period) = self.sample_every
+            && io.now >= self.sample_at
+            && self.sampling.is_none()
+            && !activator.is_changing()
+        {
+            // Keeps to the period on average, but never makes up for a pause.
+            self.sample_at = (self.sample_at + period).max(io.now + period / 2);
+            self.sampling = Some(release.version);
+            let call = DetectorCall {
+                hook: Hook::Health,
+                version: release.version,
+                folder: version_folder(release),
+            };
+            io.out.push(Output::Sample(call));
+        }
+    }
+
+    /// A sample that a change of version overtook says nothing about either.
+    pub fn handle_sample(&mut self, now: Time, activator: &Activator, score: Option<f64>) {
+        let running = activator.running().filter(|_| !activator.is_changing());
+        if let (Some(asked), Some(period)) = (self.sampling.take(), self.sample_every)
+            && running.is_some_and(|running| running.version == asked)
+            && let Some((_, until)) = &mut self.covered
+        {
+            // The first may come just after the switch, and a soak must not end early.
+            let covers = period.min(now - *until);
+            *until += covers;
+            let score = score.filter(|score| (0.0..=1.0).contains(score));
+            self.gauge.sample(score, covers);
+            self.scored = score.map(|_| (asked, now + SCORE_LIFE.max(period * 3))).or(self.scored);
+        }
+    }
+
+    pub fn report(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &mut Courier) {
+        let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(io.id));
+        let cohort = stage.and_then(|stage| stage.boats.as_ref());
+        let news = News::new(state, &self.health(io.now, &state), stage, courier.prompts());
+        let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
+        let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&io.id));
+        // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
+        let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
+        let haste = match () {
+            _ if news.down => Haste::Alarm,
+            _ if canary || polled || restarted => Haste::Urgent,
+            _ => Haste::Soon,
+        };
+        // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is down.
+        let unheard = courier.muster().filter(|muster| {
+            let early = stage.is_some() && !news.soaked && news.down == muster.down.contains(io.id.0);
+            muster.misses(io.id, news.down) && !early
+        });
+        let missed = self.patience.notice(io.now, unheard.map(|muster| muster.stamp));
+        if self.news.replace(news) != Some(news) || missed {
+            let (soonest, latest) = match haste {
+                Haste::Alarm | Haste::Urgent => (Duration::ZERO, Duration::ZERO),
+                _ => (SOONEST, LATEST),
+            };
+            self.due = (self.due.0.min(io.between(soonest, latest)), haste);
+            let on_trial = cohort.is_some() && state.waiting != Some(Waiting::Downloading);
+            let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
+            self.repeat = if news.down || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
+        }
+        if io.now >= self.due.0 && courier.has_way(io, self.due.1) {
+            let report = self.write(io, ledger, state, courier);
+            courier.post(io, report, self.due.1);
+            let haste = if self.repeat < HEARTBEAT { haste } else { Haste::Whenever };
+            self.due = (io.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
+            self.repeat = HEARTBEAT.min(self.repeat * if canary { 1 } else { 2 });
+        }
+        if self.patience.runs_out(io, haste, &state) {
+            let report = self.write(io, ledger, state, courier);
+            courier.shout(io, ledger.trust(), &Shout { licence: self.licence.clone(), report });
+        }
+    }
+
+    /// With no score unless the version that runs has had one lately.
+    fn health(&self, now: Time, state: &State) -> Health {
+        let current = self.scored.is_some_and(|(of, until)| state.running == Some(of) && now < until);
+        let health = self.gauge.health();
+        Health { score: health.score.filter(|_| current), ..health }
+    }
+
+    fn write(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &Courier) -> Bytes {
+        self.serial += 1;
+        self.has_reported |= courier.muster().is_some();
+        let (hops, neighbours) = courier.whereabouts(io);
+        let stamp = courier.muster().map(|muster| muster.stamp).unwrap_or_default();
+        let (boot, serial, health) = (self.boot, self.serial, self.health(io.now, &state));
+        let report = Report { boat: io.id, boot, serial, state, health, hops, neighbours, stamp };
+        report.sign(&self.key, ledger.trust())
+    }
+}
+
+impl News {
+    fn new(state: State, health: &Health, stage: Option<&Stage>, prompts: u32) -> Self {
+        // A download is news by the quarter.
+        Self {
+            state: State { held_percent: state.held_percent / 25, ..state },
+            down: health.is_down(&state),
+            soaked: stage.is_some_and(|stage| stage.is_soaked(&state, health)),
+            prompts,
+        }
+    }
+}

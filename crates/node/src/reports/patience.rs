@@ -1,0 +1,54 @@
+//! How long a boat lets shore's musters show it as unheard, before it shouts.
+
+use std::time::Duration;
+
+use driftnet_base::seconds;
+use driftnet_release::{Stamp, State, Waiting};
+
+use crate::{
+    Time,
+    io::Io,
+    routing::{is_busy, is_downloading},
+    wire::Haste,
+};
+
+/// With the air free, and while a release moves nearby. Each is the slowest that such a report has got home in
+/// peace (journal/17), and the next muster's way back.
+const URGENT: [Duration; 2] = [seconds(20), seconds(45)];
+/// These wait for the release to pass. But a greedy neighbour can keep one moving for ever.
+const ROUTINE: [Duration; 2] = [seconds(75), seconds(180)];
+
+#[derive(Default)]
+pub(super) struct Patience {
+    /// The latest muster that misses this boat, and when it began to wait.
+    unheard: Option<(Stamp, Time)>,
+    shouted_under: Stamp,
+}
+
+impl Patience {
+    /// Takes the latest muster's stamp, if it misses this boat. Returns whether that has just begun.
+    pub fn notice(&mut self, now: Time, missed_by: Option<Stamp>) -> bool {
+        let since = self.unheard.map(|(_, since)| since);
+        self.unheard = missed_by.map(|stamp| (stamp, since.unwrap_or(now)));
+        since.is_none() && missed_by.is_some()
+    }
+
+    /// Whether to shout now. Other boats would pass on only one shout for each muster.
+    pub fn runs_out(&mut self, io: &Io, haste: Haste, state: &State) -> bool {
+        let Some((stamp, since)) = &mut self.unheard else { return false };
+        let patience = match haste {
+            Haste::Alarm | Haste::Urgent => URGENT,
+            // The air is better spent on the download.
+            _ if is_downloading(io) && state.waiting == Some(Waiting::Downloading) => {
+                *since = io.now;
+                return false;
+            }
+            _ => ROUTINE,
+        };
+        let runs_out = io.now - *since >= patience[usize::from(is_busy(io))] && *stamp != self.shouted_under;
+        if runs_out {
+            (self.shouted_under, *since) = (*stamp, io.now);
+        }
+        runs_out
+    }
+}

@@ -1,0 +1,44 @@
+//! What a boat runs, how much it holds, and why it is waiting.
+
+use driftnet_release::{Part, Release, State, Version, Waiting};
+
+use crate::{
+    Ledger, Stop,
+    chunks::Holdings,
+    install::{Activator, SUSPICIOUS_TRIES, Shelf},
+    io::Io,
+};
+
+pub(crate) fn state(
+    io: &Io,
+    ledger: &Ledger,
+    shelf: &Shelf,
+    holdings: &Holdings,
+    activator: &Activator,
+) -> State {
+    let running = activator.running().map(|release| release.version);
+    let newest = ledger.newest_live();
+    let held_percent = if shelf.has(newest) { 100 } else { held_percent(holdings, newest) };
+    let is_refused = |release| shelf.has_failed(release) || activator.refuses(release);
+    let waiting = match () {
+        () if running == Some(newest.version) => None,
+        () if activator.stop() == Some(Stop::Confirmed) => Some(Waiting::Stopped),
+        () if activator.stop() == Some(Stop::Failed) => Some(Waiting::StopFailed),
+        () if is_refused(newest) => Some(Waiting::LoadFailed),
+        () if shelf.is_damaged(newest) => Some(Waiting::Mending),
+        () if held_percent < 100 => Some(Waiting::Downloading),
+        () if newest.version > Version::FACTORY && !ledger.allows(newest, io.id) => Some(Waiting::NoStage),
+        () if !activator.held_for(io.now).is_zero() => Some(Waiting::Held),
+        () => Some(Waiting::Installing),
+    };
+    let keeps_crashing =
+        |release| shelf.times_tried(release) >= SUSPICIOUS_TRIES && !shelf.has_loaded(release);
+    let refused = ledger.on_trial().filter(|(release, _)| is_refused(release) || keeps_crashing(release));
+    let refused = refused.map(|(release, _)| release.version);
+    State { running, newest: newest.version, held_percent, waiting, refused }
+}
+
+fn held_percent(holdings: &Holdings, release: &Release) -> u8 {
+    let held = holdings.held(release, Part::Delta).map_or(0, |held| held.len());
+    (100 * held / usize::from(release.layout(Part::Delta).chunks().max(1))) as u8
+}
