@@ -14,8 +14,8 @@ pub const UNREACHABLE: u8 = 64;
 
 /// More than any one radio cell can serve. It only bounds memory under a flood of false names.
 const MAX_NEIGHBOURS: usize = 1024;
-/// Three hellos in a row, even in a crowd.
-const FORGET_AFTER: Duration = seconds(90);
+/// A few hellos in a row, even in a crowd.
+const FORGET_AFTER: Duration = seconds(60);
 
 pub struct Neighbours {
     own: BoatId,
@@ -79,9 +79,11 @@ impl Neighbours {
     }
 
     pub fn greeted(&mut self, now: Time, boat: BoatId, digest: u64) {
-        if self.count() < MAX_NEIGHBOURS || self.contains(boat) {
-            let hops = self.get(boat).map_or(UNREACHABLE, |neighbour| neighbour.hops);
-            self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops });
+        let hops = self.get(boat).map_or(UNREACHABLE, |neighbour| neighbour.hops);
+        self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops });
+        if self.count() > MAX_NEIGHBOURS {
+            let quietest = self.iter().min_by_key(|(_, neighbour)| neighbour.heard_at).map(|(boat, _)| boat);
+            self.table.retain(|&boat, _| Some(boat) != quietest);
         }
     }
 

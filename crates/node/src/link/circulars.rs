@@ -26,10 +26,10 @@ impl Circulars {
         }
     }
 
-    /// Made-up names must not hold up circulars once they are forgotten. `neighbours` are in order.
-    pub fn keep_to(&mut self, neighbours: &[BoatId]) {
+    /// Made-up names must not hold up circulars once they are forgotten.
+    pub fn keep_to(&mut self, neighbours: &driftnet_base::Neighbours) {
         for (_, waiting) in self.waiting.iter_mut() {
-            waiting.retain(|boat| neighbours.binary_search(boat).is_ok());
+            waiting.retain(|&boat| neighbours.contains(boat));
         }
         self.waiting.retain(|(_, waiting)| !waiting.is_empty());
     }

@@ -30,7 +30,7 @@ pub(crate) struct Link {
     /// How many boats a broadcast reaches, as far as we know.
     pub degree: u32,
     /// Who they are.
-    neighbours: Vec<BoatId>,
+    pub neighbours: driftnet_base::Neighbours,
     circulars: Circulars,
     /// When a symbol was last sent or heard.
     pub symbol_at: Option<Time>,
@@ -55,7 +55,7 @@ impl Link {
             id: settings.id,
             radio: settings.radio,
             degree: 0,
-            neighbours: Vec::new(),
+            neighbours: driftnet_base::Neighbours::new(settings.id),
             circulars: Circulars::default(),
             symbol_at: None,
             gained_at: None,
@@ -80,7 +80,10 @@ impl Link {
     /// Broadcasts something that can wait, and that only the neighbours already known need.
     pub fn circulate(&mut self, messages: &[Message]) {
         if self.radio.kind == RadioKind::Links && self.radio.is_capped() {
-            self.circulars.add(self.sealer.seal_messages(messages), self.neighbours.clone());
+            self.circulars.add(
+                self.sealer.seal_messages(messages),
+                self.neighbours.iter().map(|(boat, _)| boat).collect(),
+            );
         } else {
             self.send(None, messages);
         }
@@ -96,10 +99,15 @@ impl Link {
         }
     }
 
-    /// They must be in order.
-    pub fn set_neighbours(&mut self, neighbours: Vec<BoatId>) {
-        self.circulars.keep_to(&neighbours);
-        (self.degree, self.neighbours) = (neighbours.len().min(LARGEST_CROWD) as u32, neighbours);
+    pub fn greeted(&mut self, boat: BoatId, digest: u64) {
+        self.neighbours.greeted(self.now, boat, digest);
+        self.degree = self.neighbours.count().min(LARGEST_CROWD) as u32;
+    }
+
+    pub fn forget_the_silent(&mut self) {
+        self.neighbours.forget_the_silent(self.now);
+        self.circulars.keep_to(&self.neighbours);
+        self.degree = self.neighbours.count().min(LARGEST_CROWD) as u32;
     }
 
     /// Broadcasts something small that can wait. During a beat it rides on this boat's next ballot, where it

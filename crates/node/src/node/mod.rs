@@ -145,6 +145,7 @@ impl Node {
             }
             Body::Messages(messages) if wire::repeats_a_kind(messages) => {}
             Body::Messages(messages) => {
+                self.io.neighbours.heard(now, frame.sender);
                 for message in self.keyring().heeded(frame, messages) {
                     if let Some(record) =
                         self.gossip.handle(&mut self.io, &self.ledger, frame.sender, message)
@@ -343,7 +344,8 @@ impl Node {
             }
             let goals = Goals::of(io.now, io.id, shelf, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
-            activator.poll(io, ledger, shelf, next, gossip.in_doubt(io.now));
+            let in_doubt = gossip.in_doubt(io);
+            activator.poll(io, ledger, shelf, next, in_doubt);
             goals
         };
         let mut plan = builder.plan(io, shelf, &stock, goals);
@@ -365,7 +367,7 @@ impl Node {
         courier.review(io);
         match &mut self.duty {
             Duty::Shore(autopilot) => {
-                let in_doubt = gossip.in_doubt(io.now);
+                let in_doubt = gossip.in_doubt(io);
                 autopilot.review(&mut Context { io, ledger, submissions, courier }, in_doubt);
             }
             Duty::Boat(reporter) => {

@@ -143,6 +143,7 @@ impl Courier {
 
     fn handle_bearing(&mut self, io: &mut Io, sender: BoatId, bearing: Bearing) {
         let was_lost = self.relay.slope.hops() == UNREACHABLE;
+        io.neighbours.set_hops(sender, bearing.hops);
         self.relay.slope.heard(io.now, sender, bearing.hops);
         self.prompts += u32::from(was_lost && self.relay.slope.hops() < UNREACHABLE);
         self.flood.handle_tag(io, bearing.muster);

@@ -10,8 +10,8 @@
 
 mod alarm;
 mod chain;
+mod digests;
 mod fetches;
-mod neighbours;
 mod partials;
 mod reminders;
 mod replies;
@@ -25,8 +25,8 @@ use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 use self::{
     alarm::Alarm,
     chain::AmendmentFetches,
+    digests::Digests,
     fetches::Fetches,
-    neighbours::Neighbours,
     partials::{Gain, Partials},
     reminders::Reminders,
     replies::Replies,
@@ -83,7 +83,7 @@ const LISTEN: Duration = seconds(2);
 const GIVE_UP: Duration = seconds(20);
 
 pub(crate) struct Gossip {
-    neighbours: Neighbours,
+    digests: Digests,
     fetches: Fetches<MAX_FETCHES>,
     amendments: AmendmentFetches,
     /// Those of `partials`. They are known to exist, so made-up records cannot take their places or their wants.
@@ -113,7 +113,7 @@ impl Gossip {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
         trickle.disagree(io.now, &mut io.rng);
         Self {
-            neighbours: Neighbours::new(ledger.digest()),
+            digests: Digests::new(ledger.digest()),
             fetches: Fetches::default(),
             amendments: Fetches::default(),
             begun: Fetches::default(),
@@ -142,14 +142,14 @@ impl Gossip {
     }
 
     /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
-    pub fn in_doubt(&self, now: Time) -> bool {
+    pub fn in_doubt(&self, io: &Io) -> bool {
         let is_fetching = !self.fetches.is_empty() || !self.amendments.is_empty() || !self.begun.is_empty();
-        is_fetching || self.neighbours.may_know_more(now)
+        is_fetching || self.digests.any_is_strange(io.now, &io.neighbours)
     }
 
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, io: &mut Io, ledger: &Ledger, record: &Verified<Record>) {
-        self.neighbours.outgrow(ledger.digest());
+        self.digests.add(ledger.digest());
         self.fetches.learnt(record.id.into());
         self.amendments.learnt(record.id.into());
         self.begun.learnt(record.id.into());
@@ -180,7 +180,11 @@ impl Gossip {
         match message {
             Message::Hello(digest) => self.greeted(io, ledger, sender, *digest),
             Message::Inventory(tags) => {
-                if self.neighbours.digest_of(sender) == Some(ledger.digest()) {
+                if io
+                    .neighbours
+                    .get(sender)
+                    .is_some_and(|neighbour| Digest(neighbour.digest) == ledger.digest())
+                {
                     self.trickle.agree();
                 }
                 let mut has_room = true;
@@ -252,7 +256,7 @@ impl Gossip {
     }
 
     fn greeted(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, digest: Digest) {
-        self.neighbours.heard(io, sender, digest);
+        io.greeted(sender, digest.0);
         if digest != ledger.digest() && self.reminders.is_due(io) {
             self.remind_at = self.remind_at.min(io.next_pause());
         }
@@ -331,7 +335,7 @@ impl Gossip {
         if io.now < self.hello_at.min(self.recount.0) {
             return;
         }
-        self.neighbours.forget_the_silent(io);
+        io.forget_the_silent();
         self.recount.0 = io.now + LONGEST_WAIT;
         // A long period must not outlast the crowd that it was for.
         if io.now >= self.hello_at || io.degree * SHRUNK < self.recount.1 {
@@ -345,7 +349,7 @@ impl Gossip {
 
     pub fn try_to_wake(&mut self, io: &Io) {
         if let Some(since) = self.waking_since {
-            let compared = io.now - since >= LISTEN && io.degree > 0 && !self.in_doubt(io.now);
+            let compared = io.now - since >= LISTEN && io.degree > 0 && !self.in_doubt(io);
             self.waking_since = Some(since).filter(|_| !compared && io.now - since < GIVE_UP);
         }
     }
