@@ -87,10 +87,20 @@ impl Neighbours {
         }
     }
 
-    /// Only shore can be no hops from shore.
+    /// Only shore can be no hops from shore, and any other count in its name is ignored. So a second shore that
+    /// stands by does not make a boat forget the one that leads.
     pub fn set_hops(&mut self, boat: BoatId, hops: u8) {
-        let is_possible = hops < UNREACHABLE - 1 && (hops == 0) == (boat == BoatId::SHORE);
-        let hops = if is_possible { hops } else { UNREACHABLE };
+        if (hops == 0) == (boat == BoatId::SHORE) {
+            self.record_hops(boat, if hops < UNREACHABLE - 1 { hops } else { UNREACHABLE });
+        }
+    }
+
+    /// The boat does not answer, so it is no way to shore until it says so again.
+    pub fn lose_route(&mut self, boat: BoatId) {
+        self.record_hops(boat, UNREACHABLE);
+    }
+
+    fn record_hops(&mut self, boat: BoatId, hops: u8) {
         if let Some(neighbour) = self.table.get_mut(&boat).filter(|neighbour| neighbour.hops != hops) {
             neighbour.hops = hops;
             self.count_hops();

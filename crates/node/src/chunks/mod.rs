@@ -124,7 +124,7 @@ impl Holdings {
     ) -> u32 {
         let vouched = self.vouching.precede(io, &self.supply, to, chunk, symbol);
         self.agenda.given(io.now, chunk.stream);
-        io.send_symbol(to, chunk, symbol);
+        io.egress.send_symbol(io.now, to, chunk, symbol);
         1 + u32::from(vouched)
     }
 

@@ -83,7 +83,7 @@ impl Vouching {
         // A licence that has been damaged could be any length.
         let fits = crate::wire::fits(&voucher);
         if fits {
-            io.send(to, &voucher);
+            io.send(crate::link::Class::Control, to, &voucher);
         }
         fits
     }

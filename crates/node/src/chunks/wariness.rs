@@ -76,7 +76,7 @@ impl Wariness {
     pub fn remind(&mut self, io: &mut Io) {
         if self.is_on(io.now) && io.now >= self.remind_at {
             self.remind_at = io.now + REMIND_EVERY;
-            io.piggyback(&[Message::Wary]);
+            io.send(crate::link::Class::Advert, None, &[Message::Wary]);
         }
     }
 
@@ -121,7 +121,7 @@ impl Wariness {
     pub fn raise(&mut self, io: &mut Io) -> bool {
         let was_trusting = !self.is_on(io.now);
         if was_trusting {
-            io.send(None, &[Message::Wary]);
+            io.send(crate::link::Class::Control, None, &[Message::Wary]);
         }
         self.until = io.now + LASTS;
         was_trusting

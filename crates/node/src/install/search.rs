@@ -11,13 +11,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{Recent, TokenBucket, Trickle, seconds};
+use driftnet_base::{Promises, Recent, Time, Trickle, UNREACHABLE, seconds};
 use driftnet_release::{BoatId, Part, Release, Version};
 
 use super::builder::Plan;
 use crate::{
-    Ledger, Time,
-    io::Io,
+    ledger::Ledger,
+    link::{Class, Link},
     wire::{Lead, Message, StreamId},
 };
 
@@ -27,8 +27,6 @@ const LONGEST_GAP: Duration = seconds(16);
 const WORD_HOLDS: Duration = seconds(110);
 /// Each hop takes a gap or two to pass on that a search is still alive, so this carries it some thirty.
 const LASTS: Duration = seconds(600);
-/// Boats that have lost their way to a model guide each other in a circle, counting up to this.
-const MAX_HOPS: u8 = 64;
 /// A guide is doubted if for this long it claims to have the model and no block comes, or does not say that it is
 /// being asked. One further off may rightly be slow. Any other way is then preferred, for a while.
 const PATIENCE: Duration = seconds(180);
@@ -49,7 +47,6 @@ const MAX_LEADS: usize = 64;
 pub(crate) struct Search {
     trails: BTreeMap<(Version, StreamId), Trail>,
     trickle: Trickle,
-    leads: TokenBucket,
 }
 
 /// The search for one model.
@@ -58,8 +55,8 @@ struct Trail {
     ends_at: Time,
     at_hand: bool,
     guide: Option<Guide>,
-    /// A guide that is doubted, and until when.
-    doubted: Option<(BoatId, Time)>,
+    /// The guides that were asked for the model and did not bring it.
+    promises: Promises,
     /// Whether a guide has been doubted on idle air since a block last came.
     in_vain: bool,
     /// While we ask for it: when the guide last gave a good sign, and how many blocks were lacking.
@@ -84,11 +81,7 @@ struct Guide {
 
 impl Default for Search {
     fn default() -> Self {
-        Self {
-            trails: BTreeMap::new(),
-            trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX),
-            leads: TokenBucket::default(),
-        }
+        Self { trails: BTreeMap::new(), trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX) }
     }
 }
 
@@ -135,45 +128,52 @@ impl Search {
         self.trails.values_mut().for_each(|trail| trail.idle_since = now);
     }
 
-    pub fn handle(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, message: &Message) {
+    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, message: &Message) {
         let Message::Search(leads) = message else { return };
         for release in ledger.live() {
             let Some(lead) = leads.iter().find(|lead| lead.model == key(release).1) else { continue };
             // Less a second, for the time that the frame took.
             let lasts = seconds(lead.lasts_s.saturating_sub(1).into()).min(LASTS);
-            self.prolong(io, release, lasts);
-            if self.trails.get_mut(&key(release)).is_some_and(|trail| trail.hear(io, sender, lead)) {
-                self.trickle.disagree(io.now, &mut io.rng);
+            self.prolong(link, release, lasts);
+            if self.trails.get_mut(&key(release)).is_some_and(|trail| trail.hear(link, sender, lead)) {
+                self.trickle.disagree(link.now, &mut link.rng);
             }
         }
     }
 
     /// Call every second or so, with what the builder now needs.
-    pub fn review(&mut self, io: &mut Io, ledger: &Ledger, plan: &Plan, at_hand: impl Fn(&Release) -> bool) {
-        plan.sought.iter().for_each(|release| self.prolong(io, release, LASTS));
-        self.trails.retain(|_, trail| io.now < trail.ends_at && !ledger.is_rolled_back(&trail.release));
+    pub fn review(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        plan: &Plan,
+        at_hand: impl Fn(&Release) -> bool,
+    ) {
+        plan.sought.iter().for_each(|release| self.prolong(link, release, LASTS));
+        self.trails.retain(|_, trail| link.now < trail.ends_at && !ledger.is_rolled_back(&trail.release));
         for trail in self.trails.values_mut() {
             let want =
                 plan.wants.iter().find(|want| want.part != Part::Delta && want.release == trail.release);
-            if trail.review(io.now, at_hand(&trail.release), want.map(|want| want.chunks.len())) {
-                self.trickle.disagree(io.now, &mut io.rng);
+            if trail.review(link.now, at_hand(&trail.release), want.map(|want| want.chunks.len())) {
+                self.trickle.disagree(link.now, &mut link.rng);
             }
         }
-        if self.trickle.poll(io.now, &mut io.rng)
+        if self.trickle.poll(link.now, &mut link.rng)
             && !self.trails.is_empty()
-            && self.leads.take(io.now, io.crowd_gap())
+            && link.egress.is_ready(link.now, Class::Search)
         {
-            let leads = self.trails.values().rev().take(MAX_LEADS).map(|trail| trail.lead(io.now)).collect();
-            io.piggyback(&[Message::Search(leads)]);
+            let leads =
+                self.trails.values().rev().take(MAX_LEADS).map(|trail| trail.lead(link.now)).collect();
+            link.send(Class::Search, None, &[Message::Search(leads)]);
         }
     }
 
-    fn prolong(&mut self, io: &mut Io, release: &Release, lasts: Duration) {
+    fn prolong(&mut self, link: &mut Link, release: &Release, lasts: Duration) {
         if let Some(trail) = self.trails.get_mut(&key(release)) {
-            trail.ends_at = trail.ends_at.max(io.now + lasts);
+            trail.ends_at = trail.ends_at.max(link.now + lasts);
         } else if !lasts.is_zero() {
-            self.trails.insert(key(release), Trail::new(release, io.now + lasts));
-            self.trickle.disagree(io.now, &mut io.rng);
+            self.trails.insert(key(release), Trail::new(release, link.now + lasts));
+            self.trickle.disagree(link.now, &mut link.rng);
         }
     }
 }
@@ -185,7 +185,7 @@ impl Trail {
             ends_at,
             at_hand: false,
             guide: None,
-            doubted: None,
+            promises: Promises::default(),
             in_vain: false,
             asking: None,
             idle_since: Time::default(),
@@ -196,32 +196,32 @@ impl Trail {
     }
 
     /// Returns whether the neighbours should hear of it soon.
-    fn hear(&mut self, io: &Io, sender: BoatId, lead: &Lead) -> bool {
+    fn hear(&mut self, link: &Link, sender: BoatId, lead: &Lead) -> bool {
         let before = self.news();
-        let through_us = lead.guide == Some(io.id);
+        let through_us = lead.guide == Some(link.id);
         self.askers.retain(|&(asker, _)| asker != sender);
         if through_us && lead.asks {
-            self.askers.push((sender, io.now));
-            self.asked_at = io.now;
+            self.askers.push((sender, link.now));
+            self.asked_at = link.now;
         }
-        if through_us && lead.asks || lead.lasts_s > 0 && io.now < self.kept_until {
-            self.kept_until = io.now + WORD_HOLDS;
+        if through_us && lead.asks || lead.lasts_s > 0 && link.now < self.kept_until {
+            self.kept_until = link.now + WORD_HOLDS;
         }
-        let offer = lead.hops.filter(|&hops| hops < MAX_HOPS && !through_us);
-        let offer = offer.map(|hops| Guide { boat: sender, hops, via: lead.guide, heard_at: io.now });
+        let offer = lead.hops.filter(|&hops| hops < UNREACHABLE && !through_us);
+        let offer = offer.map(|hops| Guide { boat: sender, hops, via: lead.guide, heard_at: link.now });
         let others = self.guide.filter(|guide| guide.boat != sender);
-        let doubts = |boat| self.doubted.is_some_and(|(doubted, _)| Some(doubted) == boat);
+        let doubts = |boat| !self.promises.is_clean(link.now, boat);
         // Every count changes as each relay finishes. A guide that is at work gives way only to one twice as near.
         let is_at_work = |guide: &Guide| self.asking.is_some() && guide.boat != sender;
         let hops = |guide: &Guide| if is_at_work(guide) { guide.hops.div_ceil(2) } else { guide.hops };
-        let rank = |guide: &Guide| (doubts(Some(guide.boat)), doubts(guide.via), hops(guide));
+        let rank = |guide: &Guide| (doubts(guide.boat), guide.via.is_some_and(doubts), hops(guide));
         self.guide = others.into_iter().chain(offer).min_by_key(rank);
         let is_excused = |guide: Guide| {
-            let excuse_lasts = io.radio.patience(EXCUSE_LASTS + EXCUSE_A_HOP * guide.hops.into());
-            guide.boat == sender && guide.hops > 0 && io.now - self.idle_since < excuse_lasts
+            let excuse_lasts = link.radio.patience(EXCUSE_LASTS + EXCUSE_A_HOP * guide.hops.into());
+            guide.boat == sender && guide.hops > 0 && link.now - self.idle_since < excuse_lasts
         };
         if lead.is_asked && self.guide.is_some_and(is_excused) {
-            self.asking = self.asking.map(|(_, lacking)| (io.now, lacking));
+            self.asking = self.asking.map(|(_, lacking)| (link.now, lacking));
         }
         self.news() != before
     }
@@ -231,8 +231,10 @@ impl Trail {
         let before = self.news();
         self.at_hand = at_hand;
         self.guide.take_if(|guide| now - guide.heard_at > WORD_HOLDS);
-        let in_a_circle = self.guide.is_some_and(|guide| guide.hops > MAX_HOPS / 2);
-        self.doubted.take_if(|(_, until)| now >= *until || in_a_circle);
+        // Boats that avoid their only way to a model guide each other in a circle, and their counts rise.
+        if self.guide.is_some_and(|guide| guide.hops > UNREACHABLE / 2) {
+            self.promises = Promises::default();
+        }
         self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
         let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
         if unchanged.is_none() {
@@ -240,7 +242,7 @@ impl Trail {
         }
         self.asking = self.guide.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
         if self.asking.take_if(|(since, _)| now - *since > PATIENCE).is_some() {
-            self.doubted = self.guide.map(|guide| (guide.boat, now + DOUBT_LASTS));
+            self.guide.inspect(|guide| self.promises.broken(now, guide.boat, 1.0, DOUBT_LASTS));
             self.in_vain |= now - self.idle_since > PATIENCE;
         }
         // The blocks themselves drown most frames, and a favour that lapsed would lose those fetched for it.

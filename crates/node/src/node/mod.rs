@@ -132,7 +132,7 @@ impl Node {
             _ if frame.sender == self.io.id => {}
             Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
             Body::Symbol(chunk, symbol) => {
-                self.io.symbol_at = Some(now);
+                self.io.egress.saw_symbol(now);
                 if let Some(chunk) = self.holdings.handle_symbol(&mut self.io, frame.sender, *chunk, symbol) {
                     self.transfer.handle_symbol(
                         &mut self.io,
@@ -174,7 +174,7 @@ impl Node {
         self.io.now = now;
         self.io.poll();
         if now >= self.gossip.deadline() {
-            let greetings = [self.courier.bearing()].into_iter().chain(self.transfer.greeting());
+            let greetings = [self.courier.bearing(&self.io)].into_iter().chain(self.transfer.greeting());
             self.gossip.poll(&mut self.io, &self.ledger, &self.shelf, greetings);
         }
         if now >= self.courier.deadline() {
@@ -276,7 +276,7 @@ impl Node {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let frame = self.io.frames.pop_front().map(|(to, datagram)| Output::Send { to, datagram });
+        let frame = self.io.egress.pop_frame().map(|(to, datagram)| Output::Send { to, datagram });
         frame.or_else(|| self.io.out.pop())
     }
 
@@ -301,7 +301,7 @@ impl Node {
 
     /// For [`Frame::open`].
     pub fn keyring(&self) -> &Keyring {
-        &self.io.sealer.keyring
+        &self.io.egress.sealer.keyring
     }
 
     /// `None` on a boat.

@@ -77,7 +77,7 @@ impl Node {
     }
 
     pub(super) fn rekey(&mut self) {
-        self.io.sealer.keyring.follow(self.ledger.trust(), self.io.id, &self.key);
+        self.io.egress.sealer.keyring.follow(self.ledger.trust(), self.io.id, &self.key);
     }
 
     pub(super) fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {

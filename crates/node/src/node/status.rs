@@ -81,7 +81,7 @@ impl Node {
             running: self.activator.running().map(|release| release.version),
             stop: self.activator.stop(),
             awake: self.gossip.awake(),
-            neighbours: self.io.degree,
+            neighbours: self.io.neighbours.count() as u32,
             records: self.ledger.records().len(),
             amendments: self.ledger.trust().changes().count(),
             epoch: self.ledger.trust().epoch(),

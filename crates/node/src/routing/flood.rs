@@ -5,33 +5,27 @@
 //!   receipt to fake. So one honest path is enough.
 //! - A neighbourhood spends a fixed share of its air on it at most, and none on shouts while shore hears all.
 
-use std::time::Duration;
-
 use bytes::Bytes;
+use driftnet_base::{Time, crowd};
 use driftnet_release::{BoatId, Epoch, Muster, Stamp, Trust, Verified};
 
-use super::{BUSY, FREE, LONGEST_WAIT, Pace, is_busy, shouts::Shouts};
+use super::{room, shouts::Shouts};
 use crate::{
-    Time,
-    io::Io,
-    wire::{self, MAX_DATAGRAM, Message, Shout},
+    link::{Class, Link, Turn, Wait},
+    wire::{self, Message, Shout},
 };
 
 /// Of a neighbourhood, about this many answer a boat that holds another muster.
-const VOICES: u32 = 4;
-/// Names are free, so a crowd is believed only up to this size, unless a cap is at stake.
-const CROWD: u32 = 64;
+const ANSWERERS: f64 = 4.0;
 
+#[derive(Default)]
 pub(super) struct Flood {
     held: Option<Held>,
     owes_muster: bool,
     /// Anyone can make it owe one, so musters and shouts take turns.
     muster_went_last: bool,
     shouts: Shouts,
-    /// When this boat has paid for its last frame.
-    rested_at: Time,
-    /// The silence to speak in. One is known only a little ahead, so it is sought once the rest is over.
-    speak_at: Option<Time>,
+    turn: Turn,
 }
 
 struct Held {
@@ -42,17 +36,6 @@ struct Held {
 }
 
 impl Flood {
-    pub fn new(now: Time) -> Self {
-        Self {
-            held: None,
-            owes_muster: false,
-            muster_went_last: false,
-            shouts: Shouts::default(),
-            rested_at: now,
-            speak_at: None,
-        }
-    }
-
     pub fn muster(&self) -> Option<&Muster> {
         self.held.as_ref().map(|held| &*held.muster)
     }
@@ -67,15 +50,18 @@ impl Flood {
         self.muster().map_or(0, |muster| (muster.stamp.number ^ muster.stamp.shore_boot) as u16)
     }
 
-    pub fn handle_tag(&mut self, io: &mut Io, tag: u16) {
-        if self.held.is_some() && tag != self.tag() && io.rng.u32(..crowd(io)) < VOICES {
-            self.hesitate(io);
+    pub fn handle_tag(&mut self, link: &mut Link, tag: u16) {
+        if self.held.is_some()
+            && tag != self.tag()
+            && crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count())
+        {
+            self.hesitate(link);
             self.owes_muster = true;
         }
     }
 
     /// Returns whether it is new.
-    pub fn handle_muster(&mut self, io: &mut Io, trust: &Trust, bytes: &Bytes) -> bool {
+    pub fn handle_muster(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) -> bool {
         let Ok(claimed) = Muster::claimed(bytes) else { return false };
         let rank = (trust.epoch(), claimed.stamp);
         if self.held.as_ref().is_some_and(|held| held.rank >= rank)
@@ -84,47 +70,36 @@ impl Flood {
             return false;
         }
         let Ok(muster) = Muster::verify(bytes, trust) else { return false };
-        self.hesitate(io);
+        self.hesitate(link);
         self.shouts.follow(&muster);
         (self.held, self.owes_muster) = (Some(Held { rank, muster, bytes: bytes.clone() }), true);
         true
     }
 
-    pub fn handle_shout(&mut self, io: &mut Io, trust: &Trust, shout: &Shout) {
+    pub fn handle_shout(&mut self, link: &mut Link, trust: &Trust, shout: &Shout) {
         if let Some(held) = &self.held
             && let Some(report) = self.shouts.check(trust, &held.muster, shout)
         {
-            self.hesitate(io);
-            self.shouts.add(io, shout, report);
+            self.hesitate(link);
+            self.shouts.add(link, shout, report);
         }
     }
 
-    /// A rest that was set by the size of the crowd ends sooner once the crowd proves to be smaller.
-    pub fn review(&mut self, io: &Io) {
-        let longest = (io.radio.airtime(MAX_DATAGRAM) * crowd(io)).div_f64(BUSY.shout_share) * 3 / 2;
-        self.rested_at = self.rested_at.min(io.now + longest);
-    }
-
     pub fn deadline(&self) -> Time {
-        if self.is_quiet() { Time::NEVER } else { self.speak_at.unwrap_or(self.rested_at) }
+        if self.is_quiet() { Time::NEVER } else { self.turn.deadline() }
     }
 
-    pub fn poll(&mut self, io: &mut Io) {
-        let now = io.now;
-        if now < self.deadline()
-            || now < *self.speak_at.get_or_insert_with(|| io.next_pause().min(now + LONGEST_WAIT))
-        {
+    pub fn poll(&mut self, link: &mut Link) {
+        if self.is_quiet() || !self.turn.has_come(link, Class::Flood, Wait::ForSlot) {
             return;
         }
         self.muster_went_last = self.owes_muster && (self.shouts.is_empty() || !self.muster_went_last);
         self.owes_muster &= !self.muster_went_last;
         let messages = match &self.held {
             Some(held) if self.muster_went_last => vec![Message::Muster(held.bytes.clone())],
-            _ => self.shouts.next(pace(io).room).into_iter().map(Message::Shout).collect(),
+            _ => self.shouts.next(room(link)).into_iter().map(Message::Shout).collect(),
         };
-        io.circulate(&messages);
-        let rest = turn(io, wire::size(&messages));
-        (self.rested_at, self.speak_at) = (io.between(rest / 2, rest * 3 / 2), None);
+        link.send(Class::Flood, None, &messages);
     }
 
     fn is_quiet(&self) -> bool {
@@ -132,22 +107,11 @@ impl Flood {
     }
 
     /// Every neighbour has heard the same frame, and they must not all repeat it at once.
-    fn hesitate(&mut self, io: &mut Io) {
-        if self.is_quiet() && io.id != BoatId::SHORE {
-            self.rested_at = self.rested_at.max(io.between(Duration::ZERO, turn(io, 0)));
+    fn hesitate(&mut self, link: &mut Link) {
+        if self.is_quiet() {
+            let is_first = link.id == BoatId::SHORE;
+            self.turn =
+                Turn::after(if is_first { link.now } else { link.egress.spread(link.now, Class::Flood) });
         }
     }
-}
-
-/// How often each boat of a neighbourhood can send a frame of this size, within their share of the air.
-fn turn(io: &Io, size: usize) -> Duration {
-    (io.radio.airtime(size) * crowd(io)).div_f64(pace(io).shout_share)
-}
-
-fn crowd(io: &Io) -> u32 {
-    if io.radio.is_capped() { io.degree.max(1) } else { io.degree.clamp(1, CROWD) }
-}
-
-fn pace(io: &Io) -> &'static Pace {
-    if is_busy(io) { &BUSY } else { &FREE }
 }

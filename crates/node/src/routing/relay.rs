@@ -1,58 +1,51 @@
-//! The cheap way home: downhill to shore, one hop at a time. It takes each neighbour at its word.
+//! The cheap way home: convergecast, one hop at a time. It takes each neighbour at its word.
 //!
 //! - A boat keeps a report until a nearer boat has said that it has it. With no way to shore, it just keeps it.
 //! - One batch is in the air at a time, so reports can never fill the radio's queue.
 //! - While a release is moving nearby, frames are small. While this boat gains by it, only urgent reports travel.
-//! - Whatever neighbours say, batches and receipts take a bounded share of the air.
+//! - A boat takes a report only from one that is further out, so none circles while hop counts are wrong.
 
 use std::time::Duration;
 
-use driftnet_base::{Recent, TokenBucket, millis, seconds};
+use driftnet_base::{Recent, Time, UNREACHABLE, millis, seconds};
 use driftnet_release::BoatId;
 
 use super::{
-    BUSY, FREE, LONGEST_WAIT, Pace,
-    bag::{Bag, could_be_report, is_stale},
     is_busy, is_downloading,
-    slope::Slope,
+    queue::{Queue, could_be_report, is_stale},
+    room,
 };
 use crate::{
-    Time,
-    io::Io,
-    wire::{self, Batch, Haste, Letter, Message, UNREACHABLE},
+    link::{Class, Link, Turn, Wait},
+    wire::{Batch, Haste, Letter, Message},
 };
 
-/// Longer than any release should take. After it the air counts as free, or a greedy boat could silence all.
-const PATIENCE: Duration = seconds(1800);
-/// The wait for a receipt is at least this, times the tries so far: two trips over a usual radio.
-const RECEIPT: Duration = millis(80);
-/// A bag that holds this many fills a frame, and need not wait for more.
+/// Before a neighbour is given up. At 20% loss, eight tries give up on a live one once in 3,000 batches.
+const TRIES: u8 = 8;
+const TRIES_WHILE_BUSY: u8 = 12;
+/// However long the rounds are said to be, a batch waits no longer than this for its ack.
+const LONGEST_RETRY: Duration = seconds(30);
+/// The wait for an ack is at least this, times the tries so far: two trips over a usual radio.
+const ACK_WAIT: Duration = millis(80);
+/// A queue that holds this many fills a frame, and need not wait for more.
 const FULL_FRAME: usize = 14;
-/// For how long an unused share of the air can be saved up. With the air free, that is several reports from every boat.
-const SAVINGS: Duration = seconds(60);
-/// How long at most before a batch that found no room is tried again.
-const CROWDED_OUT: Duration = seconds(8);
-/// Batches that we remember taking, in case our receipt is lost.
+/// Batches that we remember taking, in case our ack is lost.
 const REMEMBERED: usize = 64;
 /// And for how long. A liar can use a boat's name and next numbers, whose true batches would be taken for repeats.
 const REMEMBERED_FOR: Duration = seconds(60);
 
 pub(super) struct Relay {
-    pub slope: Slope,
-    bag: Bag,
+    /// Whether reports end here. They do at shore, unless it stands by for another.
+    pub is_home: bool,
+    queue: Queue,
     flight: Option<Flight>,
     number: u16,
-    taken: Recent<Receipt, REMEMBERED>,
-    free_at: Time,
-    /// When to speak, once there is something to say.
-    speak_at: Time,
-    /// Whether the last time was without waiting for a silence.
-    barged: bool,
-    /// Under a cap, only an alarm goes before this.
-    rested_at: Time,
-    /// For alarms, for urgent batches, and for the rest.
-    air: [TokenBucket; 3],
-    air_for_receipts: TokenBucket,
+    taken: Recent<Ack, REMEMBERED>,
+    /// `Some` while a batch waits for its turn, with the class that it waits in.
+    batch_turn: Option<(Class, Turn)>,
+    ack_turn: Option<Turn>,
+    /// Whether the last ack of an alarm went without waiting for a control slot.
+    acked_at_once: bool,
 }
 
 struct Flight {
@@ -61,8 +54,6 @@ struct Flight {
     due: Vec<Time>,
     tries: u8,
     retry_at: Time,
-    /// It found no room on the air, and gives way to any letter of more haste.
-    crowded_out: bool,
 }
 
 impl Flight {
@@ -76,7 +67,7 @@ impl Flight {
     }
 }
 
-struct Receipt {
+struct Ack {
     from: BoatId,
     number: u16,
     count: u8,
@@ -87,56 +78,60 @@ struct Receipt {
 }
 
 impl Relay {
-    pub fn new(io: &mut Io) -> Self {
+    pub fn new(link: &mut Link) -> Self {
         Self {
-            slope: Slope::new(io.id),
-            bag: Bag::default(),
+            is_home: link.id == BoatId::SHORE,
+            queue: Queue::default(),
             flight: None,
-            number: io.rng.u16(..),
+            number: link.rng.u16(..),
             taken: Recent::default(),
-            free_at: io.now,
-            speak_at: Time::NEVER,
-            barged: false,
-            rested_at: io.now,
-            air: [(); 3].map(|()| TokenBucket::new(SAVINGS)),
-            air_for_receipts: TokenBucket::new(SAVINGS),
+            batch_turn: None,
+            ack_turn: None,
+            acked_at_once: false,
         }
     }
 
-    /// Whether a report of this haste could set out now.
-    pub fn has_way(&self, io: &Io, haste: Haste) -> bool {
-        self.slope.hops() < UNREACHABLE && haste <= self.least(io)
+    /// A shore that stands by claims no way to shore.
+    pub fn hops(&self, link: &Link) -> u8 {
+        if link.id == BoatId::SHORE && !self.is_home { UNREACHABLE } else { link.neighbours.hops() }
     }
 
-    pub fn post(&mut self, io: &mut Io, letter: Letter) {
-        self.bag.add(io.now, letter);
-        self.plan(io);
+    /// Whether a report of this haste could set out now.
+    pub fn has_way(&self, link: &Link, haste: Haste) -> bool {
+        self.hops(link) < UNREACHABLE && haste <= least(link)
+    }
+
+    pub fn post(&mut self, link: &mut Link, letter: Letter) {
+        self.queue.add(link.now, letter);
+        self.plan(link);
     }
 
     /// At shore, returns the reports that have arrived.
-    pub fn handle<'a>(&mut self, io: &mut Io, sender: BoatId, message: &'a Message) -> &'a [Letter] {
+    pub fn handle<'a>(&mut self, link: &mut Link, sender: BoatId, message: &'a Message) -> &'a [Letter] {
         let mut arrived = &[][..];
         match message {
             Message::Reports(batch)
                 if !batch.letters.is_empty() && batch.letters.iter().all(could_be_report) =>
             {
-                let has_room = self.has_room_for(io, batch);
+                // Every batch is charged to its class, whoever it is for. True reports that are refused get there by flooding.
+                let has_room =
+                    self.is_home || link.egress.admit(link.now, class(batch.haste()), batch.size());
                 if has_room
-                    && batch.to == io.id
-                    && batch.hops > self.slope.hops()
-                    && self.slope.hops() < UNREACHABLE
+                    && batch.to == link.id
+                    && batch.hops > self.hops(link)
+                    && self.hops(link) < UNREACHABLE
                 {
-                    arrived = self.accept(io, sender, batch);
-                    self.plan(io);
+                    arrived = self.accept(link, sender, batch);
+                    self.plan(link);
                 }
             }
-            &Message::Taken { from, number, count } if from == io.id && count > 0 => {
+            &Message::Taken { from, number, count } if from == link.id && count > 0 => {
                 let answered =
                     |flight: &mut Flight| (flight.batch.to, flight.batch.number) == (sender, number);
                 if let Some(flight) = self.flight.take_if(answered) {
-                    self.bag.put_back(flight.into_letters().skip(count.into()));
+                    self.queue.put_back(flight.into_letters().skip(count.into()));
                 }
-                self.plan(io);
+                self.plan(link);
             }
             _ => {}
         }
@@ -144,179 +139,149 @@ impl Relay {
     }
 
     /// Call about once a second.
-    pub fn review(&mut self, io: &mut Io) {
-        if !is_busy(io) {
-            self.free_at = io.now;
+    pub fn review(&mut self, link: &mut Link) {
+        if let Some(flight) = self.flight.take_if(|flight| flight.has_lost_its_haste(link.now)) {
+            self.queue.put_back(flight.into_letters());
         }
-        // Hellos are scarce during a download.
-        if !is_downloading(io) {
-            self.slope.forget_the_silent(io.now);
-        }
-        if let Some(flight) = self.flight.take_if(|flight| flight.has_lost_its_haste(io.now)) {
-            self.bag.put_back(flight.into_letters());
-        }
-        self.bag.age(io.now);
-        self.taken.retain(|taken| io.now - taken.heard_at < REMEMBERED_FOR);
-        // These waits were set by the size of the crowd, which may have been a liar's false names.
-        self.rested_at = self.rested_at.min(io.now + io.crowd_gap());
-        if let Some(flight) = &mut self.flight {
-            flight.retry_at = flight.retry_at.min(io.now + LONGEST_WAIT.max(io.crowd_gap() * 2));
-        }
-        self.plan(io);
+        self.queue.age(link.now);
+        self.taken.retain(|taken| link.now - taken.heard_at < REMEMBERED_FOR);
+        self.plan(link);
     }
 
     pub fn deadline(&self) -> Time {
-        match &self.flight {
-            Some(flight) if self.speak_at == Time::NEVER => flight.retry_at,
-            _ => self.speak_at,
+        let batch = self.batch_turn.as_ref().map(|(_, turn)| turn.deadline());
+        let batch = batch.or(self.flight.as_ref().map(|flight| flight.retry_at)).unwrap_or(Time::NEVER);
+        batch.min(self.ack_turn.as_ref().map_or(Time::NEVER, Turn::deadline))
+    }
+
+    pub fn poll(&mut self, link: &mut Link) {
+        self.send_acks(link);
+        self.plan(link);
+        let Some((class, turn)) = &mut self.batch_turn else { return };
+        // At once gets through unless a hidden sender is jamming, and then only a control slot does.
+        let tries = self.flight.as_ref().map_or(0, |flight| flight.tries);
+        let wait = if *class == Class::Alarm { alarm_wait(tries.is_multiple_of(2)) } else { Wait::ForSlot };
+        if turn.has_come(link, *class, wait) {
+            self.batch_turn = None;
+            self.send_batch(link);
         }
     }
 
-    pub fn poll(&mut self, io: &mut Io) {
-        self.plan(io);
-        if io.now < self.speak_at {
+    fn send_acks(&mut self, link: &mut Link) {
+        let is_alarm = self.taken.iter().any(|taken| taken.owed && taken.is_alarm);
+        let wait = if is_alarm { alarm_wait(!self.acked_at_once) } else { Wait::ForSlot };
+        if self.ack_turn.take_if(|turn| turn.has_come(link, Class::Ack, wait)).is_none() {
             return;
         }
-        self.speak_at = Time::NEVER;
-        for Receipt { from, number, count, owed, .. } in self.taken.iter_mut() {
-            let receipt = [Message::Taken { from: *from, number: *number, count: *count }];
-            let cost = || io.radio.airtime(wire::size(&receipt)).div_f64(FREE.relay_share);
-            if std::mem::take(owed) && self.air_for_receipts.take(io.now, cost()) {
-                io.send(Some(*from), &receipt);
+        self.acked_at_once = wait == Wait::No;
+        for Ack { from, number, count, owed, .. } in self.taken.iter_mut() {
+            if std::mem::take(owed) && link.egress.is_ready(link.now, Class::Ack) {
+                link.send(
+                    Class::Ack,
+                    Some(*from),
+                    &[Message::Taken { from: *from, number: *number, count: *count }],
+                );
             }
         }
-        if self.has_batch(io) {
-            self.send_batch(io);
-        }
     }
 
-    /// Counts a batch against the air, whoever it is for.
-    fn has_room_for(&mut self, io: &Io, batch: &Batch) -> bool {
-        if self.slope.is_home {
-            return true;
-        }
-        let airtime = io.radio.airtime(batch.letters.iter().map(Letter::size).sum());
-        let cost = airtime.div_f64(self.pace(io).relay_share);
-        self.air[kind(batch) as usize].take(io.now, cost)
-    }
-
-    fn accept<'a>(&mut self, io: &Io, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
+    fn accept<'a>(&mut self, link: &Link, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
         let earlier = self.taken.take(|taken| (taken.from, taken.number) == (sender, batch.number));
         let had = earlier.map_or(0, |taken| taken.count);
         let count = had.max(batch.letters.len() as u8);
-        self.taken.push(Receipt {
+        self.taken.push(Ack {
             from: sender,
             number: batch.number,
             count,
-            heard_at: io.now,
+            heard_at: link.now,
             owed: true,
-            is_alarm: batch.is_alarm(),
+            is_alarm: batch.haste() == Haste::Alarm,
         });
+        self.ack_turn.get_or_insert_default();
         let new = batch.letters.get(had.into()..count.into()).unwrap_or_default();
-        if self.slope.is_home {
+        if self.is_home {
             return new;
         }
-        new.iter().for_each(|letter| self.bag.add(io.now, letter.clone()));
+        new.iter().for_each(|letter| self.queue.add(link.now, letter.clone()));
         &[]
     }
 
-    fn plan(&mut self, io: &mut Io) {
+    /// Begins to wait for a turn if there is a batch to send, and stops if there is none.
+    fn plan(&mut self, link: &Link) {
+        // A batch that has no air gives way to more urgent letters.
         let is_in_the_way = |flight: &mut Flight| {
-            flight.crowded_out && self.bag.most_urgent().is_some_and(|haste| haste < kind(&flight.batch))
+            let own = class(flight.batch.haste());
+            link.now >= flight.retry_at
+                && self.queue.most_urgent().is_some_and(|haste| class(haste) < own)
+                && !link.egress.is_ready(link.now, own)
         };
         if let Some(flight) = self.flight.take_if(is_in_the_way) {
-            self.bag.put_back(flight.into_letters());
+            self.queue.put_back(flight.into_letters());
         }
-        let owed = self.taken.front().filter(|newest| newest.owed);
-        if self.speak_at != Time::NEVER || owed.is_none() && !self.has_batch(io) {
-            return;
+        let due = self.due(link).map(class);
+        if due != self.batch_turn.as_ref().map(|&(class, _)| class) {
+            self.batch_turn = due.map(|class| (class, Turn::default()));
         }
-        // At once gets through unless a hidden sender is jamming, and then only a silence does: try each in turn.
-        let repeats_alarm = self.flight.as_ref().is_some_and(|flight| flight.batch.is_alarm());
-        let new_alarm = self.flight.is_none() && self.bag.leave_at(Haste::Alarm) <= io.now;
-        let alarm = repeats_alarm || owed.is_some_and(|owed| owed.is_alarm);
-        self.barged = new_alarm || !self.barged && alarm;
-        let speak_at = match self.barged {
-            true => io.now,
-            false if alarm => io.next_silence(),
-            false => io.next_pause(),
-        };
-        self.speak_at = speak_at.min(io.now + LONGEST_WAIT);
     }
 
-    fn has_batch(&self, io: &Io) -> bool {
+    /// The haste of the batch that should be sent now, if one should.
+    fn due(&self, link: &Link) -> Option<Haste> {
         if let Some(flight) = &self.flight {
-            return io.now >= flight.retry_at;
+            return (link.now >= flight.retry_at).then(|| flight.batch.haste());
         }
-        let least = if io.now < self.rested_at { Haste::Alarm } else { self.least(io) };
-        let full = least == Haste::Whenever && self.bag.len() >= FULL_FRAME;
-        self.slope.hops() < UNREACHABLE && (full || io.now >= self.bag.leave_at(least))
+        let full = least(link) == Haste::Whenever && self.queue.len() >= FULL_FRAME;
+        let is_due = self.hops(link) < UNREACHABLE && (full || link.now >= self.queue.leave_at(least(link)));
+        self.queue.most_urgent().filter(|_| is_due)
     }
 
-    fn send_batch(&mut self, io: &mut Io) {
-        let pace = self.pace(io);
-        let size = |batch: &Batch| batch.letters.iter().map(Letter::size).sum::<usize>();
-        let (mut batch, mut due, tries) = match self.flight.take() {
-            Some(Flight { batch, due, tries, .. }) if tries < pace.tries && size(&batch) <= pace.room => {
-                (batch, due, tries)
-            }
+    fn send_batch(&mut self, link: &mut Link) {
+        let most_tries = if is_busy(link) { TRIES_WHILE_BUSY } else { TRIES };
+        let mut flight = match self.flight.take() {
+            Some(flight) if flight.tries < most_tries && flight.batch.size() <= room(link) => flight,
             Some(flight) => {
-                if flight.tries >= pace.tries {
-                    self.slope.forget(flight.batch.to);
+                if flight.tries >= most_tries {
+                    link.neighbours.lose_route(flight.batch.to);
                 }
-                self.bag.put_back(flight.into_letters());
-                return self.plan(io);
+                self.queue.put_back(flight.into_letters());
+                return self.plan(link);
             }
             None => {
-                let Some(to) = self.slope.next_hop(io) else { return };
+                // It is drawn afresh for each batch, so that a neighbour that drops reports gets only some of them.
+                let Some(to) = link.rng.choice(link.neighbours.nearer().collect::<Vec<_>>()) else { return };
                 self.number = self.number.wrapping_add(1);
-                (
-                    Batch { to, number: self.number, hops: self.slope.hops(), letters: Vec::new() },
-                    Vec::new(),
-                    0,
-                )
+                let batch = Batch { to, number: self.number, hops: self.hops(link), letters: Vec::new() };
+                Flight { batch, due: Vec::new(), tries: 0, retry_at: link.now }
             }
         };
-        for (letter, at) in self.bag.take(self.least(io), pace.room - size(&batch)) {
-            batch.letters.push(letter);
-            due.push(at);
+        for (letter, at) in self.queue.take(least(link), room(link) - flight.batch.size()) {
+            flight.batch.letters.push(letter);
+            flight.due.push(at);
         }
-        if !self.has_room_for(io, &batch) {
-            let retry_at = io.between(CROWDED_OUT / 4, CROWDED_OUT);
-            self.flight = Some(Flight { batch, due, tries, retry_at, crowded_out: true });
-            return;
-        }
-        io.send(Some(batch.to), &[Message::Reports(batch.clone())]);
-        // In a beat the receipt waits for the next pause, and a repeat there would only drown it.
-        let (rest, pause) =
-            if batch.is_alarm() { Default::default() } else { (io.crowd_gap(), io.next_pause() - io.now) };
+        let (class, now) = (class(flight.batch.haste()), link.now);
+        link.send(class, Some(flight.batch.to), &[Message::Reports(flight.batch.clone())]);
+        flight.tries += 1;
+        // The ack waits for the next control slot, and a repeat there would only drown it.
+        let slot = if class == Class::Alarm { now } else { link.egress.next_slot(now, false) };
         // On a slow radio, the frame's own time in the air counts.
-        let wait = rest.max((RECEIPT + pause) * u32::from(tries + 1) + (io.air_free_at() - io.now));
-        self.rested_at = io.now + rest;
-        self.flight = Some(Flight {
-            batch,
-            due,
-            tries: tries + 1,
-            retry_at: io.between(wait, wait * 2),
-            crowded_out: false,
-        });
-    }
-
-    fn pace(&self, io: &Io) -> &'static Pace {
-        if is_busy(io) && self.is_patient(io) { &BUSY } else { &FREE }
-    }
-
-    /// The least haste that travels now.
-    fn least(&self, io: &Io) -> Haste {
-        if is_downloading(io) && self.is_patient(io) { Haste::Urgent } else { Haste::Whenever }
-    }
-
-    fn is_patient(&self, io: &Io) -> bool {
-        io.now - self.free_at < PATIENCE
+        let wait = (ACK_WAIT + (slot - now)) * flight.tries.into() + (link.egress.idle_at() - now);
+        flight.retry_at = link.between(wait, wait * 2).min(now + LONGEST_RETRY);
+        self.flight = Some(flight);
     }
 }
 
-/// Whose share of the air it uses. All routine reports count as `Soon`.
-fn kind(batch: &Batch) -> Haste {
-    batch.letters.iter().map(|letter| letter.haste).fold(Haste::Soon, Haste::min)
+/// The least haste that travels now.
+fn least(link: &Link) -> Haste {
+    if is_downloading(link) { Haste::Urgent } else { Haste::Whenever }
+}
+
+fn class(haste: Haste) -> Class {
+    match haste {
+        Haste::Alarm => Class::Alarm,
+        Haste::Urgent => Class::Urgent,
+        Haste::Soon | Haste::Whenever => Class::Routine,
+    }
+}
+
+fn alarm_wait(at_once: bool) -> Wait {
+    if at_once { Wait::No } else { Wait::ForAnySlot }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use driftnet_release::{BoatId, Muster, Report, Trust, Verified};
 
-use crate::{io::Io, wire::Shout};
+use crate::{link::Link, wire::Shout};
 
 /// At 20% loss, a link that is the only way on fails once in 600 shouts.
 const REPEATS: u8 = 4;
@@ -41,9 +41,10 @@ impl Shouts {
         Report::verify_licensed(&shout.report, &shout.licence, trust).ok()
     }
 
-    pub fn add(&mut self, io: &mut Io, shout: &Shout, report: Verified<Report>) {
+    pub fn add(&mut self, link: &mut Link, shout: &Shout, report: Verified<Report>) {
         self.heard.insert(report.boat, report.stamp.number);
-        self.waiting.insert(report.boat, Waiting { shout: shout.clone(), report, turn: (0, io.rng.u32(..)) });
+        self.waiting
+            .insert(report.boat, Waiting { shout: shout.clone(), report, turn: (0, link.rng.u32(..)) });
     }
 
     pub fn follow(&mut self, muster: &Muster) {

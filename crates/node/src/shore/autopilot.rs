@@ -151,7 +151,7 @@ impl Autopilot {
     /// `in_doubt` is the gossip's.
     pub fn review(&mut self, context: &mut Context, in_doubt: bool) {
         let now = context.io.now;
-        self.met_at = (context.io.degree > 0).then(|| self.met_at.unwrap_or(now));
+        self.met_at = (context.io.neighbours.count() > 0).then(|| self.met_at.unwrap_or(now));
         let listened = self.met_at.map_or(Duration::ZERO, |at| now - at);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
         self.clerk.tidy(context.io);

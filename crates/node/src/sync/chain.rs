@@ -3,8 +3,8 @@
 
 use super::fetches::Fetches;
 use crate::{
-    Ledger,
-    io::Io,
+    ledger::Ledger,
+    link::Link,
     wire::{Message, RecordTag},
 };
 
@@ -16,9 +16,9 @@ pub(super) type AmendmentFetches = Fetches<4>;
 const LISTED: usize = 100;
 
 /// A longer chain is listed a stretch at a time. With no amendments there is nothing to say.
-pub(super) fn listing(io: &mut Io, ledger: &Ledger) -> Option<Message> {
+pub(super) fn listing(link: &mut Link, ledger: &Ledger) -> Option<Message> {
     let amendments = ledger.amendments();
-    let (at, stretch) = io.rng.choice(amendments.chunks(LISTED).enumerate())?;
+    let (at, stretch) = link.rng.choice(amendments.chunks(LISTED).enumerate())?;
     Some(Message::Chain {
         first: (at * LISTED) as u32,
         tags: stretch.iter().map(|record| record.id.into()).collect(),

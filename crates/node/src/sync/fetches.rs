@@ -1,17 +1,16 @@
 //! Records that a neighbour says it has and we lack: asking for them.
 //!
-//! A liar can offer any number that do not exist. So asking in vain is rationed, and both the ration and the
-//! places go to the neighbours that have the fewest places. It can use any name and choose its tags, so ties go by lot.
+//! A liar can offer any number that do not exist. So both the places for fetches and the air for wants go first
+//! to the neighbours that have the fewest places. It can use any name and choose its tags, so ties go by lot.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{TokenBucket, millis};
+use driftnet_base::{Time, millis};
 use driftnet_release::BoatId;
 
-use super::{LONGEST_WAIT, partials::Partials};
+use super::partials::Partials;
 use crate::{
-    RadioKind, Time,
-    io::Io,
+    link::{Class, Link},
     wire::{Message, RecordTag},
 };
 
@@ -25,18 +24,12 @@ const TRIES: u8 = 8;
 const LOYAL_TRIES: u8 = 3;
 /// How often in a row another's want can take the place of ours.
 const DEFERRALS: u8 = 4;
-/// Wants before they are rationed, until a record comes. Each new piece earns one back.
-const FREE_WANTS: u32 = 32;
-/// On a channel one answer serves all, so a crowd has about as many of those as this many boats.
-const SHARERS: u32 = 12;
 
 #[derive(Default)]
 pub(super) struct Fetches<const PLACES: usize> {
     open: BTreeMap<RecordTag, Fetch>,
     /// No later than any fetch's own.
     ask_at: Option<Time>,
-    asked: u32,
-    wants: TokenBucket,
 }
 
 struct Fetch {
@@ -51,18 +44,13 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.open.is_empty()
     }
 
-    pub fn learnt(&mut self, record: RecordTag) {
-        self.asked = 0;
-        self.open.remove(&record);
-    }
-
     pub fn abandon(&mut self, record: RecordTag) {
         self.open.remove(&record);
     }
 
     /// Returns whether there was a place for it.
-    pub fn offered(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) -> bool {
-        let Some(fetch) = self.entry(io, provider, record) else { return false };
+    pub fn offered(&mut self, link: &mut Link, provider: BoatId, record: RecordTag) -> bool {
+        let Some(fetch) = self.entry(link, provider, record) else { return false };
         if fetch.tries > 0 {
             fetch.provider = provider;
         }
@@ -70,19 +58,18 @@ impl<const PLACES: usize> Fetches<PLACES> {
     }
 
     /// Someone else asked, and the answer may reach us too.
-    pub fn overheard_want(&mut self, io: &mut Io, record: RecordTag) {
+    pub fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
         if let Some(fetch) = self.open.get_mut(&record).filter(|fetch| fetch.deferrals < DEFERRALS) {
             fetch.deferrals += 1;
-            fetch.ask_at = io.between(SPREAD, PATIENCE);
+            fetch.ask_at = link.between(SPREAD, PATIENCE);
             self.ask_at = self.ask_at.min(Some(fetch.ask_at));
         }
     }
 
     /// `sender` has sent a true piece that was not here, and more are probably on their way.
-    pub fn progressed(&mut self, io: &mut Io, sender: BoatId, record: RecordTag) {
-        self.asked = self.asked.min(FREE_WANTS).saturating_sub(weight(io));
-        if let Some(fetch) = self.entry(io, sender, record) {
-            let ask_at = io.between(SPREAD / 2, PATIENCE / 2);
+    pub fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
+        if let Some(fetch) = self.entry(link, sender, record) {
+            let ask_at = link.between(SPREAD / 2, PATIENCE / 2);
             *fetch = Fetch { provider: sender, ask_at, tries: 0, deferrals: 0 };
         }
     }
@@ -91,24 +78,22 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, io: &mut Io, partials: &Partials) {
-        if io.now < self.deadline() {
+    pub fn poll(&mut self, link: &mut Link, class: Class, partials: &Partials) {
+        if link.now < self.deadline() {
             return;
         }
-        let due = self.open.iter().filter(|(_, fetch)| io.now >= fetch.ask_at);
+        let due = self.open.iter().filter(|(_, fetch)| link.now >= fetch.ask_at);
         let mut due: Vec<_> = due.map(|(&record, fetch)| (record, self.places_of(fetch.provider))).collect();
-        io.rng.shuffle(&mut due);
-        let fewest = self.open.values().map(|fetch| self.places_of(fetch.provider)).min();
-        let cost = (PATIENCE * askers(io)).min(LONGEST_WAIT);
-        for (record, places) in due {
+        link.rng.shuffle(&mut due);
+        due.sort_by_key(|&(_, places)| places);
+        for (record, _) in due {
             let fetch = self.open.get_mut(&record).expect("it is due");
-            if self.asked < FREE_WANTS || Some(places) == fewest && self.wants.take(io.now, cost) {
-                self.asked = self.asked.saturating_add(weight(io));
+            if link.egress.is_ready(link.now, class) {
                 let have = partials.held(record);
                 let to = Some(fetch.provider).filter(|_| have.is_empty() || fetch.tries < LOYAL_TRIES);
-                io.send(to, &[Message::WantRecord { from: to.unwrap_or(io.id), record, have }]);
+                link.send(class, to, &[Message::WantRecord { from: to.unwrap_or(link.id), record, have }]);
             }
-            fetch.ask_at = io.between(PATIENCE, PATIENCE + SPREAD + io.crowd_gap()).max(io.next_pause());
+            fetch.ask_at = ask_between(link, PATIENCE, PATIENCE + SPREAD + link.egress.spacing(link.now));
             (fetch.tries, fetch.deferrals) = (fetch.tries + 1, 0);
         }
         self.open.retain(|_, fetch| fetch.tries <= TRIES);
@@ -119,11 +104,11 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.open.values().filter(|fetch| fetch.provider == provider).count()
     }
 
-    fn entry(&mut self, io: &mut Io, provider: BoatId, record: RecordTag) -> Option<&mut Fetch> {
+    fn entry(&mut self, link: &mut Link, provider: BoatId, record: RecordTag) -> Option<&mut Fetch> {
         if self.open.len() >= PLACES && !self.open.contains_key(&record) {
             let own = Some(self.places_of(provider)).filter(|own| own * 2 < PLACES)?;
             let crowding = |(&tag, fetch): (&RecordTag, &Fetch)| {
-                (self.places_of(fetch.provider), fetch.tries, io.rng.u16(..), tag)
+                (self.places_of(fetch.provider), fetch.tries, link.rng.u16(..), tag)
             };
             let (places, .., tag) = self.open.iter().map(crowding).max()?;
             if places <= own {
@@ -131,22 +116,17 @@ impl<const PLACES: usize> Fetches<PLACES> {
             }
             self.open.remove(&tag);
         }
-        self.ask_at = Some(io.now);
+        self.ask_at = Some(link.now);
         Some(self.open.entry(record).or_insert_with(|| Fetch {
             provider,
-            ask_at: io.between(Duration::ZERO, SPREAD).max(io.next_pause()),
+            ask_at: ask_between(link, Duration::ZERO, SPREAD),
             tries: 0,
             deferrals: 0,
         }))
     }
 }
 
-/// On a channel, every neighbour of a liar is asking too.
-fn askers(io: &Io) -> u32 {
-    if io.radio.kind == RadioKind::Channel { io.degree.max(1) } else { 1 }
-}
-
-/// How many of the free wants one takes.
-fn weight(io: &Io) -> u32 {
-    1 + askers(io) / SHARERS
+/// A random moment in that span, or in the next control slot if that is later.
+fn ask_between(link: &mut Link, least: Duration, most: Duration) -> Time {
+    link.between(least, most).max(link.egress.next_slot(link.now, false))
 }

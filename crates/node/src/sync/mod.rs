@@ -2,13 +2,12 @@
 //!
 //! Every boat says `Hello` with a digest of its records every few seconds. A mismatch sets off inventories,
 //! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked,
-//! so a rollback crosses a hop in one frame. A boat that is far behind says what it has on its shelf, and is sent
+//! so a rollback crosses a hop in one frame. A boat that is far behind says which versions it has installed, and is sent
 //! the rollbacks of those ahead of all that it lacks.
 //!
 //! Only a piece can be verified. Every other message is a mere claim, under any name, so what it can make a boat spend
 //! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
 
-mod alarm;
 mod chain;
 mod digests;
 mod fetches;
@@ -19,54 +18,37 @@ mod shelved;
 
 use std::{cmp::Reverse, time::Duration};
 
-use driftnet_base::{Recent, TokenBucket, Trickle, millis, seconds};
+use driftnet_base::{Recent, Time, Trickle, millis, seconds};
 use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
 use self::{
-    alarm::Alarm,
     chain::AmendmentFetches,
     digests::Digests,
     fetches::Fetches,
     partials::{Gain, Partials},
     reminders::Reminders,
     replies::Replies,
-    shelved::Shelved,
 };
 use crate::{
-    Ledger, RadioKind, Time,
     install::Shelf,
-    io::Io,
+    ledger::Ledger,
+    link::{Class, Link, Turn, Wait},
     wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
 
-/// Short enough that a passing boat is noticed within seconds.
+/// Short enough that a passing boat is noticed within seconds. In a crowd the egress allows fewer.
 const HELLO_PERIOD: Duration = seconds(4);
-/// In a crowd the period stretches, to keep hellos to this share of the air.
-const HELLO_SHARE: f64 = 0.005;
-const HELLO_SIZE: usize = 39;
-/// A crowd of 225 on slow links under a cap needs nearly this. Made-up names cannot stretch the period further.
-const LONGEST_HELLO_PERIOD: Duration = seconds(180);
-/// The next hello goes early if the crowd has become this many times smaller.
-const SHRUNK: u32 = 4;
-
-/// However large the crowd seems, a ration comes back within two of these, and the silent are looked for in each.
-/// With the minute that it takes to forget a name, a liar's effects end within two minutes of its last word.
-const LONGEST_WAIT: Duration = seconds(30);
 
 /// Trickle's settings. The shortest interval is a few radio latencies; a guess.
 const SHORTEST: Duration = millis(200);
 const LONGEST: Duration = seconds(120);
 const ENOUGH: u32 = 2;
-/// A strange digest sets Trickle off again, but a liar has one always. With no new record, it does so this many
-/// times, and then this often.
-const STIRS: u32 = 32;
-const STIR_EVERY: Duration = seconds(8);
-/// On a channel one inventory serves all, so a hello stirs only about this many of those who hear it.
-const STIRRED: u32 = 8;
+/// One inventory serves all who hear it, so a strange digest resets Trickle in only about this many of them.
+const ANSWERERS: f64 = 8.0;
 
 /// Anyone can provoke inventories and replies, and each spoils a symbol or two for every boat under a hidden sender.
-/// So they wait for a beat's pauses, except for this long after a new record.
-const LIVELY_FOR: Duration = seconds(10);
+/// So they wait for a control slot, except for this long after a new record.
+const URGENT_FOR: Duration = seconds(10);
 
 const MAX_FETCHES: usize = 16;
 
@@ -90,28 +72,23 @@ pub(crate) struct Gossip {
     begun: Fetches<MAX_FETCHES>,
     partials: Partials,
     reminders: Reminders,
-    remind_at: Time,
     replies: Replies,
-    shelved: Shelved,
     trickle: Trickle,
-    stirs: TokenBucket,
-    listings: TokenBucket,
-    list_at: Time,
-    lively_until: Time,
+    /// `Some` while an inventory waits for its turn.
+    listing: Option<Turn>,
+    urgent_until: Time,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
-    alarm: Option<Alarm>,
     next_listed: usize,
     hello_at: Time,
-    /// When to look for the silent, if no hello comes sooner, and how many neighbours there were at the last hello.
-    recount: (Time, u32),
+    hello: Turn,
     /// `None` once this boat has compared records with its neighbours, or given up.
     waking_since: Option<Time>,
 }
 
 impl Gossip {
-    pub fn new(io: &mut Io, ledger: &Ledger) -> Self {
+    pub fn new(link: &mut Link, ledger: &Ledger) -> Self {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
-        trickle.disagree(io.now, &mut io.rng);
+        trickle.disagree(link.now, &mut link.rng);
         Self {
             digests: Digests::new(ledger.digest()),
             fetches: Fetches::default(),
@@ -119,20 +96,15 @@ impl Gossip {
             begun: Fetches::default(),
             partials: Partials::default(),
             reminders: Reminders::default(),
-            remind_at: Time::NEVER,
-            replies: Replies::new(io),
-            shelved: Shelved::default(),
+            replies: Replies::default(),
             trickle,
-            stirs: TokenBucket::new(STIR_EVERY * STIRS),
-            listings: TokenBucket::default(),
-            list_at: Time::NEVER,
-            lively_until: io.now,
+            listing: None,
+            urgent_until: link.now,
             news: Recent::default(),
-            alarm: None,
             next_listed: 0,
-            hello_at: io.between(Duration::ZERO, HELLO_PERIOD),
-            recount: (Time::NEVER, 0),
-            waking_since: Some(io.now),
+            hello_at: link.between(Duration::ZERO, HELLO_PERIOD),
+            hello: Turn::default(),
+            waking_since: Some(link.now),
         }
     }
 
@@ -142,45 +114,45 @@ impl Gossip {
     }
 
     /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
-    pub fn in_doubt(&self, io: &Io) -> bool {
+    pub fn in_doubt(&self, link: &Link) -> bool {
         let is_fetching = !self.fetches.is_empty() || !self.amendments.is_empty() || !self.begun.is_empty();
-        is_fetching || self.digests.any_is_strange(io.now, &io.neighbours)
+        is_fetching || self.digests.any_is_strange(link.now, &link.neighbours)
     }
 
     /// Call once the ledger holds the record.
-    pub fn learnt(&mut self, io: &mut Io, ledger: &Ledger, record: &Verified<Record>) {
+    pub fn learnt(&mut self, link: &mut Link, ledger: &Ledger, record: &Verified<Record>) {
         self.digests.add(ledger.digest());
-        self.fetches.learnt(record.id.into());
-        self.amendments.learnt(record.id.into());
-        self.begun.learnt(record.id.into());
+        self.abandon(record.id.into());
         self.partials.forget(record.id);
         self.reminders.learnt();
-        self.replies.refill();
-        self.stirs.refill();
-        self.lively_until = io.now + LIVELY_FOR;
-        let is_rollback = matches!(record.content, Content::Rollback(_));
-        // A push costs air for every neighbour. Under a cap, only a rollback is worth that.
-        if record.bytes.len() <= PIECE_SIZE && (is_rollback || !io.radio.is_capped()) {
-            self.news.push((record.id.into(), io.now + NEWS_FOR));
+        for class in [Class::WantRest, Class::Want, Class::Reply, Class::Inventory] {
+            link.egress.refill(class);
         }
-        if is_rollback && io.radio.kind == RadioKind::Channel {
-            self.alarm = Some(Alarm::raise(io, record));
+        self.urgent_until = link.now + URGENT_FOR;
+        if record.bytes.len() <= PIECE_SIZE {
+            self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
-        self.trickle.disagree(io.now, &mut io.rng);
+        if is_rollback(record) {
+            link.egress.clear_the_way_for(link.now, replies::piece(ledger, record, 0));
+        }
+        self.trickle.disagree(link.now, &mut link.rng);
     }
 
     /// Returns a record if this message completes one.
     pub fn handle(
         &mut self,
-        io: &mut Io,
+        link: &mut Link,
         ledger: &Ledger,
         sender: BoatId,
         message: &Message,
     ) -> Option<Verified<Record>> {
+        if let Some(class) = self.class_of(ledger, message) {
+            link.egress.overheard(link.now, class, wire::size(std::slice::from_ref(message)));
+        }
         match message {
-            Message::Hello(digest) => self.greeted(io, ledger, sender, *digest),
+            Message::Hello(digest) => self.greeted(link, ledger, sender, *digest),
             Message::Inventory(tags) => {
-                if io
+                if link
                     .neighbours
                     .get(sender)
                     .is_some_and(|neighbour| Digest(neighbour.digest) == ledger.digest())
@@ -190,44 +162,54 @@ impl Gossip {
                 let mut has_room = true;
                 for &tag in tags.iter().filter(|&&tag| ledger.record(tag).is_none()) {
                     if self.partials.has_begun(tag) {
-                        self.begun.offered(io, sender, tag);
+                        self.begun.offered(link, sender, tag);
                     } else if has_room {
-                        has_room = self.fetches.offered(io, sender, tag);
+                        has_room = self.fetches.offered(link, sender, tag);
                     }
                 }
             }
-            Message::Shelved(versions) => {
-                self.shelved.answer(io, ledger, &mut self.replies, sender, versions)
-            }
+            Message::Shelved(versions) => shelved::answer(link, ledger, &mut self.replies, sender, versions),
             Message::Chain { first, tags } => match chain::next(ledger, *first, tags) {
-                Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(io, sender, tag),
-                Some(tag) => _ = self.amendments.offered(io, sender, tag),
+                Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
+                Some(tag) => _ = self.amendments.offered(link, sender, tag),
                 None => {}
             },
             Message::WantRecord { from, record, have } => match ledger.record(*record) {
-                Some(record) if *from == io.id => {
-                    self.replies.add(io, sender, record, have, io.now < self.lively_until)
+                Some(record) if *from == link.id => {
+                    self.replies.add(link, sender, record, have, link.now < self.urgent_until)
                 }
-                Some(record) if *from == sender => self.replies.volunteer(io, sender, record, have),
+                Some(record) if *from == sender => self.replies.volunteer(link, sender, record, have),
                 Some(_) => {}
                 None => {
-                    self.fetches.overheard_want(io, *record);
-                    self.amendments.overheard_want(io, *record);
-                    self.begun.overheard_want(io, *record);
+                    self.fetches.overheard_want(link, *record);
+                    self.amendments.overheard_want(link, *record);
+                    self.begun.overheard_want(link, *record);
                 }
             },
             Message::Piece(piece) => match ledger.record(piece.record) {
-                Some(record) => self.replies.overheard(io, ledger, record, piece),
-                None => return self.take_piece(io, ledger, sender, piece),
+                Some(record) => self.replies.overheard(ledger, record, piece),
+                None => return self.take_piece(link, ledger, sender, piece),
             },
             _ => {}
         }
         None
     }
 
+    /// Whose share of the air a neighbour's message is charged to. Any piece of a record that is already here counts
+    /// as a reminder, since it would do a reminder's work.
+    fn class_of(&self, ledger: &Ledger, message: &Message) -> Option<Class> {
+        match message {
+            Message::Inventory(_) => Some(Class::Inventory),
+            Message::WantRecord { record, .. } if self.partials.has_begun(*record) => Some(Class::WantRest),
+            Message::WantRecord { .. } => Some(Class::Want),
+            Message::Piece(piece) => ledger.record(piece.record).map(|_| Class::Reminder),
+            _ => None,
+        }
+    }
+
     fn take_piece(
         &mut self,
-        io: &mut Io,
+        link: &mut Link,
         ledger: &Ledger,
         sender: BoatId,
         piece: &Piece,
@@ -243,7 +225,7 @@ impl Gossip {
             Gain::Piece(tag) => {
                 self.fetches.abandon(tag);
                 self.amendments.abandon(tag);
-                self.begun.progressed(io, sender, tag);
+                self.begun.progressed(link, sender, tag);
             }
         }
         None
@@ -255,28 +237,21 @@ impl Gossip {
         self.begun.abandon(record);
     }
 
-    fn greeted(&mut self, io: &mut Io, ledger: &Ledger, sender: BoatId, digest: Digest) {
-        io.greeted(sender, digest.0);
-        if digest != ledger.digest() && self.reminders.is_due(io) {
-            self.remind_at = self.remind_at.min(io.next_pause());
-        }
-        let one_in = if io.radio.kind == RadioKind::Channel { io.degree.div_ceil(STIRRED).max(1) } else { 1 };
-        if digest != ledger.digest()
-            && self.trickle.has_slowed()
-            && io.rng.u32(..one_in) == 0
-            && self.stirs.take(io.now, (STIR_EVERY * one_in).min(LONGEST_WAIT * 2))
-        {
-            self.trickle.disagree(io.now, &mut io.rng);
+    fn greeted(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, digest: Digest) {
+        link.greeted(sender, digest.0);
+        if digest != ledger.digest() {
+            self.reminders.heard_a_difference(link);
+            if self.trickle.has_slowed() && link.answers(ANSWERERS) {
+                self.trickle.disagree(link.now, &mut link.rng);
+            }
         }
     }
 
     pub fn deadline(&self) -> Time {
-        let alarm = self.alarm.as_ref().map_or(Time::NEVER, Alarm::deadline);
         self.hello_at
-            .min(alarm)
-            .min(self.list_at)
-            .min(self.remind_at)
-            .min(self.recount.0)
+            .max(self.hello.deadline())
+            .min(self.listing.as_ref().map_or(Time::NEVER, Turn::deadline))
+            .min(self.reminders.deadline())
             .min(self.begun.deadline())
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
@@ -287,70 +262,67 @@ impl Gossip {
     /// `greetings` share the regular hello's frame.
     pub fn poll(
         &mut self,
-        io: &mut Io,
+        link: &mut Link,
         ledger: &Ledger,
         shelf: &Shelf,
         greetings: impl Iterator<Item = Message>,
     ) {
         let hello = Message::Hello(ledger.digest());
-        let is_lively = io.now < self.lively_until;
-        if self.trickle.poll(io.now, &mut io.rng) {
-            self.news.retain(|&(_, until)| io.now < until);
+        let wait = if link.now < self.urgent_until { Wait::No } else { Wait::ForSlot };
+        if self.trickle.poll(link.now, &mut link.rng) {
+            self.news.retain(|&(_, until)| link.now < until);
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
-                io.send(None, &[replies::piece(ledger, record, 0), hello.clone()]);
+                let class = if is_rollback(record) { Class::Rollback } else { Class::News };
+                if link.egress.is_ready(link.now, class) {
+                    link.send(class, None, &[replies::piece(ledger, record, 0), hello.clone()]);
+                }
             }
-            if self.listings.take(io.now, io.crowd_gap()) {
-                self.list_at = self.list_at.min(if is_lively { io.now } else { io.next_pause() });
+            // An inventory that has no air is dropped, because Trickle will call for another if one is needed.
+            if link.egress.is_ready(link.now, Class::Inventory)
+                && (wait == Wait::No || self.listing.is_none())
+            {
+                self.listing = Some(Turn::default());
             }
         }
-        if io.now >= self.remind_at {
-            (self.remind_at, self.list_at) = (Time::NEVER, io.now);
-            reminders::samples(io, ledger).into_iter().for_each(|piece| io.circulate(&[piece]));
+        if self.listing.take_if(|turn| turn.has_come(link, Class::Inventory, wait)).is_some() {
+            self.send_lists(link, Class::Inventory, ledger, shelf);
         }
-        if io.now >= self.list_at {
-            self.list_at = Time::NEVER;
-            let lists = [
-                Some(hello.clone()),
-                chain::listing(io, ledger),
-                shelved::listing(ledger, shelf),
-                Some(self.inventory(ledger)),
-            ];
-            let mut lists: Vec<_> = lists.into_iter().flatten().collect();
-            // A neighbour under a hidden sender's burst hears few frames, so one must be enough to stop that sender.
-            lists.extend(ledger.newest_rollback().map(|record| replies::piece(ledger, record, 0)));
-            if !wire::fits(&lists) {
-                lists.pop();
+        if self.reminders.poll(link) {
+            self.send_lists(link, Class::Reminder, ledger, shelf);
+            for piece in reminders::samples(link, ledger) {
+                link.send(Class::Reminder, None, &[piece]);
             }
-            io.circulate(&lists);
         }
-        self.greet(io, hello, greetings);
-        self.alarm.take_if(|alarm| !alarm.poll(io, ledger));
-        self.begun.poll(io, &self.partials);
-        self.amendments.poll(io, &self.partials);
-        self.fetches.poll(io, &self.partials);
-        self.replies.poll(io, ledger, is_lively);
-    }
-
-    fn greet(&mut self, io: &mut Io, hello: Message, greetings: impl Iterator<Item = Message>) {
-        if io.now < self.hello_at.min(self.recount.0) {
-            return;
-        }
-        io.forget_the_silent();
-        self.recount.0 = io.now + LONGEST_WAIT;
-        // A long period must not outlast the crowd that it was for.
-        if io.now >= self.hello_at || io.degree * SHRUNK < self.recount.1 {
+        if link.now >= self.hello_at && self.hello.has_come(link, Class::Hello, Wait::No) {
             // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
-            let bare = io.sealer.keyring.generation() > Generation::FOUNDING && io.rng.bool();
-            io.piggyback(&[hello].into_iter().chain(greetings.filter(|_| !bare)).collect::<Vec<_>>());
-            let period = hello_period(io, io.degree);
-            (self.hello_at, self.recount.1) = (io.between(period * 3 / 4, period * 5 / 4), io.degree);
+            let bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
+            let messages: Vec<_> = [hello].into_iter().chain(greetings.filter(|_| !bare)).collect();
+            link.send(Class::Hello, None, &messages);
+            self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
         }
+        self.begun.poll(link, Class::WantRest, &self.partials);
+        self.amendments.poll(link, Class::Want, &self.partials);
+        self.fetches.poll(link, Class::Want, &self.partials);
+        self.replies.poll(link, ledger, wait);
     }
 
-    pub fn try_to_wake(&mut self, io: &Io) {
+    fn send_lists(&mut self, link: &mut Link, class: Class, ledger: &Ledger, shelf: &Shelf) {
+        let mut lists = vec![Message::Hello(ledger.digest())];
+        lists.extend(chain::listing(link, ledger));
+        lists.extend(shelved::listing(ledger, shelf));
+        lists.push(self.inventory(ledger));
+        // A neighbour under a hidden sender's burst hears few frames, so one must be enough to stop that sender.
+        lists.extend(ledger.newest_rollback().map(|record| replies::piece(ledger, record, 0)));
+        if !wire::fits(&lists) {
+            lists.pop();
+        }
+        link.send(class, None, &lists);
+    }
+
+    pub fn try_to_wake(&mut self, link: &Link) {
         if let Some(since) = self.waking_since {
-            let compared = io.now - since >= LISTEN && io.degree > 0 && !self.in_doubt(io);
-            self.waking_since = Some(since).filter(|_| !compared && io.now - since < GIVE_UP);
+            let compared = link.now - since >= LISTEN && link.neighbours.count() > 0 && !self.in_doubt(link);
+            self.waking_since = Some(since).filter(|_| !compared && link.now - since < GIVE_UP);
         }
     }
 
@@ -365,6 +337,6 @@ impl Gossip {
     }
 }
 
-fn hello_period(io: &Io, crowd: u32) -> Duration {
-    (io.radio.airtime(HELLO_SIZE) * crowd).div_f64(HELLO_SHARE).clamp(HELLO_PERIOD, LONGEST_HELLO_PERIOD)
+fn is_rollback(record: &Record) -> bool {
+    matches!(record.content, Content::Rollback(_))
 }

@@ -6,64 +6,74 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use driftnet_base::seconds;
-use driftnet_release::{Content, Record, Verified};
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Record, Verified};
 
-use super::{LONGEST_WAIT, hello_period, replies};
+use super::{is_rollback, replies};
 use crate::{
-    Ledger, Time,
-    io::Io,
-    link::LARGEST_CROWD,
+    ledger::Ledger,
+    link::{Class, Link, Turn, Wait},
     wire::{Message, Piece},
 };
 
-/// For each neighbour. That keeps reminders to about 1% of the air at 2 Mbps.
-const PERIOD: Duration = seconds(1);
-const SHORTEST_PERIOD: Duration = seconds(8);
-/// A difference has passed if it is not heard of again in this many of the slowest hellos that a liar can cause.
-const PASSED_AFTER: u32 = 3;
+/// A difference must last this long before the first reminder, and between two. In a crowd the egress allows fewer.
+const PERIOD: Duration = seconds(8);
+/// A difference has passed if it is not heard of again for this long: three of the slowest hellos.
+const PASSED_AFTER: Duration = seconds(540);
 
 #[derive(Default)]
 pub(super) struct Reminders {
     /// `None` while no difference has been heard of since the last new record.
     next_at: Option<Time>,
+    /// `Some` while a reminder waits for its turn.
+    turn: Option<Turn>,
 }
 
 impl Reminders {
     pub fn learnt(&mut self) {
-        self.next_at = None;
+        *self = Self::default();
     }
 
-    /// Call for each strange digest. Returns whether it is time for a reminder.
-    pub fn is_due(&mut self, io: &mut Io) -> bool {
-        let next_at =
-            self.next_at.filter(|&at| io.now - at < hello_period(io, LARGEST_CROWD as u32) * PASSED_AFTER);
-        if next_at.is_none_or(|at| io.now >= at) {
-            let period = io.radio.patience((PERIOD * io.degree).max(SHORTEST_PERIOD)).min(LONGEST_WAIT);
-            self.next_at = Some(io.between(period, period * 3 / 2));
+    /// Call for each strange digest.
+    pub fn heard_a_difference(&mut self, link: &mut Link) {
+        let next_at = self.next_at.filter(|&at| link.now - at < PASSED_AFTER);
+        if next_at.is_none_or(|at| link.now >= at) {
+            let period = link.radio.patience(PERIOD).min(PERIOD * 4);
+            self.next_at = Some(link.between(period, period * 3 / 2));
+            if next_at.is_some() && link.egress.is_ready(link.now, Class::Reminder) {
+                self.turn.get_or_insert_with(|| Turn::after(link.egress.spread(link.now, Class::Reminder)));
+            }
         }
-        next_at.is_some_and(|at| io.now >= at)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.turn.as_ref().map_or(Time::NEVER, Turn::deadline)
+    }
+
+    /// Whether to send a reminder now.
+    pub fn poll(&mut self, link: &mut Link) -> bool {
+        self.turn.take_if(|turn| turn.has_come(link, Class::Reminder, Wait::ForSlot)).is_some()
     }
 }
 
 /// A rollback, and a piece of an amendment or of some other record. The newer is the likelier.
-pub(super) fn samples(io: &mut Io, ledger: &Ledger) -> Vec<Message> {
+pub(super) fn samples(link: &mut Link, ledger: &Ledger) -> Vec<Message> {
     let (mut rollbacks, mut others): (Vec<_>, Vec<_>) = ledger
         .compared()
         .filter(|record| record.content.version().is_some())
-        .partition(|record| matches!(record.content, Content::Rollback(_)));
+        .partition(|record| is_rollback(record));
     for records in [&mut rollbacks, &mut others] {
         records.sort_by_key(|record| Reverse(record.content.version()));
     }
     let amendments: Vec<_> = ledger.amendments().into_iter().rev().collect();
     let second =
-        if others.is_empty() || !amendments.is_empty() && io.rng.bool() { amendments } else { others };
-    [rollbacks, second].iter().filter_map(|records| sample(io, ledger, records)).collect()
+        if others.is_empty() || !amendments.is_empty() && link.rng.bool() { amendments } else { others };
+    [rollbacks, second].iter().filter_map(|records| sample(link, ledger, records)).collect()
 }
 
-fn sample(io: &mut Io, ledger: &Ledger, newest_first: &[&Verified<Record>]) -> Option<Message> {
+fn sample(link: &mut Link, ledger: &Ledger, newest_first: &[&Verified<Record>]) -> Option<Message> {
     let most_bits = newest_first.len().checked_next_power_of_two()?.ilog2();
-    let among = newest_first.len().min(1 << io.rng.u32(most_bits.min(1)..=most_bits));
-    let record = io.rng.choice(&newest_first[..among])?;
-    Some(replies::piece(ledger, record, io.rng.u16(..Piece::count(record))))
+    let among = newest_first.len().min(1 << link.rng.u32(most_bits.min(1)..=most_bits));
+    let record = link.rng.choice(&newest_first[..among])?;
+    Some(replies::piece(ledger, record, link.rng.u16(..Piece::count(record))))
 }

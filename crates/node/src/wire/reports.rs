@@ -24,8 +24,14 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub(crate) fn is_alarm(&self) -> bool {
-        self.letters.iter().any(|letter| letter.haste == Haste::Alarm)
+    /// That of its most urgent letter.
+    pub(crate) fn haste(&self) -> Haste {
+        self.letters.iter().map(|letter| letter.haste).fold(Haste::Whenever, Haste::min)
+    }
+
+    /// Of its letters on the air, at most.
+    pub(crate) fn size(&self) -> usize {
+        self.letters.iter().map(Letter::size).sum()
     }
 }
 
@@ -60,7 +66,7 @@ impl Shout {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Haste {
-    /// From a boat in trouble. It is worth jamming a symbol for, and does not always wait for a silence.
+    /// From a boat in trouble. It is worth jamming a symbol for, and does not always wait for a control slot.
     Alarm,
     /// From a canary. It travels even while a release is moving.
     Urgent,

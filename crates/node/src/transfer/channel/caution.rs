@@ -37,7 +37,11 @@ impl Caution {
 
     pub fn spread(&self, io: &mut Io, number: u16) {
         if io.now < self.until {
-            io.send(None, &[Message::Cautious { number, for_s: (self.until - io.now).as_secs() as u16 }]);
+            io.send(
+                crate::link::Class::Control,
+                None,
+                &[Message::Cautious { number, for_s: (self.until - io.now).as_secs() as u16 }],
+            );
         }
     }
 }

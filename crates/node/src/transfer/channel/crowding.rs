@@ -67,8 +67,10 @@ impl Crowding {
             }
         };
         self.heard.push(volley);
-        if let Some(news) = news.filter(|_| pulled && io.rng.f64() * f64::from(io.degree) < TELLERS) {
-            io.send(None, &[news]);
+        if let Some(news) = news
+            .filter(|_| pulled && io.rng.f64() * f64::from(io.neighbours.count().min(256) as u32) < TELLERS)
+        {
+            io.send(crate::link::Class::Control, None, &[news]);
         }
     }
 

@@ -193,16 +193,16 @@ impl Pull {
         }
         if self.trickle.poll(io.now, &mut io.rng)
             && self.burst.is_none()
-            && self.adverts.take(io.now, io.crowd_gap())
+            && self.adverts.take(io.now, io.egress.spacing(io.now))
         {
             let (withheld, adverts): (Vec<_>, Vec<_>) =
                 self.demand.adverts(io.now, holdings).into_iter().partition(|advert| resting(advert.stream));
             self.withheld = withheld.last().map(|advert| advert.stream).or(self.withheld);
             let adverts: Vec<_> = adverts.into_iter().map(Message::Advert).collect();
             if in_beat {
-                io.piggyback(&adverts);
+                io.send(crate::link::Class::Advert, None, &adverts);
             } else {
-                adverts.chunks(1).for_each(|advert| io.send(None, advert));
+                adverts.chunks(1).for_each(|advert| io.send(crate::link::Class::Control, None, advert));
             }
         }
         self.ask(io, holdings);
@@ -219,7 +219,10 @@ impl Pull {
         let next = on_offer.into_iter().find(|&chunk| holdings.missing(chunk) > 0);
         if next.is_some() || advert.wants && stream.have.without(&advert.have).next().is_some() {
             self.trickle.disagree(io.now, &mut io.rng);
-        } else if advert.have == stream.have && advert.wants != stream.want.is_empty() && io.degree > FEW {
+        } else if advert.have == stream.have
+            && advert.wants != stream.want.is_empty()
+            && (io.neighbours.count().min(256) as u32) > FEW
+        {
             self.trickle.agree();
         }
         let free = self.asking.is_none()
@@ -268,7 +271,11 @@ impl Pull {
         }
         asking.tries += 1;
         let more = holdings.stream(asking.chunk.stream).map_or(0, |stream| stream.want.len() as u16);
-        io.send(None, &[Message::Ask { from: asking.provider, chunk: asking.chunk, missing, more }]);
+        io.send(
+            crate::link::Class::Control,
+            None,
+            &[Message::Ask { from: asking.provider, chunk: asking.chunk, missing, more }],
+        );
     }
 
     fn send_symbols(&mut self, io: &mut Io, holdings: &mut Holdings, in_beat: bool) {
@@ -281,7 +288,7 @@ impl Pull {
             };
             // A pull that ran through a beat's silences would wreck its elections, and so cause more pulls.
             let ready =
-                io.clear_for_symbols_at().max(io.now + (io.air_free_at() - io.now).saturating_sub(LEAD));
+                io.egress.clear_at(io.now).max(io.now + (io.egress.idle_at() - io.now).saturating_sub(LEAD));
             let ready = ready.max(self.crowding.next_at());
             if ready > io.now {
                 burst.at = ready;

@@ -121,7 +121,11 @@ impl Downloads {
         let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
         else {
             // It has not heard that we are done.
-            return io.send(Some(provider), &[Message::Receipt(Receipt { chunk, next: 0, missing: 0 })]);
+            return io.send(
+                crate::link::Class::Control,
+                Some(provider),
+                &[Message::Receipt(Receipt { chunk, next: 0, missing: 0 })],
+            );
         };
         let skipped = (number % length + length - download.next) % length;
         if skipped < length / 2 {
@@ -166,7 +170,11 @@ impl Downloads {
             let missing = if silent || slow { 0 } else { holdings.missing(chunk) };
             let receipt = Receipt { chunk, next, missing };
             let answer = |offer| Message::Answer { offer, receipt: Some(receipt) };
-            io.send(Some(provider), &[offer.map_or(Message::Receipt(receipt), answer)]);
+            io.send(
+                crate::link::Class::Control,
+                Some(provider),
+                &[offer.map_or(Message::Receipt(receipt), answer)],
+            );
             (download.untold, download.receipt_at) = (0, io.now + REPEAT);
             if missing == 0 {
                 self.active.remove(at);

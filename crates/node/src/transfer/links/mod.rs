@@ -107,7 +107,11 @@ impl Transfer for Links {
             self.call(io, holdings);
         }
         if let Some((to, offer)) = self.offers.poll(io, holdings, &mut self.needs, &self.uploads) {
-            io.send(Some(to), &[self.downloads.needs(holdings, offer.stream), Message::Offer(offer)]);
+            io.send(
+                crate::link::Class::Control,
+                Some(to),
+                &[self.downloads.needs(holdings, offer.stream), Message::Offer(offer)],
+            );
         }
         self.uploads.poll(io, holdings, self.offers.round_trip());
     }
@@ -115,11 +119,11 @@ impl Transfer for Links {
 
 impl Links {
     fn call(&mut self, io: &mut Io, holdings: &Holdings) {
-        let before = io.air_free_at().max(io.now);
+        let before = io.egress.idle_at().max(io.now);
         for (stream, _) in holdings.wanted().take(MAX_CALLED) {
-            io.send(None, &[self.downloads.needs(holdings, stream)]);
+            io.send(crate::link::Class::Control, None, &[self.downloads.needs(holdings, stream)]);
         }
-        let period = (io.air_free_at() - before).div_f64(CALL_SHARE).max(SHORTEST_CALL);
+        let period = (io.egress.idle_at() - before).div_f64(CALL_SHARE).max(SHORTEST_CALL);
         self.call_at = match holdings.wanted().next() {
             Some(_) => io.between(period * 3 / 4, period * 5 / 4),
             None => Time::NEVER,
@@ -132,9 +136,9 @@ impl Links {
             [Message::Answer { offer: offer.serial, receipt }, self.downloads.needs(holdings, offer.stream)];
         if receipt.is_some() {
             // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
-            io.send(Some(provider), &answer[..1]);
+            io.send(crate::link::Class::Control, Some(provider), &answer[..1]);
         }
-        io.send(Some(provider), &answer);
+        io.send(crate::link::Class::Control, Some(provider), &answer);
     }
 }
 

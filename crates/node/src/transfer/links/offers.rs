@@ -102,7 +102,7 @@ impl Offers {
         let awaited =
             self.open.iter().filter(|open| !open.declined && io.now - open.made_at < patience).count();
         let has_time = match io.radio.is_capped() {
-            true => uploads.load(io.now) == 0 && io.now >= self.rested_at.max(io.air_free_at()),
+            true => uploads.load(io.now) == 0 && io.now >= self.rested_at.max(io.egress.idle_at()),
             false => uploads.load(io.now) as f64 + awaited as f64 * CHANCE < LOAD,
         };
         let chosen = if has_time { self.choose(io, holdings, needs, uploads) } else { None };
@@ -110,7 +110,7 @@ impl Offers {
         self.offer_at = if idle { Time::NEVER } else { io.now + OFFER_EVERY };
 
         let (to, stream, useful) = chosen?;
-        self.rested_at = io.now + io.crowd_gap();
+        self.rested_at = io.now + io.egress.spacing(io.now);
         let serial = self.serial;
         self.serial = serial.wrapping_add(1);
         self.open.push(Open { to, serial, made_at: io.now, declined: false });

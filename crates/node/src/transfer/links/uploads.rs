@@ -133,8 +133,8 @@ impl Uploads {
         let unpaced = pipe + if holdings.wanted().next().is_some() { UNPACED } else { UNPACED_WHEN_DONE };
         let probe_at = |upload: &Upload| upload.active_at + round_trip + PROBE_AFTER;
         loop {
-            if io.radio.is_capped() && now < io.air_free_at() && !self.is_empty() {
-                self.send_at = io.air_free_at();
+            if io.radio.is_capped() && now < io.egress.idle_at() && !self.is_empty() {
+                self.send_at = io.egress.idle_at();
                 return;
             }
             let in_flight: f64 = self.active.iter().map(|upload| f64::from(upload.in_flight)).sum();

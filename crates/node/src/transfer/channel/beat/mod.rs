@@ -270,7 +270,7 @@ impl Keeper {
             wish = rounds.wish(io, &self.around);
             if !rounds.begin_next(io, holdings, &mut self.around, &mut self.bursts, may_send) {
                 self.rounds = None;
-                io.leave_the_beat();
+                io.egress.set_control_slots(None);
                 return None;
             }
         }

@@ -222,12 +222,14 @@ impl Neighbourhood {
         {
             let gaps =
                 self.boats.iter().scan(0, |last, boat| Some(boat.id.0 - std::mem::replace(last, boat.id.0)));
-            io.piggyback(&[Message::Neighbours(gaps.collect())]);
+            io.send(crate::link::Class::Advert, None, &[Message::Neighbours(gaps.collect())]);
         }
         self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);
         let all_lists = io.radio.airtime(30 + self.boats.len()) * self.boats.len() as u32;
-        let period =
-            all_lists.div_f64(LIST_SHARE).clamp(SHORTEST_LIST, LONGEST_LIST).max(io.crowd_gap() * LIST_GAPS);
+        let period = all_lists
+            .div_f64(LIST_SHARE)
+            .clamp(SHORTEST_LIST, LONGEST_LIST)
+            .max(io.egress.spacing(io.now) * LIST_GAPS);
         let period = period * if in_beat { LIST_THRIFT } else { 1 };
         self.list_at = io.between(period / 2, period * 3 / 2);
     }

@@ -42,7 +42,7 @@ impl Pings {
         let now = io.now.0 as u32;
         self.sent += 1;
         self.unanswered.insert(now);
-        io.send(None, &[Message::Ping { to: self.to, sent: now }]);
+        io.send(crate::link::Class::Control, None, &[Message::Ping { to: self.to, sent: now }]);
     }
 
     /// Only the first answer to a ping counts. Any other is a copy, and may have been altered.

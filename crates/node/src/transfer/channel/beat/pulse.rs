@@ -191,7 +191,8 @@ impl Pulse {
         let local = to_come.map(|span| self.local(io, span.start)..self.local(io, span.end)).collect();
         // The last step is the least missed, and a short round has no other pause.
         let step = |step| self.schedule.step(step).map_or(io.now, |span| self.local(io, span.start));
-        io.keep_silences(local, step(0)..step(STEPS - 1));
+        let reserved = step(0)..step(STEPS - 1);
+        io.egress.set_control_slots(Some(crate::link::ControlSlots { slots: local, reserved }));
     }
 }
 

@@ -244,9 +244,9 @@ impl Rounds {
         {
             conductor.crowded(share);
         }
-        let air_free_at = io.air_free_at();
+        let air_free_at = io.egress.idle_at();
         self.turn.take_if(|turn| !turn.poll(io, holdings, &self.pulse.schedule, now));
-        if io.air_free_at() != air_free_at || io.is_hushed() {
+        if io.egress.idle_at() != air_free_at || io.egress.is_hushed(io.now) {
             self.empty_turns = 0;
         }
         self.set_deadline(io);
@@ -405,7 +405,11 @@ impl Rounds {
             beat: describe.then_some(self.pulse.beat),
         };
         self.needs_changed = false;
-        io.send_with_riders(Message::Ballot(Box::new(ballot)), roll_call);
+        io.send(
+            if roll_call { crate::link::Class::Beacon } else { crate::link::Class::Control },
+            None,
+            &[Message::Ballot(Box::new(ballot))],
+        );
     }
 
     fn heard_ballot(&mut self, io: &mut Io, around: &mut Neighbourhood, sender: BoatId, ballot: &Ballot) {

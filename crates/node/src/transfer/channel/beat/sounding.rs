@@ -51,13 +51,24 @@ pub(super) fn assist(
     let mut may_answer = |io: &Io| answers.take(io.now, ANSWER_EVERY.mul_f64(io.radio.slowdown()));
     match *message {
         Message::Ping { to, sent } if to == io.id && may_answer(io) => {
-            io.send(None, &[Message::Pong { to: sender, sent, heard: io.now.0 as u32 }]);
+            io.send(
+                crate::link::Class::Control,
+                None,
+                &[Message::Pong { to: sender, sent, heard: io.now.0 as u32 }],
+            );
         }
-        Message::TimeBatch { last } if io.rng.u32(..(io.degree / TIMERS).max(1)) == 0 && may_answer(io) => {
+        Message::TimeBatch { last }
+            if io.rng.u32(..((io.neighbours.count().min(256) as u32) / TIMERS).max(1)) == 0
+                && may_answer(io) =>
+        {
             let Some(burst) = bursts.of(sender) else { return };
             let Some(spacing) = burst.spacing(last, BATCH) else { return };
             let delivery = Fraction::floor(burst.delivery());
-            io.piggyback(&[Message::Timing { to: sender, frame_time: spacing as u32, delivery }]);
+            io.send(
+                crate::link::Class::Advert,
+                None,
+                &[Message::Timing { to: sender, frame_time: spacing as u32, delivery }],
+            );
         }
         _ => {}
     }
@@ -65,7 +76,7 @@ pub(super) fn assist(
 
 /// Follows a batch that ends with symbol `last`.
 pub(super) fn ask_for_timing(io: &mut Io, last: u16) {
-    io.send(None, &[Message::TimeBatch { last }]);
+    io.send(crate::link::Class::Control, None, &[Message::TimeBatch { last }]);
 }
 
 pub(super) struct Sounding {

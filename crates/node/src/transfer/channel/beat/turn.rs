@@ -138,7 +138,7 @@ impl Turn {
                 return true;
             }
             let Some((chunk, symbol)) =
-                self.prepare(io, holdings, schedule, self.slot).filter(|_| !io.is_hushed())
+                self.prepare(io, holdings, schedule, self.slot).filter(|_| !io.egress.is_hushed(io.now))
             else {
                 self.batch_end = self.slot;
                 self.wake_at = now.max(due) + frame;
@@ -184,8 +184,14 @@ pub(super) fn watch(io: &mut Io, pulse: &Pulse, sender: BoatId, number: u16, cod
         true => volley::penalty(io, schedule, slot, left_the_air),
         false => due.saturating_sub(slot + 1),
     };
-    if (BACKLOG..MAX_BACKLOG).contains(&late) && io.rng.f64() * f64::from(io.degree) < COMPLAINERS {
-        io.send(None, &[Message::Backlog { sender, slot: slot as u16, slots: late as u8 + 1 }]);
+    if (BACKLOG..MAX_BACKLOG).contains(&late)
+        && io.rng.f64() * f64::from(io.neighbours.count().min(256) as u32) < COMPLAINERS
+    {
+        io.send(
+            crate::link::Class::Control,
+            None,
+            &[Message::Backlog { sender, slot: slot as u16, slots: late as u8 + 1 }],
+        );
     }
     slot <= due + u32::from(sounding::BATCH) + 4 * BACKLOG
 }

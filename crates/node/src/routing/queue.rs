@@ -1,15 +1,12 @@
 //! The reports that a boat holds for shore. A relay cannot tell true from forged, so it reads none of them, and
-//! none can displace another except by filling the bag.
+//! none can displace another except by filling the queue.
 
 use std::{collections::VecDeque, time::Duration};
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::MAX_REPORT_SIZE;
 
-use crate::{
-    Time,
-    wire::{Haste, Letter},
-};
+use crate::wire::{Haste, Letter};
 
 /// Two from each boat of a large fleet: 400 kB at worst.
 const CAPACITY: usize = 2048;
@@ -40,10 +37,10 @@ fn linger(haste: Haste) -> Duration {
 
 /// A queue for each [`Haste`] and one for the stale, of letters and when each should leave.
 #[derive(Default)]
-pub(super) struct Bag([VecDeque<(Letter, Time)>; STALE + 1]);
+pub(super) struct Queue([VecDeque<(Letter, Time)>; STALE + 1]);
 
-impl Bag {
-    /// When the bag is full, the oldest of the least urgent goes.
+impl Queue {
+    /// When the queue is full, the oldest of the least urgent goes.
     pub fn add(&mut self, now: Time, letter: Letter) {
         let leave_at = now + linger(letter.haste);
         self.0[letter.haste as usize].push_back((letter, leave_at));

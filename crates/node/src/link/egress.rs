@@ -1,0 +1,290 @@
+//! The one way onto the air. It alone knows what kind the radio is, and whether it is capped.
+//!
+//! A sender waits until its [`Class`] [is ready](Egress::is_ready), usually with a [`Turn`](super::Turn), and then
+//! calls [`send`](Egress::send), which charges the frame to that class.
+
+use std::{collections::VecDeque, mem::discriminant, time::Duration};
+
+use bytes::Bytes;
+use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time, seconds};
+use driftnet_release::{Symbol, Verified};
+
+use super::{
+    budget::{Budget, Sent},
+    paced::Paced,
+    rollback::Rollback,
+    shares::{CLASSES, Class},
+    slots::ControlSlots,
+};
+use crate::wire::{self, Message, Sealer};
+
+/// Frames that a radio can hold.
+const LONGEST_QUEUE: u32 = 64;
+/// No radio's queue lasts longer, however many copies of each broadcast made-up names seem to call for.
+const LONGEST_BACKLOG: Duration = seconds(30);
+/// Bytes in a usual offer, advert or inventory.
+pub(crate) const SMALL_FRAME: usize = 64;
+/// Made-up names cannot stretch a boat's wait for its equal part beyond this, or as much longer as a cap demands.
+const LONGEST_PERIOD: Duration = seconds(180);
+/// A neighbour that is silent for a minute is forgotten. So hellos slow down no further in a crowd larger than this,
+/// and the largest crowd takes four times their share.
+const GREETED_CROWD: usize = 256;
+/// Neighbours that wait for the same moment spread out over this long at most, so that the later overhear the earlier.
+const LONGEST_SPREAD: Duration = seconds(1);
+/// A waiting sender asks again at least this often, since the crowd may have shrunk.
+const ASK_EVERY: Duration = seconds(4);
+/// The air is idle when no symbol has been sent or heard for this long: a few of the longest rounds.
+const IDLE_AFTER: Duration = seconds(15);
+/// Longer than any release should take. The air then counts as idle, or a greedy boat could keep all shares low.
+const LONGEST_BUSY: Duration = seconds(1800);
+
+pub(crate) struct Egress {
+    pub sealer: Sealer,
+    radio: Radio,
+    rng: Rng,
+    /// How many neighbours there are.
+    pub(super) crowd: usize,
+    budgets: [Budget; CLASSES],
+    /// Ready for the radio, most urgent first.
+    frames: VecDeque<(Class, Option<BoatId>, Bytes)>,
+    idle_at: Time,
+    /// When the latest unbroken run of symbols, sent or heard, began and ended.
+    symbols: Option<(Time, Time)>,
+    slots: Option<ControlSlots>,
+    piggybacked: Vec<Message>,
+    paced: Paced,
+    rollback: Option<Rollback>,
+}
+
+impl Egress {
+    pub fn new(radio: Radio, sealer: Sealer, rng: Rng) -> Self {
+        Self {
+            sealer,
+            radio,
+            rng,
+            crowd: 0,
+            budgets: Class::ALL.map(|class| Budget::new(class.share().savings)),
+            frames: VecDeque::new(),
+            idle_at: Time::default(),
+            symbols: None,
+            slots: None,
+            piggybacked: Vec::new(),
+            paced: Paced::default(),
+            rollback: None,
+        }
+    }
+
+    /// Sends messages in one frame, to one neighbour or to all. On a channel everyone hears it either way.
+    pub fn send(&mut self, now: Time, class: Class, to: Option<BoatId>, messages: &[Message]) {
+        let len = wire::size(messages);
+        let cost = self.cost(now, class, len) * self.copies(to);
+        let budget = &mut self.budgets[class as usize];
+        budget.charge(now, cost);
+        budget.last = Some(Sent { at: now, len, jitter: 0.75 + self.rng.f64() / 2.0 });
+        if class.is_piggybacked() && self.slots.is_some() {
+            self.piggybacked.retain(|old| messages.iter().all(|new| !is_same_kind(old, new)));
+            return self.piggybacked.extend_from_slice(messages);
+        }
+        let mut messages = std::borrow::Cow::from(messages);
+        while class == Class::Beacon
+            && let Some(waiting) = self.piggybacked.pop()
+        {
+            messages.to_mut().push(waiting);
+            if !wire::fits(&messages) {
+                messages.to_mut().pop();
+            }
+        }
+        let datagram = self.sealer.seal_messages(&messages);
+        if class.can_be_paced() && self.radio.kind == RadioKind::Links && self.radio.is_capped() {
+            self.paced.add(datagram);
+        } else {
+            self.transmit(now, class, to, datagram);
+        }
+    }
+
+    pub fn send_symbol(&mut self, now: Time, to: Option<BoatId>, chunk: ChunkId, symbol: &Verified<Symbol>) {
+        self.saw_symbol(now);
+        let datagram = self.sealer.seal_symbol(chunk, symbol);
+        self.transmit(now, Class::Control, to, datagram);
+        // A radio that is faster than it says would otherwise seem to fall behind without end.
+        self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * LONGEST_QUEUE);
+    }
+
+    /// Clears the air for a rollback that is news, where symbols could drown it.
+    pub fn clear_the_way_for(&mut self, now: Time, rollback: Message) {
+        if self.radio.kind == RadioKind::Channel {
+            self.rollback = Some(Rollback::new(now, &mut self.rng, rollback));
+        }
+    }
+
+    pub fn pop_frame(&mut self) -> Option<(Option<BoatId>, Bytes)> {
+        self.frames.pop_front().map(|(_, to, datagram)| (to, datagram))
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        self.paced.deadline().min(self.rollback.as_ref().map_or(Time::NEVER, Rollback::deadline))
+    }
+
+    pub(super) fn poll(&mut self, now: Time, neighbours: &Neighbours) {
+        if let Some(mut rollback) = self.rollback.take_if(|rollback| now >= rollback.deadline()) {
+            let next_slot = self.next_slot(now, true);
+            if rollback.poll(now, &mut self.rng, self.crowd, self.radio.slowdown(), next_slot) {
+                self.send(now, Class::Rollback, None, std::slice::from_ref(&rollback.message));
+            }
+            self.rollback = Some(rollback).filter(|rollback| now < rollback.ends_at);
+        }
+        if let Some((to, datagram)) = self.paced.poll(now, &self.radio, &mut self.rng, neighbours) {
+            self.transmit(now, Class::Background, Some(to), datagram);
+        }
+    }
+
+    fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Bytes) {
+        let airtime = self.radio.airtime(datagram.len()) * self.copies(to);
+        self.idle_at = (self.idle_at.max(now) + airtime).min(now + LONGEST_BACKLOG);
+        let place = self.frames.partition_point(|&(other, ..)| other <= class);
+        self.frames.insert(place, (class, to.filter(|_| self.radio.kind == RadioKind::Links), datagram));
+    }
+
+    fn copies(&self, to: Option<BoatId>) -> u32 {
+        if self.radio.kind == RadioKind::Links && to.is_none() { self.crowd.max(1) as u32 } else { 1 }
+    }
+}
+
+/// The shares.
+impl Egress {
+    /// Whether the class has air for one more frame.
+    pub fn is_ready(&self, now: Time, class: Class) -> bool {
+        let pool = self.budgets[class as usize].pool_ready_at();
+        self.share(now, class) > 0.0
+            && now >= self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class))
+    }
+
+    /// Charges the class for a neighbour's frame of so many bytes.
+    pub fn overheard(&mut self, now: Time, class: Class, len: usize) {
+        let cost = self.cost(now, class, len);
+        self.budgets[class as usize].charge(now, cost);
+    }
+
+    /// The same, for a frame that is to be ignored unless the pool has air for it. Returns whether it has.
+    pub fn admit(&mut self, now: Time, class: Class, len: usize) -> bool {
+        let has_air = now >= self.budgets[class as usize].pool_ready_at();
+        if has_air {
+            self.overheard(now, class, len);
+        }
+        has_air
+    }
+
+    /// Forgets what the class has spent. Call it only for a reason that a liar cannot fake, such as a new record.
+    pub fn refill(&mut self, class: Class) {
+        self.budgets[class as usize].refill();
+    }
+
+    /// How long each boat should leave between frames of this class and length, if all its neighbours send them too.
+    pub fn period(&self, now: Time, class: Class, len: usize) -> Duration {
+        let (crowd, longest) = match class {
+            Class::Hello => (self.crowd.min(GREETED_CROWD), LONGEST_PERIOD),
+            _ => (self.crowd, self.radio.patience(LONGEST_PERIOD)),
+        };
+        (self.cost(now, class, len) * crowd.max(1) as u32).min(longest)
+    }
+
+    /// Time for every neighbour to send one small frame within a cap. It is zero without one.
+    pub fn spacing(&self, now: Time) -> Duration {
+        self.period(now, Class::Advert, SMALL_FRAME)
+    }
+
+    /// A moment soon after `at`, for a frame that every neighbour has the same reason to send then.
+    pub fn spread(&mut self, at: Time, class: Class) -> Time {
+        let spread = self.period(at, class, 0).min(self.radio.patience(LONGEST_SPREAD));
+        at.between(&mut self.rng, Duration::ZERO, spread)
+    }
+
+    /// For a class that is not ready. It is always after `now`.
+    pub(super) fn ask_again_at(&mut self, now: Time, class: Class) -> Time {
+        let latest = now.between(&mut self.rng, ASK_EVERY / 2, ASK_EVERY);
+        let pool = self.spread(self.budgets[class as usize].pool_ready_at().min(latest), class);
+        let ready = self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class));
+        if ready > now { ready.min(latest) } else { latest }
+    }
+
+    fn equal_part_at(&self, now: Time, class: Class) -> Time {
+        let last = self.budgets[class as usize].last;
+        last.map_or(now, |sent| sent.at + self.period(now, class, sent.len).mul_f64(sent.jitter))
+    }
+
+    fn spaced_at(&self, now: Time, class: Class) -> Time {
+        let last = self.budgets[class as usize].last.filter(|_| class.is_spaced_under_a_cap());
+        last.map_or(now, |sent| sent.at + self.spacing(now))
+    }
+
+    /// The time in which the class earns a frame of so many bytes.
+    fn cost(&self, now: Time, class: Class, len: usize) -> Duration {
+        let seconds = self.radio.airtime(len).as_secs_f64() / self.share(now, class);
+        Duration::try_from_secs_f64(seconds).unwrap_or(LONGEST_PERIOD)
+    }
+
+    fn share(&self, now: Time, class: Class) -> f64 {
+        let share = class.share();
+        match () {
+            _ if self.radio.is_capped() => share.capped,
+            _ if self.is_busy(now) => share.busy,
+            _ => share.idle,
+        }
+    }
+}
+
+/// What the air is like.
+impl Egress {
+    /// How many neighbours hear a frame that is addressed to one of them.
+    pub fn listeners(&self) -> usize {
+        if self.radio.kind == RadioKind::Channel { self.crowd.max(1) } else { 1 }
+    }
+
+    /// Call for each symbol that is heard.
+    pub fn saw_symbol(&mut self, now: Time) {
+        let run = self.symbols.filter(|_| self.symbols_within(now, IDLE_AFTER));
+        self.symbols = Some((run.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Whether a symbol has been sent or heard so lately.
+    pub fn symbols_within(&self, now: Time, span: Duration) -> bool {
+        self.symbols.is_some_and(|(_, last)| now - last < span)
+    }
+
+    /// Whether a release is moving nearby.
+    pub fn is_busy(&self, now: Time) -> bool {
+        self.symbols.is_some_and(|(first, last)| now - last < IDLE_AFTER && now - first < LONGEST_BUSY)
+    }
+
+    /// When the radio's queue, which nobody can see, should be empty. Symbols wait for it, so that a rollback never
+    /// waits behind them.
+    pub fn idle_at(&self) -> Time {
+        self.idle_at
+    }
+
+    /// When a symbol may next be sent without running into a control slot, or into a rollback's quiet period.
+    pub fn clear_at(&self, now: Time) -> Time {
+        let clear =
+            self.slots.as_ref().map_or(now, |slots| slots.clear_at(now, self.radio.airtime(MAX_DATAGRAM)));
+        self.rollback.as_ref().map_or(clear, |rollback| clear.max(rollback.quiet_until))
+    }
+
+    /// Whether this is a rollback's quiet period, in which no symbol may be sent.
+    pub fn is_hushed(&self, now: Time) -> bool {
+        self.rollback.as_ref().is_some_and(|rollback| now < rollback.quiet_until)
+    }
+
+    /// `None` means that a frame can be heard at any time.
+    pub fn set_control_slots(&mut self, slots: Option<ControlSlots>) {
+        self.slots = slots;
+    }
+
+    /// A moment in the next control slot, or `now` if there is none.
+    pub fn next_slot(&mut self, now: Time, may_be_reserved: bool) -> Time {
+        self.slots.as_ref().and_then(|slots| slots.next(now, &mut self.rng, may_be_reserved)).unwrap_or(now)
+    }
+}
+
+fn is_same_kind(one: &Message, other: &Message) -> bool {
+    discriminant(one) == discriminant(other)
+}

@@ -1,0 +1,132 @@
+//! The one table of how the air is shared out.
+//!
+//! A share is a fraction of a whole neighbourhood's air, so talk does not grow with the crowd. `budget.rs` enforces it.
+//! Symbols get whatever the classes leave.
+
+use std::time::Duration;
+
+use driftnet_base::seconds;
+
+/// What a frame is for, most urgent first. Frames that are ready together leave in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Class {
+    /// A rollback that is news. Nothing limits it, but it is repeated only for a few seconds.
+    Rollback,
+    /// A rollback for a boat that has been away, and says that it still has that version.
+    MissedRollback,
+    /// Reports, of which one is from a boat in trouble.
+    Alarm,
+    /// The transfer's own messages, and its symbols. It paces them itself.
+    Control,
+    /// The same, in a frame that carries along what is waiting to be piggybacked.
+    Beacon,
+    /// A small new record, pushed unasked.
+    News,
+    /// A request for the rest of a record of which a true piece has come.
+    WantRest,
+    /// A request for a record that has only been offered, and may not exist.
+    Want,
+    /// A piece of a record that was asked for.
+    Reply,
+    Inventory,
+    /// The acknowledgement of a batch of reports.
+    Ack,
+    /// Reports, of which one is from a canary.
+    Urgent,
+    /// Shore's missing-report lists, and the reports that are flooded in answer.
+    Flood,
+    /// All other reports.
+    Routine,
+    Hello,
+    /// What the transfer holds and wants.
+    Advert,
+    /// Route adverts, in a search for a model.
+    Search,
+    /// Records sent unasked to a neighbour whose own go on differing.
+    Reminder,
+    /// What the transfer repeats only in case it was missed.
+    Background,
+}
+
+pub(super) const CLASSES: usize = Class::Background as usize + 1;
+
+/// The egress sets no limit, because the sender has one of its own.
+pub(super) const ANY: f64 = f64::INFINITY;
+
+pub(super) struct Share {
+    /// While no symbols are heard.
+    pub idle: f64,
+    /// While a release is moving.
+    pub busy: f64,
+    /// Under a cap, in place of both. It is a fraction of what the cap allows.
+    pub capped: f64,
+    /// How long the neighbourhood's unused share can be saved up. With `None`, each boat has only its equal part.
+    pub savings: Option<Duration>,
+}
+
+impl Class {
+    /// journal/55 says where the numbers come from.
+    pub(super) fn share(self) -> Share {
+        let (idle, busy, capped, savings_s) = match self {
+            Self::Rollback | Self::Control | Self::Beacon => (ANY, ANY, ANY, None),
+            Self::MissedRollback => (0.01, 0.01, 0.02, Some(10)),
+            Self::Alarm => (0.1, 0.003, 0.1, Some(60)),
+            Self::News => (ANY, ANY, 0.0, None),
+            Self::WantRest => (0.01, 0.01, 0.05, Some(30)),
+            Self::Want => (0.005, 0.005, 0.05, Some(30)),
+            Self::Reply => (0.25, 0.25, 0.25, Some(30)),
+            Self::Inventory => (0.02, 0.005, 0.1, Some(60)),
+            Self::Ack => (0.1, 0.1, 0.1, Some(60)),
+            Self::Urgent => (0.1, 0.003, 0.1, Some(60)),
+            Self::Flood => (0.05, 0.02, 0.05, Some(0)),
+            Self::Routine => (0.1, 0.003, 0.1, Some(60)),
+            Self::Hello => (0.007, 0.007, 0.007, None),
+            Self::Advert => (ANY, ANY, 1.0 / 6.0, None),
+            Self::Search => (0.03, 0.03, 1.0 / 6.0, None),
+            Self::Reminder => (0.02, 0.01, 0.05, Some(10)),
+            Self::Background => (0.004, 0.004, 0.004, None),
+        };
+        Share { idle, busy, capped, savings: savings_s.map(seconds) }
+    }
+
+    /// While there are control slots, these wait for the next beacon, where they jam nobody.
+    pub(super) fn is_piggybacked(self) -> bool {
+        matches!(self, Self::Hello | Self::Advert | Self::Search | Self::Background)
+    }
+
+    /// Only known neighbours need these, and they can wait. So a broadcast of one may be paced.
+    pub(super) fn can_be_paced(self) -> bool {
+        matches!(self, Self::Inventory | Self::Flood | Self::Reminder)
+    }
+
+    /// Many neighbours send these at the same moment, sooner than they could overhear each other. So under a cap
+    /// each boat also leaves a gap after one, in which all of its neighbours could send a small frame.
+    pub(super) fn is_spaced_under_a_cap(self) -> bool {
+        matches!(self, Self::Inventory | Self::Urgent | Self::Routine)
+    }
+
+    #[rustfmt::skip]
+    pub(super) const ALL: [Self; CLASSES] = [
+        Self::Rollback, Self::MissedRollback, Self::Alarm, Self::Control, Self::Beacon, Self::News, Self::WantRest,
+        Self::Want, Self::Reply, Self::Inventory, Self::Ack, Self::Urgent, Self::Flood, Self::Routine, Self::Hello,
+        Self::Advert, Self::Search, Self::Reminder, Self::Background,
+    ];
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sum(column: fn(Share) -> f64) -> f64 {
+        Class::ALL.iter().map(|class| column(class.share())).filter(|&share| share != ANY).sum()
+    }
+
+    #[test]
+    fn all_the_shares_together_fit() {
+        assert!(Class::ALL.iter().enumerate().all(|(at, &class)| class as usize == at));
+        assert!(sum(|share| share.idle) < 0.85);
+        assert!(sum(|share| share.busy) < 0.5);
+        // A cap leaves headroom of 1.3 times what it allows, and more on a channel.
+        assert!(sum(|share| share.capped) < 1.35);
+    }
+}

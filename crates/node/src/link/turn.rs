@@ -1,0 +1,53 @@
+//! How a sender waits for the air. It writes its frame only when its turn comes, so the frame is never out of date.
+
+use driftnet_base::Time;
+
+use super::{Class, Link};
+
+/// Whether a frame waits for a control slot, while there are any.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wait {
+    /// It goes as soon as its class has air, though that may spoil a symbol or two nearby.
+    No,
+    /// It waits for the next slot, even one that the transfer has reserved. Only alarms do.
+    ForAnySlot,
+    /// It waits for the next slot that is not reserved.
+    ForSlot,
+}
+
+/// One sender's wait. Replace it with the default when there is no longer anything to send.
+#[derive(Default)]
+pub(crate) struct Turn {
+    at: Time,
+    /// The class had air, and `at` is the slot that was then chosen.
+    is_booked: bool,
+}
+
+impl Turn {
+    /// A turn that comes no sooner than `at`.
+    pub fn after(at: Time) -> Self {
+        Self { at, ..Self::default() }
+    }
+
+    /// When to ask again.
+    pub fn deadline(&self) -> Time {
+        self.at
+    }
+
+    /// Whether to send one frame of this class now.
+    pub fn has_come(&mut self, link: &mut Link, class: Class, wait: Wait) -> bool {
+        let (now, egress) = (link.now, &mut link.egress);
+        if now < self.at {
+            return false;
+        }
+        if !self.is_booked {
+            if !egress.is_ready(now, class) {
+                self.at = egress.ask_again_at(now, class);
+                return false;
+            }
+            self.at = if wait == Wait::No { now } else { egress.next_slot(now, wait == Wait::ForAnySlot) };
+        }
+        self.is_booked = now < self.at;
+        !self.is_booked
+    }
+}
