@@ -1,0 +1,144 @@
+//! Brings a model across boats that have no use for it.
+//!
+//! Deltas go to every boat, but a model only to those that are to run it. So a boat whose deltas are gone starts a
+//! search, which spreads until it meets stations that have the model or can build it. Their distance spreads back in
+//! route adverts. The boat asks its next hop, which fetches the model as a proxy, and so asks its own next hop. Only
+//! the boats along that one route ever fetch it. `route.rs` keeps the route to one model.
+//!
+//! Invariants:
+//! - Only a station that needs the model for itself keeps a search alive, so boats cannot sustain one in a loop.
+//! - Whatever it is told, a station keeps two models for others at most, and only of live releases.
+
+mod route;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_base::{Time, Trickle, seconds};
+use driftnet_release::{BoatId, Part, Release, Version};
+
+use self::route::Route;
+use super::builder::Plan;
+use crate::{
+    ledger::Ledger,
+    link::{Class, Link},
+    wire::{Message, StreamId, stream_id},
+};
+
+/// The bounds of Trickle's interval between route adverts.
+const SHORTEST_GAP: Duration = seconds(2);
+const LONGEST_GAP: Duration = seconds(16);
+/// A search ends this long after it was last renewed. Each hop takes a gap or two to pass a renewal on, so that is
+/// enough for some thirty hops.
+const LASTS: Duration = seconds(600);
+/// When every model has been asked for in vain, each is tried again for this long in turn.
+const TURN: Duration = seconds(180);
+/// Each takes a model's room on the disk.
+const MAX_PROXY_FETCHES: usize = 2;
+/// This many route adverts take under 1,000 bytes.
+const MAX_ADVERTS: usize = 64;
+
+pub(crate) struct Search {
+    routes: BTreeMap<(Version, StreamId), Route>,
+    trickle: Trickle,
+}
+
+impl Default for Search {
+    fn default() -> Self {
+        Self { routes: BTreeMap::new(), trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX) }
+    }
+}
+
+impl Search {
+    /// How far away the model is said to be, if it has been found.
+    pub fn hops_to(&self, release: &Release) -> Option<u8> {
+        self.routes.get(&key(release))?.hops()
+    }
+
+    /// Whether it was said to be found, and asking for it has brought nothing.
+    pub fn is_in_vain(&self, release: &Release) -> bool {
+        self.routes.get(&key(release)).is_some_and(|route| route.in_vain)
+    }
+
+    /// Two at most of these `models`, which come best first. A liar may be all that has the best. So each that is
+    /// asked for in vain brings in the next, and stays a while to try another next hop. After the last they take turns.
+    pub fn worth_asking_for<'a>(
+        &self,
+        now: Time,
+        models: impl Iterator<Item = &'a Release>,
+    ) -> Vec<&'a Release> {
+        let found: Vec<_> = models.filter(|model| self.hops_to(model).is_some()).collect();
+        let turn = (now.0 / TURN.as_micros() as u64) as usize % found.len().max(1);
+        let next = found.iter().position(|model| !self.is_in_vain(model)).unwrap_or(turn);
+        found.into_iter().take(next + 1).skip(next.saturating_sub(1)).collect()
+    }
+
+    /// The models to fetch for neighbours, newest first. All boats use that order, so no two wait for each other.
+    pub fn favours(&self, now: Time) -> impl Iterator<Item = &Release> {
+        let asked = self.routes.values().rev().filter(move |route| route.is_asked(now));
+        asked.take(MAX_PROXY_FETCHES).map(|route| &route.release)
+    }
+
+    /// The models to keep for neighbours: those that they ask for, and if there is room those that they last asked for.
+    pub fn kept(&self, now: Time) -> impl Iterator<Item = &Release> {
+        let mut lapsed: Vec<_> =
+            self.routes.values().filter(|it| now < it.kept_until && !it.is_asked(now)).collect();
+        lapsed.sort_by_key(|route| route.asked_at);
+        self.favours(now).chain(lapsed.into_iter().rev().map(|route| &route.release)).take(MAX_PROXY_FETCHES)
+    }
+
+    /// Call when any chunk has come. A next hop that has yet to bring its model may then only be busy.
+    pub fn handle_fetched(&mut self, now: Time) {
+        self.routes.values_mut().for_each(|route| route.idle_since = now);
+    }
+
+    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, message: &Message) {
+        let Message::Search(adverts) = message else { return };
+        for release in ledger.live() {
+            let Some(advert) = adverts.iter().find(|advert| advert.model == key(release).1) else { continue };
+            // A second is taken off, for the time that the frame took.
+            self.prolong(link, release, seconds(advert.lasts_s.saturating_sub(1).into()).min(LASTS));
+            if self.routes.get_mut(&key(release)).is_some_and(|route| route.hear(link, sender, advert)) {
+                self.trickle.disagree(link.now, &mut link.rng);
+            }
+        }
+    }
+
+    /// Call every second or so, with what the builder now needs.
+    pub fn review(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        plan: &Plan,
+        at_hand: impl Fn(&Release) -> bool,
+    ) {
+        plan.sought.iter().for_each(|release| self.prolong(link, release, LASTS));
+        self.routes.retain(|_, route| link.now < route.ends_at && !ledger.is_rolled_back(&route.release));
+        for route in self.routes.values_mut() {
+            let want =
+                plan.wants.iter().find(|want| want.part != Part::Delta && want.release == route.release);
+            if route.review(link.now, at_hand(&route.release), want.map(|want| want.chunks.len())) {
+                self.trickle.disagree(link.now, &mut link.rng);
+            }
+        }
+        if self.trickle.poll(link.now, &mut link.rng)
+            && !self.routes.is_empty()
+            && link.egress.is_ready(link.now, Class::Search)
+        {
+            let adverts = self.routes.values().rev().take(MAX_ADVERTS).map(|route| route.advert(link.now));
+            link.send(Class::Search, None, &[Message::Search(adverts.collect())]);
+        }
+    }
+
+    fn prolong(&mut self, link: &mut Link, release: &Release, lasts: Duration) {
+        if let Some(route) = self.routes.get_mut(&key(release)) {
+            route.ends_at = route.ends_at.max(link.now + lasts);
+        } else if !lasts.is_zero() {
+            self.routes.insert(key(release), Route::new(release, link.now + lasts));
+            self.trickle.disagree(link.now, &mut link.rng);
+        }
+    }
+}
+
+fn key(release: &Release) -> (Version, StreamId) {
+    (release.version, stream_id(release.id(), Part::Model))
+}

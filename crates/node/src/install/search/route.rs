@@ -1,0 +1,156 @@
+//! The route to one model: which neighbour to ask for it, and which neighbours ask this boat.
+//!
+//! A route advert is only a neighbour's word. So a next hop that brings nothing fails its promise check, and any other
+//! route is then preferred for a while.
+
+use std::time::Duration;
+
+use driftnet_base::{Promises, Recent, Time, UNREACHABLE, seconds};
+use driftnet_release::{BoatId, Part, Release};
+
+use crate::{
+    link::Link,
+    wire::{Lead, stream_id},
+};
+
+/// A route advert is believed for this long, in which about nine should come.
+const ADVERT_LASTS: Duration = seconds(110);
+/// A next hop breaks its promise if no block comes for this long. One that is still fetching the model itself is
+/// excused while it says that it is being asked.
+const PATIENCE: Duration = seconds(180);
+/// A liar can say that for ever, so on idle air the excuse lasts only this long. Each hop adds time for a block on a
+/// bad radio, and so the boat beside the liar is the first to look elsewhere.
+const EXCUSE_LASTS: Duration = seconds(120);
+const EXCUSE_A_HOP: Duration = seconds(30);
+/// How long a broken promise is held against a neighbour.
+const AVOIDED_FOR: Duration = seconds(900);
+/// An asker that is crowded out soon asks again.
+const MAX_ASKERS: usize = 8;
+
+pub(super) struct Route {
+    pub release: Release,
+    pub ends_at: Time,
+    /// Whether this station has the model, or can build it.
+    at_hand: bool,
+    next_hop: Option<NextHop>,
+    promises: Promises,
+    /// Whether a next hop has broken its promise on idle air since a block last came.
+    pub in_vain: bool,
+    /// While this boat asks for the model: when the next hop last gave a good sign, and how many blocks were lacking.
+    asking: Option<(Time, usize)>,
+    /// Since when this boat has been asking, and no chunk at all has come.
+    pub idle_since: Time,
+    /// The neighbours that ask this boat for it, and when each last said so.
+    askers: Recent<(BoatId, Time), MAX_ASKERS>,
+    pub asked_at: Time,
+    /// A model that was fetched for others is kept while the search is heard of, since another boat may come to ask.
+    pub kept_until: Time,
+}
+
+#[derive(Clone, Copy)]
+struct NextHop {
+    boat: BoatId,
+    hops: u8,
+    /// Its own next hop.
+    via: Option<BoatId>,
+    heard_at: Time,
+}
+
+impl Route {
+    pub fn new(release: &Release, ends_at: Time) -> Self {
+        Self {
+            release: release.clone(),
+            ends_at,
+            at_hand: false,
+            next_hop: None,
+            promises: Promises::default(),
+            in_vain: false,
+            asking: None,
+            idle_since: Time::default(),
+            askers: Recent::default(),
+            asked_at: Time::default(),
+            kept_until: Time::default(),
+        }
+    }
+
+    pub fn hops(&self) -> Option<u8> {
+        self.next_hop.map(|next| next.hops + 1)
+    }
+
+    /// Takes in a neighbour's advert. Returns whether this boat's own should go soon.
+    pub fn hear(&mut self, link: &Link, sender: BoatId, advert: &Lead) -> bool {
+        let (now, before) = (link.now, self.news());
+        let through_us = advert.guide == Some(link.id);
+        self.askers.retain(|&(asker, _)| asker != sender);
+        if through_us && advert.asks {
+            self.askers.push((sender, now));
+            self.asked_at = now;
+        }
+        if through_us && advert.asks || advert.lasts_s > 0 && now < self.kept_until {
+            self.kept_until = now + ADVERT_LASTS;
+        }
+        let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us);
+        let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.guide, heard_at: now });
+        let present = self.next_hop.filter(|next| next.boat != sender);
+        let is_avoided = |boat| !self.promises.is_clean(now, boat);
+        // Every count changes as each relay finishes. So a next hop that is at work gives way only to one twice as near.
+        let is_at_work = |next: &NextHop| self.asking.is_some() && next.boat != sender;
+        let hops = |next: &NextHop| if is_at_work(next) { next.hops.div_ceil(2) } else { next.hops };
+        let rank = |next: &NextHop| (is_avoided(next.boat), next.via.is_some_and(is_avoided), hops(next));
+        self.next_hop = present.into_iter().chain(offer).min_by_key(rank);
+        let is_excused = |next: NextHop| {
+            let excuse_lasts = link.radio.patience(EXCUSE_LASTS + EXCUSE_A_HOP * next.hops.into());
+            next.boat == sender && next.hops > 0 && now - self.idle_since < excuse_lasts
+        };
+        if advert.is_asked && self.next_hop.is_some_and(is_excused) {
+            self.asking = self.asking.map(|(_, lacking)| (now, lacking));
+        }
+        self.news() != before
+    }
+
+    /// Returns whether this boat's advert should go soon. `lacking` counts the blocks that are being fetched, if any are.
+    pub fn review(&mut self, now: Time, at_hand: bool, lacking: Option<usize>) -> bool {
+        let before = self.news();
+        self.at_hand = at_hand;
+        self.next_hop.take_if(|next| now - next.heard_at > ADVERT_LASTS);
+        // Boats that avoid their only route to a model point at each other in a circle, and their counts rise.
+        if self.next_hop.is_some_and(|next| next.hops > UNREACHABLE / 2) {
+            self.promises = Promises::default();
+        }
+        self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
+        let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
+        if unchanged.is_none() {
+            self.idle_since = now;
+        }
+        self.asking = self.next_hop.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
+        if let Some(next) = self.next_hop
+            && self.asking.take_if(|(since, _)| now - *since > PATIENCE).is_some()
+        {
+            self.promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
+            self.in_vain |= now - self.idle_since > PATIENCE;
+        }
+        // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
+        self.news() != before || self.asking.is_some() || self.is_asked(now)
+    }
+
+    pub fn is_asked(&self, now: Time) -> bool {
+        self.askers.iter().any(|&(_, asked_at)| now - asked_at < ADVERT_LASTS)
+    }
+
+    /// This boat's advert, without the parts that depend on the time.
+    fn news(&self) -> Lead {
+        self.advert(Time::NEVER)
+    }
+
+    /// A station that has the model at hand carries the search no further.
+    pub fn advert(&self, now: Time) -> Lead {
+        Lead {
+            model: stream_id(self.release.id(), Part::Model),
+            lasts_s: if self.at_hand { 0 } else { (self.ends_at - now).as_secs() as u16 },
+            hops: if self.at_hand { Some(0) } else { self.hops() },
+            guide: self.next_hop.filter(|_| !self.at_hand).map(|next| next.boat),
+            asks: self.asking.is_some(),
+            is_asked: self.is_asked(now),
+        }
+    }
+}
