@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use driftnet_base::{Time, TokenBucket, seconds};
 
-/// Whatever was overheard, the pool has something again this long after it ends.
+/// A pool that is this far in debt is charged no further, so that it recovers soon after a liar stops.
 const LONGEST_DEBT: Duration = seconds(30);
 
 pub(super) struct Budget {
@@ -40,8 +40,7 @@ impl Budget {
     }
 
     pub fn charge(&mut self, now: Time, cost: Duration) {
-        let room = (now + LONGEST_DEBT) - self.pool_ready_at().max(now);
-        if let Some(pool) = self.pool.as_mut().filter(|_| !room.is_zero()) {
+        if let Some(pool) = self.pool.as_mut().filter(|pool| pool.ready_at() < now + LONGEST_DEBT) {
             pool.overdraw(now, cost);
         }
     }

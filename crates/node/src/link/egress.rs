@@ -23,7 +23,7 @@ const LONGEST_QUEUE: u32 = 64;
 /// No radio's queue lasts longer, however many copies of each broadcast made-up names seem to call for.
 const LONGEST_BACKLOG: Duration = seconds(30);
 /// Bytes in a usual offer, advert or inventory.
-pub(crate) const SMALL_FRAME: usize = 64;
+const SMALL_FRAME: usize = 64;
 /// Made-up names cannot stretch a boat's wait for its equal part beyond this, or as much longer as a cap demands.
 const LONGEST_PERIOD: Duration = seconds(180);
 /// A neighbour that is silent for a minute is forgotten. So hellos slow down no further in a crowd larger than this,

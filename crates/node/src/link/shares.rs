@@ -16,10 +16,10 @@ pub(crate) enum Class {
     MissedRollback,
     /// Reports, of which one is from a boat in trouble.
     Alarm,
-    /// The transfer's own messages, and its symbols. It paces them itself.
-    Control,
-    /// The same, in a frame that carries along what is waiting to be piggybacked.
+    /// The transfer's regular frame, which carries along what is waiting to be piggybacked.
     Beacon,
+    /// The transfer's other messages, and its symbols. It paces all of these itself.
+    Control,
     /// A small new record, pushed unasked.
     News,
     /// A request for the rest of a record of which a true piece has come.
@@ -107,7 +107,7 @@ impl Class {
 
     #[rustfmt::skip]
     pub(super) const ALL: [Self; CLASSES] = [
-        Self::Rollback, Self::MissedRollback, Self::Alarm, Self::Control, Self::Beacon, Self::News, Self::WantRest,
+        Self::Rollback, Self::MissedRollback, Self::Alarm, Self::Beacon, Self::Control, Self::News, Self::WantRest,
         Self::Want, Self::Reply, Self::Inventory, Self::Ack, Self::Urgent, Self::Flood, Self::Routine, Self::Hello,
         Self::Advert, Self::Search, Self::Reminder, Self::Background,
     ];

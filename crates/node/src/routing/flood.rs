@@ -1,9 +1,9 @@
-//! The way home that no captured boat can block: shore's musters spread to every boat, and a boat that they
-//! show to be unheard shouts, which every other boat repeats.
+//! The way to shore that no captured boat can block. Shore's missing-report list spreads to every boat. A boat that is
+//! on it floods its report, which every other boat repeats.
 //!
 //! - Only what is signed is passed on, and nothing unsigned can stop it: there is no route to lie about, and no
-//!   receipt to fake. So one honest path is enough.
-//! - A neighbourhood spends a fixed share of its air on it at most, and none on shouts while shore hears all.
+//!   ack to fake. So one honest path is enough.
+//! - A neighbourhood spends a fixed share of its air on it at most, and none on reports while shore hears all.
 
 use bytes::Bytes;
 use driftnet_base::{Time, crowd};
@@ -22,7 +22,7 @@ const ANSWERERS: f64 = 4.0;
 pub(super) struct Flood {
     held: Option<Held>,
     owes_muster: bool,
-    /// Anyone can make it owe one, so musters and shouts take turns.
+    /// Anyone can make it owe one, so the list and the reports take turns.
     muster_went_last: bool,
     shouts: Shouts,
     turn: Turn,

@@ -17,7 +17,7 @@ const OVERTAKEN: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Shouts {
-    /// For each boat, the number of the muster that it last shouted under.
+    /// For each boat, the number of the muster under which it last flooded a report.
     heard: BTreeMap<BoatId, u32>,
     waiting: BTreeMap<BoatId, Waiting>,
 }
@@ -25,7 +25,7 @@ pub(super) struct Shouts {
 struct Waiting {
     shout: Shout,
     report: Verified<Report>,
-    /// Times sent, then a lot. Neighbours that each take their own order cover the lot between them sooner.
+    /// Times sent, then a random number. Neighbours that each go in their own order cover all the reports sooner.
     turn: (u8, u32),
 }
 

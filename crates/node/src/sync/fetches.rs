@@ -1,7 +1,7 @@
 //! Records that a neighbour says it has and we lack: asking for them.
 //!
 //! A liar can offer any number that do not exist. So both the places for fetches and the air for wants go first
-//! to the neighbours that have the fewest places. It can use any name and choose its tags, so ties go by lot.
+//! to the neighbours that have the fewest places. It can use any name and choose its tags, so ties are broken at random.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -21,7 +21,7 @@ const PATIENCE: Duration = millis(250);
 /// Unanswered wants before giving up, until the record is offered again.
 const TRIES: u8 = 8;
 /// After this many, a record that has begun to come is asked of anyone: a liar may have sent the last piece.
-const LOYAL_TRIES: u8 = 3;
+const SAME_PROVIDER_TRIES: u8 = 3;
 /// How often in a row another's want can take the place of ours.
 const DEFERRALS: u8 = 4;
 
@@ -90,7 +90,8 @@ impl<const PLACES: usize> Fetches<PLACES> {
             let fetch = self.open.get_mut(&record).expect("it is due");
             if link.egress.is_ready(link.now, class) {
                 let have = partials.held(record);
-                let to = Some(fetch.provider).filter(|_| have.is_empty() || fetch.tries < LOYAL_TRIES);
+                let to =
+                    Some(fetch.provider).filter(|_| have.is_empty() || fetch.tries < SAME_PROVIDER_TRIES);
                 link.send(class, to, &[Message::WantRecord { from: to.unwrap_or(link.id), record, have }]);
             }
             fetch.ask_at = ask_between(link, PATIENCE, PATIENCE + SPREAD + link.egress.spacing(link.now));

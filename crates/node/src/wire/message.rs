@@ -112,7 +112,7 @@ pub enum Message {
     Wary,
     /// A signed [`Voucher`](driftnet_release::Voucher) for the symbols around this frame.
     Voucher(Bytes),
-    /// The models that somebody is searching for.
+    /// The models that somebody is searching for, and the routes to them.
     Search(Vec<Lead>),
     /// A signed [`Muster`](driftnet_release::Muster).
     Muster(Bytes),
@@ -154,7 +154,7 @@ pub struct Lead {
     pub lasts_s: u16,
     /// To the nearest station that has it, or can build it.
     pub hops: Option<u8>,
-    /// The first of those hops.
+    /// The neighbour that the sender would ask for it.
     pub guide: Option<BoatId>,
     /// Whether the guide should get it for the sender.
     pub asks: bool,
