@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use driftnet::Request;
-use driftnet_node::{
-    RadioKind,
-    shore::{Order, Picks, Plan, Staging},
-};
+use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Version, Watch};
+use driftnet_shore::{Order, Picks, Plan, Staging};
 
 use crate::{joined, parts, station::Station};
 

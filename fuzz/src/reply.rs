@@ -11,8 +11,9 @@ use std::{
 
 use clap::Parser;
 use driftnet::{Cli, Config, Reply, Snapshots};
-use driftnet_node::{RadioKind, shore::Order};
+use driftnet_node::RadioKind;
 use driftnet_release::BoatId;
+use driftnet_shore::Order;
 
 use crate::{FLEET, SECOND, control::orders, station::Station};
 

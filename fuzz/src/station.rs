@@ -3,8 +3,9 @@
 use std::{sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
-use driftnet_node::{shore::Shore, wire::*, *};
+use driftnet_node::{wire::*, *};
 use driftnet_release::*;
+use driftnet_shore::Credentials;
 use driftnet_store::*;
 
 use crate::{FLEET, SECOND, boat_key, roster};
@@ -29,16 +30,16 @@ pub static MOVING: LazyLock<(Release, Verified<Record>)> = LazyLock::new(|| {
     FLEET.sign(&Manifest { delta: Some(delta), ..(*SECOND.release).clone() })
 });
 
-static SHORE: LazyLock<Shore> = LazyLock::new(|| {
+static SHORE: LazyLock<Credentials> = LazyLock::new(|| {
     let roster = Roster::verify(&roster().sign(&FLEET.root, &FLEET.trust), &FLEET.trust).unwrap();
-    Shore::new(vec![FLEET.rollout_key.clone()], roster)
+    Credentials::new(vec![FLEET.rollout_key.clone()], roster)
 });
 pub static LICENCE: LazyLock<Bytes> =
     LazyLock::new(|| Licence { station: BoatId(1), key: KEYS[1].public() }.sign(&FLEET.root, &FLEET.trust));
 static KEYS: LazyLock<[Secret<role::Boat>; 2]> = LazyLock::new(|| [0, 1].map(BoatId).map(boat_key));
 
 pub struct Station {
-    pub node: Node,
+    pub node: driftnet_shore::Station,
     pub now: Time,
 }
 
@@ -65,14 +66,13 @@ impl Station {
             licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
             radio: Radio { kind, bits_per_second: 2_000_000, share: 1.0 },
-            role: match id {
-                BoatId::SHORE => driftnet_node::Role::Shore { shore: SHORE.clone(), unix_s: 0 },
-                _ => driftnet_node::Role::Boat { sample_every: None },
-            },
+            sample_every: None,
             upkeep: Upkeep::BOAT,
             seed: 1,
         };
-        let mut station = Self { node: Node::new(settings, contents, Time(0)), now: Time(0) };
+        let credentials = (id == BoatId::SHORE).then(|| SHORE.clone());
+        let node = driftnet_shore::Station::new(settings, credentials, contents, Time(0), 0);
+        let mut station = Self { node, now: Time(0) };
         station.wait(Duration::from_secs(21));
         station
     }

@@ -13,11 +13,9 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use driftnet_node::{
-    Ledger, Status,
-    shore::{FleetView, Order},
-};
+use driftnet_node::{Ledger, Status};
 use driftnet_release::Trust;
+use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{config::Config, status::StationStatus};

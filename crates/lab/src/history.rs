@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use driftnet_node::shore::Deed;
+use driftnet_shore::Deed;
 use serde::{Deserialize, Serialize};
 
 use crate::{

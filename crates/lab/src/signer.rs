@@ -6,15 +6,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftnet_node::{
-    self as node, Bundle, Ledger, Radio,
-    shore::{self, Shore},
-};
+use driftnet_node::{Bundle, Ledger, Radio};
 use driftnet_release::{
     BoatId, Change, Charter, Content, Epoch, FrameKey, Index, Keys, Licence, Manifest, Math, Member,
     MemoryModel, Packed, Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack,
     role,
 };
+use driftnet_shore::Credentials;
 use rand::RngExt;
 
 use crate::{
@@ -25,11 +23,17 @@ use crate::{
 
 pub(crate) struct Signer {
     seed: u64,
-    shore: Shore,
+    shore: Credentials,
     roster: Bytes,
     /// What has been handed to shore, whether or not shore is up to take it.
     ledger: Ledger,
     models: BTreeMap<Version, MemoryModel>,
+}
+
+pub struct StationRole {
+    /// Only shore has these.
+    pub credentials: Option<Credentials>,
+    pub sample_every: Duration,
 }
 
 impl Signer {
@@ -58,20 +62,19 @@ impl Signer {
         let rollout_keys = (0..=rotations as u32).map(|n| epoch_key(seed, Epoch(Epoch::FIRST.0 + n)));
         Ok(Self {
             seed,
-            shore: Shore::new(rollout_keys.collect(), Roster::verify(&roster, &trust)?),
+            shore: Credentials::new(rollout_keys.collect(), Roster::verify(&roster, &trust)?),
             roster,
             ledger: Ledger::new(trust),
             models: BTreeMap::from([(Version::FACTORY, factory)]),
         })
     }
 
-    /// What a station is provisioned to be. Shore's wall clock reads zero at each start.
-    pub fn role(&self, scenario: &Scenario, station: Station) -> node::Role {
-        if station == SHORE {
-            return node::Role::Shore { shore: self.shore.clone(), unix_s: 0 };
+    /// What a station is provisioned to be.
+    pub fn role(&self, scenario: &Scenario, station: Station) -> StationRole {
+        StationRole {
+            credentials: (station == SHORE).then(|| self.shore.clone()),
+            sample_every: Duration::from_micros(scenario.fleet.sample_every.0),
         }
-        let sample_every = Some(Duration::from_micros(scenario.fleet.sample_every.0));
-        node::Role::Boat { sample_every }
     }
 
     pub fn licence(&self, station: Station) -> Bytes {
@@ -98,7 +101,7 @@ impl Signer {
         model: &Model,
         radio: Radio,
     ) -> Result<(Release, Bundle)> {
-        let (base, files) = (shore::base_for(&self.ledger, version, Some(base))?, model.as_file());
+        let (base, files) = (self.ledger.base_for(version, Some(base))?, model.as_file());
         let Packed { model, delta, chunks } = pack(
             base,
             self.model(base.version),
@@ -115,7 +118,7 @@ impl Signer {
     }
 
     pub fn rollback(&mut self, version: Version, via: Station) -> Result<Bundle> {
-        let record = self.shore.rollback(&self.ledger, version)?;
+        let record = driftnet_shore::rollback(self.shore.key(&self.ledger)?, &self.ledger, version)?;
         Ok(if via == SHORE { self.for_shore(record) } else { bundle(record) })
     }
 

@@ -8,14 +8,29 @@ use driftnet_node::{
     wire::{Body, StreamId, stream_id},
 };
 use driftnet_release::{Code, Math, Part, Release, Symbol, xor_into};
+use driftnet_shore as shore;
 
 use crate::{
     history::Happening,
     scenario::{Chart, FACTORY, Version},
 };
 
-/// The history's line for a node's event, if it has one.
-pub fn happening(event: &Event, chart: &Chart) -> Option<Happening> {
+/// The history's line for a station's event, if it has one.
+pub fn happening(event: &shore::Event, chart: &Chart) -> Option<Happening> {
+    Some(match *event {
+        shore::Event::Cohort { version, percent, ref boats } => {
+            let includes = boats.iter().map(|boat| chart.name(boat.0.into()).to_owned()).collect();
+            Happening::Stage { version: version.0, percent, includes }
+        }
+        shore::Event::Audit { ref entry } => {
+            Happening::Audit { version: entry.version.0, deed: entry.deed.clone() }
+        }
+        shore::Event::CannotSign { .. } => return None,
+        shore::Event::Node(ref event) => return node_happening(event, chart),
+    })
+}
+
+fn node_happening(event: &Event, chart: &Chart) -> Option<Happening> {
     Some(match *event {
         Event::HeardStage { version, percent, .. } => Happening::HeardStage { version: version.0, percent },
         Event::HeardRollback { version } => Happening::HeardRollback { version: version.0 },
@@ -28,11 +43,6 @@ pub fn happening(event: &Event, chart: &Chart) -> Option<Happening> {
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
         Event::Built { version } if version.0 == FACTORY => Happening::FactoryMended,
         Event::Damaged { version } => Happening::Damaged { version: version.0 },
-        Event::Cohort { version, percent, ref boats } => {
-            let includes = boats.iter().map(|boat| chart.name(boat.0.into()).to_owned()).collect();
-            Happening::Stage { version: version.0, percent, includes }
-        }
-        Event::Audit { ref entry } => Happening::Audit { version: entry.version.0, deed: entry.deed.clone() },
         _ => return None,
     })
 }

@@ -2,8 +2,9 @@
 
 mod shore_alone;
 
-use driftnet_node::{shore::*, wire::*};
+use driftnet_node::wire::*;
 use driftnet_release::*;
+use driftnet_shore::*;
 use shore_alone::{
     fleet::{noise, one_file},
     *,
@@ -11,25 +12,25 @@ use shore_alone::{
 
 fn well(_: &mut Report) {}
 
-fn deeds(shore: &Station) -> Vec<Deed> {
+fn deeds(shore: &ShoreAlone) -> Vec<Deed> {
     shore.view().audit.into_iter().map(|entry| entry.deed).collect()
 }
 
-fn hear_record(shore: &mut Station, record: &Record) {
+fn hear_record(shore: &mut ShoreAlone, record: &Record) {
     let piece = Piece { record: record.id.into(), number: 0, count: 1, bytes: record.bytes.clone() };
     shore.receive(Message::Piece(piece));
 }
 
 /// Shores with different boots.
-fn two_shores() -> [Station; 2] {
-    let [first, mut second] = [(); 2].map(|()| Station::new());
+fn two_shores() -> [ShoreAlone; 2] {
+    let [first, mut second] = [(); 2].map(|()| ShoreAlone::new());
     second.wait(5);
     second.restart();
     [first, second]
 }
 
 /// The boats between them pass on every muster. Returns how often those changed boots.
-fn run_together([first, second]: &mut [Station; 2], seconds: u32) -> usize {
+fn run_together([first, second]: &mut [ShoreAlone; 2], seconds: u32) -> usize {
     let mut boots = Vec::new();
     for _ in 0..seconds {
         first.receive(Message::Muster(second.signed_muster.clone()));
@@ -69,7 +70,7 @@ fn of_two_shores_the_one_in_use_leads_and_both_alert_until_one_stops() {
 
 #[test]
 fn musters_from_before_a_restart_are_no_second_shore() {
-    let (mut shore, mut recorded) = (Station::new(), Vec::new());
+    let (mut shore, mut recorded) = (ShoreAlone::new(), Vec::new());
     for boat in 1..=60 {
         shore.hear([boat], well);
         recorded.push(shore.signed_muster.clone());
@@ -88,7 +89,7 @@ fn musters_from_before_a_restart_are_no_second_shore() {
 
 #[test]
 fn a_clone_is_named_until_one_of_the_two_falls_silent() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     for _ in 0..3 {
         shore.hear([7], |report| report.boot = 1);
         shore.hear([7], |report| report.boot = 2);
@@ -103,7 +104,7 @@ fn a_clone_is_named_until_one_of_the_two_falls_silent() {
 
 #[test]
 fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     for boot in [1, 2] {
         let report = Report { boot, ..shore.report(7) };
         shore.deliver(report.sign(&key(7), &FLEET.trust));
@@ -118,7 +119,7 @@ fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
 
 #[test]
 fn restarts_replays_and_false_names_are_no_clone() {
-    let (mut shore, mut withheld) = (Station::new(), Vec::new());
+    let (mut shore, mut withheld) = (ShoreAlone::new(), Vec::new());
     for boot in 0..5 {
         for _ in 0..2 {
             shore.hear([7], |report| report.boot = boot);
@@ -139,7 +140,7 @@ fn restarts_replays_and_false_names_are_no_clone() {
 /// Shore's disk was restored, so it did not know that the fleet already runs another version 2.
 #[test]
 fn a_twin_refuses_a_rollout_and_ends_one_that_is_under_way() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
     let twin = FLEET.publish(&FLEET.factory, one_file(&noise(2, 2000)));
     hear_record(&mut shore, &twin.records[0]);
@@ -156,7 +157,7 @@ fn a_twin_refuses_a_rollout_and_ends_one_that_is_under_way() {
 
 #[test]
 fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_a_newer_stage() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     hear_record(&mut shore, &FLEET.rollback(&RELEASE.release));
     shore.restart();
     let expected = [Deed::Published { by: Author::Operator }, Deed::RolledBack { by: Author::Elsewhere }];
@@ -171,7 +172,7 @@ fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_a_newer_sta
 #[test]
 fn a_rollback_that_is_handed_in_is_audited_once_wherever_the_power_is_cut() {
     for cut_after in [0, 1, 2, usize::MAX] {
-        let mut shore = Station::new();
+        let mut shore = ShoreAlone::new();
         shore.jobs_until_cut = cut_after;
         shore.submit(&FLEET.rollback(&RELEASE.release));
         shore.jobs_until_cut = usize::MAX;

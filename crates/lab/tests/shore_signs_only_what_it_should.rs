@@ -2,8 +2,9 @@ mod shore_alone;
 
 use std::sync::Arc;
 
-use driftnet_node::{shore::*, wire::*};
+use driftnet_node::wire::*;
 use driftnet_release::{BoatId, Report, Score, Version, Watch};
+use driftnet_shore::*;
 use shore_alone::*;
 
 fn well(_: &mut Report) {}
@@ -24,8 +25,8 @@ fn stage(percent: f64, picks: Picks) -> Order {
 }
 
 /// With nine canaries staged.
-fn rolling_out(plan: Plan) -> Station {
-    let mut shore = Station::new();
+fn rolling_out(plan: Plan) -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
     shore.hear(1..=BOATS, well);
     assert_eq!(shore.order(Order::Begin(NEW, Plan { stages: vec![4.5, 25.0, 100.0], ..plan })), Some(Ok(())));
     shore.wait(2);
@@ -33,23 +34,23 @@ fn rolling_out(plan: Plan) -> Station {
     shore
 }
 
-fn canaries(shore: &Station) -> Vec<u16> {
+fn canaries(shore: &ShoreAlone) -> Vec<u16> {
     shore.cohorts[0].1.iter().map(|boat| boat.0).collect()
 }
 
-fn verdict(shore: &Station) -> Verdict {
+fn verdict(shore: &ShoreAlone) -> Verdict {
     shore.view().trial.unwrap().finding.unwrap().verdict
 }
 
 /// It says so in its status, and in its audit log.
-fn has_alerted(shore: &Station) -> bool {
+fn has_alerted(shore: &ShoreAlone) -> bool {
     let is_alert = |entry: &Entry| matches!(&entry.deed, Deed::Judged { finding, .. } if finding.alert);
     shore.view().trial.unwrap().finding.unwrap().alert && shore.view().audit.iter().any(is_alert)
 }
 
 #[test]
 fn cohorts_are_exact_nested_and_spread_over_the_boats_that_were_heard() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     shore.hear(1..=3 * ISLAND, well);
     for percent in [3.0, 25.0, 80.0] {
         assert_eq!(shore.order(stage(percent, Picks::default())), Some(Ok(())));
@@ -64,7 +65,7 @@ fn cohorts_are_exact_nested_and_spread_over_the_boats_that_were_heard() {
 
 #[test]
 fn the_operator_pins_and_excludes_boats() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     shore.hear(1..=10, well);
     let names = |boats: &[u16]| boats.iter().map(|boat| format!("boat{boat}")).collect();
     let picks = |pin, exclude| Picks { pin: names(pin), exclude: names(exclude) };
@@ -123,7 +124,7 @@ fn two_liars_gain_nothing_by_silencing_the_other_canaries() {
 
 #[test]
 fn two_liars_gain_nothing_from_a_stage_that_adds_few_boats() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     shore.hear(1..=BOATS, well);
     for percent in [4.0, 5.0] {
         assert_eq!(shore.order(stage(percent, Picks::default())), Some(Ok(())));
@@ -154,7 +155,7 @@ fn boats_that_are_down_on_any_version_do_not_hold_a_rollout() {
 #[test]
 fn one_silent_canary_of_three_costs_a_few_more_boats_and_never_the_next_stage() {
     for next in [25.0, 100.0] {
-        let mut shore = Station::new();
+        let mut shore = ShoreAlone::new();
         shore.hear(1..=BOATS, well);
         shore.order(Order::Begin(NEW, Plan { stages: vec![1.5, next], ..Plan::default() }));
         shore.wait(2);
@@ -174,8 +175,8 @@ fn one_silent_canary_of_three_costs_a_few_more_boats_and_never_the_next_stage() 
 }
 
 /// With three canaries staged, of which two say that they are down.
-fn split(plan: Plan) -> (Station, Vec<u16>) {
-    let mut shore = Station::new();
+fn split(plan: Plan) -> (ShoreAlone, Vec<u16>) {
+    let mut shore = ShoreAlone::new();
     shore.hear(1..=BOATS, well);
     shore.order(Order::Begin(NEW, Plan { stages: vec![1.5, 25.0, 100.0], ..plan }));
     shore.wait(2);
@@ -356,7 +357,7 @@ fn canaries_that_were_well_and_fell_silent_do_not_outvote_those_that_are_down() 
 
 #[test]
 fn one_boat_outside_the_stage_cannot_pass_a_sick_release_off_as_weather() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     shore.hear(1..=BOATS, well);
     assert_eq!(shore.order(stage(1.5, Picks::default())), Some(Ok(())));
     let canaries = canaries(&shore);
@@ -456,7 +457,7 @@ fn a_gate_or_a_pause_stops_stages_and_never_a_rollback() {
 
 #[test]
 fn an_old_disk_signs_only_rollbacks_until_it_has_the_records_of_the_boats() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     let old = shore.disk.fork();
     shore.hear(1..=ISLAND, well);
     assert_eq!(shore.order(stage(3.0, Picks::default())), Some(Ok(())));
@@ -485,7 +486,7 @@ fn an_old_disk_signs_only_rollbacks_until_it_has_the_records_of_the_boats() {
 #[test]
 fn a_power_cut_in_any_job_costs_only_time() {
     for (job, torn, bad) in (0..14).flat_map(|job| (0..5).map(move |torn| (job, torn, torn % 2 == 1))) {
-        let mut shore = Station::new();
+        let mut shore = ShoreAlone::new();
         shore.hear(1..=BOATS - torn, well);
         shore.jobs_until_cut = job;
         while shore.order(Order::Begin(NEW, Plan::default())).is_none() {}

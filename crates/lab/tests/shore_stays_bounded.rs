@@ -4,19 +4,19 @@ mod shore_alone;
 
 use std::{collections::BTreeSet, path::Path};
 
-use driftnet_node::shore::*;
+use driftnet_shore::*;
 use driftnet_store::{AUDIT, Disk, Kind, RECORDS};
 use shore_alone::{
     fleet::{noise, one_file},
     *,
 };
 
-fn len(shore: &Station, file: &Path) -> u64 {
+fn len(shore: &ShoreAlone, file: &Path) -> u64 {
     let Ok(Kind::File { len, .. }) = shore.disk.kind(file) else { panic!("{file:?} is no file") };
     len
 }
 
-fn volumes(shore: &Station) -> Vec<Vec<Entry>> {
+fn volumes(shore: &ShoreAlone) -> Vec<Vec<Entry>> {
     let read = |name: &String| {
         let file = Path::new(AUDIT).join(name);
         let text = shore.disk.read(&file, 0..len(shore, &file)).unwrap();
@@ -28,7 +28,7 @@ fn volumes(shore: &Station) -> Vec<Vec<Entry>> {
 
 #[test]
 fn thousands_of_orders_and_power_cuts_lose_only_what_the_log_says_is_gone() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     let plan = Plan { gate: true, ..Plan::default() };
     assert_eq!(shore.order(Order::Begin(NEW, plan.clone())), Some(Ok(())));
     let (mut confirmed, mut archived) = (BTreeSet::new(), BTreeSet::new());
@@ -57,12 +57,12 @@ fn thousands_of_orders_and_power_cuts_lose_only_what_the_log_says_is_gone() {
 
 #[test]
 fn at_the_limit_a_release_is_refused_and_a_rollback_is_not() {
-    let (mut shore, mut base) = (Station::new(), RELEASE.clone());
+    let (mut shore, mut base) = (ShoreAlone::new(), RELEASE.clone());
     for number in 3..=MOST_RELEASES {
         base = FLEET.publish(&base, one_file(&noise(number as u64, 2000)));
         assert_eq!(shore.publish(&base), Some(Ok(())));
     }
     let refusal = shore.publish(&FLEET.publish(&base, one_file(&noise(99, 2000))));
-    assert_eq!(refusal, Some(Err(Refusal::TooManyReleases(MOST_RELEASES).to_string())));
+    assert_eq!(refusal, Some(Err(driftnet_node::LedgerError::TooManyReleases(MOST_RELEASES).to_string())));
     assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
 }

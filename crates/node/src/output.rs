@@ -3,26 +3,41 @@
 use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
-use driftnet_release::{BoatId, Version};
+use driftnet_release::{BoatId, Record, Verified, Version};
 use driftnet_store::Job;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Ticket,
-    shore::{Deed, Entry, Verdict},
-};
-
-/// The queue of all that a node asks for, but for frames.
+/// The queue of all that a node asks for, but for frames. Each notice keeps its place among the outputs.
 #[derive(Default)]
-pub(crate) struct Outputs(VecDeque<Output>);
+pub(crate) struct Outputs(VecDeque<Queued>);
+
+enum Queued {
+    Output(Output),
+    Notice(Notice),
+}
 
 impl Outputs {
     pub fn push(&mut self, output: Output) {
-        self.0.push_back(output);
+        self.0.push_back(Queued::Output(output));
     }
 
+    pub fn notice(&mut self, notice: Notice) {
+        self.0.push_back(Queued::Notice(notice));
+    }
+
+    /// The next output. Any notices ahead of it are dropped.
     pub fn pop(&mut self) -> Option<Output> {
-        self.0.pop_front()
+        let Queued::Output(output) = self.0.pop_front()? else { return self.pop() };
+        Some(output)
+    }
+
+    /// The next notice, unless an output is ahead of it.
+    pub fn pop_notice(&mut self) -> Option<Notice> {
+        match self.0.pop_front()? {
+            Queued::Notice(notice) => return Some(notice),
+            output => self.0.push_front(output),
+        }
+        None
     }
 
     pub fn job(&mut self, job: Job) {
@@ -36,10 +51,37 @@ impl Outputs {
     pub fn disk_error(&mut self, error: &impl ToString) {
         self.event(Event::DiskError { error: error.to_string() });
     }
+
+    pub fn answer(&mut self, ticket: Ticket, result: Result<(), String>) {
+        self.push(Output::Submitted { ticket, result });
+    }
 }
 
+/// Matches an [`Output::Submitted`] to the request that it answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub(crate) u64);
+
+/// What a node tells the code that wraps it, through [`Node::poll_notice`](crate::Node::poll_notice).
+pub enum Notice {
+    /// A boat's signed report has reached shore. It is not verified yet.
+    Report(Bytes),
+    /// A new record has come from a neighbour. The job that saves it follows.
+    Received(Verified<Record>),
+    /// The first save of a record has ended, or it was on the disk at the start. Its `Heard…` event follows.
+    Saved(Verified<Record>),
+    /// The operator handed in these new records. With a ticket, they are synced and its confirmation follows.
+    HandedIn(Vec<Verified<Record>>, Option<Ticket>),
+    /// The node has acted on all that it knows. This comes at least once a second.
+    Reviewed {
+        has_neighbours: bool,
+        /// Whether some neighbour may hold records that this node lacks.
+        in_doubt: bool,
+    },
+}
+
+/// `E` is for code that wraps a node and has events of its own.
 #[derive(Debug)]
-pub enum Output {
+pub enum Output<E = Event> {
     /// One datagram, to one neighbour or to all in range.
     Send {
         to: Option<BoatId>,
@@ -59,7 +101,21 @@ pub enum Output {
         ticket: Ticket,
         result: Result<(), String>,
     },
-    Event(Event),
+    Event(E),
+}
+
+impl Output {
+    pub fn map_event<E>(self, wrap: impl FnOnce(Event) -> E) -> Output<E> {
+        match self {
+            Self::Send { to, datagram } => Output::Send { to, datagram },
+            Self::Job(job) => Output::Job(job),
+            Self::Detector(call) => Output::Detector(call),
+            Self::AbortDetector => Output::AbortDetector,
+            Self::Sample(call) => Output::Sample(call),
+            Self::Submitted { ticket, result } => Output::Submitted { ticket, result },
+            Self::Event(event) => Output::Event(wrap(event)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -164,34 +220,7 @@ pub enum Event {
         boat: BoatId,
         seconds: u64,
     },
-    /// At shore, with each `HeardStage`: the boats that the stage includes.
-    Cohort {
-        version: Version,
-        percent: f64,
-        boats: Vec<BoatId>,
-    },
-    /// At shore: a new entry in the audit log.
-    Audit {
-        entry: Box<Entry>,
-    },
-    /// Shore could not take the step that was due, and needs the operator.
-    CannotSign {
-        reason: String,
-    },
     DiskError {
         error: String,
     },
-}
-
-impl Event {
-    pub fn needs_operator(&self) -> bool {
-        let Self::Audit { entry } = self else {
-            return matches!(
-                self,
-                Self::CannotSign { .. } | Self::NothingToRun { .. } | Self::StopFailed { .. }
-            );
-        };
-        let Deed::Judged { finding, .. } = &entry.deed else { return matches!(entry.deed, Deed::Alerted(_)) };
-        finding.alert || finding.verdict == Verdict::Sick
-    }
 }

@@ -8,9 +8,8 @@ use driftnet_release::{BitSet, Chunk, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
 use crate::{
-    Ledger, Output,
-    io::Io,
-    shore::{self, Refusal},
+    ledger::{Ledger, LedgerError},
+    output::{Outputs, Ticket},
 };
 
 /// More than can be handed over at once. It bounds what abandoned imports leave in memory.
@@ -25,9 +24,6 @@ pub struct Bundle {
     pub records: Vec<Verified<Record>>,
     pub chunks: Vec<Verified<Chunk>>,
 }
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(u64);
 
 #[derive(Default)]
 pub(crate) struct Submissions {
@@ -51,11 +47,11 @@ impl Submissions {
     /// Records that are `saved` already are not written again. `vet` is given the base of a new release.
     pub fn submit(
         &mut self,
-        io: &mut Io,
+        out: &mut Outputs,
         ledger: &Ledger,
         Bundle { mut records, chunks }: Bundle,
         saved: impl Fn(&Verified<Record>) -> bool,
-        vet: impl Fn(&Release) -> Result<(), Refusal>,
+        vet: impl Fn(&Release) -> Result<(), LedgerError>,
     ) -> Ticket {
         let ticket = self.ticket();
         let release = records.iter().find_map(|record| record.content.release());
@@ -63,13 +59,13 @@ impl Submissions {
         records.retain(|record| !saved(record));
         let submission = Submission { ticket, records, delta: delta.clone(), handed_in: true };
         match delta.map(|release| self.check(ledger, &release, vet).map(|()| release)) {
-            None => self.save_records(io, submission),
+            None => out.job(self.save_records(submission)),
             Some(Ok(release)) => {
                 let numbers = chunks.iter().flat_map(|chunk| release.places_of(chunk.hash)).collect();
                 self.saving_delta.push_back((submission, numbers));
-                io.out.job(Job::SaveDelta(release, chunks));
+                out.job(Job::SaveDelta(release, chunks));
             }
-            Some(Err(error)) => answer(io, ticket, Err(error)),
+            Some(Err(error)) => out.answer(ticket, Err(error)),
         }
         ticket
     }
@@ -79,28 +75,28 @@ impl Submissions {
         Ticket(self.issued)
     }
 
-    /// A stage or rollback that this station has just signed.
-    pub fn save(&mut self, io: &mut Io, ticket: Ticket, record: Verified<Record>) {
-        self.save_records(io, Submission { ticket, records: vec![record], delta: None, handed_in: false });
+    /// Returns the job that saves a stage or rollback that this station has just signed.
+    pub fn save(&mut self, ticket: Ticket, record: Verified<Record>) -> Job {
+        self.save_records(Submission { ticket, records: vec![record], delta: None, handed_in: false })
     }
 
     pub fn is_idle(&self) -> bool {
         self.saving_delta.is_empty() && self.saving_records.is_empty()
     }
 
-    pub fn handle_delta_saved(&mut self, io: &mut Io, release: Release, result: Result<(), JobError>) {
+    pub fn handle_delta_saved(&mut self, out: &mut Outputs, release: Release, result: Result<(), JobError>) {
         let (submission, mut held) = self.saving_delta.pop_front().expect("each saved delta was submitted");
         if let Err(error) = result {
-            return answer(io, submission.ticket, Err(format!("could not save the delta: {error}")));
+            return out.answer(submission.ticket, Err(format!("could not save the delta: {error}")));
         }
         if let Some((_, earlier)) = self.partial.take(|(other, _)| *other == release) {
             held.add(&earlier);
         }
         if held.len() == usize::from(release.layout(Part::Delta).chunks()) {
-            return self.save_records(io, submission);
+            return out.job(self.save_records(submission));
         }
         self.partial.push((release, held));
-        answer(io, submission.ticket, Ok(()));
+        out.answer(submission.ticket, Ok(()));
     }
 
     /// If these records were submitted and not heard: the ticket, the release whose delta is now whole, and
@@ -116,7 +112,7 @@ impl Submissions {
         &self,
         ledger: &Ledger,
         release: &Release,
-        vet: impl Fn(&Release) -> Result<(), Refusal>,
+        vet: impl Fn(&Release) -> Result<(), LedgerError>,
     ) -> Result<(), String> {
         if ledger.releases().contains(&release) {
             return Ok(());
@@ -126,15 +122,12 @@ impl Submissions {
         if let Some(other) = others.find(|other| other.version >= release.version) {
             return Err(format!("version {} is being published right now", other.version));
         }
-        shore::check_release(ledger, release, vet).map_err(|refusal| refusal.to_string())
+        ledger.check_release(release).and_then(vet).map_err(|error| error.to_string())
     }
 
-    fn save_records(&mut self, io: &mut Io, submission: Submission) {
-        io.out.job(Job::SaveRecords(submission.records.clone()));
+    fn save_records(&mut self, submission: Submission) -> Job {
+        let job = Job::SaveRecords(submission.records.clone());
         self.saving_records.push(submission);
+        job
     }
-}
-
-pub(crate) fn answer(io: &mut Io, ticket: Ticket, result: Result<(), String>) {
-    io.out.push(Output::Submitted { ticket, result });
 }

@@ -5,7 +5,7 @@ mod office;
 
 use bench::{Bench, FLEET, fleet::Published};
 use driftnet_node::{
-    Bundle, Frame, Keyring, Withdrawal, shore,
+    Bundle, Frame, Keyring, LedgerError, Withdrawal,
     wire::{BadFrame, Body, ChunkId, Digest, Message, stream_id},
 };
 use driftnet_release::*;
@@ -84,7 +84,7 @@ fn a_rotation_takes_back_what_a_thief_with_both_keys_made_a_boat_run() {
 
     // The thief's version number no longer stands in the way, after a restart too.
     let mut bench = bench.restart();
-    assert!(shore::base_for(bench.node.ledger(), Version(3), None).is_ok());
+    assert!(bench.node.ledger().base_for(Version(3), None).is_ok());
     let next = office.release_to(&mut bench, 3);
     assert!(bench.runs(&next));
 }
@@ -199,7 +199,7 @@ fn a_rotation_can_leave_out_any_number_of_releases_and_twins() {
         office.records.push(office.keys.sign(&Manifest { version, model, ..(*honest.release).clone() }).1);
     }
     let ledger = office.ledger();
-    assert_eq!(ledger.closing(&[]), Err(shore::Refusal::TooManyToKeep(9001)));
+    assert_eq!(ledger.closing(&[]), Err(LedgerError::TooManyToKeep(9001)));
     let kept = |withdrawal| ledger.closing(&[withdrawal]).unwrap().releases;
     assert_eq!(kept(Withdrawal::Unstaged), [(Version(2), honest.release.id())].into());
     assert_eq!(kept(Withdrawal::Versions(Version(3)..=Version(u32::MAX))).len(), 3);

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
-use driftnet_node::{Ledger, shore};
+use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Manifest, Release, Version, pack};
 use driftnet_store::{ModelFiles, version_folder};
 use serde::Serialize;
@@ -64,7 +64,7 @@ impl Publish {
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
-        let base = shore::base_for(&ledger, version, self.base.map(Version))?;
+        let base = ledger.base_for(version, self.base.map(Version))?;
         let model = open_new_model(&self.model)?;
 
         let base_model = match &self.base_model {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
-use driftnet_node::shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
 use driftnet_release::{Score, Version, Watch};
+use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
 use humantime_serde::re::humantime::{format_duration, parse_duration};
 use serde_json::json;
 

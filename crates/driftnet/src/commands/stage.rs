@@ -4,8 +4,8 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use driftnet_node::shore::{self, Order, Staging};
 use driftnet_release::Version;
+use driftnet_shore::{self as shore, Order, Staging};
 use serde::Serialize;
 use serde_json::json;
 

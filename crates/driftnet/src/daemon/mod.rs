@@ -24,8 +24,9 @@ mod workers;
 use std::{mem, panic, process, thread, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use driftnet_node::{Node, Settings, Upkeep, shore::Shore};
+use driftnet_node::{Settings, Upkeep};
 use driftnet_release::{Trust, role};
+use driftnet_shore::Credentials;
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
@@ -62,7 +63,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     stop_on_signal(post.clone())?;
 
     let Data { folder, lock, store, contents } = opening::open(config, role)?;
-    let (name, settings) = settings(config, role, &contents.trust)?;
+    let (name, settings, credentials) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = Udp::open(&config.radio)?;
     match (server::open(&folder, &config.data, &post), role) {
@@ -73,7 +74,8 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     serve_web(config, role);
 
     let clock = Clock::start();
-    let mut node = Node::new(settings, contents, clock.now());
+    let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     node.hold(clock.now(), lease::remaining(&config.data))
         .expect("nothing moves forward before the node is awake");
     let station = Station {
@@ -97,18 +99,14 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
 }
 
 /// The station's name, and what its node is told, from the config and the identity folder.
-fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Settings)> {
+fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Settings, Option<Credentials>)> {
     let folder = &config.identity;
-    let (Nameplate { number, name }, role, upkeep) = match role {
-        Role::Boat => {
-            let sample_every = config.detector.health.as_ref().map(|_| config.detector.health_every);
-            (Nameplate::read(folder)?, driftnet_node::Role::Boat { sample_every }, Upkeep::BOAT)
-        }
+    let (Nameplate { number, name }, credentials, upkeep) = match role {
+        Role::Boat => (Nameplate::read(folder)?, None, Upkeep::BOAT),
         Role::Shore => {
             let keys = identity::read_keys::<role::Rollout>(folder)?;
-            let shore = Shore::new(keys, identity::read_roster(folder, trust)?);
-            let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            (Nameplate::shore(), driftnet_node::Role::Shore { shore, unix_s }, Upkeep::SHORE)
+            let credentials = Credentials::new(keys, identity::read_roster(folder, trust)?);
+            (Nameplate::shore(), Some(credentials), Upkeep::SHORE)
         }
     };
     let settings = Settings {
@@ -117,11 +115,11 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
         key: identity::read_station_key(folder)?,
         licence: identity::read_licence(folder)?,
         radio: config.radio.nominal(),
-        role,
+        sample_every: config.detector.health.as_ref().map(|_| config.detector.health_every),
         upkeep: config.disk.upkeep(upkeep),
         seed: getrandom::u64()?,
     };
-    Ok((name, settings))
+    Ok((name, settings, credentials))
 }
 
 /// A station that cannot be looked at must still do its work.

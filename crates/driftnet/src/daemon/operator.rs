@@ -3,8 +3,9 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_node::{Ledger, Node, Ticket, Time};
+use driftnet_node::{Ledger, Ticket, Time};
 use driftnet_release::{BoatId, Record, Verified};
+use driftnet_shore::Station;
 
 use super::server::{Call, Caller, VerifiedRequest};
 use crate::control::{Reply, Traffic};
@@ -15,14 +16,14 @@ pub struct Operator {
     waiting: BTreeMap<Ticket, (Caller, Confirmation)>,
 }
 
-type Confirmation = fn(&Node, Time) -> Reply;
+type Confirmation = fn(&Station, Time) -> Reply;
 
 impl Operator {
     pub fn new(name: String) -> Self {
         Self { name, waiting: BTreeMap::new() }
     }
 
-    pub fn serve(&mut self, Call { request, caller }: Call, node: &mut Node, traffic: Traffic, now: Time) {
+    pub fn serve(&mut self, Call { request, caller }: Call, node: &mut Station, traffic: Traffic, now: Time) {
         let ledger = node.ledger();
         let (ticket, confirmation): (_, Confirmation) = match request {
             VerifiedRequest::Status => {
@@ -39,14 +40,14 @@ impl Operator {
         self.waiting.insert(ticket, (caller, confirmation));
     }
 
-    pub fn confirm(&mut self, ticket: Ticket, result: Result<(), String>, node: &Node, now: Time) {
+    pub fn confirm(&mut self, ticket: Ticket, result: Result<(), String>, node: &Station, now: Time) {
         if let Some((caller, confirmation)) = self.waiting.remove(&ticket) {
             caller.reply(result.map_or_else(Reply::Refused, |()| confirmation(node, now)));
         }
     }
 }
 
-fn obeyed(node: &Node, now: Time) -> Reply {
+fn obeyed(node: &Station, now: Time) -> Reply {
     Reply::Obeyed(node.fleet(now).expect("only shore obeys an order"))
 }
 
@@ -55,7 +56,7 @@ fn records<'a>(ledger: &Ledger, records: impl IntoIterator<Item = &'a Verified<R
     Reply::Records { charter: ledger.trust().bytes().clone(), records }
 }
 
-fn hold(node: &mut Node, now: Time, lease: Duration) -> Reply {
+fn hold(node: &mut Station, now: Time, lease: Duration) -> Reply {
     if node.status().id == BoatId::SHORE {
         let instead = "run `hold` on a boat, or stop further stages with `driftnet rollout VERSION pause`";
         return Reply::Refused(format!("shore runs no model, so it has nothing to hold; {instead}"));

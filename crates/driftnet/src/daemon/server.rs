@@ -14,7 +14,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use driftnet_node::{Bundle, shore::Order};
+use driftnet_node::Bundle;
+use driftnet_shore::Order;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::{

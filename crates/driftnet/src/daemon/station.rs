@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use driftnet_node::{Frame, Hook, Node, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 
 use super::{
@@ -20,7 +20,7 @@ use super::{
 use crate::probe::Listener;
 
 pub struct Station {
-    pub node: Node,
+    pub node: driftnet_shore::Station,
     pub id: BoatId,
     pub clock: Clock,
     pub udp: Udp,

@@ -6,8 +6,8 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use driftnet_node::shore::{Entry, FleetView, Rollout, TrialView};
 use driftnet_release::BoatId;
+use driftnet_shore::{Entry, FleetView, Rollout, TrialView};
 use humantime_serde::re::humantime::format_rfc3339_seconds;
 
 use super::words::{self, grounds, or_dash, stages, state, verdict};

@@ -5,8 +5,9 @@ pub mod words;
 
 use std::fmt;
 
-use driftnet_node::{ReleaseStatus, Status, shore::FleetView};
+use driftnet_node::{ReleaseStatus, Status};
 use driftnet_release::{BoatId, Version};
+use driftnet_shore::FleetView;
 use serde::Serialize;
 
 use self::fleet::Summary;

@@ -2,11 +2,9 @@
 
 use std::fmt::Display;
 
-use driftnet_node::{
-    Stop,
-    shore::{Alert, Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict},
-};
+use driftnet_node::Stop;
 use driftnet_release::{State, Waiting};
+use driftnet_shore::{Alert, Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict};
 use humantime_serde::re::humantime::format_duration;
 
 pub fn deed(deed: &Deed) -> String {

@@ -3,11 +3,9 @@
 //! Boats keep quiet while a release moves past them, so the curve trails the truth. It begins when shore first
 //! sees the release, and again if shore restarts.
 
-use driftnet_node::{
-    MOST_CANARIES, Radio, Status,
-    shore::{BoatView, FleetView, LATELY},
-};
+use driftnet_node::{MOST_CANARIES, Radio, Status};
 use driftnet_release::{State, Version};
+use driftnet_shore::{BoatView, FleetView, LATELY};
 use serde::Serialize;
 
 use crate::forecast::delivery_time;

@@ -5,11 +5,9 @@ use std::{
     fmt::{self, Display, Formatter},
 };
 
-use driftnet_node::{
-    ReleaseStatus, Status, Stop,
-    shore::{Alert, FleetView, TrialView, Verdict},
-};
+use driftnet_node::{ReleaseStatus, Status, Stop};
 use driftnet_release::Version;
+use driftnet_shore::{Alert, FleetView, TrialView, Verdict};
 
 use super::delivery::{Delivery, is_silent};
 use crate::{control::Traffic, status::StationStatus};

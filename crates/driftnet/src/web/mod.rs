@@ -28,7 +28,8 @@ use axum::{
     routing::{get, post},
 };
 use bytes::Bytes;
-use driftnet_node::{Radio, shore::Order};
+use driftnet_node::Radio;
+use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
 pub use self::guard::Token;

@@ -1,10 +1,8 @@
 //! What the page is sent. Every sentence in it is the one that `driftnet status` prints.
 
-use driftnet_node::{
-    ReleaseStatus, Status,
-    shore::{BoatView, FleetView, Rollout, TrialView},
-};
+use driftnet_node::{ReleaseStatus, Status};
 use driftnet_release::{BoatId, Score, Version, Waiting};
+use driftnet_shore::{BoatView, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
 use super::delivery::{Delivery, is_silent};

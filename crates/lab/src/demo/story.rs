@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use console::style;
-use driftnet_node::shore::{Deed, Group, Verdict};
+use driftnet_shore::{Deed, Group, Verdict};
 
 use crate::{
     director::Knowledge,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::shore::Plan;
+use driftnet_shore::Plan;
 
 use super::{Director, Fleet, Tamper};
 use crate::{

@@ -5,8 +5,8 @@ use std::{
     fmt,
 };
 
-use driftnet_node::shore::{Deed, Doubt, Verdict};
 use driftnet_release::Charter;
+use driftnet_shore::{Deed, Doubt, Verdict};
 
 use crate::{
     history::{Happening, Life, Memory},

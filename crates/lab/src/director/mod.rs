@@ -10,7 +10,7 @@ mod settled;
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, bail};
-use driftnet_node::shore::Plan;
+use driftnet_shore::Plan;
 use driftnet_store::Disk;
 
 pub use self::disks::Tamper;

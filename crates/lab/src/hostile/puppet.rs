@@ -1,7 +1,7 @@
 //! The shipped protocol, over a disk that lies to it: it either holds every delta, as wrong bytes, or never
 //! manages to keep a chunk.
 
-use driftnet_node::{Event, Frame, Node, Output, Role, Settings, Time};
+use driftnet_node::{Event, Frame, Node, Output, Settings, Time};
 use driftnet_release::{BitSet, BoatId, Part, Symbol, Version};
 use driftnet_store::{ChunkRef, Contents, Done, Job, JobError, Lacks};
 
@@ -15,7 +15,7 @@ pub(super) struct Puppet {
 impl Puppet {
     pub fn new(settings: Settings, mut contents: Contents, holds_everything: bool, now: Time) -> Self {
         contents.deltas.clear();
-        let settings = Settings { role: Role::Boat { sample_every: None }, ..settings };
+        let settings = Settings { sample_every: None, ..settings };
         Self { node: Node::new(settings, contents, now), holds_everything }
     }
 

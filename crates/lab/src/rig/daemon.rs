@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use driftnet_node::Event;
+use driftnet_node::Event::Progress;
+use driftnet_shore::Event;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -111,7 +112,7 @@ impl Daemon {
     pub fn next_entry(&mut self) -> io::Result<Option<Entry>> {
         let entry = self.log.next_entry()?;
         match (&mut self.live, entry.as_ref().map(|entry| &entry.said)) {
-            (_, Some(&Said::Node(Event::Progress { version, held, chunks }))) => {
+            (_, Some(&Said::Node(Event::Node(Progress { version, held, chunks })))) => {
                 self.held.insert(version.0, f64::from(held) / f64::from(chunks));
             }
             (Some(live), Some(Said::Started)) => live.listening = true,

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_node::{Role, Settings, Time, shore::Plan};
+use driftnet_node::{Settings, Time};
 use driftnet_release::{BoatId, Content, Trust};
+use driftnet_shore::Plan;
 use driftnet_store::{Disk, RealDisk};
 
 use super::{
@@ -121,7 +122,7 @@ impl<'a> Processes<'a> {
             licence,
             frame_key: self.operator.frame_key()?,
             radio: self.scenario.radio.as_told(),
-            role: Role::Boat { sample_every: None },
+            sample_every: None,
             upkeep: driftnet_node::Upkeep::BOAT,
             seed: self.scenario.seed ^ station as u64,
         };

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use driftnet_node::Event;
+use driftnet_shore::Event;
 use serde::{Deserialize, Serialize};
 
 use crate::{

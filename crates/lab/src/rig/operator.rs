@@ -12,8 +12,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet::{Group, ParcelReader};
-use driftnet_node::{Bundle, shore::Plan};
+use driftnet_node::Bundle;
 use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
+use driftnet_shore::Plan;
 use driftnet_store::{Contents, RealDisk, Store};
 
 use super::{health, radio::Antennas};

@@ -10,8 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_node::{Bundle, Event, Frame, Ledger, Output, Role, Settings, Time, Upkeep, shore::Order};
+use driftnet_node::{Bundle, Frame, Ledger, Output, Settings, Time, Upkeep};
 use driftnet_release::{BoatId, Version};
+use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
 use rand::RngExt;
 
@@ -32,7 +33,7 @@ use crate::{
     scenario::{Rot, SHORE, Scenario, Station},
     seed::{Dice, dice},
     sickness,
-    signer::key,
+    signer::{StationRole, key},
     units::Micros,
 };
 
@@ -59,7 +60,7 @@ pub(super) struct Boat {
     pub lines: Vec<(Micros, Happening)>,
     /// Why it turned errands down: other records reached it between their signing and their turn.
     pub refusals: Vec<String>,
-    role: Role,
+    role: StationRole,
     now: Micros,
     clock: Clock,
     pub disk: Arc<MemoryDisk>,
@@ -85,7 +86,7 @@ pub(super) struct Boat {
 
 impl Boat {
     /// It is down until it is started.
-    pub fn new(scenario: &Scenario, station: Station, role: Role, disk: MemoryDisk) -> Self {
+    pub fn new(scenario: &Scenario, station: Station, role: StationRole, disk: MemoryDisk) -> Self {
         let disk = Arc::new(disk);
         Self {
             station,
@@ -237,7 +238,7 @@ impl Boat {
             licence: world.licences[self.station].clone(),
             frame_key: world.frame_key.clone(),
             radio: world.radio,
-            role: self.role.clone(),
+            sample_every: Some(self.role.sample_every),
             upkeep: Upkeep { deltas: world.kept_deltas, ..upkeep },
             seed: self.seeds.random(),
         }
@@ -250,7 +251,13 @@ impl Boat {
 
     fn start(&mut self, world: &World) {
         self.inspector.start();
-        match Daemon::start(self.settings(world), &self.disk, self.time(), world) {
+        match Daemon::start(
+            self.settings(world),
+            self.role.credentials.clone(),
+            &self.disk,
+            self.time(),
+            world,
+        ) {
             Ok(daemon) => self.daemon = Some(Box::new(daemon)),
             Err(error) => self.note([Happening::Exited { reason: error.to_string() }]),
         }

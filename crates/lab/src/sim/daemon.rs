@@ -4,14 +4,15 @@
 
 use std::sync::Arc;
 
-use driftnet_node::{Hook, Node, Settings, Ticket, Time};
+use driftnet_node::{Hook, Settings, Ticket, Time};
+use driftnet_shore::{Credentials, Station};
 use driftnet_store::{Done, Store, StoreError};
 
 use super::{disk::MemoryDisk, lanes::Lanes, world::World};
 use crate::{history::Happening, units::Micros};
 
 pub(super) struct Daemon {
-    pub node: Node,
+    pub node: Station,
     /// For the first of the operator's errands, once the node has it.
     pub errand: Option<Ticket>,
     pub lanes: Lanes,
@@ -33,12 +34,14 @@ pub(super) enum Work {
 impl Daemon {
     pub fn start(
         settings: Settings,
+        credentials: Option<Credentials>,
         disk: &Arc<MemoryDisk>,
         now: Time,
         world: &World,
     ) -> Result<Self, StoreError> {
         let (store, contents) = Store::open(disk.clone(), world.math.clone())?;
-        let node = Node::new(settings, contents, now);
+        // Shore's wall clock reads zero at each start.
+        let node = Station::new(settings, credentials, contents, now, 0);
         Ok(Self { node, errand: None, lanes: Lanes::new(store, disk.clone()), under_way: Vec::new() })
     }
 

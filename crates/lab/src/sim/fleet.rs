@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use driftnet_node::{
-    Frame,
-    shore::{Order, Picks, Plan, Staging},
-};
+use driftnet_node::Frame;
 use driftnet_release::{Part, Version, Watch};
+use driftnet_shore::{Order, Picks, Plan, Staging};
 use driftnet_store::{Disk, Store};
 use rayon::prelude::*;
 

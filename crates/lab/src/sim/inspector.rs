@@ -2,8 +2,12 @@
 
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
-use driftnet_node::{Event, Frame, Ledger};
+use driftnet_node::{
+    Event::{Activated, Delivered},
+    Frame, Ledger,
+};
 use driftnet_release::Version;
+use driftnet_shore::Event;
 use driftnet_store::{ChunkRef, chunk_file};
 
 use super::{disk::MemoryDisk, world::World};
@@ -55,7 +59,7 @@ impl Inspector {
         world: &World,
     ) -> [Option<Happening>; 2] {
         let finding = match *event {
-            Event::Delivered { version } => {
+            Event::Node(Delivered { version }) => {
                 match world.releases.get(&version).map(|release| self.disk.gaps(now, release)) {
                     Some(gaps) if gaps.is_empty() => None,
                     // The boat does not know yet. That is no lie, and no delivery either.
@@ -65,7 +69,7 @@ impl Inspector {
                     _ => Some(Happening::FalseDelivery { version: version.0 }),
                 }
             }
-            Event::Activated { version } => {
+            Event::Node(Activated { version }) => {
                 self.activated.insert(version);
                 self.fallbacks(now, ledger)
             }

@@ -7,14 +7,12 @@
 
 use std::{collections::VecDeque, fmt::Write, mem::take, ops::Range, time::Duration};
 
-use driftnet_node::{
-    Gauge, Time,
-    shore::{
-        Doubt, Evidence, Footing, Heard, Judge, LATELY, Leeway, Place, Restarting, Restarts, Verdict,
-        Witness, a_few_more, cohort_size,
-    },
-};
+use driftnet_node::{Gauge, Time};
 use driftnet_release::{BoatId, Health, State, Version, Watch};
+use driftnet_shore::{
+    Doubt, Evidence, Footing, Heard, Judge, LATELY, Leeway, Place, Restarting, Restarts, Verdict, Witness,
+    a_few_more, cohort_size,
+};
 use rand::{RngExt, seq::SliceRandom};
 use rayon::prelude::*;
 

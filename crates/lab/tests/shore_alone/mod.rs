@@ -13,8 +13,9 @@ use std::{
 
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
-use driftnet_node::{Role, shore::*, wire::*, *};
+use driftnet_node::{wire::*, *};
 use driftnet_release::*;
+use driftnet_shore::{Event, *};
 use driftnet_store::{Job, Store};
 use fleet::{Fleet, Published, noise, one_file};
 
@@ -27,18 +28,18 @@ pub const NEW: Version = Version(2);
 pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 2000))));
 pub static RELEASE: LazyLock<Published> =
     LazyLock::new(|| FLEET.publish(&FLEET.factory, one_file(&noise(1, 2000))));
-static SHORE: LazyLock<Shore> = LazyLock::new(|| {
+static SHORE: LazyLock<Credentials> = LazyLock::new(|| {
     let member = |boat| Member { id: BoatId(boat), name: format!("boat{boat}"), key: key(boat).public() };
     let roster = Roster { boats: (1..=BOATS).map(member).collect() }.sign(&FLEET.root, &FLEET.trust);
-    Shore::new(vec![FLEET.rollout_key.clone()], Roster::verify(&roster, &FLEET.trust).unwrap())
+    Credentials::new(vec![FLEET.rollout_key.clone()], Roster::verify(&roster, &FLEET.trust).unwrap())
 });
 
 pub fn key(boat: u16) -> Secret<role::Boat> {
     Secret::from_seed(Hash::of(&boat.to_le_bytes()).0)
 }
 
-pub struct Station {
-    pub node: Node,
+pub struct ShoreAlone {
+    pub node: Station,
     pub disk: Arc<MemoryDisk>,
     /// Every cohort that was ever let out to sea, with its percent.
     pub cohorts: Vec<(f64, BTreeSet<BoatId>)>,
@@ -55,7 +56,7 @@ pub struct Station {
     serial: u32,
 }
 
-impl Station {
+impl ShoreAlone {
     /// It holds the release, and has heard nobody.
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
@@ -243,7 +244,7 @@ impl Station {
     }
 }
 
-fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
+fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {
     let (store, contents) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
     let settings = Settings {
         id: BoatId::SHORE,
@@ -251,7 +252,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
         licence: Default::default(),
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
-        role: Role::Shore { shore: SHORE.clone(), unix_s: 0 },
+        sample_every: None,
         upkeep: Upkeep {
             releases: MOST_RELEASES,
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
@@ -259,5 +260,5 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Node, Store) {
         },
         seed: now.as_secs(),
     };
-    (Node::new(settings, contents, Time(0) + now), store)
+    (Station::new(settings, Some(SHORE.clone()), contents, Time(0) + now, 0), store)
 }

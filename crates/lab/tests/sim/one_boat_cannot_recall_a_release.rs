@@ -1,9 +1,7 @@
 use driftnet_lab::{scenario::Scenario, sim};
-use driftnet_node::{
-    Time,
-    shore::{Evidence, Footing, Heard, Judge, Leeway, Place, Restarting, Verdict, Witness},
-};
+use driftnet_node::Time;
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
+use driftnet_shore::{Evidence, Footing, Heard, Judge, Leeway, Place, Restarting, Verdict, Witness};
 
 use crate::common;
 

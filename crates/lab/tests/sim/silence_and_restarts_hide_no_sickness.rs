@@ -4,7 +4,7 @@ use driftnet_lab::{
     scenario::{Point, Scenario},
     sim,
 };
-use driftnet_node::shore::{Deed, Verdict};
+use driftnet_shore::{Deed, Verdict};
 
 use crate::{common, simulated::event};
 

@@ -8,8 +8,7 @@ use std::{
 
 use driftnet_release::{BitSet, Content, RecordId, Release, ReleaseId, Rotation, Stage, Version};
 
-use super::window::Window;
-use crate::{Ledger, shore::Refusal};
+use super::{Ledger, LedgerError, window::Window};
 
 /// At 37 and 32 bytes each, these leave a rotation well within the largest record.
 const MOST_RELEASES: usize = 5000;
@@ -28,7 +27,7 @@ pub enum Withdrawal {
 impl Ledger {
     /// A rotation that keeps this epoch's releases, but for those `withdrawn`, and the widest stages of every recent
     /// release that stands. It names the keys in force: replace some, and sign it.
-    pub fn closing(&self, withdrawn: &[Withdrawal]) -> Result<Rotation, Refusal> {
+    pub fn closing(&self, withdrawn: &[Withdrawal]) -> Result<Rotation, LedgerError> {
         let is_open =
             |release: &Release| release.epoch == self.trust().epoch() && release.version != Version::FACTORY;
         let (mut kept, staged) = (self.releases(), self.staged_and_their_bases());
@@ -40,14 +39,14 @@ impl Ledger {
             if let Withdrawal::Versions(versions) = withdrawal
                 && !self.releases.values().any(names)
             {
-                return Err(Refusal::CannotWithdraw(*versions.start()));
+                return Err(LedgerError::CannotWithdraw(*versions.start()));
             }
             kept.retain(|release| !names(release));
         }
         let listed = kept.iter().filter(|release| is_open(release));
         let releases: BTreeSet<_> = listed.map(|release| (release.version, release.id())).collect();
         if releases.len() > MOST_RELEASES {
-            return Err(Refusal::TooManyToKeep(releases.len()));
+            return Err(LedgerError::TooManyToKeep(releases.len()));
         }
         Ok(Rotation { keys: self.trust().keys(), releases, stages: self.stages_to_keep(&kept) })
     }

@@ -7,6 +7,7 @@
 
 mod closing;
 mod past;
+mod publishing;
 mod window;
 
 use std::{
@@ -18,8 +19,8 @@ use driftnet_release::{
     BoatId, Content, Record, RecordId, Release, ReleaseId, Rollback, Stage, Trust, Verified, Version,
 };
 
-pub use self::closing::Withdrawal;
 use self::window::Window;
+pub use self::{closing::Withdrawal, publishing::LedgerError};
 use crate::wire::{Digest, RecordTag};
 
 pub struct Ledger {

@@ -2,7 +2,8 @@
 
 use driftnet_release::{Content, Record, ReleaseId, Verified, Version};
 
-use crate::{Ledger, wire::RecordTag};
+use super::Ledger;
+use crate::wire::RecordTag;
 
 impl Ledger {
     /// The records that the digest stands for.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use driftnet_release::{Content, Version};
 
-use crate::Upkeep;
+use crate::upkeep::Upkeep;
 
 /// However many releases nobody was given, a wiped boat must still find the one that its neighbours run. As many
 /// as shore keeps built, in case some of them are rolled back.

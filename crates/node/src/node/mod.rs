@@ -1,6 +1,6 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
-mod duty;
+mod for_shore;
 mod records;
 mod rot;
 mod status;
@@ -12,22 +12,19 @@ use driftnet_base::seconds;
 use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 
-use self::duty::Duty;
-pub use self::{
-    duty::Role,
-    status::{ReleaseStatus, Status, Stop},
-};
+use self::records::announce;
+pub use self::status::{ReleaseStatus, Status, Stop};
 use crate::{
-    Frame, Hook, Keyring, Ledger, Output, Radio, Ticket, Time, Upkeep,
+    Frame, Hook, Keyring, Ledger, Output, Radio, Time, Upkeep,
     chunks::Holdings,
     install::ReadErrors,
     install::Scrubber,
     install::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
     io::Io,
-    reports,
+    output::Notice,
+    reports::{self, Reporter},
     routing::Courier,
-    shore::{Context, FleetView, Order, Refusal},
-    submissions::{self, Submissions},
+    submissions::Submissions,
     sync::Gossip,
     transfer::{self, Transfer},
     wire::{self, Body},
@@ -44,7 +41,8 @@ pub struct Settings {
     /// The founding one. Its replacements come in amendments.
     pub frame_key: FrameKey,
     pub radio: Radio,
-    pub role: Role,
+    /// How often to run the detector's `health` command, if it has one.
+    pub sample_every: Option<Duration>,
     pub upkeep: Upkeep,
     /// Must differ at every start.
     pub seed: u64,
@@ -72,7 +70,10 @@ pub struct Node {
     upkeep: Upkeep,
     submissions: Submissions,
     courier: Courier,
-    duty: Duty,
+    /// Shore has none.
+    reporter: Option<Reporter>,
+    /// At shore, a random number that tells this start from every other.
+    boot: u32,
     /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
     unheard: Vec<Verified<Record>>,
     /// Records that the disk refused, and when to try again.
@@ -85,14 +86,14 @@ pub struct Node {
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
         let mut io = Io::new(&settings, now);
-        let mut duty = Duty::new(&mut io, &settings, &contents.notes);
+        let at_shore = settings.id == BoatId::SHORE;
+        let boot = if at_shore { io.rng.u32(1..) } else { 0 };
+        let (key, licence) = (settings.key.clone(), settings.licence.clone());
+        let reporter = (!at_shore).then(|| Reporter::new(&mut io, key, licence, settings.sample_every));
         let shelf = Shelf::new(&contents, settings.upkeep.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
-        contents.records.iter().for_each(|record| duty.announce(&mut io, &ledger, record));
-        if let Some(autopilot) = duty.autopilot() {
-            autopilot.audit_lost_rollbacks(&mut io, &ledger);
-        }
+        contents.records.iter().for_each(|record| announce(&mut io.out, settings.id, record.clone()));
         let mut holdings = Holdings::new(&settings, ledger.trust());
         for (release, chunks) in &contents.deltas {
             holdings.add(&mut io, release, chunks.iter());
@@ -109,7 +110,8 @@ impl Node {
             upkeep: settings.upkeep,
             submissions: Submissions::default(),
             courier: Courier::new(&mut io),
-            duty,
+            reporter,
+            boot,
             unheard: Vec::new(),
             unsaved: (Vec::new(), now),
             lapsed: Vec::new(),
@@ -155,9 +157,7 @@ impl Node {
                     for report in
                         self.courier.handle(&mut self.io, self.ledger.trust(), frame.sender, message)
                     {
-                        if let Some(autopilot) = self.duty.autopilot() {
-                            autopilot.handle_report(now, &self.ledger, &report);
-                        }
+                        self.io.out.notice(Notice::Report(report));
                     }
                     self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
                     self.holdings.handle_message(&mut self.io, self.ledger.trust(), message);
@@ -206,13 +206,11 @@ impl Node {
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
-            Done::SaveNote(result) => {
-                self.duty.autopilot().expect("only shore saves notes").handle_note_saved(io, result);
+            // The code that wraps the node asked for these.
+            Done::SaveNote(_) | Done::Archive(_) => {}
+            Done::SaveDelta(release, result) => {
+                self.submissions.handle_delta_saved(&mut io.out, release, result)
             }
-            Done::Archive(result) => {
-                self.duty.autopilot().expect("only shore saves notes").handle_archived(io, result);
-            }
-            Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
             Done::Build(_, result) => {
                 if let Some(base) = builder.handle_built(io, shelf, holdings, result) {
                     let blocks = base.layout(Part::Model).all();
@@ -247,25 +245,10 @@ impl Node {
     /// The `health` command has ended, with a score unless it failed or hung.
     pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
         self.io.now = now;
-        if let Duty::Boat(reporter) = &mut self.duty {
+        if let Some(reporter) = &mut self.reporter {
             reporter.handle_sample(now, &self.activator, score);
         }
         self.review();
-    }
-
-    /// Takes an order from the operator at shore. [`Output::Submitted`] answers.
-    pub fn order(&mut self, now: Time, order: Order) -> Ticket {
-        self.io.now = now;
-        let Self { io, ledger, submissions, courier, duty, .. } = self;
-        let ticket = submissions.ticket();
-        match duty.autopilot() {
-            Some(autopilot) => {
-                autopilot.order(&mut Context { io, ledger, submissions, courier }, ticket, order)
-            }
-            None => submissions::answer(io, ticket, Err(Refusal::NotShore.to_string())),
-        }
-        self.review();
-        ticket
     }
 
     /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.
@@ -302,12 +285,6 @@ impl Node {
     /// For [`Frame::open`].
     pub fn keyring(&self) -> &Keyring {
         &self.io.sealer.keyring
-    }
-
-    /// `None` on a boat.
-    pub fn fleet(&self, now: Time) -> Option<FleetView> {
-        let Duty::Shore(autopilot) = &self.duty else { return None };
-        Some(autopilot.view(now, &self.ledger))
     }
 
     /// Brings what the node does into line with what it knows.
@@ -363,24 +340,16 @@ impl Node {
     }
 
     fn review_health(&mut self) {
-        let Self { io, ledger, gossip, holdings, shelf, activator, submissions, courier, .. } = self;
+        let Self { io, ledger, gossip, holdings, shelf, activator, courier, .. } = self;
         courier.review(io);
-        match &mut self.duty {
-            Duty::Shore(autopilot) => {
-                let in_doubt = gossip.in_doubt(io);
-                autopilot.review(&mut Context { io, ledger, submissions, courier }, in_doubt);
-            }
-            Duty::Boat(reporter) => {
-                reporter.sample(io, ledger, activator);
-                if gossip.awake() {
-                    reporter.report(
-                        io,
-                        ledger,
-                        reports::state(io, ledger, shelf, holdings, activator),
-                        courier,
-                    );
-                }
-            }
+        let Some(reporter) = &mut self.reporter else {
+            let (has_neighbours, in_doubt) = (io.degree > 0, gossip.in_doubt(io));
+            return io.out.notice(Notice::Reviewed { has_neighbours, in_doubt });
+        };
+        reporter.sample(io, ledger, activator);
+        if gossip.awake() {
+            let state = reports::state(io, ledger, shelf, holdings, activator);
+            reporter.report(io, ledger, state, courier);
         }
     }
 }

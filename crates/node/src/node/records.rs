@@ -1,17 +1,17 @@
 //! How a record enters a node, from a neighbour or the operator, and reaches the disk.
 
-use std::{slice, time::Duration};
+use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Content, Part, Record, Release, Verified, Version};
 use driftnet_store::{Job, JobError, Past};
 
 use super::Node;
 use crate::{
-    Bundle, Ticket, Time,
     install::is_at_hand,
-    shore::{Author, Refusal},
-    submissions,
+    ledger::LedgerError,
+    output::{Event, Notice, Outputs, Ticket},
+    submissions::Bundle,
 };
 
 /// After the disk refuses a record.
@@ -34,25 +34,17 @@ impl Node {
         let at_shore = self.io.id == BoatId::SHORE;
         let vet = |base: &Release| match self.ledger.releases().len() {
             _ if !at_shore => Ok(()),
-            so_far if so_far >= self.upkeep.releases => Err(Refusal::TooManyReleases(so_far)),
+            so_far if so_far >= self.upkeep.releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
-            _ => Err(Refusal::BaseGone(base.version)),
+            _ => Err(LedgerError::BaseGone(base.version)),
         };
-        self.submissions.submit(&mut self.io, &self.ledger, bundle, saved, vet)
+        self.submissions.submit(&mut self.io.out, &self.ledger, bundle, saved, vet)
     }
 
     /// Takes a record from a neighbour.
     pub(super) fn hear(&mut self, record: Verified<Record>) {
         if self.admit(&record) {
-            if let Some(autopilot) = self.duty.autopilot() {
-                autopilot.audit(
-                    &mut self.io,
-                    &self.ledger,
-                    slice::from_ref(&record),
-                    Author::Elsewhere,
-                    None,
-                );
-            }
+            self.io.out.notice(Notice::Received(record.clone()));
             self.io.out.job(Job::SaveRecords(vec![record]));
         }
     }
@@ -91,7 +83,7 @@ impl Node {
                 admitted.push(record.clone());
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
-                self.duty.announce(&mut self.io, &self.ledger, &self.unheard.swap_remove(at));
+                announce(&mut self.io.out, self.io.id, self.unheard.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
                 self.unsaved.0.push(record);
@@ -104,15 +96,10 @@ impl Node {
                 self.holdings.add(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
             }
             let result = result.map_err(|error| format!("could not save the record: {error}"));
-            let mut ticket = Some(ticket);
-            if let Some(autopilot) = self.duty.autopilot().filter(|_| handed_in && !admitted.is_empty()) {
-                // What is saved is confirmed only once its entry in the audit log is too.
-                let ticket = ticket.take_if(|_| result.is_ok());
-                autopilot.audit(&mut self.io, &self.ledger, &admitted, Author::Operator, ticket);
+            if handed_in && !admitted.is_empty() {
+                self.io.out.notice(Notice::HandedIn(admitted, result.is_ok().then_some(ticket)));
             }
-            if let Some(ticket) = ticket {
-                submissions::answer(&mut self.io, ticket, result);
-            }
+            self.io.out.answer(ticket, result);
         }
     }
 
@@ -141,4 +128,19 @@ impl Node {
             self.io.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
         }
     }
+}
+
+/// Says that a record is heard.
+pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: Verified<Record>) {
+    out.notice(Notice::Saved(record.clone()));
+    out.event(match &record.content {
+        Content::Release(release) => Event::HeardRelease { version: release.version },
+        Content::Stage(stage) => Event::HeardStage {
+            version: stage.version,
+            percent: stage.percent,
+            included: stage.includes(boat),
+        },
+        Content::Rollback(rollback) => Event::HeardRollback { version: rollback.version },
+        Content::Amendment(amendment) => Event::HeardAmendment { number: amendment.place + 1 },
+    });
 }

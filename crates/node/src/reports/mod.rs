@@ -18,7 +18,7 @@ pub use self::gauge::Gauge;
 use self::patience::Patience;
 pub(crate) use self::state::state;
 use crate::{
-    DetectorCall, Hook, Ledger, Output, Settings, Time,
+    DetectorCall, Hook, Ledger, Output, Time,
     install::Activator,
     io::Io,
     routing::Courier,
@@ -33,7 +33,7 @@ const LATEST: Duration = seconds(20);
 /// In a small stage they do not, so that the operator sees the canaries' scores.
 const FIRST_REPEAT: Duration = seconds(60);
 /// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
-pub(crate) const HEARTBEAT: Duration = seconds(600);
+pub const HEARTBEAT: Duration = seconds(600);
 /// A score is reported for this long after its last sample, or for three periods if they are longer.
 const SCORE_LIFE: Duration = seconds(30);
 /// The boats of a stage this small may report while a release is moving.
@@ -73,10 +73,10 @@ struct News {
 }
 
 impl Reporter {
-    pub fn new(io: &mut Io, settings: &Settings, sample_every: Option<Duration>) -> Self {
+    pub fn new(io: &mut Io, key: Secret<role::Boat>, licence: Bytes, sample_every: Option<Duration>) -> Self {
         Self {
-            key: settings.key.clone(),
-            licence: settings.licence.clone(),
+            key,
+            licence,
             gauge: Gauge::default(),
             sample_every,
             sample_at: io.now,

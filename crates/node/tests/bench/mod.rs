@@ -84,7 +84,7 @@ impl Bench {
                 licence: bytes::Bytes::new(),
                 frame_key: FrameKey([0; 32]),
                 radio,
-                role: driftnet_node::Role::Boat { sample_every: None },
+                sample_every: None,
                 upkeep: Upkeep::BOAT,
                 seed: 1,
             },

@@ -2,7 +2,7 @@
 
 /// How many boats are down, of how many.
 #[derive(Clone, Copy)]
-pub(super) struct Tally {
+pub(crate) struct Tally {
     pub down: usize,
     pub boats: usize,
 }

@@ -3,10 +3,10 @@
 use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{
+use crate::{
     Deed, Leeway, Picks, Plan, Refusal, Rollout, a_few_more, check_percent, cohort_size, published, stageable,
 };
-use crate::Ledger;
+use driftnet_node::Ledger;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
@@ -30,14 +30,14 @@ pub struct Staging {
     pub picks: Picks,
 }
 
-pub(super) enum Decision {
+pub(crate) enum Decision {
     Write(Version, Deed),
     Stage(Staging),
     RollBack(Version),
 }
 
 impl Order {
-    pub(super) fn decide(
+    pub(crate) fn decide(
         self,
         ledger: &Ledger,
         roster: &Roster,
@@ -64,19 +64,19 @@ impl Order {
 
 impl Rollout {
     /// Whether shore may sign a stage after this one without the operator.
-    pub(super) fn is_free_after(&self, stage: &Stage) -> bool {
+    pub(crate) fn is_free_after(&self, stage: &Stage) -> bool {
         self.version == stage.version && !self.paused && !self.plan.gate
     }
 
     /// This stage with a few more boats, if there is room for them.
-    pub(super) fn widened(&self, stage: &Stage, fleet: usize) -> Option<Staging> {
+    pub(crate) fn widened(&self, stage: &Stage, fleet: usize) -> Option<Staging> {
         let next = self.next(stage.percent)?;
         let planned = self.plan.stages.iter().copied().rfind(|&planned| planned <= stage.percent);
         let percent = a_few_more(fleet, stage.percent, planned.unwrap_or(0.0), next.percent)?;
         Some(Staging { percent, ..next })
     }
 
-    pub(super) fn leeway(&self, stage: &Stage, fleet: usize) -> Leeway {
+    pub(crate) fn leeway(&self, stage: &Stage, fleet: usize) -> Leeway {
         let is_last = self.version == stage.version && self.next(stage.percent).is_none();
         match self.widened(stage, fleet) {
             _ if !self.is_free_after(stage) && !is_last => Leeway::Manual,
@@ -86,7 +86,7 @@ impl Rollout {
     }
 
     /// The stage that follows `percent`.
-    pub(super) fn next(&self, percent: f64) -> Option<Staging> {
+    pub(crate) fn next(&self, percent: f64) -> Option<Staging> {
         let Plan { stages, watch, picks, .. } = &self.plan;
         let percent = stages.iter().copied().find(|&stage| stage > percent)?;
         Some(Staging { version: self.version, percent, watch: *watch, picks: picks.clone() })

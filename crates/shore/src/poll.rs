@@ -5,12 +5,12 @@
 
 use driftnet_release::{BoatId, MUSTERED, Stamp};
 
-use super::{Logbook, Place, Witness};
+use crate::{Logbook, Place, Witness};
 
 /// Three in four must say that they are well, which leaves room for a few that are captured or dead.
-pub(super) const ASKED: usize = 12;
+pub(crate) const ASKED: usize = 12;
 
-pub(super) struct Poll {
+pub(crate) struct Poll {
     boats: Vec<BoatId>,
     /// A report that names a later muster was written after the poll began.
     after: Stamp,

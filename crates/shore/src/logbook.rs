@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::seconds;
 use driftnet_release::{BoatId, Report, Verified};
 
-use super::{Restarting, Restarts, boots::Boots};
-use crate::{Time, reports::HEARTBEAT};
+use crate::{Restarting, Restarts, boots::Boots};
+use driftnet_node::{HEARTBEAT, Time};
 
 /// A boat that is silent for longer has missed a heartbeat.
 pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
@@ -50,7 +50,7 @@ impl Logbook {
         self.boot
     }
 
-    pub(super) fn note_muster(&mut self, number: u32) {
+    pub(crate) fn note_muster(&mut self, number: u32) {
         if number < self.muster {
             self.pages.values_mut().for_each(|page| page.boots.renumber(number));
         }
@@ -102,12 +102,12 @@ impl Logbook {
     }
 
     /// The boats of which two are running.
-    pub(super) fn cloned(&self, now: Time) -> impl Iterator<Item = BoatId> {
+    pub(crate) fn cloned(&self, now: Time) -> impl Iterator<Item = BoatId> {
         self.pages.iter().filter(move |(_, page)| page.boots.overlap(now)).map(|(&boat, _)| boat)
     }
 
     /// The boats that have either just restarted, or been joined by a clone.
-    pub(super) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
+    pub(crate) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
         self.pages.iter().filter(move |(_, page)| page.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
     }
 

@@ -12,7 +12,7 @@ use driftnet_release::{Version, Watch};
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
-use super::{Alert, Finding, Picks};
+use crate::{Alert, Finding, Picks};
 
 /// Entries in a volume, unless more came at once. As many are shown.
 const VOLUME: usize = 500;
@@ -116,14 +116,14 @@ pub struct Rollout {
 }
 
 #[derive(Default)]
-pub(super) struct Audit {
+pub(crate) struct Audit {
     /// Those that are not archived.
     entries: VecDeque<Entry>,
     pub rollout: Option<Rollout>,
 }
 
 impl Entry {
-    pub(super) fn to_note(&self) -> Bytes {
+    pub(crate) fn to_note(&self) -> Bytes {
         postcard::to_stdvec(self).expect("a Vec always has room").into()
     }
 

@@ -6,7 +6,7 @@
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{Heard, Restarting};
+use crate::{Heard, Restarting};
 
 /// Boats named in the evidence, of each kind.
 const NAMED: usize = 32;
@@ -30,7 +30,7 @@ pub struct Witness {
 
 impl Witness {
     /// By its own word, or because it keeps restarting.
-    pub(super) fn is_down(&self) -> bool {
+    pub(crate) fn is_down(&self) -> bool {
         self.restarting != Restarting::No || self.word.is_some_and(|(state, health)| health.is_down(&state))
     }
 

@@ -9,8 +9,8 @@ use std::time::Duration;
 use driftnet_base::{Recent, seconds};
 use driftnet_release::Report;
 
-use super::LATELY;
-use crate::Time;
+use crate::LATELY;
+use driftnet_node::Time;
 
 /// A report could be replayed once its boat has restarted this often since.
 const KEPT: usize = 16;
@@ -19,7 +19,7 @@ const POLL_FOR: Duration = seconds(60);
 
 /// The one that was heard last comes first.
 #[derive(Default)]
-pub(super) struct Boots(Recent<Boot, KEPT>);
+pub(crate) struct Boots(Recent<Boot, KEPT>);
 
 struct Boot {
     id: u16,

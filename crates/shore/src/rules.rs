@@ -5,7 +5,7 @@
 //! - It is healthy only on the word of boats that have soaked.
 //! - A silent boat counts on neither side.
 
-use super::{Doubt, Evidence, Leeway, Verdict, tally::Tally};
+use crate::{Doubt, Evidence, Leeway, Verdict, tally::Tally};
 
 /// The test is looked at every second, so it uses the Haybittle-Peto boundary: a strict level for every look during
 /// the soak, and a milder one at its end.
@@ -27,7 +27,7 @@ const OTHERS_IN_STORM: usize = 8;
 const LAST_WORD: usize = 5;
 const ISLAND: usize = 25;
 
-pub(super) struct Rules<'a> {
+pub(crate) struct Rules<'a> {
     pub evidence: &'a Evidence,
     pub leeway: Leeway,
     /// Shore has waited long enough for the stage's own boats to settle it.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use driftnet_base::seconds;
 use driftnet_release::{BoatId, MUSTERED, Muster, Report, Roster, Stage, Stamp};
 
-use super::{Autopilot, Context, Heard, Logbook, second_shore::REMIND_EVERY};
-use crate::{Time, reports::HEARTBEAT};
+use crate::{Heard, Logbook, Shore, second_shore::REMIND_EVERY};
+use driftnet_node::{HEARTBEAT, Time};
 
 /// Between musters, however fast the news comes. One costs a neighbourhood about 40 ms of air.
 const SOONEST: Duration = seconds(10);
@@ -15,7 +15,7 @@ const FIRST_REPEAT: Duration = seconds(60);
 /// Boats that are polled at once in case they have a clone. A muster must fit in one frame.
 const MOST_RESTARTED: usize = 8;
 
-pub(super) struct Musters {
+pub(crate) struct Musters {
     /// The last that was signed since the start.
     last: Option<Muster>,
     called_at: Time,
@@ -32,42 +32,42 @@ impl Musters {
     }
 }
 
-impl Autopilot {
+impl Shore {
     /// Finds out whether another shore is running. Returns whether this one stands by for it.
-    pub(super) fn stands_by(&mut self, Context { io, courier, .. }: &mut Context) -> bool {
-        self.second_shore.review(io.now, courier.muster(), self.clerk.audit.newest_ordered());
-        courier.stand_by(self.second_shore.leads());
+    pub(crate) fn stands_by(&mut self) -> bool {
+        self.second_shore.review(self.now, self.node.latest_list().0, self.clerk.audit.newest_ordered());
+        self.node.stand_by(self.second_shore.leads());
         self.second_shore.leads()
     }
 
     /// Tells the leading shore that this one is still here, by repeating its muster. The boats see no change.
-    pub(super) fn repeat_muster(&mut self, Context { io, ledger, courier, .. }: &mut Context) {
-        if io.now - self.musters.called_at >= REMIND_EVERY
-            && let (Ok(key), Some(latest)) = (self.shore.key(ledger), courier.muster())
+    pub(crate) fn repeat_muster(&mut self) {
+        let (ledger, (latest, at_sea)) = (self.node.ledger(), self.node.latest_list());
+        if self.now - self.musters.called_at >= REMIND_EVERY
+            && let (Ok(key), Some(latest)) = (self.credentials.key(ledger), latest)
         {
-            let stamp =
-                Stamp { number: courier.stamp(ledger.trust()).number.saturating_add(1), ..latest.stamp };
+            let stamp = Stamp { number: at_sea.number.saturating_add(1), ..latest.stamp };
             let muster = Muster { stamp, signer: self.second_shore.signer(), ..latest.clone() };
-            courier.handle_muster(io, ledger.trust(), &muster.sign(key, ledger.trust()));
-            self.musters.called_at = io.now;
+            self.node.flood_list(&muster.sign(key, ledger.trust()));
+            self.musters.called_at = self.now;
         }
     }
 
     /// Signs a muster if one is due.
-    pub(super) fn call_muster(&mut self, Context { io, ledger, courier, .. }: &mut Context) {
-        let Ok(key) = self.shore.key(ledger) else { return };
+    pub(crate) fn call_muster(&mut self) {
+        let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
+        let Ok(key) = self.credentials.key(ledger) else { return };
         let musters = &mut self.musters;
         // After a start, the boats hold a muster of an earlier boot, and heed only a higher number.
-        let at_sea = courier.stamp(ledger.trust());
         let standing = musters.last.as_ref().filter(|last| last.stamp == at_sea);
-        let waited = io.now - musters.called_at;
+        let waited = self.now - musters.called_at;
         if standing.is_some() && waited < SOONEST {
             return;
         }
         let stage = ledger.on_trial().map(|(_, stage)| stage);
-        let mut muster = draw_up(&self.shore.roster(ledger), stage, &self.logbook, io.now);
+        let mut muster = draw_up(&self.credentials.roster(ledger), stage, &self.logbook, self.now);
         muster.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.logbook)).collect();
-        muster.polled.extend(self.logbook.restarted(io.now).take(MOST_RESTARTED));
+        muster.polled.extend(self.logbook.restarted(self.now).take(MOST_RESTARTED));
         (muster.stamp, muster.signer) = (at_sea, self.second_shore.signer());
         musters.repeat = match standing {
             Some(last) if *last == muster && waited < musters.repeat => return,
@@ -75,9 +75,9 @@ impl Autopilot {
             _ => FIRST_REPEAT,
         };
         muster.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.logbook.boot() };
-        courier.handle_muster(io, ledger.trust(), &muster.sign(key, ledger.trust()));
+        self.node.flood_list(&muster.sign(key, ledger.trust()));
         self.logbook.note_muster(muster.stamp.number);
-        (musters.last, musters.called_at) = (Some(muster), io.now);
+        (musters.last, musters.called_at) = (Some(muster), self.now);
     }
 }
 

@@ -3,8 +3,8 @@
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Autopilot, Deed, signing::has_twin};
-use crate::{Ledger, Time, io::Io};
+use crate::{Deed, Shore, signing::has_twin};
+use driftnet_node::Time;
 
 /// New kinds go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,8 +22,9 @@ pub enum Alert {
     Cloned { boat: BoatId, name: String },
 }
 
-impl Autopilot {
-    pub(super) fn alerts(&self, now: Time, ledger: &Ledger) -> Vec<Alert> {
+impl Shore {
+    pub(crate) fn alerts(&self, now: Time) -> Vec<Alert> {
+        let ledger = self.node.ledger();
         let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
         let rolled_back = ledger.releases().into_iter().find(|release| ledger.is_rolled_back(release));
         let is_recall =
@@ -35,17 +36,20 @@ impl Autopilot {
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
         let cloned = self.logbook.cloned(now).filter_map(|boat| {
-            Some(Alert::Cloned { boat, name: self.shore.roster.member(ledger.trust(), boat)?.name.clone() })
+            Some(Alert::Cloned {
+                boat,
+                name: self.credentials.roster.member(ledger.trust(), boat)?.name.clone(),
+            })
         });
         of_fleet.into_iter().flatten().chain(cloned).collect()
     }
 
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
-    pub(super) fn log_alerts(&mut self, io: &mut Io, ledger: &Ledger) {
-        let (alerts, version) = (self.alerts(io.now, ledger), ledger.releases()[0].version);
+    pub(crate) fn log_alerts(&mut self) {
+        let (alerts, version) = (self.alerts(self.now), self.node.ledger().releases()[0].version);
         let ended = self.alerted.iter().filter(|alert| !alerts.contains(alert)).cloned().map(Deed::Cleared);
         let begun = alerts.iter().filter(|alert| !self.alerted.contains(alert)).cloned().map(Deed::Alerted);
-        ended.chain(begun).for_each(|deed| self.clerk.write(io, version, deed, None));
+        ended.chain(begun).for_each(|deed| self.clerk.write(self.now, &mut self.out, version, deed, None));
         self.alerted = alerts;
     }
 }

@@ -3,8 +3,8 @@
 use driftnet_release::{BoatId, Report, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use super::{Alert, Autopilot, Entry, Finding, Rollout};
-use crate::{Ledger, Time};
+use crate::{Alert, Entry, Finding, Rollout, Shore};
+use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FleetView {
@@ -40,10 +40,11 @@ pub struct BoatView {
     pub heard_s_ago: Option<u64>,
 }
 
-impl Autopilot {
-    pub fn view(&self, now: Time, ledger: &Ledger) -> FleetView {
+impl Shore {
+    pub(crate) fn view(&self, now: Time) -> FleetView {
+        let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
-        let boats = self.shore.roster(ledger).boats.into_iter().map(|member| BoatView {
+        let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| BoatView {
             id: member.id,
             name: member.name,
             staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, member.id)),
@@ -62,7 +63,7 @@ impl Autopilot {
         });
         FleetView {
             recovered: self.recovered,
-            alerts: self.alerts(now, ledger),
+            alerts: self.alerts(now),
             rollout: self.clerk.audit.rollout.clone(),
             trial,
             boats: boats.collect(),

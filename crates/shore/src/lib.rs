@@ -1,5 +1,9 @@
 //! What only shore does: it signs stages and rollbacks, and judges the fleet's health.
 //!
+//! A [`Shore`] wraps a [`Node`](driftnet_node::Node), and like it has no I/O or clock. Drivers hold a [`Station`], which
+//! is either.
+//!
+//! - `shore`, `station`, `outbox`: the wrapping, and shore's own events.
 //! - `signing`, `refusal`: what may be signed, and why not.
 //! - `logbook`, `boots`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
@@ -17,13 +21,16 @@ mod evidence;
 mod logbook;
 mod musters;
 mod orders;
+mod outbox;
 mod poll;
 mod refusal;
 mod restarts;
 mod rules;
 mod second_shore;
+mod shore;
 mod signing;
 mod silence;
+mod station;
 mod tally;
 mod trial;
 mod verdict;
@@ -36,18 +43,18 @@ pub use self::{
     evidence::{Evidence, Group, Place, Witness},
     logbook::{Heard, LATELY},
     orders::{Order, Staging},
+    outbox::Event,
     refusal::Refusal,
     restarts::{Restarting, Restarts},
     rules::FEWEST_CANARIES,
-    signing::{Shore, base_for, rollback},
+    shore::Shore,
+    signing::{Credentials, rollback},
+    station::Station,
     verdict::{Doubt, Finding, Footing, Judge, Leeway, Verdict},
     view::{BoatView, FleetView, TrialView},
 };
-pub(crate) use self::{
-    autopilot::{Autopilot, Context},
-    signing::check_release,
-};
 use self::{
     logbook::Logbook,
+    outbox::Outbox,
     signing::{check_percent, published, stageable},
 };

@@ -1,24 +1,12 @@
 //! Why shore will not sign something, and what the operator should do instead.
 
+use driftnet_node::LedgerError;
 use driftnet_release::{VerifyError, Version};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
-    #[error("version {version} does not rise: the newest so far is {newest}, so publish a higher one")]
-    DoesNotRise { version: Version, newest: Version },
-    #[error("there is no version {0}; `driftnet status` lists the versions")]
-    Unknown(Version),
-    #[error("the release that this one is based on is not known here")]
-    UnknownBase,
-    #[error("version {0} is so old that shore can no longer build on it; publish again from a newer base")]
-    BaseGone(Version),
-    #[error(
-        "there have been {0} releases, and each adds to what stations keep for good; see what that costs in \
-         docs/disk.md, and raise `disk.releases` at shore"
-    )]
-    TooManyReleases(usize),
-    #[error("version {0} is rolled back, for good; publish a new version from another base")]
-    RolledBack(Version),
+    #[error(transparent)]
+    Ledger(#[from] LedgerError),
     #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]
     Twins(Version),
     #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
@@ -33,13 +21,6 @@ pub enum Refusal {
         "the rollout key has been rotated; copy rollout-{0}.key into shore's identity folder and restart it"
     )]
     RetiredKey(String),
-    #[error("version {0} is not in the records, or an earlier rotation kept it; roll it back instead")]
-    CannotWithdraw(Version),
-    #[error(
-        "the records hold {0} releases, which is more than a rotation can keep; leave out the thief's, with \
-         `--withdraw unstaged` or a range such as `--withdraw 66-`"
-    )]
-    TooManyToKeep(usize),
     #[error("version {0} is so old that boats have forgotten it; publish its model again")]
     Forgotten(Version),
     #[error("stages must rise, as in 3,25,100")]

@@ -8,14 +8,14 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::seconds;
 use driftnet_release::{BoatId, MUSTERED};
 
-use super::{Logbook, Place, Witness, poll::ASKED, verdict::SHOUTED};
-use crate::Time;
+use crate::{Logbook, Place, Witness, poll::ASKED, verdict::SHOUTED};
+use driftnet_node::Time;
 
 /// A boat is asked once it has not been heard for this long. Canaries report more often unasked.
 const ASK_AFTER: Duration = seconds(90);
 
 #[derive(Default)]
-pub(super) struct Silence {
+pub(crate) struct Silence {
     /// The boats that have not answered, and when each was first asked.
     asked: BTreeMap<BoatId, Time>,
     /// Those to name in the next muster.

@@ -2,20 +2,20 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{Rng, seconds};
 use driftnet_release::{BoatId, Roster, Stage, Stamp};
 
-use super::{
+use crate::{
     Deed, Doubt, Evidence, Finding, Footing, Judge, Leeway, Logbook, Place, Verdict, Witness,
     poll::{ASKED, Poll},
     silence::Silence,
 };
-use crate::{Time, io::Io};
+use driftnet_node::Time;
 
 /// The least time between two entries, so that a wavering verdict cannot fill the disk.
 const REST: Duration = seconds(5);
 
-pub(super) struct Trial {
+pub(crate) struct Trial {
     pub stage: Stage,
     pub finding: Option<Finding>,
     judge: Judge,
@@ -48,13 +48,13 @@ impl Trial {
     /// `stamp` is the latest muster's. Returns an entry for the log if the verdict has changed.
     pub fn look(
         &mut self,
-        io: &mut Io,
+        now: Time,
+        rng: &mut Rng,
         witnesses: &mut [Witness],
         logbook: &Logbook,
         stamp: Stamp,
         leeway: Leeway,
     ) -> Option<Deed> {
-        let now = io.now;
         let Stage { version, percent, watch, .. } = self.stage;
         let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(logbook));
         self.silence.review(now, witnesses, logbook, self.judge.needs_answers());
@@ -62,7 +62,7 @@ impl Trial {
         let finding = self.judge.look(now, watch, evidence, Footing { checked, leeway });
         let finding = self.finding.insert(finding);
         if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
-            self.poll.get_or_insert_with(|| Poll::begin(witnesses, stamp, &mut io.rng));
+            self.poll.get_or_insert_with(|| Poll::begin(witnesses, stamp, rng));
         } else {
             self.poll = None;
         }
@@ -81,7 +81,7 @@ impl Trial {
     }
 }
 
-pub(super) fn witnesses(roster: &Roster, stages: &[Stage], logbook: &Logbook, now: Time) -> Vec<Witness> {
+pub(crate) fn witnesses(roster: &Roster, stages: &[Stage], logbook: &Logbook, now: Time) -> Vec<Witness> {
     let boats = || roster.boats.iter().map(|member| member.id);
     let joined_at = |boat| {
         let including = stages.iter().filter(|stage| stage.includes(boat));

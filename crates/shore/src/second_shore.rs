@@ -10,14 +10,14 @@ use std::time::Duration;
 use driftnet_base::seconds;
 use driftnet_release::{Muster, Signer, Stamp, Version};
 
-use crate::Time;
+use driftnet_node::Time;
 
 /// How often the shore that stands by signs a muster, which the other answers with one of its own.
-pub(super) const REMIND_EVERY: Duration = seconds(30);
+pub(crate) const REMIND_EVERY: Duration = seconds(30);
 /// Several such exchanges in a row can be lost.
 const FORGET_AFTER: Duration = seconds(120);
 
-pub(super) struct SecondShore {
+pub(crate) struct SecondShore {
     own: Signer,
     /// Of the last muster that another shore signed.
     seen: Stamp,

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftnet_release::{BitSet, BoatId, Hash, ReleaseId, Roster};
 use serde::{Deserialize, Serialize};
 
-use super::{FEWEST_CANARIES, Logbook, Refusal, logbook::Heard};
-use crate::{Time, wire::UNREACHABLE};
+use crate::{FEWEST_CANARIES, Logbook, Refusal, logbook::Heard};
+use driftnet_base::{Time, UNREACHABLE};
 
 /// The most boats that shore adds to a stage in doubt, at once and in all.
 const MOST_AT_ONCE: usize = 8;
@@ -23,7 +23,7 @@ pub struct Picks {
     pub exclude: Vec<String>,
 }
 
-pub(super) struct Draw<'a> {
+pub(crate) struct Draw<'a> {
     pub release: ReleaseId,
     pub roster: &'a Roster,
     pub logbook: &'a Logbook,
@@ -48,7 +48,7 @@ pub fn a_few_more(fleet: usize, percent: f64, planned: f64, next: f64) -> Option
 
 impl Picks {
     /// The pinned boats and the excluded ones.
-    pub(super) fn resolve(&self, roster: &Roster) -> Result<[BTreeSet<BoatId>; 2], Refusal> {
+    pub(crate) fn resolve(&self, roster: &Roster) -> Result<[BTreeSet<BoatId>; 2], Refusal> {
         if let Some(both) = self.pin.iter().find(|name| self.exclude.contains(name)) {
             return Err(Refusal::PinnedAndExcluded(both.clone()));
         }

@@ -2,18 +2,18 @@
 
 use driftnet_release::{Record, Release, Rollback, Roster, Secret, Stage, Verified, Version, role};
 
-use super::{Logbook, Refusal, Staging, cohort::Draw};
-use crate::{Ledger, Time};
+use crate::{Logbook, Refusal, Staging, cohort::Draw};
+use driftnet_node::{Ledger, LedgerError, Time};
 
-/// The holder of the rollout key.
+/// What makes a station shore: the rollout key and the roster.
 #[derive(Clone)]
-pub struct Shore {
+pub struct Credentials {
     /// More than one, so that shore can be given the next before the rotation and never be without.
     keys: Vec<Secret<role::Rollout>>,
-    pub(super) roster: Verified<Roster>,
+    pub(crate) roster: Verified<Roster>,
 }
 
-impl Shore {
+impl Credentials {
     pub fn new(keys: Vec<Secret<role::Rollout>>, roster: Verified<Roster>) -> Self {
         Self { keys, roster }
     }
@@ -30,7 +30,7 @@ impl Shore {
     }
 
     /// Includes every boat of the version's earlier stages, and of one that is `unsure` to have been saved.
-    pub(super) fn stage(
+    pub(crate) fn stage(
         &self,
         ledger: &Ledger,
         &Staging { version, percent, watch, ref picks }: &Staging,
@@ -52,10 +52,6 @@ impl Shore {
             Stage { release: release.id(), version, epoch: ledger.trust().epoch(), percent, boats, watch };
         Ok(stage.sign(self.key(ledger)?, ledger.trust())?)
     }
-
-    pub fn rollback(&self, ledger: &Ledger, version: Version) -> Result<Verified<Record>, Refusal> {
-        rollback(self.key(ledger)?, ledger, version)
-    }
 }
 
 /// Needs no roster, so it can be signed away from shore.
@@ -68,34 +64,9 @@ pub fn rollback(
     Ok(Rollback { version, epoch: ledger.trust().epoch() }.sign(key, ledger.trust())?)
 }
 
-/// The release to make `version` from: `base`, or the newest that is not rolled back.
-pub fn base_for(ledger: &Ledger, version: Version, base: Option<Version>) -> Result<&Release, Refusal> {
-    // Only manifests count, or a stolen rollout key could use up every number.
-    let newest = ledger.releases()[0].version;
-    if version <= newest {
-        return Err(Refusal::DoesNotRise { version, newest });
-    }
-    match base {
-        Some(base) => live(ledger, ledger.release(base).ok_or(Refusal::Unknown(base))?),
-        None => Ok(ledger.newest_live()),
-    }
-}
-
-/// Whether a new release may still be published: the records may have moved on while it was packed.
-/// `vet` is given its base.
-pub(crate) fn check_release(
-    ledger: &Ledger,
-    release: &Release,
-    vet: impl Fn(&Release) -> Result<(), Refusal>,
-) -> Result<(), Refusal> {
-    let base = ledger.base_of(release).ok_or(Refusal::UnknownBase)?;
-    base_for(ledger, release.version, Some(base.version))?;
-    vet(base)
-}
-
 /// The one release that a stage of this version would be for.
-pub(super) fn stageable(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
-    let release = live(ledger, published(ledger, version)?)?;
+pub(crate) fn stageable(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
+    let release = ledger.live_release(published(ledger, version)?.version)?;
     if !ledger.is_recent(version) {
         return Err(Refusal::Forgotten(version));
     }
@@ -103,21 +74,17 @@ pub(super) fn stageable(ledger: &Ledger, version: Version) -> Result<&Release, R
 }
 
 /// Orders and reports name a version by its number alone, so they cannot tell two such releases apart.
-pub(super) fn has_twin(ledger: &Ledger, release: &Release) -> bool {
+pub(crate) fn has_twin(ledger: &Ledger, release: &Release) -> bool {
     ledger.live().any(|other| other.version == release.version && other != release)
 }
 
-pub(super) fn check_percent(percent: f64) -> Result<(), Refusal> {
+pub(crate) fn check_percent(percent: f64) -> Result<(), Refusal> {
     if percent > 0.0 && percent <= 100.0 { Ok(()) } else { Err(Refusal::BadPercent(percent)) }
 }
 
-pub(super) fn published(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
+pub(crate) fn published(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
     if version == Version::FACTORY {
         return Err(Refusal::Factory);
     }
-    ledger.release(version).ok_or(Refusal::Unknown(version))
-}
-
-fn live<'a>(ledger: &Ledger, release: &'a Release) -> Result<&'a Release, Refusal> {
-    if ledger.is_rolled_back(release) { Err(Refusal::RolledBack(release.version)) } else { Ok(release) }
+    Ok(ledger.release(version).ok_or(LedgerError::Unknown(version))?)
 }

@@ -9,15 +9,15 @@ use driftnet_base::seconds;
 use driftnet_release::Watch;
 use serde::{Deserialize, Serialize};
 
-use super::{Evidence, rules::Rules};
-use crate::Time;
+use crate::{Evidence, rules::Rules};
+use driftnet_node::Time;
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
 /// After a storm, boats come up again one by one. The last of them are not the version's victims either.
 const CLEARING: Duration = seconds(120);
 /// Time for a report that was swallowed to be missed, shouted, and carried home. A guess; see journal/34.
-pub(super) const SHOUTED: Duration = seconds(240);
+pub(crate) const SHOUTED: Duration = seconds(240);
 /// Doubt alerts the operator after this long. It is the time that a release may take to arrive, so a soak that
 /// is this late is not waiting for the radio.
 const LASTING: Duration = seconds(900);

@@ -5,15 +5,15 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use driftnet_base::seconds;
 use driftnet_release::{Content, Record, Verified, Version};
-use driftnet_store::{Job, JobError};
+use driftnet_store::{Done, Job, JobError};
 
-use super::audit::{Audit, Author, Deed, Entry};
-use crate::{Event, Ledger, Ticket, Time, io::Io, submissions::answer};
+use crate::{Author, Deed, Entry, Event, Outbox, audit::Audit};
+use driftnet_node::{Ledger, Ticket, Time};
 
 /// After the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
 
-pub(super) struct Clerk {
+pub(crate) struct Clerk {
     pub audit: Audit,
     serial: u64,
     /// One moment, on the node's clock and the wall's.
@@ -44,17 +44,25 @@ impl Clerk {
         self.saving.is_empty()
     }
 
-    pub fn write(&mut self, io: &mut Io, version: Version, deed: Deed, ticket: Option<Ticket>) {
+    pub fn write(
+        &mut self,
+        now: Time,
+        out: &mut Outbox,
+        version: Version,
+        deed: Deed,
+        ticket: Option<Ticket>,
+    ) {
         self.serial += 1;
-        let unix_s = self.started.1 + (io.now - self.started.0).as_secs();
+        let unix_s = self.started.1 + (now - self.started.0).as_secs();
         let entry = Entry { serial: self.serial, unix_s, version, deed };
-        io.out.job(Job::SaveNote(entry.to_note()));
+        out.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
     }
 
     pub fn write_records(
         &mut self,
-        io: &mut Io,
+        now: Time,
+        out: &mut Outbox,
         ledger: &Ledger,
         records: &[Verified<Record>],
         by: Author,
@@ -68,12 +76,12 @@ impl Clerk {
                 Content::Amendment(amendment) => Deed::Amended { number: amendment.place + 1, by },
             };
             let version = record.content.version().unwrap_or_else(|| ledger.releases()[0].version);
-            self.write(io, version, deed, ticket.filter(|_| count == records.len()));
+            self.write(now, out, version, deed, ticket.filter(|_| count == records.len()));
         }
     }
 
     /// While a version's publication is not archived, neither is the entry for its rollback, if it has one.
-    pub fn write_lost_rollbacks(&mut self, io: &mut Io, ledger: &Ledger) {
+    pub fn write_lost_rollbacks(&mut self, now: Time, out: &mut Outbox, ledger: &Ledger) {
         let is_lost = |record: &&Verified<Record>| {
             let Content::Rollback(rollback) = &record.content else { return false };
             let deeds = || self.audit.deeds(rollback.version);
@@ -81,44 +89,50 @@ impl Clerk {
                 && !deeds().any(|deed| matches!(deed, Deed::RolledBack { .. }))
         };
         let lost: Vec<_> = ledger.records().filter(is_lost).cloned().collect();
-        self.write_records(io, ledger, &lost, Author::Unknown, None);
+        self.write_records(now, out, ledger, &lost, Author::Unknown, None);
     }
 
     /// Begins a new volume, or puts an old one away.
-    pub fn tidy(&mut self, io: &mut Io) {
+    pub fn tidy(&mut self, now: Time, out: &mut Outbox) {
         // A heading must sum up all that comes before it.
         if !self.is_idle() {
             return;
         }
         if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
-            self.write(io, last.version, Deed::Heading(heading), None);
+            self.write(now, out, last.version, Deed::Heading(heading), None);
         } else if self.archiving.is_none()
-            && io.now >= self.archive_at
+            && now >= self.archive_at
             && let Some(volume) = self.audit.to_archive()
         {
             self.archiving = Some(volume.notes.len());
-            io.out.job(Job::Archive(volume));
+            out.job(Job::Archive(volume));
         }
     }
 
-    pub fn handle_archived(&mut self, io: &mut Io, result: Result<(), JobError>) {
-        let count = self.archiving.take().expect("each volume was sent from here");
-        match result.inspect_err(|error| io.out.disk_error(error)) {
-            Ok(()) => self.audit.drop_oldest(count),
-            Err(_) => self.archive_at = io.now + ARCHIVE_AGAIN,
+    /// Takes the end of any job, and ignores those that are the node's.
+    pub fn handle_done(&mut self, now: Time, out: &mut Outbox, done: &Done) {
+        if let Done::SaveNote(Err(error)) | Done::Archive(Err(error)) = done {
+            out.disk_error(error);
+        }
+        match done {
+            Done::SaveNote(result) => self.handle_saved(out, result.as_ref().copied()),
+            Done::Archive(Ok(())) => {
+                self.audit.drop_oldest(self.archiving.take().expect("it was sent from here"))
+            }
+            Done::Archive(Err(_)) => (self.archiving, self.archive_at) = (None, now + ARCHIVE_AGAIN),
+            _ => {}
         }
     }
 
     /// What shore did by itself has happened, even if the disk will not say so.
-    pub fn handle_saved(&mut self, io: &mut Io, result: Result<(), JobError>) {
+    fn handle_saved(&mut self, out: &mut Outbox, result: Result<(), &JobError>) {
         let (entry, ticket) = self.saving.pop_front().expect("each saved note was written here");
-        let result = result.inspect_err(|error| io.out.disk_error(error));
         if result.is_ok() || ticket.is_none() {
-            io.out.event(Event::Audit { entry: Box::new(entry.clone()) });
+            out.event(Event::Audit { entry: Box::new(entry.clone()) });
             self.audit.add(entry);
         }
         if let Some(ticket) = ticket {
-            answer(io, ticket, result.map_err(|error| format!("could not save the order: {error}")));
+            out.answer(ticket, result.map_err(|error| format!("could not save the order: {error}")));
         }
     }
 }

@@ -1,0 +1,70 @@
+//! What shore needs of its node, beyond what a boat's driver does.
+
+use bytes::Bytes;
+use driftnet_base::{Rng, Time};
+use driftnet_release::{Muster, Record, Stamp, Verified};
+use driftnet_store::Job;
+
+use super::Node;
+use crate::output::{Notice, Ticket};
+
+impl Node {
+    /// The next notice, if it comes before the next output. [`poll_output`](Self::poll_output) drops any that were
+    /// not taken.
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.io.out.pop_notice()
+    }
+
+    /// Brings the next review forward to now.
+    pub fn review_now(&mut self, now: Time) {
+        self.io.now = now;
+        self.review();
+    }
+
+    /// A random number that tells this start of shore from every other.
+    pub fn boot(&self) -> u32 {
+        self.boot
+    }
+
+    /// The station's only source of randomness, so that one seed replays all that it does.
+    pub fn rng(&mut self) -> &mut Rng {
+        &mut self.io.rng
+    }
+
+    pub fn ticket(&mut self) -> Ticket {
+        self.submissions.ticket()
+    }
+
+    /// Answers a request that this station cannot serve.
+    pub fn refuse(&mut self, reason: String) -> Ticket {
+        let ticket = self.ticket();
+        self.io.out.answer(ticket, Err(reason));
+        ticket
+    }
+
+    /// Takes a record that shore has just signed. Run the job that is returned: the record spreads once that is done.
+    #[must_use]
+    pub fn submit_signed(&mut self, ticket: Ticket, record: Verified<Record>) -> Job {
+        self.submissions.save(ticket, record)
+    }
+
+    /// Whether anything that was submitted is still on its way to the disk.
+    pub fn is_saving(&self) -> bool {
+        !self.submissions.is_idle()
+    }
+
+    /// The latest missing-report list that this node has heard, and the stamp that the next must exceed.
+    pub fn latest_list(&self) -> (Option<&Muster>, Stamp) {
+        (self.courier.muster(), self.courier.stamp(self.ledger.trust()))
+    }
+
+    /// Floods a signed missing-report list to the fleet.
+    pub fn flood_list(&mut self, signed: &Bytes) {
+        self.courier.handle_muster(&mut self.io, self.ledger.trust(), signed);
+    }
+
+    /// A shore that stands by attracts no reports, and relays them as a boat does.
+    pub fn stand_by(&mut self, standing_by: bool) {
+        self.courier.stand_by(standing_by);
+    }
+}

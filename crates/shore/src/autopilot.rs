@@ -1,0 +1,175 @@
+//! Shore with nobody awake: it judges the newest staged version, widens its stages, and rolls it back.
+//!
+//! - It signs one record at a time, and only when all that it did before is synced. A record spreads only once
+//!   it is synced, so no crash can leave two stages at sea that are not nested.
+//! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
+//!   records with a boat.
+//! - Only a healthy version goes on to the plan's next stage. One in doubt gets a few more boats.
+//! - A pause or a gate stops stages, never a rollback.
+
+use std::time::Duration;
+
+use driftnet_base::seconds;
+use driftnet_node::{Ticket, Time};
+use driftnet_release::{Content, Stage, Version};
+
+use crate::{
+    Author, Deed, Doubt, Ending, Event, Leeway, Order, Refusal, Shore, Verdict,
+    orders::{Decision, Staging},
+    signing::{self, has_twin},
+    trial::{self, Trial},
+};
+
+const LOOK_EVERY: Duration = seconds(1);
+/// After a start, how long to listen to the first boat; and how long boats that only claim to know more can
+/// hold shore up.
+const LISTEN: Duration = seconds(2);
+const DOUBT_LIMIT: Duration = seconds(120);
+/// How long an order to stage waits for that.
+const PATIENCE: Duration = seconds(30);
+/// After the disk has refused a stage.
+const REST: Duration = seconds(10);
+
+impl Shore {
+    pub(crate) fn order(&mut self, now: Time, order: Order) -> Ticket {
+        self.now = now;
+        let ticket = self.node.ticket();
+        self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        self.drive(now, |node| node.review_now(now));
+        ticket
+    }
+
+    fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
+        let ledger = self.node.ledger();
+        match order.decide(ledger, &self.credentials.roster(ledger), self.clerk.audit.rollout.as_ref())? {
+            Decision::Write(version, deed) => {
+                self.clerk.write(self.now, &mut self.out, version, deed, Some(ticket))
+            }
+            Decision::Stage(staging) => self.orders.push_back((ticket, staging, self.now + PATIENCE)),
+            Decision::RollBack(version) => self.roll_back(ticket, version, Author::Operator)?,
+        }
+        Ok(())
+    }
+
+    pub(crate) fn review(&mut self, has_neighbours: bool, in_doubt: bool) {
+        let now = self.now;
+        self.met_at = has_neighbours.then(|| self.met_at.unwrap_or(now));
+        let listened = self.met_at.map_or(Duration::ZERO, |at| now - at);
+        self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
+        self.clerk.tidy(now, &mut self.out);
+        if !self.clerk.is_idle() || self.node.is_saving() {
+            return;
+        }
+        if self.orders.front().is_some_and(|&(.., until)| self.recovered || now >= until)
+            && let Some((ticket, staging, _)) = self.orders.pop_front()
+        {
+            let result = self.stage(ticket, &staging, Author::Operator);
+            return result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        }
+        if now >= self.look_at {
+            self.look_at = now + LOOK_EVERY;
+            if self.stands_by() {
+                self.trial = None;
+                self.repeat_muster();
+            } else {
+                self.judge();
+                self.call_muster();
+            }
+            self.log_alerts();
+        }
+        self.steer();
+    }
+
+    fn judge(&mut self) {
+        let ledger = self.node.ledger();
+        let Some((release, stage)) = ledger.on_trial() else { return self.trial = None };
+        let mut witnesses = trial::witnesses(
+            &self.credentials.roster(ledger),
+            ledger.stages(release),
+            &self.logbook,
+            self.now,
+        );
+        let before = self.trial.take_if(|trial| !trial.is_of(stage));
+        let trial = self.trial.get_or_insert_with(|| Trial::new(stage, before));
+        let rollout = self.clerk.audit.rollout.as_ref();
+        let leeway = rollout.map_or(Leeway::Manual, |rollout| rollout.leeway(stage, witnesses.len()));
+        let (version, stamp) = (release.version, self.musters.stamp());
+        if let Some(deed) =
+            trial.look(self.now, self.node.rng(), &mut witnesses, &self.logbook, stamp, leeway)
+        {
+            self.audit(version, deed);
+        }
+    }
+
+    /// Takes the one step, if any, that the verdict and the plan call for.
+    fn steer(&mut self) {
+        let stage = self.node.ledger().on_trial().map(|(_, stage)| stage);
+        let trial = stage.and_then(|stage| self.trial.as_ref().filter(|trial| trial.is_of(stage)));
+        let verdict = trial.and_then(Trial::verdict);
+        let on_trial = stage.map(|stage| (stage.version, stage.percent));
+        if let (Some((version, _)), Some(Verdict::Sick)) = (on_trial, verdict) {
+            // Should signing fail, it is judged afresh before the next try.
+            self.trial = None;
+            let ticket = self.node.ticket();
+            return self
+                .roll_back(ticket, version, Author::Shore)
+                .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
+        }
+        let Some(rollout) = self.clerk.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
+        let version = rollout.version;
+        let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
+        let verdict = verdict.filter(|_| percent > 0.0);
+        let free = stage.filter(|stage| rollout.is_free_after(stage));
+        let has_passed = free.is_some() && verdict == Some(Verdict::Healthy);
+        let release = self.node.ledger().live().find(|release| release.version == version);
+        let ending = match rollout.next(percent) {
+            _ if release.is_none() => Ending::RolledBack,
+            _ if release.is_some_and(|release| has_twin(self.node.ledger(), release)) => Ending::Twins,
+            _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
+            None if verdict == Some(Verdict::Healthy) => Ending::Complete,
+            Some(next) if !rollout.paused && (percent == 0.0 || has_passed) => {
+                return self.advance(&next);
+            }
+            Some(_) if verdict == Some(Verdict::NotEnoughEvidence(Doubt::Inconclusive)) => {
+                let fleet = self.credentials.roster(self.node.ledger()).boats.len();
+                let Some(wider) = free.and_then(|stage| rollout.widened(stage, fleet)) else { return };
+                return self.advance(&wider);
+            }
+            _ => return,
+        };
+        self.audit(version, Deed::Ended(ending));
+    }
+
+    fn advance(&mut self, staging: &Staging) {
+        let is_retry = |stage: &Stage| (stage.version, stage.percent) == (staging.version, staging.percent);
+        if self.signed.as_ref().is_some_and(|(stage, at)| is_retry(stage) && self.now - *at < REST) {
+            return;
+        }
+        let ticket = self.node.ticket();
+        if let Err(why) = self.stage(ticket, staging, Author::Shore) {
+            self.out.event(Event::CannotSign { reason: why.to_string() });
+            self.audit(staging.version, Deed::Paused);
+        }
+    }
+
+    fn stage(&mut self, ticket: Ticket, staging: &Staging, by: Author) -> Result<(), Refusal> {
+        if !self.recovered {
+            return Err(Refusal::NotRecovered);
+        }
+        let unsure = self.signed.as_ref().map(|(stage, _)| stage);
+        let record = self.credentials.stage(self.node.ledger(), staging, unsure, &self.logbook, self.now)?;
+        let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
+        self.signed = Some((stage.clone(), self.now));
+        self.audit(staging.version, Deed::Staged { percent: staging.percent, by });
+        self.out.job(self.node.submit_signed(ticket, record));
+        Ok(())
+    }
+
+    fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {
+        let ledger = self.node.ledger();
+        let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
+        self.out.job(self.node.submit_signed(ticket, record));
+        self.audit(version, Deed::RolledBack { by });
+        Ok(())
+    }
+}

@@ -1,0 +1,122 @@
+//! Shore's state, and how it listens to the node that it wraps.
+
+use std::collections::VecDeque;
+
+use driftnet_node::{Node, Notice, Output, Settings, Ticket, Time};
+use driftnet_release::{Content, Report, Stage, Version};
+use driftnet_store::Contents;
+
+use crate::{
+    Alert, Author, Credentials, Deed, Event, Logbook, Outbox, Staging, clerk::Clerk, musters::Musters,
+    second_shore::SecondShore, trial::Trial,
+};
+
+pub struct Shore {
+    pub(crate) node: Node,
+    pub(crate) now: Time,
+    pub(crate) out: Outbox,
+    pub(crate) credentials: Credentials,
+    pub(crate) musters: Musters,
+    pub(crate) clerk: Clerk,
+    pub(crate) logbook: Logbook,
+    pub(crate) trial: Option<Trial>,
+    /// Whether it has compared records with a boat since the start.
+    pub(crate) recovered: bool,
+    pub(crate) second_shore: SecondShore,
+    /// The alerts that are in the audit log, and have not ended.
+    pub(crate) alerted: Vec<Alert>,
+    /// Since when it has had a neighbour.
+    pub(crate) met_at: Option<Time>,
+    /// The operator's stages that wait their turn, and until when.
+    pub(crate) orders: VecDeque<(Ticket, Staging, Time)>,
+    /// The last stage signed. If its save failed, part of it may yet be found on the disk.
+    pub(crate) signed: Option<(Stage, Time)>,
+    pub(crate) look_at: Time,
+}
+
+impl Shore {
+    pub(crate) fn new(
+        settings: Settings,
+        credentials: Credentials,
+        contents: Contents,
+        now: Time,
+        unix_s: u64,
+    ) -> Self {
+        let mut clerk = Clerk::new(now, unix_s, &contents.notes, settings.upkeep.audit_volumes.get());
+        let (node, mut out) = (Node::new(settings, contents, now), Outbox::default());
+        // A power cut may have come between saving a rollback and saving its entry.
+        clerk.write_lost_rollbacks(now, &mut out, node.ledger());
+        let mut shore = Self {
+            logbook: Logbook::new(node.boot()),
+            second_shore: SecondShore::new(node.boot()),
+            musters: Musters::new(now),
+            node,
+            now,
+            out,
+            credentials,
+            clerk,
+            trial: None,
+            recovered: false,
+            alerted: Vec::new(),
+            met_at: None,
+            orders: VecDeque::new(),
+            signed: None,
+            look_at: now,
+        };
+        shore.drive(now, |_| ());
+        shore
+    }
+
+    /// Makes one call to the node. Then it queues the node's outputs, and acts on each notice in its place among them.
+    pub(crate) fn drive<T>(&mut self, now: Time, call: impl FnOnce(&mut Node) -> T) -> T {
+        self.now = now;
+        let result = call(&mut self.node);
+        let mut withheld = None;
+        loop {
+            while let Some(notice) = self.node.poll_notice() {
+                // Records that were handed in are confirmed only once their entries in the audit log are saved too.
+                if let Notice::HandedIn(_, ticket) = notice {
+                    withheld = ticket;
+                }
+                self.handle_notice(notice);
+            }
+            match self.node.poll_output() {
+                None => return result,
+                Some(Output::Submitted { ticket, .. }) if withheld == Some(ticket) => {}
+                Some(output) => self.out.0.push_back(output.map_event(Event::Node)),
+            }
+        }
+    }
+
+    fn handle_notice(&mut self, notice: Notice) {
+        let (now, out, ledger) = (self.now, &mut self.out, self.node.ledger());
+        match notice {
+            Notice::Report(bytes) => {
+                let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
+                    return;
+                };
+                let staged =
+                    ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
+                self.logbook.enter(now, report, staged);
+            }
+            Notice::Received(record) => {
+                self.clerk.write_records(now, out, ledger, &[record], Author::Elsewhere, None)
+            }
+            Notice::HandedIn(records, ticket) => {
+                self.clerk.write_records(now, out, ledger, &records, Author::Operator, ticket)
+            }
+            Notice::Saved(record) => {
+                let Content::Stage(stage) = &record.content else { return };
+                let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
+                let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
+                out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
+            }
+            Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
+        }
+    }
+
+    /// Adds an entry to the audit log that nobody waits for.
+    pub(crate) fn audit(&mut self, version: Version, deed: Deed) {
+        self.clerk.write(self.now, &mut self.out, version, deed, None);
+    }
+}
