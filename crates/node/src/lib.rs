@@ -27,8 +27,9 @@ pub mod wire;
 
 pub use cut::cut;
 pub use driftnet_base::{LEAST_SHARE, Radio, RadioKind, Time};
+pub use install::Stop;
 pub use ledger::{Ledger, LedgerError, Withdrawal};
-pub use node::{Node, ReleaseStatus, Settings, Status, Stop};
+pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{DetectorCall, Event, Hook, Notice, Output, Ticket};
 pub use reports::{Gauge, HEARTBEAT, MOST_CANARIES};
 pub use submissions::Bundle;

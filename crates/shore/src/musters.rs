@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{backoff, seconds};
 use driftnet_release::{BoatId, MUSTERED, Muster, Report, Roster, Stage, Stamp};
 
 use crate::{Heard, Logbook, Shore, second_shore::REMIND_EVERY};
@@ -71,7 +71,7 @@ impl Shore {
         (muster.stamp, muster.signer) = (at_sea, self.second_shore.signer());
         musters.repeat = match standing {
             Some(last) if *last == muster && waited < musters.repeat => return,
-            Some(last) if *last == muster => HEARTBEAT.min(musters.repeat * 2),
+            Some(last) if *last == muster => backoff(musters.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
         muster.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.logbook.boot() };

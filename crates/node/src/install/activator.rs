@@ -17,12 +17,15 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use driftnet_base::{backoff, seconds};
+use driftnet_base::{Time, backoff, seconds};
 use driftnet_release::{Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError, Mark};
 
-use super::{Shelf, detector::Detector};
-use crate::{Event, Hook, Ledger, Stop, Time, io::Io};
+use super::{Shelf, Stop, detector::Detector};
+use crate::{
+    ledger::Ledger,
+    output::{Event, Hook, Outputs},
+};
 
 /// The longest that neighbours who claim to know more can delay an activation.
 const DOUBT_LIMIT: Duration = seconds(20);
@@ -44,6 +47,7 @@ pub(crate) const SUSPICIOUS_TRIES: u8 = 3;
 const PUT_OFF: Duration = seconds(30);
 const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
 
+#[derive(Default)]
 pub(crate) struct Activator {
     detector: Detector,
     /// The version that the last change ended on. The detector may have refused it.
@@ -69,9 +73,10 @@ pub(crate) struct Activator {
 }
 
 /// How far `chosen` has taken hold, from the least to the most.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     /// The detector must load it.
+    #[default]
     Unloaded,
     /// The detector has it, but `current` may point at another.
     Unswapped,
@@ -126,23 +131,8 @@ impl Step {
 }
 
 impl Activator {
-    pub fn new(io: &Io, ledger: &Ledger, shelf: &Shelf) -> Self {
-        Self {
-            detector: Detector::new(io, ledger, shelf),
-            chosen: None,
-            standing: Standing::Unloaded,
-            change: None,
-            verifying: VecDeque::new(),
-            verify_again_at: io.now,
-            refuses: None,
-            spoilt: None,
-            setbacks: 0,
-            started: io.now,
-            ready_since: None,
-            retry_at: io.now,
-            advance_at: io.now,
-            held_until: io.now,
-        }
+    pub fn new(now: Time, ledger: &Ledger, shelf: &Shelf) -> Self {
+        Self { detector: Detector::new(now, ledger, shelf), started: now, ..Self::default() }
     }
 
     /// What the detector has confirmed, from the end of the change that brought it.
@@ -195,63 +185,64 @@ impl Activator {
     }
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course.
-    pub fn hold(&mut self, io: &mut Io, lease: Duration) -> Result<(), Version> {
+    pub fn hold(&mut self, now: Time, out: &mut Outputs, lease: Duration) -> Result<(), Version> {
         if let Some(change) = self.change.as_ref().filter(|change| change.forward && !lease.is_zero()) {
             if !change.step.verifies() && change.step != Step::Check {
                 return Err(change.release.version);
             }
-            self.abandon(io);
+            self.abandon(out);
         }
-        self.held_until = io.now + lease;
+        self.held_until = now + lease;
         Ok(())
     }
 
     /// Starts and aborts the detector's commands. It needs nothing of the disk, so call it whatever that is doing.
-    pub fn command(&mut self, io: &mut Io, ledger: &Ledger) {
-        if self.detector.notice_rollbacks(io.now, ledger) {
-            self.retry_at = io.now;
+    pub fn command(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger) {
+        if self.detector.notice_rollbacks(now, ledger) {
+            self.retry_at = now;
         }
         let unwanted =
-            |change: &Transition| change.step.can_be_abandoned() && self.gives_way(io, ledger, change);
+            |change: &Transition| change.step.can_be_abandoned() && self.gives_way(now, ledger, change);
         if self.change.as_ref().is_some_and(unwanted) {
-            self.abandon(io);
+            self.abandon(out);
         }
-        self.detector.stop_if_due(io);
+        self.detector.stop_if_due(now, out);
         // A command that `stop` broke into, or came before, has its turn afterwards.
         if let Some(change) = &self.change
             && let Some(hook) = change.step.hook()
         {
-            self.detector.call_if_idle(io, hook, &change.release);
+            self.detector.call_if_idle(out, hook, &change.release);
         }
     }
 
     /// Whether a rollback has made the change wrong, or the change stands in a revert's way.
-    fn gives_way(&self, io: &Io, ledger: &Ledger, change: &Transition) -> bool {
+    fn gives_way(&self, now: Time, ledger: &Ledger, change: &Transition) -> bool {
         let grace = if matches!(change.step, Step::Activate { .. }) { GRACE } else { Duration::ZERO };
         ledger.is_rolled_back(&change.release)
-            || change.forward && self.detector.time_gone(io.now).is_some_and(|gone| gone >= grace)
+            || change.forward && self.detector.time_gone(now).is_some_and(|gone| gone >= grace)
     }
 
-    fn abandon(&mut self, io: &mut Io) {
-        self.detector.abort(io);
+    fn abandon(&mut self, out: &mut Outputs) {
+        self.detector.abort(out);
         self.change = None;
     }
 
     /// Begins the next change, if one is due. `next` is built and allowed, and `in_doubt` is the gossip's.
     pub fn poll(
         &mut self,
-        io: &mut Io,
+        now: Time,
+        out: &mut Outputs,
         ledger: &Ledger,
         shelf: &Shelf,
         next: Option<&Release>,
         in_doubt: bool,
     ) {
         if self.verifying.is_empty()
-            && io.now >= self.verify_again_at
+            && now >= self.verify_again_at
             && let Some(change) = self.change.take_if(|change| change.step.verifies())
         {
             let step = change.step;
-            self.go_on(io, change, step);
+            self.go_on(now, out, change, step);
         }
         if self.change.is_some() {
             return;
@@ -261,52 +252,74 @@ impl Activator {
         if !self.chosen.as_ref().is_some_and(is_sure) {
             self.standing = Standing::Unloaded;
         }
-        let is_urgent = self.detector.time_gone(io.now).is_some();
+        let is_urgent = self.detector.time_gone(now).is_some();
         match shelf.last_known_good(ledger) {
-            Some(good) if self.chosen.as_ref() != Some(good) => self.begin(io, good, false, Step::Verify),
-            Some(good) if self.standing != Standing::Settled && io.now >= self.retry_at => {
+            Some(good) if self.chosen.as_ref() != Some(good) => {
+                self.begin(now, out, good, false, Step::Verify)
+            }
+            Some(good) if self.standing != Standing::Settled && now >= self.retry_at => {
                 let marks = self.standing == Standing::Unmarked;
-                self.begin(io, good, false, if marks { Step::Mark { swapped: true } } else { Step::Verify });
+                self.begin(
+                    now,
+                    out,
+                    good,
+                    false,
+                    if marks { Step::Mark { swapped: true } } else { Step::Verify },
+                );
             }
             // Verifying the factory version may mend it, long before a build would have its turn.
-            None if is_urgent && io.now >= self.retry_at => {
-                self.begin(io, ledger.trust().factory(), false, Step::Verify);
+            None if is_urgent && now >= self.retry_at => {
+                self.begin(now, out, ledger.trust().factory(), false, Step::Verify);
             }
             // While a fallback waits to be tried again, the detector may as well be offered the new version.
-            _ if !is_urgent => self.advance(io, shelf, next, in_doubt),
+            _ if !is_urgent => self.advance(now, out, shelf, next, in_doubt),
             _ => {}
         }
-        self.command(io, ledger);
+        self.command(now, out, ledger);
     }
 
-    fn advance(&mut self, io: &mut Io, shelf: &Shelf, target: Option<&Release>, in_doubt: bool) {
-        let Some(target) = target.filter(|_| io.now >= self.held_until) else {
+    fn advance(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shelf: &Shelf,
+        target: Option<&Release>,
+        in_doubt: bool,
+    ) {
+        let Some(target) = target.filter(|_| now >= self.held_until) else {
             self.ready_since = None;
             return;
         };
-        let (waited, tries) = (io.now - *self.ready_since.get_or_insert(io.now), shelf.times_tried(target));
+        let (waited, tries) = (now - *self.ready_since.get_or_insert(now), shelf.times_tried(target));
         let put_off =
             tries.checked_sub(SUSPICIOUS_TRIES).map(|more| backoff(PUT_OFF, more.into(), LONGEST_PUT_OFF));
         let due = self.advance_at.max(self.started + put_off.unwrap_or_default());
-        if io.now >= due && (!in_doubt || waited >= DOUBT_LIMIT) {
+        if now >= due && (!in_doubt || waited >= DOUBT_LIMIT) {
             if !shelf.has_loaded(target) {
-                io.out.job(Job::Mark(target.clone(), Mark::Tried(tries.saturating_add(1))));
+                out.job(Job::Mark(target.clone(), Mark::Tried(tries.saturating_add(1))));
             }
-            let fresh = shelf.made_at(target).is_some_and(|at| io.now - at < FRESH);
-            self.begin(io, target, true, if fresh { Step::Check } else { Step::Verify });
+            let fresh = shelf.made_at(target).is_some_and(|at| now - at < FRESH);
+            self.begin(now, out, target, true, if fresh { Step::Check } else { Step::Verify });
         }
     }
 
     /// A verification ended with no answer. Unless it was given up for a later one, it is tried again.
-    pub fn handle_unverified(&mut self, io: &mut Io, error: &JobError) {
+    pub fn handle_unverified(&mut self, now: Time, out: &mut Outputs, error: &JobError) {
         self.verifying.pop_front();
         if self.verifying.is_empty() {
-            io.out.disk_error(error);
-            self.verify_again_at = io.now + VERIFY_AGAIN;
+            out.disk_error(error);
+            self.verify_again_at = now + VERIFY_AGAIN;
         }
     }
 
-    pub fn handle_verified(&mut self, io: &mut Io, ledger: &Ledger, shelf: &mut Shelf, release: &Release) {
+    pub fn handle_verified(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        shelf: &mut Shelf,
+        release: &Release,
+    ) {
         self.verifying.pop_front();
         // Only the last answer counts: an earlier one may have read the files before `check` ended.
         if self.verifying.contains(&release.id()) {
@@ -317,122 +330,128 @@ impl Activator {
             return;
         };
         if !shelf.has(release) {
-            return self.handle_damaged(io, shelf, change);
+            return self.handle_damaged(now, out, shelf, change);
         }
         match change.step {
-            Step::VerifyAgain { passed: false } => self.refuse(io, shelf, change, Hook::Check),
-            _ if self.gives_way(io, ledger, &change) => {}
-            Step::Verify if change.forward => self.go_on(io, change, Step::Check),
-            _ => self.go_on(io, change, Step::Swap),
+            Step::VerifyAgain { passed: false } => self.refuse(now, out, shelf, change, Hook::Check),
+            _ if self.gives_way(now, ledger, &change) => {}
+            Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
+            _ => self.go_on(now, out, change, Step::Swap),
         }
     }
 
-    fn handle_damaged(&mut self, io: &mut Io, shelf: &mut Shelf, change: Transition) {
+    fn handle_damaged(&mut self, now: Time, out: &mut Outputs, shelf: &mut Shelf, change: Transition) {
         if let Step::VerifyAgain { .. } = change.step {
             let id = change.release.id();
             let times =
                 self.spoilt.filter(|(spoilt, _)| *spoilt == id).map_or(1, |(_, n)| n.saturating_add(1));
             self.spoilt = Some((id, times));
             if times >= SPOILT_CHECKS {
-                self.refuse(io, shelf, change, Hook::Check);
+                self.refuse(now, out, shelf, change, Hook::Check);
             }
-        } else if change.release.version == Version::FACTORY && self.detector.time_gone(io.now).is_some() {
-            self.detector.stop_now(io.now);
-            self.retry_at = self.rest(io);
+        } else if change.release.version == Version::FACTORY && self.detector.time_gone(now).is_some() {
+            self.detector.stop_now(now);
+            self.retry_at = self.rest(now);
         }
     }
 
-    pub fn handle_swapped(&mut self, io: &mut Io, result: Result<(), JobError>) {
+    pub fn handle_swapped(&mut self, now: Time, out: &mut Outputs, result: Result<(), JobError>) {
         let change = self.change.take().expect("a swap is never abandoned");
-        let swapped = result.inspect_err(|error| io.out.disk_error(error)).is_ok();
+        let swapped = result.inspect_err(|error| out.disk_error(error)).is_ok();
         let is_loaded = self.standing != Standing::Unloaded && self.detector.surely_runs(&change.release);
         match (swapped, is_loaded) {
-            (false, _) if change.forward => self.advance_at = self.rest(io),
-            (false, true) => self.retry_at = self.rest(io),
-            (true, true) => self.go_on(io, change, Step::Mark { swapped }),
-            (_, false) => self.go_on(io, change, Step::Activate { swapped }),
+            (false, _) if change.forward => self.advance_at = self.rest(now),
+            (false, true) => self.retry_at = self.rest(now),
+            (true, true) => self.go_on(now, out, change, Step::Mark { swapped }),
+            (_, false) => self.go_on(now, out, change, Step::Activate { swapped }),
         }
     }
 
-    pub fn handle_detector(&mut self, io: &mut Io, shelf: &mut Shelf, hook: Hook, ok: bool) {
+    pub fn handle_detector(&mut self, now: Time, out: &mut Outputs, shelf: &mut Shelf, hook: Hook, ok: bool) {
         if hook == Hook::Stop {
-            return self.detector.handle_stopped(io, ok);
+            return self.detector.handle_stopped(now, out, ok);
         }
         let Some(change) = self.change.take_if(|change| change.step.hook() == Some(hook)) else { return };
         match change.step {
             Step::Activate { swapped } if ok => {
                 self.detector.handle_loaded(&change.release);
                 (self.refuses, self.setbacks) = (None, 0);
-                self.go_on(io, change, Step::Mark { swapped });
+                self.go_on(now, out, change, Step::Mark { swapped });
             }
             Step::Activate { .. } => {
                 self.detector.handle_ended();
-                self.refuse(io, shelf, change, hook);
+                self.refuse(now, out, shelf, change, hook);
             }
             _ => {
                 self.detector.handle_ended();
-                self.go_on(io, change, Step::VerifyAgain { passed: ok });
+                self.go_on(now, out, change, Step::VerifyAgain { passed: ok });
             }
         }
     }
 
     /// The next [`poll`](Self::poll) goes back to the last-known-good.
-    fn refuse(&mut self, io: &mut Io, shelf: &mut Shelf, change: Transition, hook: Hook) {
+    fn refuse(&mut self, now: Time, out: &mut Outputs, shelf: &mut Shelf, change: Transition, hook: Hook) {
         let Transition { release, forward, .. } = change;
-        io.out.event(Event::LoadFailed { version: release.version, hook });
+        out.event(Event::LoadFailed { version: release.version, hook });
         if forward && self.refuses.is_some() {
-            self.advance_at = self.rest(io);
+            self.advance_at = self.rest(now);
         } else if forward {
             shelf.mark(&release, Mark::Failed);
-            io.out.job(Job::Mark(release, Mark::Failed));
+            out.job(Job::Mark(release, Mark::Failed));
         } else if self.detector.is_reverting() && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
             shelf.pass_over(&release);
         } else {
             self.refuses = Some(release.version);
-            self.detector.stop_now(io.now);
-            self.finish(io, release, Standing::Unloaded);
+            self.detector.stop_now(now);
+            self.finish(now, out, release, Standing::Unloaded);
         }
     }
 
-    pub fn handle_marked_loaded(&mut self, io: &mut Io, shelf: &mut Shelf, result: Result<(), JobError>) {
+    pub fn handle_marked_loaded(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shelf: &mut Shelf,
+        result: Result<(), JobError>,
+    ) {
         let change = self.change.take().expect("a mark is never abandoned");
         // Stepping back because the disk failed would break promise 4, so the detector keeps what it loaded.
         shelf.mark(&change.release, Mark::Loaded);
-        let standing = match result.inspect_err(|error| io.out.disk_error(error)) {
+        let standing = match result.inspect_err(|error| out.disk_error(error)) {
             _ if change.step == (Step::Mark { swapped: false }) => Standing::Unswapped,
             Err(_) => Standing::Unmarked,
             Ok(()) => Standing::Settled,
         };
-        self.finish(io, change.release, standing);
+        self.finish(now, out, change.release, standing);
     }
 
-    fn finish(&mut self, io: &mut Io, release: Release, standing: Standing) {
+    fn finish(&mut self, now: Time, out: &mut Outputs, release: Release, standing: Standing) {
         if standing == Standing::Settled {
-            io.out.event(Event::Activated { version: release.version });
+            out.event(Event::Activated { version: release.version });
         } else {
-            self.retry_at = self.rest(io);
+            self.retry_at = self.rest(now);
         }
         (self.chosen, self.standing, self.ready_since) = (Some(release), standing, None);
     }
 
     /// When to try again.
-    fn rest(&mut self, io: &Io) -> Time {
+    fn rest(&mut self, now: Time) -> Time {
         self.setbacks += 1;
-        io.now + backoff(RETRY, self.setbacks - 1, LONGEST_RETRY)
+        now + backoff(RETRY, self.setbacks - 1, LONGEST_RETRY)
     }
 
-    fn begin(&mut self, io: &mut Io, release: &Release, forward: bool, step: Step) {
-        self.go_on(io, Transition { release: release.clone(), forward, step }, step);
+    fn begin(&mut self, now: Time, out: &mut Outputs, release: &Release, forward: bool, step: Step) {
+        self.go_on(now, out, Transition { release: release.clone(), forward, step }, step);
     }
 
     /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
-    fn go_on(&mut self, io: &mut Io, change: Transition, step: Step) {
+    fn go_on(&mut self, now: Time, out: &mut Outputs, change: Transition, step: Step) {
         let release = change.release.clone();
         match step {
             Step::Verify | Step::VerifyAgain { .. } => {
                 self.verifying.push_back(release.id());
-                io.out.job(if release.version == Version::FACTORY {
+                out.job(if release.version == Version::FACTORY {
                     Job::VerifyFactory
                 } else {
                     Job::Verify(release)
@@ -441,12 +460,12 @@ impl Activator {
             Step::Swap => {
                 if self.chosen.as_ref() != Some(&release) {
                     // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
-                    (self.standing, self.retry_at) = (self.standing.min(Standing::Unswapped), io.now);
+                    (self.standing, self.retry_at) = (self.standing.min(Standing::Unswapped), now);
                 }
                 self.detector.offer(&release);
-                io.out.job(Job::Swap(release));
+                out.job(Job::Swap(release));
             }
-            Step::Mark { .. } => io.out.job(Job::Mark(release, Mark::Loaded)),
+            Step::Mark { .. } => out.job(Job::Mark(release, Mark::Loaded)),
             Step::Check | Step::Activate { .. } => {}
         }
         self.change = Some(Transition { step, ..change });

@@ -2,16 +2,15 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use driftnet_base::seconds;
-use driftnet_release::{BitSet, Part, Release, ReleaseId};
+use driftnet_base::{Radio, RadioKind, Time, seconds};
+use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{Goals, Search, Shelf, freight::Freight, route::Route};
+use super::{Goals, LASTING, ReadErrors, Search, Shelf, freight::Freight, route::Route};
 use crate::{
-    Event, Ledger, RadioKind, Time,
     chunks::{Holdings, Want},
-    install::{LASTING, ReadErrors},
-    io::Io,
+    ledger::Ledger,
+    output::{Event, Outputs},
 };
 
 /// With nothing arriving for this long, perhaps no neighbour has it: ask for the blocks of a model, or of another.
@@ -23,7 +22,9 @@ const FAVOURS_WAIT: Duration = seconds(30);
 /// After the disk fails a build.
 const RETRY: Duration = seconds(30);
 
+#[derive(Default)]
 pub(crate) struct Builder {
+    starved_after: Duration,
     /// The release being built, and its base.
     building: Option<(Release, Option<Release>)>,
     /// What earlier builds could not find, less what has arrived since.
@@ -60,8 +61,17 @@ pub(crate) struct Plan {
     pub sought: Vec<Release>,
 }
 
+/// What a failed build shows about the disk.
+pub(crate) enum Damage {
+    /// These chunks of the release's delta are gone.
+    Delta(Release, BitSet),
+    /// This base should be verified.
+    Base(Release),
+}
+
 /// What a plan is made from.
 pub(crate) struct Stock<'a> {
+    pub boat: BoatId,
     pub ledger: &'a Ledger,
     pub holdings: &'a Holdings,
     pub search: &'a Search,
@@ -70,18 +80,8 @@ pub(crate) struct Stock<'a> {
 }
 
 impl Builder {
-    pub fn new(now: Time) -> Self {
-        Self {
-            building: None,
-            lacks: BTreeMap::new(),
-            awaited: Vec::new(),
-            fed_at: now,
-            due: Vec::new(),
-            favours_at: now,
-            starving: false,
-            retry_at: now,
-            read_errors: ReadErrors::default(),
-        }
+    pub fn new(now: Time, radio: &Radio) -> Self {
+        Self { starved_after: radio.patience(STARVED_AFTER), fed_at: now, ..Self::default() }
     }
 
     pub fn is_starving(&self) -> bool {
@@ -89,28 +89,38 @@ impl Builder {
     }
 
     /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
-    pub fn plan(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, goals: Goals) -> Plan {
+    pub fn plan(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shelf: &mut Shelf,
+        stock: &Stock,
+        goals: Goals,
+    ) -> Plan {
         if goals.to_build.iter().all(|goal| shelf.has(goal)) {
-            (self.fed_at, self.starving) = (io.now, false);
-        } else if io.now - self.fed_at >= io.radio.patience(STARVED_AFTER) {
+            (self.fed_at, self.starving) = (now, false);
+        } else if now - self.fed_at >= self.starved_after {
             self.starving = true;
         }
         let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
-        let last_resort: Vec<_> =
-            goals.to_build.iter().filter_map(|goal| self.pursue(io, shelf, stock, goal, &mut plan)).collect();
+        let last_resort: Vec<_> = goals
+            .to_build
+            .iter()
+            .filter_map(|goal| self.pursue(now, out, shelf, stock, goal, &mut plan))
+            .collect();
         let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
         let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
         self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
 
         let Freight { due, spare } = Freight::of(shelf, stock);
         plan.wants.extend(due.iter().map(|release| delta(stock.holdings, release)));
-        self.do_favours(io, shelf, stock, &mut plan);
+        self.do_favours(now, out, shelf, stock, &mut plan);
         self.due = plan.wants.iter().map(|want| want.release.id()).collect();
         plan.wants.extend(last_resort);
         plan.wants
             .extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.holdings, release) }));
 
-        plan.ingredients.extend(shelf.runner_up(stock.ledger, io.id, &goals.to_build).cloned());
+        plan.ingredients.extend(shelf.runner_up(stock.ledger, stock.boat, &goals.to_build).cloned());
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
         plan.ingredients.splice(..0, in_hand.cloned());
         // The shelf clears away the loose blocks of any other.
@@ -121,14 +131,15 @@ impl Builder {
     /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
     fn pursue(
         &mut self,
-        io: &mut Io,
+        now: Time,
+        out: &mut Outputs,
         shelf: &mut Shelf,
         stock: &Stock,
         goal: &Release,
         plan: &mut Plan,
     ) -> Option<Want> {
         let route = Route::to(goal, shelf, stock);
-        self.build_from_delta(io, shelf, stock.holdings, &route, plan);
+        self.build_from_delta(now, out, shelf, stock.holdings, &route, plan);
         plan.ingredients.extend(route.shortcut.cloned());
         if !route.by_blocks {
             plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
@@ -137,19 +148,26 @@ impl Builder {
         plan.sought.extend([goal.clone(), shortcut.clone()]);
         // A version that the detector refused has most of the blocks of the one before.
         plan.ingredients.extend(shelf.sound().find(|built| shelf.has_failed(built)).cloned());
-        let mut blocks = self.fetch_blocks(io, shelf, self.choose(stock.search, goal, shortcut));
+        let mut blocks = self.fetch_blocks(now, out, shelf, self.choose(stock.search, goal, shortcut));
         plan.wants.extend(blocks.take_if(|_| route.by_blocks));
         blocks
     }
 
     /// One at a time. The other is kept, for a neighbour that has nearly all of it.
-    fn do_favours(&mut self, io: &mut Io, shelf: &mut Shelf, stock: &Stock, plan: &mut Plan) {
-        plan.ingredients.extend(stock.search.kept(io.now).cloned());
-        let Some(favour) = stock.search.favours(io.now).find(|favour| !shelf.has(favour)) else { return };
+    fn do_favours(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shelf: &mut Shelf,
+        stock: &Stock,
+        plan: &mut Plan,
+    ) {
+        plan.ingredients.extend(stock.search.kept(now).cloned());
+        let Some(favour) = stock.search.favours(now).find(|favour| !shelf.has(favour)) else { return };
         let route = Route::to(favour, shelf, stock);
-        self.build_from_delta(io, shelf, stock.holdings, &route, plan);
-        if route.shortcut.is_some() && io.now >= self.favours_at {
-            plan.wants.extend(self.fetch_blocks(io, shelf, favour));
+        self.build_from_delta(now, out, shelf, stock.holdings, &route, plan);
+        if route.shortcut.is_some() && now >= self.favours_at {
+            plan.wants.extend(self.fetch_blocks(now, out, shelf, favour));
         }
         plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
     }
@@ -157,7 +175,8 @@ impl Builder {
     /// Takes the route's first step, if its delta is here.
     fn build_from_delta(
         &mut self,
-        io: &mut Io,
+        now: Time,
+        out: &mut Outputs,
         shelf: &mut Shelf,
         holdings: &Holdings,
         route: &Route,
@@ -166,7 +185,7 @@ impl Builder {
         let Some(&(first, base)) = route.chain.first() else { return };
         plan.ingredients.extend([base.clone(), first.clone()]);
         if holdings.lacking(first).is_empty() {
-            self.build(io, shelf, first, Some(base));
+            self.build(now, out, shelf, first, Some(base));
             plan.wants.extend(self.want(first));
         }
     }
@@ -181,8 +200,14 @@ impl Builder {
             .map_or(shortcut, |(model, _)| model)
     }
 
-    fn fetch_blocks(&mut self, io: &mut Io, shelf: &mut Shelf, model: &Release) -> Option<Want> {
-        self.build(io, shelf, model, None);
+    fn fetch_blocks(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shelf: &mut Shelf,
+        model: &Release,
+    ) -> Option<Want> {
+        self.build(now, out, shelf, model, None);
         self.want(model)
     }
 
@@ -209,52 +234,55 @@ impl Builder {
         self.lacks.remove(&release.id());
     }
 
-    /// Returns a version that should be verified, if there is cause to doubt one.
     pub fn handle_built(
         &mut self,
-        io: &mut Io,
+        now: Time,
+        out: &mut Outputs,
         shelf: &mut Shelf,
-        holdings: &mut Holdings,
         result: Result<(), JobError>,
-    ) -> Option<Release> {
+    ) -> Option<Damage> {
         let (release, base) = self.building.take().expect("a build is never abandoned");
-        let (part, chunks) = match self.read_errors.judge(io.now, LASTING, &release, result) {
+        let (part, chunks) = match self.read_errors.judge(now, LASTING, &release, result) {
             Ok(()) => {
-                shelf.add(&release, io.now);
+                shelf.add(&release, now);
                 self.lacks.remove(&release.id());
                 // It may have blocks that others lack.
-                self.lacks.values_mut().for_each(|lacks| lacks.stale_at = io.now);
-                io.out.event(Event::Built { version: release.version });
+                self.lacks.values_mut().for_each(|lacks| lacks.stale_at = now);
+                out.event(Event::Built { version: release.version });
                 return None;
             }
-            Err(JobError::Lacks(Lacks::Delta(chunks))) => {
-                holdings.lose(io, &release, Part::Delta, chunks.iter());
-                return None;
-            }
+            Err(JobError::Lacks(Lacks::Delta(chunks))) => return Some(Damage::Delta(release, chunks)),
             Err(JobError::Lacks(Lacks::Index)) => (Part::Index, BitSet::full(1)),
             Err(JobError::Lacks(Lacks::Blocks(blocks))) => (Part::Model, blocks),
             Err(error) => {
-                self.retry_at = io.now + RETRY;
-                io.out.disk_error(&error);
+                self.retry_at = now + RETRY;
+                out.disk_error(&error);
                 return None;
             }
         };
-        let (had_base, stale_at) = (base.is_some(), io.now + LOOK_AGAIN);
+        let (had_base, stale_at) = (base.is_some(), now + LOOK_AGAIN);
         let earlier = self.lacks.get(&release.id()).filter(|earlier| earlier.part == part);
         let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
         self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, had_base, stale_at });
         // A whole delta on a sound base lacks nothing, so the base has probably rotted.
-        base
+        base.map(Damage::Base)
     }
 
-    fn build(&mut self, io: &mut Io, shelf: &mut Shelf, release: &Release, base: Option<&Release>) {
-        let lacks = self.lacks.get(&release.id()).filter(|lacks| io.now < lacks.stale_at);
+    fn build(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shelf: &mut Shelf,
+        release: &Release,
+        base: Option<&Release>,
+    ) {
+        let lacks = self.lacks.get(&release.id()).filter(|lacks| now < lacks.stale_at);
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
-        let free = self.building.is_none() && io.now >= self.retry_at && !shelf.is_clearing();
+        let free = self.building.is_none() && now >= self.retry_at && !shelf.is_clearing();
         if free && !futile && shelf.begin(release) {
             self.building = Some((release.clone(), base.cloned()));
-            io.out.job(Job::Build { release: release.clone(), base: base.cloned() });
+            out.job(Job::Build { release: release.clone(), base: base.cloned() });
         }
     }
 

@@ -7,12 +7,16 @@
 
 use std::time::Duration;
 
-use driftnet_base::{backoff, seconds};
+use driftnet_base::{Time, backoff, seconds};
 use driftnet_release::Release;
 use driftnet_store::version_folder;
+use serde::{Deserialize, Serialize};
 
 use super::Shelf;
-use crate::{DetectorCall, Event, Hook, Ledger, Output, Stop, Time, io::Io};
+use crate::{
+    ledger::Ledger,
+    output::{DetectorCall, Event, Hook, Output, Outputs},
+};
 
 /// From a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready late.
 const STOP_AFTER: Duration = seconds(20);
@@ -22,6 +26,17 @@ const LAST_CHANCE: Duration = seconds(6);
 const RETRY: Duration = seconds(5);
 const LONGEST_RETRY: Duration = seconds(60);
 
+/// How the `stop` command ended, in a revert that found no fallback in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stop {
+    /// The rolled-back version is off.
+    Confirmed,
+    /// The rolled-back version may still run.
+    Failed,
+}
+
+#[derive(Default)]
 pub(super) struct Detector {
     confirmed: Option<Release>,
     /// Every version that it has been offered since it last confirmed one, and that one.
@@ -44,13 +59,12 @@ struct Deadline {
 
 impl Detector {
     /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
-    pub fn new(io: &Io, ledger: &Ledger, shelf: &Shelf) -> Self {
-        let may_have = shelf.ever_offered();
-        let mut detector = Self { confirmed: None, may_have, call: None, deadline: None, stop: None };
+    pub fn new(now: Time, ledger: &Ledger, shelf: &Shelf) -> Self {
+        let mut detector = Self { may_have: shelf.ever_offered(), ..Self::default() };
         // A rolled-back version stays on the shelf until the detector is rid of it. So if there is one, a revert was
         // cut short, and nobody knows how much of its time is left.
-        detector.notice_rollbacks(io.now, ledger);
-        detector.stop_now(io.now);
+        detector.notice_rollbacks(now, ledger);
+        detector.stop_now(now);
         detector
     }
 
@@ -111,12 +125,12 @@ impl Detector {
     }
 
     /// Only the first `stop` breaks into another command. If it keeps failing, a slow `activate` is the best hope.
-    pub fn stop_if_due(&mut self, io: &mut Io) {
-        if self.first_deadline().is_some_and(|deadline| io.now >= deadline.stop_at + LAST_CHANCE) {
-            self.abort(io);
+    pub fn stop_if_due(&mut self, now: Time, out: &mut Outputs) {
+        if self.first_deadline().is_some_and(|deadline| now >= deadline.stop_at + LAST_CHANCE) {
+            self.abort(out);
         }
-        if let Some(deadline) = self.deadline.as_ref().filter(|deadline| io.now >= deadline.stop_at) {
-            self.call_if_idle(io, Hook::Stop, &deadline.release.clone());
+        if let Some(deadline) = self.deadline.as_ref().filter(|deadline| now >= deadline.stop_at) {
+            self.call_if_idle(out, Hook::Stop, &deadline.release.clone());
         }
     }
 
@@ -127,7 +141,7 @@ impl Detector {
         }
     }
 
-    pub fn call_if_idle(&mut self, io: &mut Io, hook: Hook, release: &Release) {
+    pub fn call_if_idle(&mut self, out: &mut Outputs, hook: Hook, release: &Release) {
         if self.call.is_some() {
             return;
         }
@@ -138,13 +152,13 @@ impl Detector {
             self.confirmed = None;
         }
         let call = DetectorCall { hook, version: release.version, folder: version_folder(release) };
-        io.out.push(Output::Detector(self.call.insert(call).clone()));
+        out.push(Output::Detector(self.call.insert(call).clone()));
     }
 
     /// Ends any command but `stop`.
-    pub fn abort(&mut self, io: &mut Io) {
+    pub fn abort(&mut self, out: &mut Outputs) {
         if self.call.take_if(|call| call.hook != Hook::Stop).is_some() {
-            io.out.push(Output::AbortDetector);
+            out.push(Output::AbortDetector);
         }
     }
 
@@ -158,17 +172,17 @@ impl Detector {
         (self.call, self.deadline, self.stop) = (None, None, None);
     }
 
-    pub fn handle_stopped(&mut self, io: &mut Io, ok: bool) {
+    pub fn handle_stopped(&mut self, now: Time, out: &mut Outputs, ok: bool) {
         let (Some(DetectorCall { version, .. }), Some(deadline)) = (self.call.take(), &mut self.deadline)
         else {
             panic!("`stop` answered, and nobody had called it");
         };
         if ok {
-            io.out.event(Event::NothingToRun { version });
+            out.event(Event::NothingToRun { version });
             (self.may_have, self.deadline, self.stop) = (Vec::new(), None, Some(Stop::Confirmed));
         } else {
-            io.out.event(Event::StopFailed { version });
-            deadline.stop_at = io.now + backoff(RETRY, deadline.failed_stops, LONGEST_RETRY);
+            out.event(Event::StopFailed { version });
+            deadline.stop_at = now + backoff(RETRY, deadline.failed_stops, LONGEST_RETRY);
             deadline.failed_stops += 1;
             self.stop = Some(Stop::Failed);
         }

@@ -2,10 +2,11 @@
 
 use std::iter::successors;
 
-use driftnet_release::{BoatId, Release};
+use driftnet_base::Time;
+use driftnet_release::Release;
 
 use super::{Shelf, Stock, route};
-use crate::{Ledger, Time};
+use crate::ledger::Ledger;
 
 #[derive(Default)]
 pub(crate) struct Goals {
@@ -25,9 +26,8 @@ impl Goals {
 
     pub fn of(
         now: Time,
-        boat: BoatId,
         shelf: &Shelf,
-        &Stock { ledger, holdings, search, in_demand, .. }: &Stock,
+        &Stock { boat, ledger, holdings, search, in_demand, .. }: &Stock,
         starving: bool,
     ) -> Self {
         let mut targets = shelf.targets(ledger, boat);

@@ -11,15 +11,14 @@ mod scrubber;
 mod search;
 mod shelf;
 
+pub use self::detector::Stop;
 pub(crate) use self::{
     activator::{Activator, SUSPICIOUS_TRIES},
-    builder::{Builder, Stock},
+    builder::{Builder, Damage, Stock},
     goals::Goals,
+    read_errors::{LASTING, ReadErrors},
     route::is_at_hand,
+    scrubber::{BUSY_FOR, Scrubber},
     search::Search,
     shelf::Shelf,
-};
-pub(crate) use self::{
-    read_errors::{LASTING, ReadErrors},
-    scrubber::Scrubber,
 };

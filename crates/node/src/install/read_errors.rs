@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::Release;
 use driftnet_store::JobError;
-
-use crate::Time;
 
 /// How long something must stay unreadable to count as rotten. A guess, well above the time that a disk's
 /// controller takes to reset.

@@ -4,10 +4,11 @@
 //! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
 //! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
 
+use driftnet_base::RadioKind;
 use driftnet_release::{Part, Release};
 
 use super::{Shelf, Stock};
-use crate::{Ledger, RadioKind, chunks::Holdings};
+use crate::{chunks::Holdings, ledger::Ledger};
 
 /// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
 /// save nothing then.

@@ -5,17 +5,12 @@
 
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::{BitSet, Part, Release};
 use driftnet_store::{Job, JobError, Repairs, Scrub};
 
-use crate::{
-    Time,
-    chunks::Holdings,
-    install::Shelf,
-    install::{LASTING, ReadErrors},
-    io::Io,
-};
+use super::{LASTING, ReadErrors, Shelf};
+use crate::{chunks::Holdings, output::Outputs};
 
 /// So that a small disk is not read all the time. The first round waits as long, since a start checks enough.
 const SHORTEST_ROUND: Duration = seconds(60);
@@ -24,15 +19,16 @@ const PIECE_BYTES: u32 = 15_000_000;
 /// Pieces of the rest in each round: a quarter of a 600 MB model.
 const STRETCH: usize = 10;
 /// While symbols are in the air the disk has better things to do. It only slows, or a liar could stop it.
-const BUSY_FOR: Duration = seconds(10);
+pub(crate) const BUSY_FOR: Duration = seconds(10);
 const BUSY_SLOWDOWN: u32 = 4;
 /// After a piece could not be read.
 const READ_AGAIN: Duration = seconds(10);
 /// Any more are left for their turn in a round.
 const MOST_DOUBTS: usize = 8;
 
+#[derive(Default)]
 pub(crate) struct Scrubber {
-    bytes_per_second: NonZero<u64>,
+    bytes_per_second: u64,
     /// What there is cause to look at now. These go first, and as fast as the disk can.
     doubts: VecDeque<Scrub>,
     doubts_at: Time,
@@ -47,18 +43,7 @@ pub(crate) struct Scrubber {
 
 impl Scrubber {
     pub fn new(now: Time, bytes_per_second: NonZero<u64>) -> Self {
-        let (round, rest) = Default::default();
-        Self {
-            bytes_per_second,
-            doubts: VecDeque::new(),
-            doubts_at: now,
-            read_errors: ReadErrors::default(),
-            round,
-            rest,
-            piece_at: now,
-            round_at: now + SHORTEST_ROUND,
-            reading: false,
-        }
+        Self { bytes_per_second: bytes_per_second.get(), round_at: now + SHORTEST_ROUND, ..Self::default() }
     }
 
     pub fn doubt(&mut self, scrub: Scrub) {
@@ -67,14 +52,23 @@ impl Scrubber {
         }
     }
 
-    pub fn poll(&mut self, io: &mut Io, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {
+    /// `busy` says whether a symbol has been sent or heard within [`BUSY_FOR`].
+    pub fn poll(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shelf: &Shelf,
+        holdings: &Holdings,
+        running: Option<&Release>,
+        busy: bool,
+    ) {
         let due = if self.doubts.is_empty() { self.piece_at } else { self.doubts_at };
-        if self.reading || io.now < due {
+        if self.reading || now < due {
             return;
         }
-        if self.round.is_empty() && io.now >= self.round_at {
+        if self.round.is_empty() && now >= self.round_at {
             self.begin_round(shelf, holdings, running);
-            self.round_at = io.now + SHORTEST_ROUND;
+            self.round_at = now + SHORTEST_ROUND;
         }
         // What has left the disk since the round began would look damaged.
         let still_here = |scrub| match scrub {
@@ -87,14 +81,13 @@ impl Scrubber {
         };
         if let Some(scrub) = std::iter::from_fn(|| self.doubts.pop_front()).find_map(still_here) {
             self.reading = true;
-            return io.out.job(Job::Scrub(scrub));
+            return out.job(Job::Scrub(scrub));
         }
         let Some(scrub) = std::iter::from_fn(|| self.round.pop_front()).find_map(still_here) else { return };
-        let busy = io.symbols_within(BUSY_FOR);
-        let takes = Duration::from_secs_f64(size(&scrub) as f64 / self.bytes_per_second.get() as f64);
-        self.piece_at = io.now + takes * if busy { BUSY_SLOWDOWN } else { 1 };
+        let takes = Duration::from_secs_f64(size(&scrub) as f64 / self.bytes_per_second as f64);
+        self.piece_at = now + takes * if busy { BUSY_SLOWDOWN } else { 1 };
         self.reading = true;
-        io.out.job(Job::Scrub(scrub));
+        out.job(Job::Scrub(scrub));
     }
 
     /// Returns what to make of the answer. A piece that cannot be read is tried until it can, or counts as rotten.

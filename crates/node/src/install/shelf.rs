@@ -7,14 +7,19 @@ use std::{
     mem,
 };
 
+use driftnet_base::Time;
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
 use driftnet_store::{Contents, Job, Mark};
 
-use crate::{Event, Ledger, Time, io::Io};
+use crate::{
+    ledger::Ledger,
+    output::{Event, Outputs},
+};
 
 /// Places besides the fallbacks: for the factory version, one that is being built, its base, an anchor and two favours.
 const OTHER_PLACES: usize = 6;
 
+#[derive(Default)]
 pub(crate) struct Shelf {
     built: BTreeMap<(Version, ReleaseId), Built>,
     /// Builds that were begun, and may have left an index or loose blocks.
@@ -40,21 +45,16 @@ struct Built {
     made_at: Option<Time>,
 }
 
+impl Built {
+    fn new(release: &Release, made_at: Option<Time>) -> Self {
+        Self { release: release.clone(), loaded: false, damaged: false, passed_over: false, made_at }
+    }
+}
+
 impl Shelf {
     pub fn new(contents: &Contents, kept: usize) -> Self {
-        let entry = |release: &Release| {
-            let (release, made_at) = (release.clone(), None);
-            (key(&release), Built { release, loaded: false, damaged: false, passed_over: false, made_at })
-        };
-        let mut shelf = Self {
-            built: contents.built.iter().map(entry).collect(),
-            unfinished: contents.unfinished.clone(),
-            failed: BTreeSet::new(),
-            tried: BTreeMap::new(),
-            kept,
-            waiting: None,
-            removing: 0,
-        };
+        let built = contents.built.iter().map(|release| (key(release), Built::new(release, None))).collect();
+        let mut shelf = Self { built, unfinished: contents.unfinished.clone(), kept, ..Self::default() };
         contents.marks.iter().for_each(|(release, mark)| shelf.mark(release, *mark));
         shelf
     }
@@ -165,16 +165,7 @@ impl Shelf {
     pub fn add(&mut self, release: &Release, now: Time) {
         self.unfinished.retain(|other| other != release);
         let loaded = self.has_loaded(release);
-        self.built.insert(
-            key(release),
-            Built {
-                release: release.clone(),
-                loaded,
-                damaged: false,
-                passed_over: false,
-                made_at: Some(now),
-            },
-        );
+        self.built.insert(key(release), Built { loaded, ..Built::new(release, Some(now)) });
     }
 
     pub fn mark(&mut self, release: &Release, mark: Mark) {
@@ -195,17 +186,23 @@ impl Shelf {
         self.built.entry(key(release)).and_modify(|built| built.passed_over = true);
     }
 
-    pub fn found_damaged(&mut self, io: &mut Io, release: &Release) {
+    pub fn found_damaged(&mut self, out: &mut Outputs, release: &Release) {
         if let Some(built) = self.built.get_mut(&key(release)).filter(|built| !built.damaged) {
             built.damaged = true;
-            io.out.event(Event::Damaged { version: release.version });
+            out.event(Event::Damaged { version: release.version });
         }
     }
 
     /// Removes every version that is not a fallback, `in_use`, or an ingredient. Those come most urgent first, and
     /// the last give way to one that is waiting for a place. A rolled-back version that once loaded goes even if it
     /// is an ingredient, so that no restart can find it; it can be built again.
-    pub fn clear_out(&mut self, io: &mut Io, ledger: &Ledger, in_use: &[&Release], ingredients: &[Release]) {
+    pub fn clear_out(
+        &mut self,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        in_use: &[&Release],
+        ingredients: &[Release],
+    ) {
         let waiting = self.waiting.take();
         let fallbacks = self.fallbacks(ledger).take(self.kept).map(|built| &built.release);
         let mut kept: BTreeSet<_> =
@@ -221,7 +218,7 @@ impl Shelf {
         (self.built, spare) = mem::take(&mut self.built).into_iter().partition(|(key, _)| kept.contains(key));
         let built = spare.into_values().map(|built| built.release);
         for release in built.chain(self.unfinished.extract_if(.., |release| !ingredients.contains(release))) {
-            io.out.job(Job::RemoveVersion(release));
+            out.job(Job::RemoveVersion(release));
             self.removing += 1;
         }
     }

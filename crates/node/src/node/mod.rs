@@ -8,26 +8,27 @@ mod status;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::seconds;
+use driftnet_base::{Radio, Time, seconds};
 use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 
 use self::records::announce;
-pub use self::status::{ReleaseStatus, Status, Stop};
+pub use self::status::{ReleaseStatus, Status};
 use crate::{
-    Frame, Hook, Keyring, Ledger, Output, Radio, Time, Upkeep,
     chunks::Holdings,
-    install::ReadErrors,
-    install::Scrubber,
-    install::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
-    io::Io,
-    output::Notice,
+    install::{
+        Activator, BUSY_FOR, Builder, Damage, Goals, ReadErrors, Scrubber, Search, Shelf, Stock, is_at_hand,
+    },
+    ledger::Ledger,
+    link::Link,
+    output::{Hook, Notice, Output},
     reports::{self, Reporter},
     routing::Courier,
     submissions::Submissions,
     sync::Gossip,
     transfer::{self, Transfer},
-    wire::{self, Body},
+    upkeep::Upkeep,
+    wire::{self, Body, Frame, Keyring},
 };
 
 /// Everything slower than the radio (retries, bounded waits) is looked at this often.
@@ -54,7 +55,7 @@ pub struct Settings {
 /// [`poll_output`](Self::poll_output) until it is empty, doing what each output says in order, and then
 /// arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
 pub struct Node {
-    io: Io,
+    io: Link,
     key: Secret<role::Boat>,
     ledger: Ledger,
     gossip: Gossip,
@@ -85,11 +86,12 @@ pub struct Node {
 
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
-        let mut io = Io::new(&settings, now);
+        let mut io = Link::new(&settings, now);
         let at_shore = settings.id == BoatId::SHORE;
         let boot = if at_shore { io.rng.u32(1..) } else { 0 };
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
-        let reporter = (!at_shore).then(|| Reporter::new(&mut io, key, licence, settings.sample_every));
+        let reporter =
+            (!at_shore).then(|| Reporter::new(now, io.rng.u16(..), key, licence, settings.sample_every));
         let shelf = Shelf::new(&contents, settings.upkeep.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
@@ -99,11 +101,11 @@ impl Node {
             holdings.add(&mut io, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(&io, &ledger, &shelf),
+            activator: Activator::new(io.now, &ledger, &shelf),
             gossip: Gossip::new(&mut io, &ledger),
             transfer: transfer::for_radio(settings.radio.kind),
             shelf,
-            builder: Builder::new(now),
+            builder: Builder::new(now, &settings.radio),
             search: Search::default(),
             scrubber: Scrubber::new(now, settings.upkeep.scrub_bytes_per_second),
             read_errors: ReadErrors::default(),
@@ -211,16 +213,22 @@ impl Node {
             Done::SaveDelta(release, result) => {
                 self.submissions.handle_delta_saved(&mut io.out, release, result)
             }
-            Done::Build(_, result) => {
-                if let Some(base) = builder.handle_built(io, shelf, holdings, result) {
+            Done::Build(_, result) => match builder.handle_built(io.now, &mut io.out, shelf, result) {
+                Some(Damage::Delta(release, chunks)) => {
+                    holdings.lose(io, &release, Part::Delta, chunks.iter())
+                }
+                Some(Damage::Base(base)) => {
                     let blocks = base.layout(Part::Model).all();
                     self.scrubber.doubt(Scrub::Chunks(base, Part::Model, blocks));
                 }
-            }
+                None => {}
+            },
             Done::Verify(release, result) => self.handle_verified(&release, result),
             Done::VerifyFactory(result) => self.handle_factory_verified(result),
-            Done::Swap(_, result) => activator.handle_swapped(io, result),
-            Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
+            Done::Swap(_, result) => activator.handle_swapped(io.now, &mut io.out, result),
+            Done::Mark(_, Mark::Loaded, result) => {
+                activator.handle_marked_loaded(io.now, &mut io.out, shelf, result)
+            }
             Done::RemoveVersion(_, result) => {
                 shelf.handle_removed();
                 result.unwrap_or_else(|error| io.out.disk_error(&error));
@@ -238,7 +246,7 @@ impl Node {
     /// A detector command has ended. With none configured, answer [`Hook::passes_unset`] at once.
     pub fn handle_detector(&mut self, now: Time, hook: Hook, ok: bool) {
         self.io.now = now;
-        self.activator.handle_detector(&mut self.io, &mut self.shelf, hook, ok);
+        self.activator.handle_detector(self.io.now, &mut self.io.out, &mut self.shelf, hook, ok);
         self.review();
     }
 
@@ -255,7 +263,7 @@ impl Node {
     /// It is too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {
         self.io.now = now;
-        self.activator.hold(&mut self.io, lease)
+        self.activator.hold(self.io.now, &mut self.io.out, lease)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -292,7 +300,7 @@ impl Node {
         self.review_at = self.io.now + REVIEW;
         self.save_again();
         self.gossip.try_to_wake(&self.io);
-        self.activator.command(&mut self.io, &self.ledger);
+        self.activator.command(self.io.now, &mut self.io.out, &self.ledger);
         self.review_at = self.review_at.min(self.activator.wake_at(self.io.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.io.id == BoatId::SHORE && !self.submissions.is_idle();
@@ -307,6 +315,7 @@ impl Node {
     fn review_versions(&mut self) {
         let Self { io, ledger, gossip, holdings, shelf, builder, search, activator, upkeep, .. } = self;
         let stock = Stock {
+            boat: io.id,
             ledger,
             holdings,
             search,
@@ -319,24 +328,25 @@ impl Node {
             if builder.is_starving() {
                 shelf.give_up_on_forgotten(ledger);
             }
-            let goals = Goals::of(io.now, io.id, shelf, &stock, builder.is_starving());
+            let goals = Goals::of(io.now, shelf, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
             let in_doubt = gossip.in_doubt(io);
-            activator.poll(io, ledger, shelf, next, in_doubt);
+            activator.poll(io.now, &mut io.out, ledger, shelf, next, in_doubt);
             goals
         };
-        let mut plan = builder.plan(io, shelf, &stock, goals);
+        let mut plan = builder.plan(io.now, &mut io.out, shelf, &stock, goals);
         search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, holdings));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());
             plan.ingredients.extend(activator.unconfirmed(shelf));
             let in_use: Vec<_> = activator.in_use(ledger).collect();
-            shelf.clear_out(io, ledger, &in_use, &plan.ingredients);
+            shelf.clear_out(&mut io.out, ledger, &in_use, &plan.ingredients);
         }
         holdings.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());
         self.transfer.handle_change(io, holdings);
-        self.scrubber.poll(io, shelf, holdings, activator.running());
+        let busy = io.symbols_within(BUSY_FOR);
+        self.scrubber.poll(io.now, &mut io.out, shelf, holdings, activator.running(), busy);
     }
 
     fn review_health(&mut self) {
@@ -346,9 +356,9 @@ impl Node {
             let (has_neighbours, in_doubt) = (io.degree > 0, gossip.in_doubt(io));
             return io.out.notice(Notice::Reviewed { has_neighbours, in_doubt });
         };
-        reporter.sample(io, ledger, activator);
+        reporter.sample(io.now, &mut io.out, ledger, activator);
         if gossip.awake() {
-            let state = reports::state(io, ledger, shelf, holdings, activator);
+            let state = reports::state(io.now, io.id, ledger, shelf, holdings, activator);
             reporter.report(io, ledger, state, courier);
         }
     }

@@ -59,7 +59,7 @@ impl Node {
             self.lapsed.extend(before.into_iter().filter(|old| self.ledger.record(old.id.into()).is_none()));
             self.rekey();
             self.gossip.learnt(&mut self.io, &self.ledger, record);
-            self.activator.command(&mut self.io, &self.ledger);
+            self.activator.command(self.io.now, &mut self.io.out, &self.ledger);
             self.unheard.push(record.clone());
             if record.content.release().is_some() {
                 self.io.gained_at = Some(self.io.now);

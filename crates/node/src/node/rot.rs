@@ -10,7 +10,7 @@ use driftnet_release::{Part, Release};
 use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
 
 use super::Node;
-use crate::{Event, install::LASTING};
+use crate::{install::LASTING, output::Event};
 
 /// A revert cannot wait long for a fallback that will not be read. The boat returns to it once it can be.
 const LASTING_IN_A_REVERT: Duration = seconds(5);
@@ -38,7 +38,7 @@ impl Node {
         }
         match part {
             Part::Delta => {}
-            _ if shelf.has(release) => shelf.found_damaged(io, release),
+            _ if shelf.has(release) => shelf.found_damaged(&mut io.out, release),
             _ => builder.handle_lost(release),
         }
     }
@@ -48,18 +48,18 @@ impl Node {
         match self.read_errors.judge(self.io.now, patience, release, result) {
             Ok(repairs) => self.note_repairs(release, repairs),
             Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
-                return self.activator.handle_unverified(&mut self.io, &error);
+                return self.activator.handle_unverified(self.io.now, &mut self.io.out, &error);
             }
-            Err(_) => self.shelf.found_damaged(&mut self.io, release),
+            Err(_) => self.shelf.found_damaged(&mut self.io.out, release),
         }
-        self.activator.handle_verified(&mut self.io, &self.ledger, &mut self.shelf, release);
+        self.activator.handle_verified(self.io.now, &mut self.io.out, &self.ledger, &mut self.shelf, release);
     }
 
     pub(super) fn handle_factory_verified(&mut self, result: Result<Repairs, JobError>) {
         let factory = self.ledger.trust().factory().clone();
         let Self { io, shelf, .. } = self;
         if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
-            shelf.found_damaged(io, &factory);
+            shelf.found_damaged(&mut io.out, &factory);
         }
         if result.is_ok() && shelf.is_damaged(&factory) {
             shelf.add(&factory, io.now);
@@ -75,7 +75,7 @@ impl Node {
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
                 holdings.lose(io, release, Part::Delta, gaps.iter())
             }
-            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => shelf.found_damaged(io, release),
+            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => shelf.found_damaged(&mut io.out, release),
             (_, Err(error)) => io.out.disk_error(&error),
             (_, Ok(_)) => {}
         }

@@ -4,6 +4,7 @@ use driftnet_release::{BoatId, Epoch, Part, Release, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
+use crate::install::Stop;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -25,16 +26,6 @@ pub struct Status {
     pub held_for_s: u64,
     /// Newest first. The last is the factory version.
     pub releases: Vec<ReleaseStatus>,
-}
-
-/// How the `stop` command ended, in a revert that found no fallback in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Stop {
-    /// The rolled-back version is off.
-    Confirmed,
-    /// The rolled-back version may still run.
-    Failed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

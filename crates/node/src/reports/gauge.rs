@@ -47,10 +47,10 @@ struct Baseline {
 }
 
 impl Gauge {
-    /// The detector runs this version.
-    pub fn set_running(&mut self, version: Version) {
+    /// The detector runs this version. Returns whether that is a change.
+    pub fn set_running(&mut self, version: Version) -> bool {
         if self.running == Some(version) {
-            return;
+            return false;
         }
         self.fix_baseline();
         // What a rolled-back version scored is no measure for any other.
@@ -61,6 +61,7 @@ impl Gauge {
         if let Some(trial) = &mut self.trial {
             trial.fell_at = trial.fell_at.and(Some(Duration::ZERO));
         }
+        true
     }
 
     /// The newest staged version, and the smallest drop that matters to it.

@@ -10,7 +10,7 @@ mod state;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::seconds;
+use driftnet_base::{Time, backoff, seconds};
 use driftnet_release::{Health, Report, Secret, Stage, State, Version, Waiting, role};
 use driftnet_store::version_folder;
 
@@ -18,9 +18,10 @@ pub use self::gauge::Gauge;
 use self::patience::Patience;
 pub(crate) use self::state::state;
 use crate::{
-    DetectorCall, Hook, Ledger, Output, Time,
     install::Activator,
-    io::Io,
+    ledger::Ledger,
+    link::Link,
+    output::{DetectorCall, Hook, Output, Outputs},
     routing::Courier,
     wire::{Haste, Shout},
 };
@@ -48,8 +49,8 @@ pub(crate) struct Reporter {
     sample_at: Time,
     /// The version that the `health` command is now being asked about.
     sampling: Option<Version>,
-    /// The version that runs, and the moment up to which samples have stood for it.
-    covered: Option<(Version, Time)>,
+    /// The moment up to which samples have stood for the version that runs.
+    covered_until: Time,
     /// The version that the last score was of, and when that score stops being current.
     scored: Option<(Version, Time)>,
     boot: u16,
@@ -73,17 +74,23 @@ struct News {
 }
 
 impl Reporter {
-    pub fn new(io: &mut Io, key: Secret<role::Boat>, licence: Bytes, sample_every: Option<Duration>) -> Self {
+    pub fn new(
+        now: Time,
+        boot: u16,
+        key: Secret<role::Boat>,
+        licence: Bytes,
+        sample_every: Option<Duration>,
+    ) -> Self {
         Self {
             key,
             licence,
             gauge: Gauge::default(),
             sample_every,
-            sample_at: io.now,
+            sample_at: now,
             sampling: None,
-            covered: None,
+            covered_until: now,
             scored: None,
-            boot: io.rng.u16(..),
+            boot,
             serial: 0,
             has_reported: false,
             news: None,
@@ -94,28 +101,26 @@ impl Reporter {
     }
 
     /// Runs the `health` command if it is due, and the detector is settled on a version.
-    pub fn sample(&mut self, io: &mut Io, ledger: &Ledger, activator: &Activator) {
+    pub fn sample(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
         self.gauge.set_trial(ledger.on_trial().map(|(release, stage)| (release.version, stage.watch.drop)));
         let Some(release) = activator.running() else { return };
-        self.gauge.set_running(release.version);
-        self.covered = self
-            .covered
-            .filter(|&(version, _)| version == release.version)
-            .or(Some((release.version, io.now)));
+        if self.gauge.set_running(release.version) {
+            self.covered_until = now;
+        }
         if let Some(period) = self.sample_every
-            && io.now >= self.sample_at
+            && now >= self.sample_at
             && self.sampling.is_none()
             && !activator.is_changing()
         {
             // Keeps to the period on average, but never makes up for a pause.
-            self.sample_at = (self.sample_at + period).max(io.now + period / 2);
+            self.sample_at = (self.sample_at + period).max(now + period / 2);
             self.sampling = Some(release.version);
             let call = DetectorCall {
                 hook: Hook::Health,
                 version: release.version,
                 folder: version_folder(release),
             };
-            io.out.push(Output::Sample(call));
+            out.push(Output::Sample(call));
         }
     }
 
@@ -124,23 +129,22 @@ impl Reporter {
         let running = activator.running().filter(|_| !activator.is_changing());
         if let (Some(asked), Some(period)) = (self.sampling.take(), self.sample_every)
             && running.is_some_and(|running| running.version == asked)
-            && let Some((_, until)) = &mut self.covered
         {
             // The first may come just after the switch, and a soak must not end early.
-            let covers = period.min(now - *until);
-            *until += covers;
+            let covers = period.min(now - self.covered_until);
+            self.covered_until += covers;
             let score = score.filter(|score| (0.0..=1.0).contains(score));
             self.gauge.sample(score, covers);
             self.scored = score.map(|_| (asked, now + SCORE_LIFE.max(period * 3))).or(self.scored);
         }
     }
 
-    pub fn report(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &mut Courier) {
-        let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(io.id));
+    pub fn report(&mut self, link: &mut Link, ledger: &Ledger, state: State, courier: &mut Courier) {
+        let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
-        let news = News::new(state, &self.health(io.now, &state), stage, courier.prompts());
+        let news = News::new(state, &self.health(link.now, &state), stage, courier.prompts());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
-        let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&io.id));
+        let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&link.id));
         // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
         let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
         let haste = match () {
@@ -150,30 +154,30 @@ impl Reporter {
         };
         // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is down.
         let unheard = courier.muster().filter(|muster| {
-            let early = stage.is_some() && !news.soaked && news.down == muster.down.contains(io.id.0);
-            muster.misses(io.id, news.down) && !early
+            let early = stage.is_some() && !news.soaked && news.down == muster.down.contains(link.id.0);
+            muster.misses(link.id, news.down) && !early
         });
-        let missed = self.patience.notice(io.now, unheard.map(|muster| muster.stamp));
+        let missed = self.patience.notice(link.now, unheard.map(|muster| muster.stamp));
         if self.news.replace(news) != Some(news) || missed {
             let (soonest, latest) = match haste {
                 Haste::Alarm | Haste::Urgent => (Duration::ZERO, Duration::ZERO),
                 _ => (SOONEST, LATEST),
             };
-            self.due = (self.due.0.min(io.between(soonest, latest)), haste);
+            self.due = (self.due.0.min(link.between(soonest, latest)), haste);
             let on_trial = cohort.is_some() && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
             self.repeat = if news.down || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
-        if io.now >= self.due.0 && courier.has_way(io, self.due.1) {
-            let report = self.write(io, ledger, state, courier);
-            courier.post(io, report, self.due.1);
+        if link.now >= self.due.0 && courier.has_way(link, self.due.1) {
+            let report = self.write(link, ledger, state, courier);
+            courier.post(link, report, self.due.1);
             let haste = if self.repeat < HEARTBEAT { haste } else { Haste::Whenever };
-            self.due = (io.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
-            self.repeat = HEARTBEAT.min(self.repeat * if canary { 1 } else { 2 });
+            self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
+            self.repeat = backoff(self.repeat, (!canary).into(), HEARTBEAT);
         }
-        if self.patience.runs_out(io, haste, &state) {
-            let report = self.write(io, ledger, state, courier);
-            courier.shout(io, ledger.trust(), &Shout { licence: self.licence.clone(), report });
+        if self.patience.runs_out(link, haste, &state) {
+            let report = self.write(link, ledger, state, courier);
+            courier.shout(link, ledger.trust(), &Shout { licence: self.licence.clone(), report });
         }
     }
 
@@ -184,13 +188,13 @@ impl Reporter {
         Health { score: health.score.filter(|_| current), ..health }
     }
 
-    fn write(&mut self, io: &mut Io, ledger: &Ledger, state: State, courier: &Courier) -> Bytes {
+    fn write(&mut self, link: &mut Link, ledger: &Ledger, state: State, courier: &Courier) -> Bytes {
         self.serial += 1;
         self.has_reported |= courier.muster().is_some();
-        let (hops, neighbours) = courier.whereabouts(io);
+        let (hops, neighbours) = courier.whereabouts(link);
         let stamp = courier.muster().map(|muster| muster.stamp).unwrap_or_default();
-        let (boot, serial, health) = (self.boot, self.serial, self.health(io.now, &state));
-        let report = Report { boat: io.id, boot, serial, state, health, hops, neighbours, stamp };
+        let (boot, serial, health) = (self.boot, self.serial, self.health(link.now, &state));
+        let report = Report { boat: link.id, boot, serial, state, health, hops, neighbours, stamp };
         report.sign(&self.key, ledger.trust())
     }
 }

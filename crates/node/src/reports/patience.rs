@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::{Stamp, State, Waiting};
 
 use crate::{
-    Time,
-    io::Io,
+    link::Link,
     routing::{is_busy, is_downloading},
     wire::Haste,
 };
@@ -34,20 +33,21 @@ impl Patience {
     }
 
     /// Whether to shout now. Other boats would pass on only one shout for each muster.
-    pub fn runs_out(&mut self, io: &Io, haste: Haste, state: &State) -> bool {
+    pub fn runs_out(&mut self, link: &Link, haste: Haste, state: &State) -> bool {
         let Some((stamp, since)) = &mut self.unheard else { return false };
         let patience = match haste {
             Haste::Alarm | Haste::Urgent => URGENT,
             // The air is better spent on the download.
-            _ if is_downloading(io) && state.waiting == Some(Waiting::Downloading) => {
-                *since = io.now;
+            _ if is_downloading(link) && state.waiting == Some(Waiting::Downloading) => {
+                *since = link.now;
                 return false;
             }
             _ => ROUTINE,
         };
-        let runs_out = io.now - *since >= patience[usize::from(is_busy(io))] && *stamp != self.shouted_under;
+        let runs_out =
+            link.now - *since >= patience[usize::from(is_busy(link))] && *stamp != self.shouted_under;
         if runs_out {
-            (self.shouted_under, *since) = (*stamp, io.now);
+            (self.shouted_under, *since) = (*stamp, link.now);
         }
         runs_out
     }

@@ -1,16 +1,17 @@
 //! What a boat runs, how much it holds, and why it is waiting.
 
-use driftnet_release::{Part, Release, State, Version, Waiting};
+use driftnet_base::Time;
+use driftnet_release::{BoatId, Part, Release, State, Version, Waiting};
 
 use crate::{
-    Ledger, Stop,
     chunks::Holdings,
-    install::{Activator, SUSPICIOUS_TRIES, Shelf},
-    io::Io,
+    install::{Activator, SUSPICIOUS_TRIES, Shelf, Stop},
+    ledger::Ledger,
 };
 
 pub(crate) fn state(
-    io: &Io,
+    now: Time,
+    boat: BoatId,
     ledger: &Ledger,
     shelf: &Shelf,
     holdings: &Holdings,
@@ -27,8 +28,8 @@ pub(crate) fn state(
         () if is_refused(newest) => Some(Waiting::LoadFailed),
         () if shelf.is_damaged(newest) => Some(Waiting::Mending),
         () if held_percent < 100 => Some(Waiting::Downloading),
-        () if newest.version > Version::FACTORY && !ledger.allows(newest, io.id) => Some(Waiting::NoStage),
-        () if !activator.held_for(io.now).is_zero() => Some(Waiting::Held),
+        () if newest.version > Version::FACTORY && !ledger.allows(newest, boat) => Some(Waiting::NoStage),
+        () if !activator.held_for(now).is_zero() => Some(Waiting::Held),
         () => Some(Waiting::Installing),
     };
     let keeps_crashing =
