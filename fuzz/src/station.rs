@@ -67,7 +67,7 @@ impl Station {
             frame_key: FrameKey([0; 32]),
             radio: Radio { kind, bits_per_second: 2_000_000, share: 1.0 },
             sample_every: None,
-            upkeep: Upkeep::BOAT,
+            retention: Retention::BOAT,
             seed: 1,
         };
         let credentials = (id == BoatId::SHORE).then(|| SHORE.clone());

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{LEAST_SHARE, RadioKind, Upkeep};
+use driftnet_node::{LEAST_SHARE, RadioKind, Retention};
 use serde::Deserialize;
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
@@ -220,9 +220,9 @@ pub struct Disk {
 
 impl Disk {
     /// A boat and shore have different `defaults`.
-    pub fn upkeep(&self, defaults: Upkeep) -> Upkeep {
+    pub fn retention(&self, defaults: Retention) -> Retention {
         let scrub = self.scrub_mb_per_s.and_then(|rate| NonZero::new(u64::from(rate.get()) * 1_000_000));
-        Upkeep {
+        Retention {
             versions: self.versions.unwrap_or(defaults.versions),
             deltas: self.deltas.map_or(defaults.deltas, NonZero::get),
             scrub_bytes_per_second: scrub.unwrap_or(defaults.scrub_bytes_per_second),

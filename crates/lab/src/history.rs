@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use driftnet_shore::Deed;
+use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -143,7 +143,7 @@ pub enum Happening {
     /// An entry of shore's audit log.
     Audit {
         version: Version,
-        deed: Deed,
+        deed: AuditAction,
     },
 
     // What the lab saw.

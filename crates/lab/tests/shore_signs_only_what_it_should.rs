@@ -44,7 +44,8 @@ fn verdict(shore: &ShoreAlone) -> Verdict {
 
 /// It says so in its status, and in its audit log.
 fn has_alerted(shore: &ShoreAlone) -> bool {
-    let is_alert = |entry: &Entry| matches!(&entry.deed, Deed::Judged { finding, .. } if finding.alert);
+    let is_alert =
+        |entry: &Entry| matches!(&entry.deed, AuditAction::Judged { finding, .. } if finding.alert);
     shore.view().trial.unwrap().finding.unwrap().alert && shore.view().audit.iter().any(is_alert)
 }
 
@@ -102,7 +103,7 @@ fn two_liars_among_nine_neither_veto_a_release_nor_hide_one() {
     shore.wait(20);
     assert!(shore.is_rolled_back() && shore.percent() == 4.5);
     let evidence = shore.view().audit.into_iter().find_map(|entry| match entry.deed {
-        Deed::Judged { finding, .. } if finding.verdict == Verdict::Sick => Some(finding.evidence),
+        AuditAction::Judged { finding, .. } if finding.verdict == Verdict::Sick => Some(finding.evidence),
         _ => None,
     });
     assert_eq!(evidence.unwrap().down.len(), 7);

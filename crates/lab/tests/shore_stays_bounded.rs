@@ -49,7 +49,8 @@ fn thousands_of_orders_and_power_cuts_lose_only_what_the_log_says_is_gone() {
     assert_eq!(shore.view().rollout, Some(Rollout { version: NEW, plan, paused: true }));
     assert!(archived.len() >= 2500 && archived.iter().eq(confirmed.iter().take(archived.len())));
 
-    let heading = |entry: &Entry| if let Deed::Heading(it) = &entry.deed { Some(it.clone()) } else { None };
+    let heading =
+        |entry: &Entry| if let AuditAction::Heading(it) = &entry.deed { Some(it.clone()) } else { None };
     let (newest, volumes) = (shore.view().audit.iter().rev().find_map(heading).unwrap(), volumes(&shore));
     assert_eq!(volumes.len(), VOLUMES_KEPT as usize);
     assert_eq!(heading(&volumes[0][0]).unwrap().volume, newest.oldest_kept);

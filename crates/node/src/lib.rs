@@ -1,13 +1,18 @@
 //! The Driftnet protocol, with no I/O, clock or global randomness. Start at [`Node`].
 //!
-//! - `wire`: frames and messages.
-//! - `ledger`, `gossip`: the signed records, and how neighbours come to hold the same ones.
-//! - `holdings`: which chunks this boat holds and wants, and the symbols on their way in and out.
+//! Each module uses only those above it in this list, and a test checks that they form no cycle.
+//!
+//! - `output`, `retention`: what a node asks of the world, and how much it keeps on its disk.
+//! - `wire`, `link`: frames and messages, who is in range, and the way onto the air.
+//! - `ledger`, `submissions`: the signed records, and those that an operator hands in.
+//! - `chunks`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `transfer`: who sends what when, for each kind of radio.
-//! - `rollout`: building, activating and reverting versions.
-//! - `scrubber`: the slow search for rot. `read_errors`: when an error from the disk counts as rot.
-//! - `health`, `homeward`: what a boat tells shore, and how it gets there.
-//! - [`shore`]: what may be signed, and the rollout that runs itself.
+//! - `install`: building, activating and reverting versions, and the slow search for corruption.
+//! - `sync`: how neighbours come to hold the same records.
+//! - `routing`, `reports`: how a report gets to shore, and what a boat says in it.
+//! - `node`: all of these, wired together.
+//!
+//! What only shore does is in the crate `driftnet-shore`, which wraps a [`Node`].
 
 mod chunks;
 mod cut;
@@ -18,11 +23,11 @@ mod link;
 mod node;
 mod output;
 mod reports;
+mod retention;
 mod routing;
 mod submissions;
 mod sync;
 mod transfer;
-mod upkeep;
 pub mod wire;
 
 pub use cut::cut;
@@ -31,7 +36,7 @@ pub use install::Stop;
 pub use ledger::{Ledger, LedgerError, Withdrawal};
 pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{DetectorCall, Event, Hook, Notice, Output, Ticket};
-pub use reports::{Gauge, HEARTBEAT, MOST_CANARIES};
+pub use reports::{Cusum, HEARTBEAT, MOST_CANARIES};
+pub use retention::Retention;
 pub use submissions::Bundle;
-pub use upkeep::Upkeep;
 pub use wire::{Frame, Keyring};

@@ -153,7 +153,7 @@ impl Hook {
     }
 }
 
-/// Worth a line in the log. A record is "heard" once it is verified and its save has ended, which is before
+/// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, which is before
 /// anything is done about it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
@@ -195,7 +195,7 @@ pub enum Event {
         version: Version,
         hook: Hook,
     },
-    /// Bytes of this version rotted on disk.
+    /// Bytes of this version are corrupt on disk.
     Damaged {
         version: Version,
     },

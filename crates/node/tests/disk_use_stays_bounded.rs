@@ -10,7 +10,7 @@ use bench::{
     publish,
 };
 use driftnet_node::{
-    Frame, Hook, Upkeep,
+    Frame, Hook, Retention,
     wire::{Body, Message},
 };
 use driftnet_release::{BitSet, Content, Part, Stage};
@@ -53,9 +53,9 @@ fn over_hundreds_of_releases_and_no_fallback_is_cleared_away() {
         }
         base = version;
         assert!(good.iter().rev().take(2).all(|kept| bench.holds(version_folder(&kept.release), kept)));
-        assert!(names(&bench.path(VERSIONS), ".link") <= Upkeep::BOAT.versions + 2, "release {number}");
-        assert!(names(&bench.path(CHUNKS), ".delta.0") <= Upkeep::BOAT.deltas, "release {number}");
-        assert!(names(&bench.path(CHUNKS), ".index.0") <= Upkeep::BOAT.versions + 2, "release {number}");
+        assert!(names(&bench.path(VERSIONS), ".link") <= Retention::BOAT.versions + 2, "release {number}");
+        assert!(names(&bench.path(CHUNKS), ".delta.0") <= Retention::BOAT.deltas, "release {number}");
+        assert!(names(&bench.path(CHUNKS), ".index.0") <= Retention::BOAT.versions + 2, "release {number}");
     }
 
     let listed =
@@ -119,5 +119,5 @@ fn though_an_old_release_is_still_staged_for_other_boats() {
         bench.pass(2);
     }
     assert!(bench.runs(&FLEET.factory));
-    assert_eq!(names(&bench.path(CHUNKS), ".delta.0"), Upkeep::BOAT.deltas);
+    assert_eq!(names(&bench.path(CHUNKS), ".delta.0"), Retention::BOAT.deltas);
 }

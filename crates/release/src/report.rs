@@ -39,7 +39,7 @@ pub struct State {
     pub held_percent: u8,
     /// Why it does not run `newest`.
     pub waiting: Option<Waiting>,
-    /// The newest staged version, if the detector would not load it, or the boat keeps going down as it tries.
+    /// The newest staged version, if the detector would not load it, or the boat keeps crashing as it tries.
     pub refused: Option<Version>,
 }
 
@@ -51,7 +51,7 @@ pub enum Waiting {
     Installing,
     Held,
     LoadFailed,
-    Mending,
+    Repairing,
     /// A rollback found no fallback in time, so the detector was stopped. It has confirmed no version since.
     Stopped,
     /// The same, but `stop` failed, so the rolled-back version may still run.
@@ -68,7 +68,7 @@ pub struct Health {
     pub baseline: Option<Score>,
     /// How long its samples of the running version cover.
     pub watched_s: u32,
-    /// If its score is down: what `watched_s` was when it fell. Zero if it fell on an earlier version.
+    /// If it is unhealthy: what `watched_s` was when it fell. Zero if it fell on an earlier version.
     pub fell_at_s: Option<u32>,
 }
 

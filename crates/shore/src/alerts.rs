@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{Deed, Shore, signing::has_twin};
+use crate::{AuditAction, Shore, signing::has_twin};
 use driftnet_node::Time;
 
 /// New kinds go at the end.
@@ -28,14 +28,14 @@ impl Shore {
         let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
         let rolled_back = ledger.releases().into_iter().find(|release| ledger.is_rolled_back(release));
         let is_recall =
-            |&version: &Version| Some(version) > on_trial && self.clerk.audit.was_recalled(version);
+            |&version: &Version| Some(version) > on_trial && self.writer.audit.was_recalled(version);
         let standing_by = self.second_shore.leads();
         let of_fleet = [
             rolled_back.map(|release| release.version).filter(is_recall).map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
-        let cloned = self.logbook.cloned(now).filter_map(|boat| {
+        let cloned = self.reports.cloned(now).filter_map(|boat| {
             Some(Alert::Cloned {
                 boat,
                 name: self.credentials.roster.member(ledger.trust(), boat)?.name.clone(),
@@ -47,9 +47,11 @@ impl Shore {
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
     pub(crate) fn log_alerts(&mut self) {
         let (alerts, version) = (self.alerts(self.now), self.node.ledger().releases()[0].version);
-        let ended = self.alerted.iter().filter(|alert| !alerts.contains(alert)).cloned().map(Deed::Cleared);
-        let begun = alerts.iter().filter(|alert| !self.alerted.contains(alert)).cloned().map(Deed::Alerted);
-        ended.chain(begun).for_each(|deed| self.clerk.write(self.now, &mut self.out, version, deed, None));
+        let ended =
+            self.alerted.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);
+        let begun =
+            alerts.iter().filter(|alert| !self.alerted.contains(alert)).cloned().map(AuditAction::Alerted);
+        ended.chain(begun).for_each(|deed| self.writer.write(self.now, &mut self.out, version, deed, None));
         self.alerted = alerts;
     }
 }

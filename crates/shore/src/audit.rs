@@ -24,13 +24,13 @@ pub struct Entry {
     pub unix_s: u64,
     /// The newest that was known, if the deed is about no version.
     pub version: Version,
-    pub deed: Deed,
+    pub deed: AuditAction,
 }
 
 /// New kinds go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Deed {
+pub enum AuditAction {
     Began(Plan),
     Paused,
     Resumed,
@@ -145,12 +145,14 @@ impl Audit {
     pub fn add(&mut self, entry: Entry) {
         let version = entry.version;
         match (&entry.deed, self.rollout.as_mut().filter(|rollout| rollout.version == version)) {
-            (Deed::Began(plan), _) => {
+            (AuditAction::Began(plan), _) => {
                 self.rollout = Some(Rollout { version, plan: plan.clone(), paused: false })
             }
-            (Deed::Paused | Deed::Resumed, Some(rollout)) => rollout.paused = entry.deed == Deed::Paused,
-            (Deed::Ended(_), Some(_)) => self.rollout = None,
-            (Deed::Heading(heading), _) => self.rollout = heading.rollout.clone(),
+            (AuditAction::Paused | AuditAction::Resumed, Some(rollout)) => {
+                rollout.paused = entry.deed == AuditAction::Paused
+            }
+            (AuditAction::Ended(_), Some(_)) => self.rollout = None,
+            (AuditAction::Heading(heading), _) => self.rollout = heading.rollout.clone(),
             _ => {}
         }
         self.entries.push_back(entry);
@@ -161,20 +163,22 @@ impl Audit {
     }
 
     /// What has been done about one version, oldest first.
-    pub fn deeds(&self, version: Version) -> impl Iterator<Item = &Deed> {
+    pub fn deeds(&self, version: Version) -> impl Iterator<Item = &AuditAction> {
         self.entries.iter().filter(move |entry| entry.version == version).map(|entry| &entry.deed)
     }
 
     /// Whether it was rolled back, and not on an order given here.
     pub fn was_recalled(&self, version: Version) -> bool {
-        let author = |deed: &Deed| if let Deed::RolledBack { by } = deed { Some(*by) } else { None };
+        let author =
+            |deed: &AuditAction| if let AuditAction::RolledBack { by } = deed { Some(*by) } else { None };
         self.deeds(version).find_map(author).is_some_and(|by| by != Author::Operator)
     }
 
     /// The newest version that the operator has had this shore stage, or roll out.
     pub fn newest_ordered(&self) -> Option<Version> {
-        let is_order =
-            |deed: &Deed| matches!(deed, Deed::Began(_) | Deed::Staged { by: Author::Operator, .. });
+        let is_order = |deed: &AuditAction| {
+            matches!(deed, AuditAction::Began(_) | AuditAction::Staged { by: Author::Operator, .. })
+        };
         let ordered = self.entries.iter().filter(|entry| is_order(&entry.deed)).map(|entry| entry.version);
         ordered.chain(self.rollout.as_ref().map(|rollout| rollout.version)).max()
     }
@@ -209,7 +213,7 @@ impl Audit {
 
     fn headings(&self) -> impl Iterator<Item = (usize, &Heading)> {
         self.entries.iter().enumerate().filter_map(|(at, entry)| match &entry.deed {
-            Deed::Heading(heading) => Some((at, heading)),
+            AuditAction::Heading(heading) => Some((at, heading)),
             _ => None,
         })
     }

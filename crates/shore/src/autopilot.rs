@@ -14,7 +14,7 @@ use driftnet_node::{Ticket, Time};
 use driftnet_release::{Content, Stage, Version};
 
 use crate::{
-    Author, Deed, Doubt, Ending, Event, Leeway, Order, Refusal, Shore, Verdict,
+    AuditAction, Author, Doubt, Ending, Event, Order, Refusal, Shore, Verdict, Widening,
     orders::{Decision, Staging},
     signing::{self, has_twin},
     trial::{self, Trial},
@@ -26,8 +26,8 @@ const LOOK_EVERY: Duration = seconds(1);
 const LISTEN: Duration = seconds(2);
 const DOUBT_LIMIT: Duration = seconds(120);
 /// How long an order to stage waits for that.
-const PATIENCE: Duration = seconds(30);
-/// After the disk has refused a stage.
+const ORDER_TIMEOUT: Duration = seconds(30);
+/// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
 
 impl Shore {
@@ -41,11 +41,11 @@ impl Shore {
 
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         let ledger = self.node.ledger();
-        match order.decide(ledger, &self.credentials.roster(ledger), self.clerk.audit.rollout.as_ref())? {
+        match order.decide(ledger, &self.credentials.roster(ledger), self.writer.audit.rollout.as_ref())? {
             Decision::Write(version, deed) => {
-                self.clerk.write(self.now, &mut self.out, version, deed, Some(ticket))
+                self.writer.write(self.now, &mut self.out, version, deed, Some(ticket))
             }
-            Decision::Stage(staging) => self.orders.push_back((ticket, staging, self.now + PATIENCE)),
+            Decision::Stage(staging) => self.orders.push_back((ticket, staging, self.now + ORDER_TIMEOUT)),
             Decision::RollBack(version) => self.roll_back(ticket, version, Author::Operator)?,
         }
         Ok(())
@@ -53,11 +53,10 @@ impl Shore {
 
     pub(crate) fn review(&mut self, has_neighbours: bool, in_doubt: bool) {
         let now = self.now;
-        self.met_at = has_neighbours.then(|| self.met_at.unwrap_or(now));
-        let listened = self.met_at.map_or(Duration::ZERO, |at| now - at);
+        let listened = self.met.lasted(has_neighbours, now);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
-        self.clerk.tidy(now, &mut self.out);
-        if !self.clerk.is_idle() || self.node.is_saving() {
+        self.writer.tidy(now, &mut self.out);
+        if !self.writer.is_idle() || self.node.is_saving() {
             return;
         }
         if self.orders.front().is_some_and(|&(.., until)| self.recovered || now >= until)
@@ -83,19 +82,20 @@ impl Shore {
     fn judge(&mut self) {
         let ledger = self.node.ledger();
         let Some((release, stage)) = ledger.on_trial() else { return self.trial = None };
-        let mut witnesses = trial::witnesses(
+        let mut observations = trial::observations(
             &self.credentials.roster(ledger),
             ledger.stages(release),
-            &self.logbook,
+            &self.reports,
             self.now,
         );
         let before = self.trial.take_if(|trial| !trial.is_of(stage));
         let trial = self.trial.get_or_insert_with(|| Trial::new(stage, before));
-        let rollout = self.clerk.audit.rollout.as_ref();
-        let leeway = rollout.map_or(Leeway::Manual, |rollout| rollout.leeway(stage, witnesses.len()));
+        let rollout = self.writer.audit.rollout.as_ref();
+        let widening =
+            rollout.map_or(Widening::Manual, |rollout| rollout.widening(stage, observations.len()));
         let (version, stamp) = (release.version, self.musters.stamp());
         if let Some(deed) =
-            trial.look(self.now, self.node.rng(), &mut witnesses, &self.logbook, stamp, leeway)
+            trial.look(self.now, self.node.rng(), &mut observations, &self.reports, stamp, widening)
         {
             self.audit(version, deed);
         }
@@ -115,7 +115,7 @@ impl Shore {
                 .roll_back(ticket, version, Author::Shore)
                 .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
         }
-        let Some(rollout) = self.clerk.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
+        let Some(rollout) = self.writer.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
         let version = rollout.version;
         let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
         let verdict = verdict.filter(|_| percent > 0.0);
@@ -137,7 +137,7 @@ impl Shore {
             }
             _ => return,
         };
-        self.audit(version, Deed::Ended(ending));
+        self.audit(version, AuditAction::Ended(ending));
     }
 
     fn advance(&mut self, staging: &Staging) {
@@ -148,7 +148,7 @@ impl Shore {
         let ticket = self.node.ticket();
         if let Err(why) = self.stage(ticket, staging, Author::Shore) {
             self.out.event(Event::CannotSign { reason: why.to_string() });
-            self.audit(staging.version, Deed::Paused);
+            self.audit(staging.version, AuditAction::Paused);
         }
     }
 
@@ -157,10 +157,10 @@ impl Shore {
             return Err(Refusal::NotRecovered);
         }
         let unsure = self.signed.as_ref().map(|(stage, _)| stage);
-        let record = self.credentials.stage(self.node.ledger(), staging, unsure, &self.logbook, self.now)?;
+        let record = self.credentials.stage(self.node.ledger(), staging, unsure, &self.reports, self.now)?;
         let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
         self.signed = Some((stage.clone(), self.now));
-        self.audit(staging.version, Deed::Staged { percent: staging.percent, by });
+        self.audit(staging.version, AuditAction::Staged { percent: staging.percent, by });
         self.out.job(self.node.submit_signed(ticket, record));
         Ok(())
     }
@@ -169,7 +169,7 @@ impl Shore {
         let ledger = self.node.ledger();
         let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
         self.out.job(self.node.submit_signed(ticket, record));
-        self.audit(version, Deed::RolledBack { by });
+        self.audit(version, AuditAction::RolledBack { by });
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use driftnet_release::{BitSet, BoatId, Hash, ReleaseId, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::{FEWEST_CANARIES, Logbook, Refusal, logbook::Heard};
+use crate::{FEWEST_CANARIES, Refusal, ReportTable, report_table::Heard};
 use driftnet_base::{Time, UNREACHABLE};
 
 /// The most boats that shore adds to a stage in doubt, at once and in all.
@@ -26,7 +26,7 @@ pub struct Picks {
 pub(crate) struct Draw<'a> {
     pub release: ReleaseId,
     pub roster: &'a Roster,
-    pub logbook: &'a Logbook,
+    pub reports: &'a ReportTable,
     pub now: Time,
 }
 
@@ -74,7 +74,7 @@ impl Draw<'_> {
         };
         let mut tiers = BTreeMap::<Heard, Vec<BoatId>>::new();
         for boat in boats().filter(|boat| !cohort.contains(boat.0) && !excluded.contains(boat)) {
-            tiers.entry(self.logbook.heard(boat, self.now)).or_default().push(boat);
+            tiers.entry(self.reports.heard(boat, self.now)).or_default().push(boat);
         }
         for mut tier in tiers.into_values() {
             tier.sort_by_cached_key(|&boat| self.way_out(boat));
@@ -87,7 +87,7 @@ impl Draw<'_> {
 
     /// The lots of the boats from shore out to this one. In this order, boats behind one strait lie together.
     fn way_out(&self, boat: BoatId) -> Vec<u64> {
-        let inward = |&boat: &BoatId| self.logbook.report(boat)?.neighbours.first().copied();
+        let inward = |&boat: &BoatId| self.reports.report(boat)?.neighbours.first().copied();
         let way = std::iter::successors(Some(boat), inward).take(UNREACHABLE.into());
         let mut lots: Vec<_> = way.map(|boat| self.lot(boat)).collect();
         lots.reverse();

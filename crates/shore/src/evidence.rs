@@ -13,14 +13,14 @@ const NAMED: usize = 32;
 /// The fewest boats whose scores can stand in for another's missing baseline: a tenth of them is then one liar.
 const FEWEST_PEERS: usize = 10;
 
-/// One boat on the roster.
+/// What shore knows of one boat on the roster.
 #[derive(Clone, Copy)]
-pub struct Witness {
+pub struct Observation {
     pub boat: BoatId,
-    pub place: Place,
+    pub membership: Membership,
     pub heard: Heard,
     /// From its latest report.
-    pub word: Option<(State, Health)>,
+    pub report: Option<(State, Health)>,
     /// It has said that it is down since before any stage included it.
     pub down_already: bool,
     pub restarting: Restarting,
@@ -28,10 +28,10 @@ pub struct Witness {
     pub silent: bool,
 }
 
-impl Witness {
-    /// By its own word, or because it keeps restarting.
+impl Observation {
+    /// It is unhealthy by its own report, or because it keeps restarting.
     pub(crate) fn is_down(&self) -> bool {
-        self.restarting != Restarting::No || self.word.is_some_and(|(state, health)| health.is_down(&state))
+        self.restarting != Restarting::No || self.report.is_some_and(|(state, health)| health.is_down(&state))
     }
 
     fn has_soaked(&self, version: Version, watch: Watch, needs_baseline: bool) -> bool {
@@ -39,17 +39,17 @@ impl Witness {
             let telling = health.score.is_some() && (health.baseline.is_some() || !needs_baseline);
             state.running == Some(version) && telling && health.watched_s >= watch.soak_s
         };
-        self.heard == Heard::Lately && !self.silent && self.word.is_some_and(covers)
+        self.heard == Heard::Lately && !self.silent && self.report.is_some_and(covers)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Place {
+pub enum Membership {
     /// No stage includes it.
     Outside,
     /// The widest stage added it, and so its soak is the one that is waited for.
     Newcomer,
-    Veteran,
+    Earlier,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -97,36 +97,38 @@ pub struct Group {
 }
 
 impl Evidence {
-    pub fn gather(version: Version, watch: Watch, witnesses: &[Witness]) -> Self {
-        let outside = witnesses.iter().filter(|witness| witness.place == Place::Outside).count();
-        let mut evidence = Self { included: witnesses.len() - outside, outside, ..Self::default() };
-        let earlier = earlier_scores(version, witnesses);
-        let (corroborated, floor) = (earlier.len() > 1, floor(watch, earlier, witnesses.len()));
+    pub fn gather(version: Version, watch: Watch, observations: &[Observation]) -> Self {
+        let outside =
+            observations.iter().filter(|observation| observation.membership == Membership::Outside).count();
+        let mut evidence = Self { included: observations.len() - outside, outside, ..Self::default() };
+        let earlier = earlier_scores(version, observations);
+        let (corroborated, floor) = (earlier.len() > 1, floor(watch, earlier, observations.len()));
         let (mut staged, mut others) = (Vec::new(), Vec::new());
-        for witness in witnesses {
-            let word = witness.word.filter(|_| witness.heard != Heard::Never);
+        for observation in observations {
+            let report = observation.report.filter(|_| observation.heard != Heard::Never);
             let low =
-                word.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some() && it.score < floor);
+                report.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some() && it.score < floor);
             let fell = |health: Health| health.fell_at_s.is_some() || low && corroborated;
-            let down = word.is_some_and(|(_, health)| {
-                health.trial == Some(version) && fell(health) || witness.restarting != Restarting::No
+            let down = report.is_some_and(|(_, health)| {
+                health.trial == Some(version) && fell(health) || observation.restarting != Restarting::No
             });
-            if witness.place == Place::Outside {
+            if observation.membership == Membership::Outside {
                 // A boat that is down keeps saying so. Once it has stopped, it cannot make a storm of a sick version.
-                let word = word.filter(|_| !down || witness.heard == Heard::Lately);
-                word.inspect(|_| evidence.others.count(down));
-                others.extend(word.map(|(_, health)| health));
+                let report = report.filter(|_| !down || observation.heard == Heard::Lately);
+                report.inspect(|_| evidence.others.count(down));
+                others.extend(report.map(|(_, health)| health));
                 continue;
             }
-            let blamed = word.is_some_and(|word| evidence.count_staged(version, watch, witness, word, down));
+            let blamed =
+                report.is_some_and(|report| evidence.count_staged(version, watch, observation, report, down));
             // A score says nothing if it cannot be found low, or is low by one boat's word. That matters
             // while there are boats left to spare.
             let needs_baseline = outside > 0 && (floor.is_none() || low && !corroborated);
-            let answered = blamed || witness.has_soaked(version, watch, needs_baseline);
-            evidence.count_answer(witness, answered);
-            let is_silent = witness.silent && !blamed;
+            let answered = blamed || observation.has_soaked(version, watch, needs_baseline);
+            evidence.count_answer(observation, answered);
+            let is_silent = observation.silent && !blamed;
             evidence.silent += usize::from(is_silent);
-            let on_version = word.filter(|(state, _)| state.running == Some(version) && !is_silent);
+            let on_version = report.filter(|(state, _)| state.running == Some(version) && !is_silent);
             staged.extend(on_version.map(|(_, health)| health));
         }
         evidence.staged.describe(&staged);
@@ -139,19 +141,20 @@ impl Evidence {
         &mut self,
         version: Version,
         watch: Watch,
-        witness: &Witness,
+        observation: &Observation,
         (state, health): (State, Health),
         down: bool,
     ) -> bool {
         let (runs, refused) = (state.running == Some(version), state.refused == Some(version));
         // A boat that keeps restarting may seldom get as far as to say what it runs.
-        let restarting = witness.restarting != Restarting::No && (runs || state.running.is_none());
+        let restarting = observation.restarting != Restarting::No && (runs || state.running.is_none());
         let blamed = refused || restarting || runs && down;
         // Without a baseline the boat has restarted since it switched, and this is not its first soak.
         let fell_early =
             health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
-        let in_soak = blamed && (refused || fell_early || witness.restarting == Restarting::FromTheStart);
-        let proven = witness.place == Place::Veteran && runs && health.watched_s >= watch.soak_s;
+        let in_soak = blamed && (refused || fell_early || observation.restarting == Restarting::FromTheStart);
+        let proven =
+            observation.membership == Membership::Earlier && runs && health.watched_s >= watch.soak_s;
 
         self.staged.count(blamed);
         self.down_in_soak += usize::from(in_soak);
@@ -161,20 +164,20 @@ impl Evidence {
         self.proven_down += usize::from(proven && blamed);
         self.proven_fell_later += usize::from(proven && blamed && !in_soak);
         self.down_before += usize::from(down && !blamed);
-        self.down_already += usize::from(down && runs && witness.down_already);
+        self.down_already += usize::from(down && runs && observation.down_already);
         if blamed {
-            name(&mut self.down, witness.boat);
+            name(&mut self.down, observation.boat);
         }
         blamed
     }
 
-    fn count_answer(&mut self, witness: &Witness, answered: bool) {
-        let is_new = witness.place == Place::Newcomer;
+    fn count_answer(&mut self, observation: &Observation, answered: bool) {
+        let is_new = observation.membership == Membership::Newcomer;
         self.answered += usize::from(answered);
         self.newcomers += usize::from(is_new);
         self.soaked += usize::from(is_new && answered);
         if !answered {
-            name(&mut self.awaited, witness.boat);
+            name(&mut self.awaited, observation.boat);
         }
     }
 }
@@ -192,13 +195,13 @@ impl Group {
 }
 
 /// What the boats scored on older versions.
-fn earlier_scores(version: Version, witnesses: &[Witness]) -> Vec<Score> {
+fn earlier_scores(version: Version, observations: &[Observation]) -> Vec<Score> {
     let earlier = |(state, health): (State, Health)| match health.baseline {
         Some(baseline) if health.trial == Some(version) => Some(baseline),
         _ => health.score.filter(|_| state.running < Some(version)),
     };
-    let heard = witnesses.iter().filter(|witness| witness.heard != Heard::Never);
-    heard.filter_map(|witness| earlier(witness.word?)).collect()
+    let heard = observations.iter().filter(|observation| observation.heard != Heard::Never);
+    heard.filter_map(|observation| earlier(observation.report?)).collect()
 }
 
 /// A boat that restarted has lost its own earlier scores. It is down if it scores a drop below what nine boats

@@ -5,25 +5,25 @@
 //!
 //! - `shore`, `station`, `outbox`: the wrapping, and shore's own events.
 //! - `signing`, `refusal`: what may be signed, and why not.
-//! - `logbook`, `boots`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
+//! - `report_table`, `boots`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
-//! - `audit`, `clerk`, `view`: the record of it all, and the picture for the operator.
+//! - `audit`, `audit_writer`, `view`: the record of it all, and the picture for the operator.
 //! - `alerts`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
 mod alerts;
 mod audit;
+mod audit_writer;
 mod autopilot;
 mod boots;
-mod clerk;
 mod cohort;
 mod evidence;
-mod logbook;
 mod musters;
 mod orders;
 mod outbox;
 mod poll;
 mod refusal;
+mod report_table;
 mod restarts;
 mod rules;
 mod second_shore;
@@ -38,23 +38,23 @@ mod view;
 
 pub use self::{
     alerts::Alert,
-    audit::{Author, Deed, Ending, Entry, Heading, Plan, Rollout},
+    audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, a_few_more, cohort_size},
-    evidence::{Evidence, Group, Place, Witness},
-    logbook::{Heard, LATELY},
+    evidence::{Evidence, Group, Membership, Observation},
     orders::{Order, Staging},
     outbox::Event,
     refusal::Refusal,
+    report_table::{Heard, LATELY},
     restarts::{Restarting, Restarts},
     rules::FEWEST_CANARIES,
     shore::Shore,
     signing::{Credentials, rollback},
     station::Station,
-    verdict::{Doubt, Finding, Footing, Judge, Leeway, Verdict},
+    verdict::{Circumstances, Doubt, Finding, Judge, Verdict, Widening},
     view::{BoatView, FleetView, TrialView},
 };
 use self::{
-    logbook::Logbook,
     outbox::Outbox,
+    report_table::ReportTable,
     signing::{check_percent, published, stageable},
 };

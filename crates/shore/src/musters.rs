@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftnet_base::{backoff, seconds};
 use driftnet_release::{BoatId, MUSTERED, Muster, Report, Roster, Stage, Stamp};
 
-use crate::{Heard, Logbook, Shore, second_shore::REMIND_EVERY};
+use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY};
 use driftnet_node::{HEARTBEAT, Time};
 
 /// Between musters, however fast the news comes. One costs a neighbourhood about 40 ms of air.
@@ -35,7 +35,7 @@ impl Musters {
 impl Shore {
     /// Finds out whether another shore is running. Returns whether this one stands by for it.
     pub(crate) fn stands_by(&mut self) -> bool {
-        self.second_shore.review(self.now, self.node.latest_list().0, self.clerk.audit.newest_ordered());
+        self.second_shore.review(self.now, self.node.latest_list().0, self.writer.audit.newest_ordered());
         self.node.stand_by(self.second_shore.leads());
         self.second_shore.leads()
     }
@@ -65,34 +65,34 @@ impl Shore {
             return;
         }
         let stage = ledger.on_trial().map(|(_, stage)| stage);
-        let mut muster = draw_up(&self.credentials.roster(ledger), stage, &self.logbook, self.now);
-        muster.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.logbook)).collect();
-        muster.polled.extend(self.logbook.restarted(self.now).take(MOST_RESTARTED));
+        let mut muster = draw_up(&self.credentials.roster(ledger), stage, &self.reports, self.now);
+        muster.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.reports)).collect();
+        muster.polled.extend(self.reports.restarted(self.now).take(MOST_RESTARTED));
         (muster.stamp, muster.signer) = (at_sea, self.second_shore.signer());
         musters.repeat = match standing {
             Some(last) if *last == muster && waited < musters.repeat => return,
             Some(last) if *last == muster => backoff(musters.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
-        muster.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.logbook.boot() };
+        muster.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.reports.boot() };
         self.node.flood_list(&muster.sign(key, ledger.trust()));
-        self.logbook.note_muster(muster.stamp.number);
+        self.reports.note_muster(muster.stamp.number);
         (musters.last, musters.called_at) = (Some(muster), self.now);
     }
 }
 
-fn draw_up(roster: &Roster, stage: Option<&Stage>, logbook: &Logbook, now: Time) -> Muster {
+fn draw_up(roster: &Roster, stage: Option<&Stage>, reports: &ReportTable, now: Time) -> Muster {
     let boats = || roster.boats.iter().map(|member| member.id).filter(|&boat| boat < MUSTERED);
     let is_down =
         |report: &Report| report.is_down() && report.health.trial == stage.map(|stage| stage.version);
     let is_awaited = |&boat: &BoatId| {
-        let Some(report) = logbook.word(boat) else { return true };
-        logbook.heard(boat, now) != Heard::Lately
+        let Some(report) = reports.current(boat) else { return true };
+        reports.heard(boat, now) != Heard::Lately
             || stage
                 .is_some_and(|stage| stage.includes(boat) && !stage.is_soaked(&report.state, &report.health))
     };
     Muster {
-        down: boats().filter(|&boat| logbook.word(boat).is_some_and(is_down)).map(|boat| boat.0).collect(),
+        down: boats().filter(|&boat| reports.current(boat).is_some_and(is_down)).map(|boat| boat.0).collect(),
         awaited: boats().filter(is_awaited).map(|boat| boat.0).collect(),
         ..Muster::default()
     }

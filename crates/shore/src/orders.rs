@@ -4,7 +4,8 @@ use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Deed, Leeway, Picks, Plan, Refusal, Rollout, a_few_more, check_percent, cohort_size, published, stageable,
+    AuditAction, Picks, Plan, Refusal, Rollout, Widening, a_few_more, check_percent, cohort_size, published,
+    stageable,
 };
 use driftnet_node::Ledger;
 
@@ -31,7 +32,7 @@ pub struct Staging {
 }
 
 pub(crate) enum Decision {
-    Write(Version, Deed),
+    Write(Version, AuditAction),
     Stage(Staging),
     RollBack(Version),
 }
@@ -49,10 +50,10 @@ impl Order {
             Self::Stage(staging) => Decision::Stage(staging),
             Self::Begin(version, plan) => {
                 check_plan(ledger, roster, version, &plan)?;
-                Decision::Write(version, Deed::Began(plan))
+                Decision::Write(version, AuditAction::Began(plan))
             }
-            Self::Pause(version) => Decision::Write(under_way(version)?.version, Deed::Paused),
-            Self::Resume(version) => Decision::Write(under_way(version)?.version, Deed::Resumed),
+            Self::Pause(version) => Decision::Write(under_way(version)?.version, AuditAction::Paused),
+            Self::Resume(version) => Decision::Write(under_way(version)?.version, AuditAction::Resumed),
             Self::Promote(version) => {
                 let staged = ledger.staged_percent(published(ledger, version)?);
                 Decision::Stage(under_way(version)?.next(staged).ok_or(Refusal::LastStage(version))?)
@@ -76,12 +77,12 @@ impl Rollout {
         Some(Staging { percent, ..next })
     }
 
-    pub(crate) fn leeway(&self, stage: &Stage, fleet: usize) -> Leeway {
+    pub(crate) fn widening(&self, stage: &Stage, fleet: usize) -> Widening {
         let is_last = self.version == stage.version && self.next(stage.percent).is_none();
         match self.widened(stage, fleet) {
-            _ if !self.is_free_after(stage) && !is_last => Leeway::Manual,
-            Some(_) => Leeway::Widen,
-            None => Leeway::Full,
+            _ if !self.is_free_after(stage) && !is_last => Widening::Manual,
+            Some(_) => Widening::Possible,
+            None => Widening::NoRoom,
         }
     }
 

@@ -7,7 +7,7 @@ use driftnet_release::{BoatId, Version};
 use driftnet_store::{Job, JobError};
 use serde::{Deserialize, Serialize};
 
-use crate::{Deed, Entry, Verdict};
+use crate::{AuditAction, Entry, Verdict};
 
 /// Something that is worth a line in a station's log. A boat has only the `Node` kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,8 +27,8 @@ impl Event {
     pub fn needs_operator(&self) -> bool {
         match self {
             Self::Audit { entry } => match &entry.deed {
-                Deed::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
-                deed => matches!(deed, Deed::Alerted(_)),
+                AuditAction::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
+                deed => matches!(deed, AuditAction::Alerted(_)),
             },
             Self::Node(event) => {
                 matches!(event, node::Event::NothingToRun { .. } | node::Event::StopFailed { .. })

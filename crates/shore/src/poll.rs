@@ -5,7 +5,7 @@
 
 use driftnet_release::{BoatId, MUSTERED, Stamp};
 
-use crate::{Logbook, Place, Witness};
+use crate::{Membership, Observation, ReportTable};
 
 /// Three in four must say that they are well, which leaves room for a few that are captured or dead.
 pub(crate) const ASKED: usize = 12;
@@ -17,26 +17,28 @@ pub(crate) struct Poll {
 }
 
 impl Poll {
-    pub fn begin(witnesses: &[Witness], after: Stamp, rng: &mut driftnet_base::Rng) -> Self {
-        let seems_well = |witness: &&Witness| {
-            witness.place == Place::Outside && witness.boat < MUSTERED && !witness.is_down()
+    pub fn begin(observations: &[Observation], after: Stamp, rng: &mut driftnet_base::Rng) -> Self {
+        let seems_well = |observation: &&Observation| {
+            observation.membership == Membership::Outside
+                && observation.boat < MUSTERED
+                && !observation.is_down()
         };
-        let mut others: Vec<_> = witnesses.iter().filter(seems_well).collect();
+        let mut others: Vec<_> = observations.iter().filter(seems_well).collect();
         rng.shuffle(&mut others);
-        others.sort_by_key(|witness| witness.heard);
-        Self { boats: others.iter().take(ASKED).map(|witness| witness.boat).collect(), after }
+        others.sort_by_key(|observation| observation.heard);
+        Self { boats: others.iter().take(ASKED).map(|observation| observation.boat).collect(), after }
     }
 
-    pub fn unanswered(&self, logbook: &Logbook) -> impl Iterator<Item = BoatId> {
-        self.boats.iter().copied().filter(|&boat| self.is_well(boat, logbook).is_none())
+    pub fn unanswered(&self, reports: &ReportTable) -> impl Iterator<Item = BoatId> {
+        self.boats.iter().copied().filter(|&boat| self.is_well(boat, reports).is_none())
     }
 
-    pub fn has_passed(&self, logbook: &Logbook) -> bool {
-        let well = self.boats.iter().filter(|&&boat| self.is_well(boat, logbook) == Some(true));
+    pub fn has_passed(&self, reports: &ReportTable) -> bool {
+        let well = self.boats.iter().filter(|&&boat| self.is_well(boat, reports) == Some(true));
         well.count() * 4 >= self.boats.len() * 3
     }
 
-    fn is_well(&self, boat: BoatId, logbook: &Logbook) -> Option<bool> {
-        logbook.word(boat).filter(|report| report.stamp > self.after).map(|report| !report.is_down())
+    fn is_well(&self, boat: BoatId, reports: &ReportTable) -> Option<bool> {
+        reports.current(boat).filter(|report| report.stamp > self.after).map(|report| !report.is_down())
     }
 }

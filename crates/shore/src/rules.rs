@@ -5,7 +5,7 @@
 //! - It is healthy only on the word of boats that have soaked.
 //! - A silent boat counts on neither side.
 
-use crate::{Doubt, Evidence, Leeway, Verdict, tally::Tally};
+use crate::{Doubt, Evidence, Verdict, Widening, tally::Tally};
 
 /// The test is looked at every second, so it uses the Haybittle-Peto boundary: a strict level for every look during
 /// the soak, and a milder one at its end.
@@ -29,7 +29,7 @@ const ISLAND: usize = 25;
 
 pub(crate) struct Rules<'a> {
     pub evidence: &'a Evidence,
-    pub leeway: Leeway,
+    pub widening: Widening,
     /// Shore has waited long enough for the stage's own boats to settle it.
     pub overdue: bool,
 }
@@ -83,21 +83,21 @@ impl Rules<'_> {
     }
 
     /// Hardly a boat is left on an old version, but some have run the new one much longer than the rest. Weather
-    /// fells both kinds alike, so it is the version if either kind is worse off. A fall during a boat's soak counts
+    /// harms both kinds alike, so it is the version if either kind is worse off. A fall during a boat's soak counts
     /// however late shore hears of it.
     fn is_sick_in_last_soak(&self) -> bool {
         let Evidence { down_in_soak, down_before, proven, proven_down, proven_fell_later, .. } =
             *self.evidence;
-        let (staged, old_hands) = (self.staged(), Tally::new(proven_down, proven));
+        let (staged, proven_boats) = (self.staged(), Tally::new(proven_down, proven));
         let many_fell = self.is_worse_than_usual(Tally::new(down_in_soak, staged.boats));
         if proven < FEWEST_CANARIES {
-            // They are too few for the test, but they can show that a storm has felled them too.
-            let felled_too = Tally::new(proven_fell_later, proven).plus(self.others());
-            return many_fell && !is_storm(felled_too, STAGED_IN_STORM);
+            // They are too few for the test, but they can show that a storm has harmed them too.
+            let harmed_too = Tally::new(proven_fell_later, proven).plus(self.others());
+            return many_fell && !is_storm(harmed_too, STAGED_IN_STORM);
         }
         let rest = Tally::new(staged.down + down_before - proven_down, self.evidence.staged.boats - proven);
         let is_worse = |these, those| self.chance(these, those) <= DURING_SOAK;
-        !self.is_soak_over(0) && is_worse(old_hands, rest) || many_fell && is_worse(rest, old_hands)
+        !self.is_soak_over(0) && is_worse(proven_boats, rest) || many_fell && is_worse(rest, proven_boats)
     }
 
     /// More are down than the others' rate explains. Only boats that have answered earn a margin for liars.
@@ -121,7 +121,7 @@ impl Rules<'_> {
 
     /// With no boat left to add, one boat cannot hold out against the rest for ever.
     fn lone_dissenter(&self) -> usize {
-        usize::from(self.overdue && self.leeway == Leeway::Full && self.evidence.included > 1)
+        usize::from(self.overdue && self.widening == Widening::NoRoom && self.evidence.included > 1)
     }
 
     fn is_worse_than_usual(&self, staged: Tally) -> bool {
@@ -135,7 +135,7 @@ impl Rules<'_> {
 
     /// Most of the boats that report are down. Two will do among three or four, if shore cannot ask another.
     fn is_majority(&self, staged: Tally) -> bool {
-        let cannot_ask = self.leeway != Leeway::Widen && self.evidence.included <= 2 * LIARS;
+        let cannot_ask = self.widening != Widening::Possible && self.evidence.included <= 2 * LIARS;
         let are_enough = self.is_quorum(staged) || cannot_ask && staged.down >= LIARS;
         are_enough && staged.exceeds_one_in(2) && self.exceeds_the_captured(staged.down)
     }

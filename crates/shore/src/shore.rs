@@ -7,8 +7,8 @@ use driftnet_release::{Content, Report, Stage, Version};
 use driftnet_store::Contents;
 
 use crate::{
-    Alert, Author, Credentials, Deed, Event, Logbook, Outbox, Staging, clerk::Clerk, musters::Musters,
-    second_shore::SecondShore, trial::Trial,
+    Alert, AuditAction, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
+    musters::Musters, second_shore::SecondShore, trial::Trial, verdict::Since,
 };
 
 pub struct Shore {
@@ -17,8 +17,8 @@ pub struct Shore {
     pub(crate) out: Outbox,
     pub(crate) credentials: Credentials,
     pub(crate) musters: Musters,
-    pub(crate) clerk: Clerk,
-    pub(crate) logbook: Logbook,
+    pub(crate) writer: AuditWriter,
+    pub(crate) reports: ReportTable,
     pub(crate) trial: Option<Trial>,
     /// Whether it has compared records with a boat since the start.
     pub(crate) recovered: bool,
@@ -26,7 +26,7 @@ pub struct Shore {
     /// The alerts that are in the audit log, and have not ended.
     pub(crate) alerted: Vec<Alert>,
     /// Since when it has had a neighbour.
-    pub(crate) met_at: Option<Time>,
+    pub(crate) met: Since,
     /// The operator's stages that wait their turn, and until when.
     pub(crate) orders: VecDeque<(Ticket, Staging, Time)>,
     /// The last stage signed. If its save failed, part of it may yet be found on the disk.
@@ -42,23 +42,24 @@ impl Shore {
         now: Time,
         unix_s: u64,
     ) -> Self {
-        let mut clerk = Clerk::new(now, unix_s, &contents.notes, settings.upkeep.audit_volumes.get());
+        let mut writer =
+            AuditWriter::new(now, unix_s, &contents.notes, settings.retention.audit_volumes.get());
         let (node, mut out) = (Node::new(settings, contents, now), Outbox::default());
         // A power cut may have come between saving a rollback and saving its entry.
-        clerk.write_lost_rollbacks(now, &mut out, node.ledger());
+        writer.write_lost_rollbacks(now, &mut out, node.ledger());
         let mut shore = Self {
-            logbook: Logbook::new(node.boot()),
+            reports: ReportTable::new(node.boot()),
             second_shore: SecondShore::new(node.boot()),
             musters: Musters::new(now),
             node,
             now,
             out,
             credentials,
-            clerk,
+            writer,
             trial: None,
             recovered: false,
             alerted: Vec::new(),
-            met_at: None,
+            met: Since::default(),
             orders: VecDeque::new(),
             signed: None,
             look_at: now,
@@ -97,13 +98,13 @@ impl Shore {
                 };
                 let staged =
                     ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
-                self.logbook.enter(now, report, staged);
+                self.reports.enter(now, report, staged);
             }
             Notice::Received(record) => {
-                self.clerk.write_records(now, out, ledger, &[record], Author::Elsewhere, None)
+                self.writer.write_records(now, out, ledger, &[record], Author::Elsewhere, None)
             }
             Notice::HandedIn(records, ticket) => {
-                self.clerk.write_records(now, out, ledger, &records, Author::Operator, ticket)
+                self.writer.write_records(now, out, ledger, &records, Author::Operator, ticket)
             }
             Notice::Saved(record) => {
                 let Content::Stage(stage) = &record.content else { return };
@@ -116,7 +117,7 @@ impl Shore {
     }
 
     /// Adds an entry to the audit log that nobody waits for.
-    pub(crate) fn audit(&mut self, version: Version, deed: Deed) {
-        self.clerk.write(self.now, &mut self.out, version, deed, None);
+    pub(crate) fn audit(&mut self, version: Version, deed: AuditAction) {
+        self.writer.write(self.now, &mut self.out, version, deed, None);
     }
 }

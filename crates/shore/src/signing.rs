@@ -2,7 +2,7 @@
 
 use driftnet_release::{Record, Release, Rollback, Roster, Secret, Stage, Verified, Version, role};
 
-use crate::{Logbook, Refusal, Staging, cohort::Draw};
+use crate::{Refusal, ReportTable, Staging, cohort::Draw};
 use driftnet_node::{Ledger, LedgerError, Time};
 
 /// What makes a station shore: the rollout key and the roster.
@@ -35,7 +35,7 @@ impl Credentials {
         ledger: &Ledger,
         &Staging { version, percent, watch, ref picks }: &Staging,
         unsure: Option<&Stage>,
-        logbook: &Logbook,
+        reports: &ReportTable,
         now: Time,
     ) -> Result<Verified<Record>, Refusal> {
         let release = stageable(ledger, version)?;
@@ -46,7 +46,7 @@ impl Credentials {
         let earlier =
             ledger.stages(release).iter().chain(unsure.filter(|stage| stage.release == release.id()));
         let earlier = earlier.flat_map(|stage| &stage.boats).flat_map(|boats| boats.iter()).collect();
-        let draw = Draw { release: release.id(), roster: &self.roster(ledger), logbook, now };
+        let draw = Draw { release: release.id(), roster: &self.roster(ledger), reports, now };
         let boats = (percent < 100.0).then(|| draw.cohort(percent, earlier, picks)).transpose()?;
         let stage =
             Stage { release: release.id(), version, epoch: ledger.trust().epoch(), percent, boats, watch };

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::seconds;
 use driftnet_release::{BoatId, MUSTERED};
 
-use crate::{Logbook, Place, Witness, poll::ASKED, verdict::SHOUTED};
+use crate::{Membership, Observation, ReportTable, poll::ASKED, verdict::SHOUTED};
 use driftnet_node::Time;
 
 /// A boat is asked once it has not been heard for this long. Canaries report more often unasked.
@@ -23,16 +23,23 @@ pub(crate) struct Silence {
 }
 
 impl Silence {
-    /// Marks the witnesses that are silent, and asks more of them if it should `go_on`.
-    pub fn review(&mut self, now: Time, witnesses: &mut [Witness], logbook: &Logbook, go_on: bool) {
-        let quiet = |boat| logbook.silence(boat, now).unwrap_or(Duration::MAX);
-        let mut staged: Vec<_> = witnesses.iter_mut().filter(|it| it.place != Place::Outside).collect();
+    /// Marks the observations that are silent, and asks more of them if it should `go_on`.
+    pub fn review(
+        &mut self,
+        now: Time,
+        observations: &mut [Observation],
+        reports: &ReportTable,
+        go_on: bool,
+    ) {
+        let quiet = |boat| reports.silence(boat, now).unwrap_or(Duration::MAX);
+        let mut staged: Vec<_> =
+            observations.iter_mut().filter(|it| it.membership != Membership::Outside).collect();
         let last_alarm = staged.iter().filter(|it| it.is_down()).map(|it| quiet(it.boat)).min();
         let gets_through = last_alarm.is_some_and(|quiet| quiet < SHOUTED);
         self.asked.retain(|&boat, &mut at| gets_through && quiet(boat) > now - at);
-        for witness in &mut staged {
-            let asked = self.asked.get(&witness.boat).zip(last_alarm);
-            witness.silent = asked.is_some_and(|(&at, last_alarm)| now - at >= last_alarm + SHOUTED);
+        for observation in &mut staged {
+            let asked = self.asked.get(&observation.boat).zip(last_alarm);
+            observation.silent = asked.is_some_and(|(&at, last_alarm)| now - at >= last_alarm + SHOUTED);
         }
 
         staged.retain(|it| go_on && !it.silent && it.boat < MUSTERED && quiet(it.boat) >= ASK_AFTER);
@@ -42,7 +49,7 @@ impl Silence {
         rest.sort_by_key(|boat| !self.asked.contains_key(boat));
         self.asking = accuser.map(|it| it.boat).into_iter().chain(rest).take(ASKED).collect();
         // A boat that is no longer named has stopped trying, so its time to answer begins again.
-        let is_silent = |boat| witnesses.iter().any(|it| it.boat == boat && it.silent);
+        let is_silent = |boat| observations.iter().any(|it| it.boat == boat && it.silent);
         self.asked.retain(|&boat, _| self.asking.contains(&boat) || is_silent(boat));
         self.asking.iter().for_each(|&boat| _ = self.asked.entry(boat).or_insert(now));
     }

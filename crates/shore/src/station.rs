@@ -39,7 +39,7 @@ impl Station {
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
         if let Self::Shore(shore) = self {
-            shore.clerk.handle_done(now, &mut shore.out, &done);
+            shore.writer.handle_done(now, &mut shore.out, &done);
         }
         self.drive(now, |node| node.handle_done(now, done));
     }

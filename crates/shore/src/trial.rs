@@ -6,7 +6,8 @@ use driftnet_base::{Rng, seconds};
 use driftnet_release::{BoatId, Roster, Stage, Stamp};
 
 use crate::{
-    Deed, Doubt, Evidence, Finding, Footing, Judge, Leeway, Logbook, Place, Verdict, Witness,
+    AuditAction, Circumstances, Doubt, Evidence, Finding, Judge, Membership, Observation, ReportTable,
+    Verdict, Widening,
     poll::{ASKED, Poll},
     silence::Silence,
 };
@@ -40,8 +41,8 @@ impl Trial {
     }
 
     /// The boats that should report at once.
-    pub fn polled(&self, logbook: &Logbook) -> impl Iterator<Item = BoatId> {
-        let others = self.poll.iter().flat_map(|poll| poll.unanswered(logbook));
+    pub fn polled(&self, reports: &ReportTable) -> impl Iterator<Item = BoatId> {
+        let others = self.poll.iter().flat_map(|poll| poll.unanswered(reports));
         others.chain(self.silence.asking.iter().copied()).take(ASKED)
     }
 
@@ -50,19 +51,19 @@ impl Trial {
         &mut self,
         now: Time,
         rng: &mut Rng,
-        witnesses: &mut [Witness],
-        logbook: &Logbook,
+        observations: &mut [Observation],
+        reports: &ReportTable,
         stamp: Stamp,
-        leeway: Leeway,
-    ) -> Option<Deed> {
+        widening: Widening,
+    ) -> Option<AuditAction> {
         let Stage { version, percent, watch, .. } = self.stage;
-        let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(logbook));
-        self.silence.review(now, witnesses, logbook, self.judge.needs_answers());
-        let evidence = Evidence::gather(version, watch, witnesses);
-        let finding = self.judge.look(now, watch, evidence, Footing { checked, leeway });
+        let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(reports));
+        self.silence.review(now, observations, reports, self.judge.needs_answers());
+        let evidence = Evidence::gather(version, watch, observations);
+        let finding = self.judge.look(now, watch, evidence, Circumstances { checked, widening });
         let finding = self.finding.insert(finding);
         if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
-            self.poll.get_or_insert_with(|| Poll::begin(witnesses, stamp, rng));
+            self.poll.get_or_insert_with(|| Poll::begin(observations, stamp, rng));
         } else {
             self.poll = None;
         }
@@ -70,7 +71,7 @@ impl Trial {
         let is_news = |(logged, at)| news != logged && (finding.verdict == Verdict::Sick || now - at >= REST);
         self.logged.is_none_or(is_news).then(|| {
             self.logged = Some((news, now));
-            Deed::Judged { percent, finding: finding.clone() }
+            AuditAction::Judged { percent, finding: finding.clone() }
         })
     }
 
@@ -81,25 +82,30 @@ impl Trial {
     }
 }
 
-pub(crate) fn witnesses(roster: &Roster, stages: &[Stage], logbook: &Logbook, now: Time) -> Vec<Witness> {
+pub(crate) fn observations(
+    roster: &Roster,
+    stages: &[Stage],
+    reports: &ReportTable,
+    now: Time,
+) -> Vec<Observation> {
     let boats = || roster.boats.iter().map(|member| member.id);
     let joined_at = |boat| {
         let including = stages.iter().filter(|stage| stage.includes(boat));
         including.map(|stage| stage.percent).min_by(f64::total_cmp)
     };
     let last = boats().filter_map(joined_at).max_by(f64::total_cmp);
-    let witness = |boat| Witness {
+    let observation = |boat| Observation {
         boat,
-        place: match joined_at(boat) {
-            None => Place::Outside,
-            joined if joined == last => Place::Newcomer,
-            Some(_) => Place::Veteran,
+        membership: match joined_at(boat) {
+            None => Membership::Outside,
+            joined if joined == last => Membership::Newcomer,
+            Some(_) => Membership::Earlier,
         },
-        heard: logbook.heard(boat, now),
-        word: logbook.word(boat).map(|report| (report.state, report.health)),
-        down_already: logbook.was_down_already(boat),
-        restarting: logbook.restarting(boat, now),
+        heard: reports.heard(boat, now),
+        report: reports.current(boat).map(|report| (report.state, report.health)),
+        down_already: reports.was_down_already(boat),
+        restarting: reports.restarting(boat, now),
         silent: false,
     };
-    boats().map(witness).collect()
+    boats().map(observation).collect()
 }

@@ -59,18 +59,18 @@ pub struct Finding {
 
 /// What the judge must know besides the reports.
 #[derive(Clone, Copy)]
-pub struct Footing {
+pub struct Circumstances {
     /// Some of the other boats have just confirmed that they are well.
     pub checked: bool,
-    pub leeway: Leeway,
+    pub widening: Widening,
 }
 
 /// Whether shore can stage a few more boats to settle a doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Leeway {
-    Widen,
+pub enum Widening {
+    Possible,
     /// The rollout runs by itself, but has no room for more boats short of its next stage.
-    Full,
+    NoRoom,
     /// The operator signs the stages: there is a pause, a gate or no rollout.
     Manual,
 }
@@ -99,14 +99,20 @@ impl Judge {
         self.accused
     }
 
-    pub fn look(&mut self, now: Time, watch: Watch, evidence: Evidence, footing: Footing) -> Finding {
+    pub fn look(
+        &mut self,
+        now: Time,
+        watch: Watch,
+        evidence: Evidence,
+        circumstances: Circumstances,
+    ) -> Finding {
         use {Doubt::*, Verdict::NotEnoughEvidence as Unsure};
 
-        let Footing { checked, leeway } = footing;
+        let Circumstances { checked, widening } = circumstances;
         let looked = self.began.lasted(true, now);
         let is_due = evidence.soaked > 0 || looked >= watch.soak();
         // Judged without the leniency that waiting brings, or the wait would begin again once it had paid off.
-        let strict = Rules { evidence: &evidence, leeway, overdue: false };
+        let strict = Rules { evidence: &evidence, widening, overdue: false };
         let at_once = strict.verdict();
         // A version that looks sick by turns is stalled too, or one boat could put off every verdict by wavering.
         let is_stalled = matches!(at_once, Verdict::Sick | Unsure(Suspect))
@@ -130,21 +136,21 @@ impl Judge {
         };
 
         // A late soak is no news to an operator who signs the stages.
-        let is_late = (is_due || self.undecided.0.is_some()) && leeway != Leeway::Manual;
+        let is_late = (is_due || self.undecided.0.is_some()) && widening != Widening::Manual;
         let is_undecided = matches!(verdict, Unsure(doubt) if doubt != Soaking || is_late);
         let alert = self.undecided.lasted(is_undecided, now) >= LASTING
             || verdict == Unsure(FleetWideDrop)
-            || verdict == Unsure(Inconclusive) && leeway != Leeway::Widen;
+            || verdict == Unsure(Inconclusive) && widening != Widening::Possible;
         Finding { verdict, alert, p_value: strict.p_value(), evidence }
     }
 }
 
 #[derive(Clone, Copy, Default)]
-struct Since(Option<Time>);
+pub(crate) struct Since(Option<Time>);
 
 impl Since {
     /// How long something has held at every look.
-    fn lasted(&mut self, holds: bool, now: Time) -> Duration {
+    pub fn lasted(&mut self, holds: bool, now: Time) -> Duration {
         self.0 = holds.then(|| self.0.unwrap_or(now));
         self.0.map_or(Duration::ZERO, |since| now - since)
     }

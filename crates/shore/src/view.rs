@@ -48,8 +48,8 @@ impl Shore {
             id: member.id,
             name: member.name,
             staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, member.id)),
-            report: self.logbook.report(member.id).cloned(),
-            heard_s_ago: self.logbook.silence(member.id, now).map(|silence| silence.as_secs()),
+            report: self.reports.report(member.id).cloned(),
+            heard_s_ago: self.reports.silence(member.id, now).map(|silence| silence.as_secs()),
         });
         let trial = on_trial.map(|(_, stage)| TrialView {
             version: stage.version,
@@ -64,10 +64,10 @@ impl Shore {
         FleetView {
             recovered: self.recovered,
             alerts: self.alerts(now),
-            rollout: self.clerk.audit.rollout.clone(),
+            rollout: self.writer.audit.rollout.clone(),
             trial,
             boats: boats.collect(),
-            audit: self.clerk.audit.shown(),
+            audit: self.writer.audit.shown(),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_node::{Ledger, Upkeep};
+use driftnet_node::{Ledger, Retention};
 use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
 use driftnet_store::chunk_file;
 use serde_json::json;
@@ -39,7 +39,7 @@ impl Export {
         let ledger = Client::new(&config).ledger()?;
         let wanted = |release: &&Release| !self.records_only && release.version.0 > self.after;
         let releases =
-            ledger.in_demand(config.disk.upkeep(Upkeep::BOAT).deltas).into_iter().rev().filter(wanted);
+            ledger.in_demand(config.disk.retention(Retention::BOAT).deltas).into_iter().rev().filter(wanted);
         let (held, lacking): (Vec<_>, Vec<_>) = releases.partition(|release| holds(&config.data, release));
         files::create_with(&self.file, files::SECRET, |file| {
             busy("Exporting", || write_export(file, &ledger, &held, &config.data))

@@ -24,7 +24,7 @@ mod workers;
 use std::{mem, panic, process, thread, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
-use driftnet_node::{Settings, Upkeep};
+use driftnet_node::{Retention, Settings};
 use driftnet_release::{Trust, role};
 use driftnet_shore::Credentials;
 use signal_hook::{
@@ -101,12 +101,12 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
 /// The station's name, and what its node is told, from the config and the identity folder.
 fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Settings, Option<Credentials>)> {
     let folder = &config.identity;
-    let (Nameplate { number, name }, credentials, upkeep) = match role {
-        Role::Boat => (Nameplate::read(folder)?, None, Upkeep::BOAT),
+    let (Nameplate { number, name }, credentials, retention) = match role {
+        Role::Boat => (Nameplate::read(folder)?, None, Retention::BOAT),
         Role::Shore => {
             let keys = identity::read_keys::<role::Rollout>(folder)?;
             let credentials = Credentials::new(keys, identity::read_roster(folder, trust)?);
-            (Nameplate::shore(), Some(credentials), Upkeep::SHORE)
+            (Nameplate::shore(), Some(credentials), Retention::SHORE)
         }
     };
     let settings = Settings {
@@ -116,7 +116,7 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
         licence: identity::read_licence(folder)?,
         radio: config.radio.nominal(),
         sample_every: config.detector.health.as_ref().map(|_| config.detector.health_every),
-        upkeep: config.disk.upkeep(upkeep),
+        retention: config.disk.retention(retention),
         seed: getrandom::u64()?,
     };
     Ok((name, settings, credentials))

@@ -4,10 +4,10 @@ use std::fmt::Display;
 
 use driftnet_node::Stop;
 use driftnet_release::{State, Waiting};
-use driftnet_shore::{Alert, Author, BoatView, Deed, Doubt, Ending, Finding, Group, Verdict};
+use driftnet_shore::{Alert, AuditAction, Author, BoatView, Doubt, Ending, Finding, Group, Verdict};
 use humantime_serde::re::humantime::format_duration;
 
-pub fn deed(deed: &Deed) -> String {
+pub fn deed(deed: &AuditAction) -> String {
     let author = |by: &Author| match by {
         Author::Operator => "the operator",
         Author::Shore => "shore",
@@ -15,27 +15,27 @@ pub fn deed(deed: &Deed) -> String {
         Author::Unknown => "shore or the operator, just before a restart",
     };
     match deed {
-        Deed::Began(plan) => {
+        AuditAction::Began(plan) => {
             format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
         }
-        Deed::Paused => "rollout paused".into(),
-        Deed::Resumed => "rollout resumed".into(),
-        Deed::Judged { percent, finding } => {
+        AuditAction::Paused => "rollout paused".into(),
+        AuditAction::Resumed => "rollout resumed".into(),
+        AuditAction::Judged { percent, finding } => {
             format!("at {percent}%, {}. {}", verdict(finding), grounds(finding))
         }
-        Deed::Staged { percent, by } => format!("staged to {percent}% by {}", author(by)),
-        Deed::RolledBack { by } => format!("rolled back by {}", author(by)),
-        Deed::Ended(Ending::Complete) => "rollout complete".into(),
-        Deed::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
-        Deed::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),
-        Deed::Ended(Ending::Twins) => "rollout ended, since two releases have this number".into(),
-        Deed::Published { by } => format!("published by {}", author(by)),
-        Deed::Amended { number, by } => {
+        AuditAction::Staged { percent, by } => format!("staged to {percent}% by {}", author(by)),
+        AuditAction::RolledBack { by } => format!("rolled back by {}", author(by)),
+        AuditAction::Ended(Ending::Complete) => "rollout complete".into(),
+        AuditAction::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
+        AuditAction::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),
+        AuditAction::Ended(Ending::Twins) => "rollout ended, since two releases have this number".into(),
+        AuditAction::Published { by } => format!("published by {}", author(by)),
+        AuditAction::Amended { number, by } => {
             format!("amendment {number} to the keys or boats, from {}", author(by))
         }
-        Deed::Alerted(begun) => alert(begun),
-        Deed::Cleared(ended) => format!("alert over: {}", trouble(ended)),
-        Deed::Heading(heading) => {
+        AuditAction::Alerted(begun) => alert(begun),
+        AuditAction::Cleared(ended) => format!("alert over: {}", trouble(ended)),
+        AuditAction::Heading(heading) => {
             format!(
                 "volume {} of this log begins, and the oldest kept is {}",
                 heading.volume, heading.oldest_kept
@@ -120,7 +120,7 @@ pub fn state(boat: &BoatView) -> String {
         Some(Waiting::Installing) => format!(", installing {newest}"),
         Some(Waiting::Held) => format!(", holding off {newest}"),
         Some(Waiting::LoadFailed) => format!(", could not load {newest}"),
-        Some(Waiting::Mending) => format!(", mending {newest}"),
+        Some(Waiting::Repairing) => format!(", repairing {newest}"),
         Some(Waiting::Stopped) => return unconfirmed(Some(Stop::Confirmed)).into(),
         Some(Waiting::StopFailed) => return unconfirmed(Some(Stop::Failed)).into(),
     };

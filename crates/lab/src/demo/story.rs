@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use console::style;
-use driftnet_shore::{Deed, Group, Verdict};
+use driftnet_shore::{AuditAction, Group, Verdict};
 
 use crate::{
     director::Knowledge,
@@ -62,7 +62,7 @@ fn deed(event: &Happening) -> Option<String> {
             format!("Shore publishes version {version}, a {delta} delta")
         }
         Happening::Rollout { version, .. } => format!("The operator leaves version {version} to shore"),
-        Happening::Audit { version, deed: Deed::Judged { finding, .. } } => {
+        Happening::Audit { version, deed: AuditAction::Judged { finding, .. } } => {
             let Group { boats, down, score, baseline } = finding.evidence.staged;
             let (score, baseline) = (score?, baseline?);
             let verdict = match finding.verdict {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use driftnet_release::Charter;
-use driftnet_shore::{Deed, Doubt, Verdict};
+use driftnet_shore::{AuditAction, Doubt, Verdict};
 
 use crate::{
     history::{Happening, Life, Memory},
@@ -104,10 +104,10 @@ impl Knowledge {
             }
             Happening::Rollout { version, .. } => self.rollout = Some(version),
             Happening::Audit { version, ref deed } => {
-                self.rollout.take_if(|rollout| *rollout == version && matches!(deed, Deed::Ended(_)));
+                self.rollout.take_if(|rollout| *rollout == version && matches!(deed, AuditAction::Ended(_)));
                 let sick = [Verdict::NotEnoughEvidence(Doubt::Confirming), Verdict::Sick];
                 self.confirming =
-                    matches!(deed, Deed::Judged { finding, .. } if sick.contains(&finding.verdict));
+                    matches!(deed, AuditAction::Judged { finding, .. } if sick.contains(&finding.verdict));
             }
             _ if stale => {}
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),

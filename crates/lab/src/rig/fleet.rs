@@ -123,7 +123,7 @@ impl<'a> Processes<'a> {
             frame_key: self.operator.frame_key()?,
             radio: self.scenario.radio.as_told(),
             sample_every: None,
-            upkeep: driftnet_node::Upkeep::BOAT,
+            retention: driftnet_node::Retention::BOAT,
             seed: self.scenario.seed ^ station as u64,
         };
         let attacker = Attacker::new(tactic, settings, contents, Time(self.clock.now()));

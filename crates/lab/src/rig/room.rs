@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Result, ensure};
-use driftnet_node::Upkeep;
+use driftnet_node::Retention;
 use nix::sys::{
     resource::{Resource, getrlimit, setrlimit},
     statvfs::statvfs,
@@ -16,7 +16,7 @@ const STATION_OVERHEAD: u64 = 2_000_000;
 /// For ext4's journal and tables.
 const VOLUME_OVERHEAD: u64 = 64_000_000;
 /// Besides the factory version, a boat has built at most those that it keeps and the next one.
-const MOST_BUILT: u64 = Upkeep::BOAT.versions as u64 + 1;
+const MOST_BUILT: u64 = Retention::BOAT.versions as u64 + 1;
 /// An antenna and a log for each station, and these for the radio's threads and the operator's commands.
 const SPARE_FILES: u64 = 256;
 

@@ -7,7 +7,7 @@ mod selector;
 
 use std::{num::NonZero, path::PathBuf};
 
-use driftnet_node::Upkeep;
+use driftnet_node::Retention;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
@@ -107,7 +107,7 @@ pub struct Keep {
 
 impl Keep {
     pub fn deltas(self) -> usize {
-        self.deltas.map_or(Upkeep::BOAT.deltas, usize::from)
+        self.deltas.map_or(Retention::BOAT.deltas, usize::from)
     }
 }
 

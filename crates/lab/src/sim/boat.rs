@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_node::{Bundle, Frame, Ledger, Output, Settings, Time, Upkeep};
+use driftnet_node::{Bundle, Frame, Ledger, Output, Retention, Settings, Time};
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
@@ -231,7 +231,7 @@ impl Boat {
     }
 
     fn settings(&mut self, world: &World) -> Settings {
-        let upkeep = if self.station == SHORE { Upkeep::SHORE } else { Upkeep::BOAT };
+        let retention = if self.station == SHORE { Retention::SHORE } else { Retention::BOAT };
         Settings {
             id: BoatId(self.station as u16),
             key: key(world.seed, self.station),
@@ -239,7 +239,7 @@ impl Boat {
             frame_key: world.frame_key.clone(),
             radio: world.radio,
             sample_every: Some(self.role.sample_every),
-            upkeep: Upkeep { deltas: world.kept_deltas, ..upkeep },
+            retention: Retention { deltas: world.kept_deltas, ..retention },
             seed: self.seeds.random(),
         }
     }

@@ -204,6 +204,6 @@ impl Kind {
         let failed = dice.random_bool(self.failures[usize::from(runs)]);
         let running = if runs { NEW } else { OLD };
         boat.sample(running, (!failed).then(|| noisy(mean, self.noise, dice)));
-        (state(running, (offered && !runs).then_some(NEW)), boat.gauge.health())
+        (state(running, (offered && !runs).then_some(NEW)), boat.cusum.health())
     }
 }

@@ -1,17 +1,17 @@
 //! How often the verdict is right, over thousands of rollouts.
 //!
-//! Every boat's gauge and shore's judge are the shipped code. The radio is not simulated: a boat switches, and
+//! Every boat's cusum and shore's judge are the shipped code. The radio is not simulated: a boat switches, and
 //! a report arrives, after a random delay like those that `sim` shows. Cohorts are plain random samples, which
 //! is harder than shore's even spread. Nor are polls: the other boats answer at once, and a boat
 //! that is cut off is found silent after the time that shore would take.
 
 use std::{collections::VecDeque, fmt::Write, mem::take, ops::Range, time::Duration};
 
-use driftnet_node::{Gauge, Time};
+use driftnet_node::{Cusum, Time};
 use driftnet_release::{BoatId, Health, State, Version, Watch};
 use driftnet_shore::{
-    Doubt, Evidence, Footing, Heard, Judge, LATELY, Leeway, Place, Restarting, Restarts, Verdict, Witness,
-    a_few_more, cohort_size,
+    Circumstances, Doubt, Evidence, Heard, Judge, LATELY, Membership, Observation, Restarting, Restarts,
+    Verdict, Widening, a_few_more, cohort_size,
 };
 use rand::{RngExt, seq::SliceRandom};
 use rayon::prelude::*;
@@ -85,7 +85,7 @@ struct Rollout {
     /// In the order in which stages include them.
     boats: Vec<Boat>,
     /// In step with `boats`: what shore has heard.
-    witnesses: Vec<Witness>,
+    observations: Vec<Observation>,
     storm_at: u64,
 }
 
@@ -98,7 +98,7 @@ struct Boat {
     switch_at: u64,
     /// Shore hears nothing that it sends from then on.
     cut_off_at: u64,
-    gauge: Gauge,
+    cusum: Cusum,
     /// When it last started, and whether it has restarted since its last report.
     up_since: u64,
     restarted: bool,
@@ -110,7 +110,7 @@ struct Boat {
 #[derive(Clone, Copy)]
 struct Letter {
     arrives_at: u64,
-    word: (State, Health),
+    report: (State, Health),
     restarted: bool,
 }
 
@@ -121,17 +121,17 @@ impl Rollout {
         let boats =
             numbers.into_iter().zip(0..).map(|(number, rank)| Boat::new(kind, number, rank, &mut dice));
         let boats: Vec<_> = boats.collect();
-        let witness = |boat: &Boat| Witness {
+        let observation = |boat: &Boat| Observation {
             boat: BoatId(boat.number as u16),
-            place: Place::Outside,
+            membership: Membership::Outside,
             heard: Heard::Lately,
-            word: Some((state(OLD, None), Health { trial: None, ..boat.gauge.health() })),
+            report: Some((state(OLD, None), Health { trial: None, ..boat.cusum.health() })),
             down_already: false,
             restarting: Restarting::No,
             silent: false,
         };
         let storm_at = dice.random_range(kind.storm_begins.clone());
-        Self { kind, dice, witnesses: boats.iter().map(witness).collect(), boats, storm_at }
+        Self { kind, dice, observations: boats.iter().map(observation).collect(), boats, storm_at }
     }
 
     fn play(mut self) -> Outcome {
@@ -148,13 +148,13 @@ impl Rollout {
             self.sail(now, asked_at);
             let next = stages.get(stage + 1).copied();
             let wider = next.and_then(|next| a_few_more(boats, percent, stages[stage], next));
-            let leeway = if wider.is_some() { Leeway::Widen } else { Leeway::Full };
-            let evidence = Evidence::gather(NEW, watch, &self.witnesses);
+            let widening = if wider.is_some() { Widening::Possible } else { Widening::NoRoom };
+            let evidence = Evidence::gather(NEW, watch, &self.observations);
             let finding = judge.look(
                 Time(now * SECOND),
                 watch,
                 evidence,
-                Footing { checked: self.others_confirm(), leeway },
+                Circumstances { checked: self.others_confirm(), widening },
             );
             alert = finding.alert;
             match (finding.verdict, wider, next) {
@@ -179,10 +179,13 @@ impl Rollout {
     /// Whether three in four of the other boats that shore takes for well would say so now.
     fn others_confirm(&self) -> bool {
         let is_well = |(state, health): (State, Health)| !health.is_down(&state);
-        let seems_well = |it: &Witness| it.place == Place::Outside && it.word.is_some_and(is_well);
-        let asked = self.boats.iter().zip(&self.witnesses).filter(|(_, witness)| seems_well(witness));
-        let answers = asked.take(POLLED).map(|(boat, witness)| {
-            witness.heard == Heard::Lately && boat.reports.back().is_none_or(|letter| is_well(letter.word))
+        let seems_well =
+            |it: &Observation| it.membership == Membership::Outside && it.report.is_some_and(is_well);
+        let asked =
+            self.boats.iter().zip(&self.observations).filter(|(_, observation)| seems_well(observation));
+        let answers = asked.take(POLLED).map(|(boat, observation)| {
+            observation.heard == Heard::Lately
+                && boat.reports.back().is_none_or(|letter| is_well(letter.report))
         });
         let answers: Vec<_> = answers.collect();
         answers.iter().filter(|&&well| well).count() * 4 >= answers.len() * 3
@@ -190,39 +193,40 @@ impl Rollout {
 
     fn stage(&mut self, now: u64, percent: f64, switch: Range<u64>) {
         let cohort =
-            self.boats.iter_mut().zip(&mut self.witnesses).take(cohort_size(self.kind.boats, percent));
-        for (boat, witness) in cohort {
-            if witness.place == Place::Outside {
+            self.boats.iter_mut().zip(&mut self.observations).take(cohort_size(self.kind.boats, percent));
+        for (boat, observation) in cohort {
+            if observation.membership == Membership::Outside {
                 boat.switch_at = now + self.dice.random_range(switch.clone());
-                witness.place = Place::Newcomer;
+                observation.membership = Membership::Newcomer;
             } else {
-                witness.place = Place::Veteran;
+                observation.membership = Membership::Earlier;
             }
         }
     }
 
     /// Shore has been asking the staged boats to report since `asked_at`.
     fn sail(&mut self, now: u64, asked_at: Option<u64>) {
-        for (boat, witness) in self.boats.iter_mut().zip(&mut self.witnesses) {
+        for (boat, observation) in self.boats.iter_mut().zip(&mut self.observations) {
             if (now / LOOK_EVERY + boat.number as u64).is_multiple_of(SAMPLE_EVERY / LOOK_EVERY)
                 && now < boat.cut_off_at
             {
-                let word = self.kind.sample(boat, now, self.storm_at, &mut self.dice);
+                let report = self.kind.sample(boat, now, self.storm_at, &mut self.dice);
                 let arrives_at = now + self.dice.random_range(REPORT_DELAY);
-                boat.reports.push_back(Letter { arrives_at, word, restarted: take(&mut boat.restarted) });
+                boat.reports.push_back(Letter { arrives_at, report, restarted: take(&mut boat.restarted) });
             }
             while let Some(&letter) = boat.reports.front().filter(|letter| letter.arrives_at <= now) {
                 boat.reports.pop_front();
-                let (state, health) = letter.word;
-                witness.word = Some(letter.word);
-                witness.down_already =
-                    health.is_down(&state) && (witness.down_already || witness.place == Place::Outside);
+                let (state, health) = letter.report;
+                observation.report = Some(letter.report);
+                observation.down_already = health.is_down(&state)
+                    && (observation.down_already || observation.membership == Membership::Outside);
                 boat.restarts.note(Time(now * SECOND), &state, &health, letter.restarted);
             }
-            witness.restarting = boat.restarts.at(Time(now * SECOND));
+            observation.restarting = boat.restarts.at(Time(now * SECOND));
             let quiet_since = |since: u64| now.saturating_sub(since.max(boat.cut_off_at));
-            witness.silent = asked_at.is_some_and(|at| quiet_since(at) >= FOUND_SILENT);
-            witness.heard = if quiet_since(0) < LATELY.as_secs() { Heard::Lately } else { Heard::AWhileAgo };
+            observation.silent = asked_at.is_some_and(|at| quiet_since(at) >= FOUND_SILENT);
+            observation.heard =
+                if quiet_since(0) < LATELY.as_secs() { Heard::Lately } else { Heard::AWhileAgo };
         }
     }
 }
@@ -236,25 +240,25 @@ impl Boat {
             level,
             switch_at: u64::MAX,
             cut_off_at: if (kind.cut_off)(rank) { dice.random_range(CANARY_SWITCH) } else { u64::MAX },
-            gauge: Gauge::default(),
+            cusum: Cusum::default(),
             up_since: 0,
             restarted: false,
             reports: VecDeque::new(),
             restarts: Restarts::default(),
         };
         (0..WARM_UP).for_each(|_| boat.sample(OLD, Some(noisy(level, kind.noise, dice))));
-        boat.gauge.set_trial(Some((NEW, Watch::default().drop)));
+        boat.cusum.set_trial(Some((NEW, Watch::default().drop)));
         boat
     }
 
     fn restart(&mut self, now: u64) {
-        (self.gauge, self.up_since, self.restarted) = (Gauge::default(), now, true);
-        self.gauge.set_trial(Some((NEW, Watch::default().drop)));
+        (self.cusum, self.up_since, self.restarted) = (Cusum::default(), now, true);
+        self.cusum.set_trial(Some((NEW, Watch::default().drop)));
     }
 
     fn sample(&mut self, running: Version, score: Option<f64>) {
-        self.gauge.set_running(running);
-        self.gauge.sample(score, Duration::from_secs(SAMPLE_EVERY));
+        self.cusum.set_running(running);
+        self.cusum.sample(score, Duration::from_secs(SAMPLE_EVERY));
     }
 }
 

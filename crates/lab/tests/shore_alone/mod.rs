@@ -253,10 +253,10 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
         sample_every: None,
-        upkeep: Upkeep {
+        retention: Retention {
             releases: MOST_RELEASES,
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
-            ..Upkeep::SHORE
+            ..Retention::SHORE
         },
         seed: now.as_secs(),
     };

@@ -1,7 +1,9 @@
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::Time;
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
-use driftnet_shore::{Evidence, Footing, Heard, Judge, Leeway, Place, Restarting, Verdict, Witness};
+use driftnet_shore::{
+    Circumstances, Evidence, Heard, Judge, Membership, Observation, Restarting, Verdict, Widening,
+};
 
 use crate::common;
 
@@ -10,7 +12,7 @@ const NEW: Version = Version(2);
 
 type Word = Option<(State, Health)>;
 
-fn word(running: Version, baseline: Option<f64>, watched_s: u32, fell_at_s: Option<u32>) -> Word {
+fn report(running: Version, baseline: Option<f64>, watched_s: u32, fell_at_s: Option<u32>) -> Word {
     let state =
         State { running: Some(running), newest: NEW, held_percent: 100, waiting: None, refused: None };
     let (score, baseline) = (Some(Score::new(0.95)), baseline.map(Score::new));
@@ -19,38 +21,39 @@ fn word(running: Version, baseline: Option<f64>, watched_s: u32, fell_at_s: Opti
 
 /// What shore may have from a boat that is well: nothing, or word from before its switch, from its soak, from after
 /// it, or from after a restart that cost it its baseline.
-fn truths(place: Place) -> [Word; 5] {
-    let running = if place == Place::Outside { OLD } else { NEW };
-    let well = |running, watched_s| word(running, Some(0.95), watched_s, None);
-    [None, well(OLD, 900), well(running, 60), well(running, 300), word(running, None, 300, None)]
+fn truths(membership: Membership) -> [Word; 5] {
+    let running = if place == Membership::Outside { OLD } else { NEW };
+    let well = |running, watched_s| report(running, Some(0.95), watched_s, None);
+    [None, well(OLD, 900), well(running, 60), well(running, 300), report(running, None, 300, None)]
 }
 
 /// It fell in its soak, or after; the version would not load; it used to score so well that all others look low.
 fn lies() -> [Word; 4] {
     let refusing = |(state, health)| (State { refused: Some(NEW), ..state }, health);
     [
-        word(NEW, Some(0.95), 300, Some(1)),
-        word(NEW, Some(0.95), 900, Some(600)),
-        word(OLD, None, 0, None).map(refusing),
-        word(NEW, Some(1.0), 300, None),
+        report(NEW, Some(0.95), 300, Some(1)),
+        report(NEW, Some(0.95), 900, Some(600)),
+        report(OLD, None, 0, None).map(refusing),
+        report(NEW, Some(1.0), 300, None),
     ]
 }
 
-fn is_recalled(words: impl Iterator<Item = (Place, Word)>) -> bool {
-    let witness = |((place, word), boat)| Witness {
+fn is_recalled(words: impl Iterator<Item = (Membership, Word)>) -> bool {
+    let observation = |((place, report), boat)| Observation {
         boat: BoatId(boat),
         place,
         heard: Heard::Lately,
-        word,
+        report,
         down_already: false,
         restarting: Restarting::No,
-        silent: word.is_none(),
+        silent: report.is_none(),
     };
-    let witnesses: Vec<_> = words.zip(1..).map(witness).collect();
+    let observations: Vec<_> = words.zip(1..).map(observation).collect();
     let (watch, mut judge) = (Watch::default(), Judge::default());
-    let evidence = Evidence::gather(NEW, watch, &witnesses);
-    let footing = Footing { checked: true, leeway: Leeway::Manual };
-    let mut look = |minutes: u64| judge.look(Time(minutes * 60_000_000), watch, evidence.clone(), footing);
+    let evidence = Evidence::gather(NEW, watch, &observations);
+    let circumstances = Circumstances { checked: true, widening: Widening::Manual };
+    let mut look =
+        |minutes: u64| judge.look(Time(minutes * 60_000_000), watch, evidence.clone(), circumstances);
     [0, 10, 20].into_iter().any(|minutes| look(minutes).verdict == Verdict::Sick)
 }
 
@@ -58,7 +61,7 @@ fn is_recalled(words: impl Iterator<Item = (Place, Word)>) -> bool {
 #[test]
 fn whatever_it_says_and_whoever_else_is_heard() {
     for (boats, staged) in [2, 3, 4, 5, 8, 9, 10, 20, 100].into_iter().flat_map(stages) {
-        let place = |boat| if boat < staged { Place::Newcomer } else { Place::Outside };
+        let place = |boat| if boat < staged { Membership::Newcomer } else { Membership::Outside };
         let splits = [0, 1, 2, staged - 1, staged].into_iter();
         for (split, truth) in splits.flat_map(|split| (0..25).map(move |truth| (split, truth))) {
             for (liar, lie) in [0, boats - 1].into_iter().flat_map(|liar| lies().map(|lie| (liar, lie))) {
@@ -71,7 +74,7 @@ fn whatever_it_says_and_whoever_else_is_heard() {
     }
 }
 
-/// A stage of one boat has no other witness, so it starts from two.
+/// A stage of one boat has no other observation, so it starts from two.
 fn stages(boats: usize) -> impl Iterator<Item = (usize, usize)> {
     (2..=boats).filter(move |&staged| staged <= 10 || staged == boats).map(move |staged| (boats, staged))
 }

@@ -4,7 +4,7 @@ use driftnet_lab::{
     scenario::{Point, Scenario},
     sim,
 };
-use driftnet_shore::{Deed, Verdict};
+use driftnet_shore::{AuditAction, Verdict};
 
 use crate::{common, simulated::event};
 
@@ -112,7 +112,7 @@ fn the_audit_log_gives_the_score_that_the_sick_release_had() {
     for release in ["health = 0.5", "health = 0.5\nsick_after = '90s'"] {
         let history = harbour(12, release, &rollout("[25, 100]"), RECALLED).history;
         let score = history.into_iter().find_map(|line| match line.event {
-            Happening::Audit { deed: Deed::Judged { finding, .. }, .. }
+            Happening::Audit { deed: AuditAction::Judged { finding, .. }, .. }
                 if finding.verdict == Verdict::Sick =>
             {
                 finding.evidence.staged.score

@@ -195,7 +195,7 @@ impl Holdings {
     ) {
         let Some(stream) = self.streams.get_mut(&crate::wire::stream_id(release.id(), part)) else { return };
         chunks.into_iter().for_each(|number| stream.have.remove(number));
-        // Of a model, the shelf says so.
+        // Of a model, the installed versions says so.
         if part == Part::Delta {
             io.out.event(Event::Damaged { version: release.version });
         }

@@ -21,7 +21,7 @@ use driftnet_base::{Time, backoff, seconds};
 use driftnet_release::{Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError, Mark};
 
-use super::{Shelf, Stop, detector::Detector};
+use super::{Installed, Stop, detector::Detector};
 use crate::{
     ledger::Ledger,
     output::{Event, Hook, Outputs},
@@ -34,11 +34,12 @@ const FRESH: Duration = seconds(1);
 /// Once the running version is rolled back, how long the loading of its successor may go on. On the slowest disk that
 /// keeps the promise, the revert needs the rest of its 30 seconds.
 const GRACE: Duration = seconds(3);
-/// After the disk fails a verification.
+/// How long to wait after the disk fails a verification.
 const VERIFY_AGAIN: Duration = seconds(1);
-/// A version that is found damaged after this many of its checks has failed them. Once or twice may be rot.
-const SPOILT_CHECKS: u8 = 3;
-/// After the disk fails, or the detector does not take back a version that it once ran. It doubles while that lasts.
+/// A version that is found damaged after this many of its checks has failed them. Once or twice may be corruption.
+const DAMAGING_CHECKS: u8 = 3;
+/// How long to wait after the disk fails, or the detector refuses a version that it once ran. The wait doubles while
+/// that lasts.
 const RETRY: Duration = seconds(5);
 const LONGEST_RETRY: Duration = seconds(120);
 /// A version that was being loaded when this many runs of the daemon ended may be what ends them. Each start then
@@ -61,12 +62,12 @@ pub(crate) struct Activator {
     /// condemns no new one.
     refuses: Option<Version>,
     /// The last version that was found damaged after its `check`, and how many times.
-    spoilt: Option<(ReleaseId, u8)>,
+    damaged: Option<(ReleaseId, u8)>,
     /// Tries that have failed since the detector last loaded a version.
-    setbacks: u32,
+    failures: u32,
     started: Time,
     ready_since: Option<Time>,
-    /// Not before then: another try at falling back, and at moving forward.
+    /// The earliest times for another try at falling back, and at moving forward.
     retry_at: Time,
     advance_at: Time,
     held_until: Time,
@@ -131,8 +132,8 @@ impl Step {
 }
 
 impl Activator {
-    pub fn new(now: Time, ledger: &Ledger, shelf: &Shelf) -> Self {
-        Self { detector: Detector::new(now, ledger, shelf), started: now, ..Self::default() }
+    pub fn new(now: Time, ledger: &Ledger, installed: &Installed) -> Self {
+        Self { detector: Detector::new(now, ledger, installed), started: now, ..Self::default() }
     }
 
     /// What the detector has confirmed, from the end of the change that brought it.
@@ -148,17 +149,17 @@ impl Activator {
         self.refuses == Some(release.version)
     }
 
-    /// The versions that must stay on the shelf. A rolled-back one stays until the detector is rid of it, which is
+    /// The versions that must stay installed. A rolled-back one stays until the detector is rid of it, which is
     /// how the next run of the daemon would know that it is not.
     pub fn in_use<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
         let chosen = self.chosen.iter().filter(|chosen| !ledger.is_rolled_back(chosen));
         chosen.chain(self.detector.forbidden(ledger))
     }
 
-    /// The versions that the detector may have, though they never loaded. They should stay on the shelf while there is
+    /// The versions that the detector may have, though they never loaded. They should stay installed while there is
     /// room, in case one is rolled back after a restart.
-    pub fn unconfirmed<'a>(&'a self, shelf: &'a Shelf) -> impl Iterator<Item = Release> {
-        self.detector.may_have().iter().rev().filter(|release| !shelf.has_loaded(release)).cloned()
+    pub fn unconfirmed<'a>(&'a self, installed: &'a Installed) -> impl Iterator<Item = Release> {
+        self.detector.may_have().iter().rev().filter(|release| !installed.has_loaded(release)).cloned()
     }
 
     /// Whether a fallback is on its way to replace a version that is rolled back.
@@ -233,7 +234,7 @@ impl Activator {
         now: Time,
         out: &mut Outputs,
         ledger: &Ledger,
-        shelf: &Shelf,
+        installed: &Installed,
         next: Option<&Release>,
         in_doubt: bool,
     ) {
@@ -247,32 +248,27 @@ impl Activator {
         if self.change.is_some() {
             return;
         }
-        // If a damaged version has nothing to fall back to, the detector must at least load it again once it is mended.
-        let is_sure = |chosen| self.detector.surely_runs(chosen) && !shelf.is_damaged(chosen);
+        // If a damaged version has nothing to fall back to, the detector must at least load it again once it is repaired.
+        let is_sure = |chosen| self.detector.surely_runs(chosen) && !installed.is_damaged(chosen);
         if !self.chosen.as_ref().is_some_and(is_sure) {
             self.standing = Standing::Unloaded;
         }
         let is_urgent = self.detector.time_gone(now).is_some();
-        match shelf.last_known_good(ledger) {
+        match installed.last_known_good(ledger) {
             Some(good) if self.chosen.as_ref() != Some(good) => {
                 self.begin(now, out, good, false, Step::Verify)
             }
             Some(good) if self.standing != Standing::Settled && now >= self.retry_at => {
                 let marks = self.standing == Standing::Unmarked;
-                self.begin(
-                    now,
-                    out,
-                    good,
-                    false,
-                    if marks { Step::Mark { swapped: true } } else { Step::Verify },
-                );
+                let step = if marks { Step::Mark { swapped: true } } else { Step::Verify };
+                self.begin(now, out, good, false, step);
             }
-            // Verifying the factory version may mend it, long before a build would have its turn.
+            // Verifying the factory version may repair it, long before a build would have its turn.
             None if is_urgent && now >= self.retry_at => {
                 self.begin(now, out, ledger.trust().factory(), false, Step::Verify);
             }
             // While a fallback waits to be tried again, the detector may as well be offered the new version.
-            _ if !is_urgent => self.advance(now, out, shelf, next, in_doubt),
+            _ if !is_urgent => self.advance(now, out, installed, next, in_doubt),
             _ => {}
         }
         self.command(now, out, ledger);
@@ -282,7 +278,7 @@ impl Activator {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &Shelf,
+        installed: &Installed,
         target: Option<&Release>,
         in_doubt: bool,
     ) {
@@ -290,15 +286,15 @@ impl Activator {
             self.ready_since = None;
             return;
         };
-        let (waited, tries) = (now - *self.ready_since.get_or_insert(now), shelf.times_tried(target));
+        let (waited, tries) = (now - *self.ready_since.get_or_insert(now), installed.times_tried(target));
         let put_off =
             tries.checked_sub(SUSPICIOUS_TRIES).map(|more| backoff(PUT_OFF, more.into(), LONGEST_PUT_OFF));
         let due = self.advance_at.max(self.started + put_off.unwrap_or_default());
         if now >= due && (!in_doubt || waited >= DOUBT_LIMIT) {
-            if !shelf.has_loaded(target) {
+            if !installed.has_loaded(target) {
                 out.job(Job::Mark(target.clone(), Mark::Tried(tries.saturating_add(1))));
             }
-            let fresh = shelf.made_at(target).is_some_and(|at| now - at < FRESH);
+            let fresh = installed.made_at(target).is_some_and(|at| now - at < FRESH);
             self.begin(now, out, target, true, if fresh { Step::Check } else { Step::Verify });
         }
     }
@@ -317,7 +313,7 @@ impl Activator {
         now: Time,
         out: &mut Outputs,
         ledger: &Ledger,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         release: &Release,
     ) {
         self.verifying.pop_front();
@@ -329,25 +325,31 @@ impl Activator {
         else {
             return;
         };
-        if !shelf.has(release) {
-            return self.handle_damaged(now, out, shelf, change);
+        if !installed.has(release) {
+            return self.handle_damaged(now, out, installed, change);
         }
         match change.step {
-            Step::VerifyAgain { passed: false } => self.refuse(now, out, shelf, change, Hook::Check),
+            Step::VerifyAgain { passed: false } => self.refuse(now, out, installed, change, Hook::Check),
             _ if self.gives_way(now, ledger, &change) => {}
             Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
             _ => self.go_on(now, out, change, Step::Swap),
         }
     }
 
-    fn handle_damaged(&mut self, now: Time, out: &mut Outputs, shelf: &mut Shelf, change: Transition) {
+    fn handle_damaged(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        change: Transition,
+    ) {
         if let Step::VerifyAgain { .. } = change.step {
             let id = change.release.id();
             let times =
-                self.spoilt.filter(|(spoilt, _)| *spoilt == id).map_or(1, |(_, n)| n.saturating_add(1));
-            self.spoilt = Some((id, times));
-            if times >= SPOILT_CHECKS {
-                self.refuse(now, out, shelf, change, Hook::Check);
+                self.damaged.filter(|(damaged, _)| *damaged == id).map_or(1, |(_, n)| n.saturating_add(1));
+            self.damaged = Some((id, times));
+            if times >= DAMAGING_CHECKS {
+                self.refuse(now, out, installed, change, Hook::Check);
             }
         } else if change.release.version == Version::FACTORY && self.detector.time_gone(now).is_some() {
             self.detector.stop_now(now);
@@ -367,7 +369,14 @@ impl Activator {
         }
     }
 
-    pub fn handle_detector(&mut self, now: Time, out: &mut Outputs, shelf: &mut Shelf, hook: Hook, ok: bool) {
+    pub fn handle_detector(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        hook: Hook,
+        ok: bool,
+    ) {
         if hook == Hook::Stop {
             return self.detector.handle_stopped(now, out, ok);
         }
@@ -375,12 +384,12 @@ impl Activator {
         match change.step {
             Step::Activate { swapped } if ok => {
                 self.detector.handle_loaded(&change.release);
-                (self.refuses, self.setbacks) = (None, 0);
+                (self.refuses, self.failures) = (None, 0);
                 self.go_on(now, out, change, Step::Mark { swapped });
             }
             Step::Activate { .. } => {
                 self.detector.handle_ended();
-                self.refuse(now, out, shelf, change, hook);
+                self.refuse(now, out, installed, change, hook);
             }
             _ => {
                 self.detector.handle_ended();
@@ -390,17 +399,24 @@ impl Activator {
     }
 
     /// The next [`poll`](Self::poll) goes back to the last-known-good.
-    fn refuse(&mut self, now: Time, out: &mut Outputs, shelf: &mut Shelf, change: Transition, hook: Hook) {
+    fn refuse(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        change: Transition,
+        hook: Hook,
+    ) {
         let Transition { release, forward, .. } = change;
         out.event(Event::LoadFailed { version: release.version, hook });
         if forward && self.refuses.is_some() {
             self.advance_at = self.rest(now);
         } else if forward {
-            shelf.mark(&release, Mark::Failed);
+            installed.mark(&release, Mark::Failed);
             out.job(Job::Mark(release, Mark::Failed));
         } else if self.detector.is_reverting() && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
-            shelf.pass_over(&release);
+            installed.pass_over(&release);
         } else {
             self.refuses = Some(release.version);
             self.detector.stop_now(now);
@@ -412,12 +428,12 @@ impl Activator {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         result: Result<(), JobError>,
     ) {
         let change = self.change.take().expect("a mark is never abandoned");
         // Stepping back because the disk failed would break promise 4, so the detector keeps what it loaded.
-        shelf.mark(&change.release, Mark::Loaded);
+        installed.mark(&change.release, Mark::Loaded);
         let standing = match result.inspect_err(|error| out.disk_error(error)) {
             _ if change.step == (Step::Mark { swapped: false }) => Standing::Unswapped,
             Err(_) => Standing::Unmarked,
@@ -437,8 +453,8 @@ impl Activator {
 
     /// When to try again.
     fn rest(&mut self, now: Time) -> Time {
-        self.setbacks += 1;
-        now + backoff(RETRY, self.setbacks - 1, LONGEST_RETRY)
+        self.failures += 1;
+        now + backoff(RETRY, self.failures - 1, LONGEST_RETRY)
     }
 
     fn begin(&mut self, now: Time, out: &mut Outputs, release: &Release, forward: bool, step: Step) {

@@ -1,4 +1,4 @@
-//! Builds each version that should be on the shelf, along its route, and says which chunks that needs.
+//! Builds each version that should be installed, along its route, and says which chunks that needs.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -6,7 +6,7 @@ use driftnet_base::{Radio, RadioKind, Time, seconds};
 use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{Goals, LASTING, ReadErrors, Search, Shelf, freight::Freight, route::Route};
+use super::{Goals, Installed, LASTING, ReadErrors, Search, relay_set::RelaySet, route::Route};
 use crate::{
     chunks::{Holdings, Want},
     ledger::Ledger,
@@ -17,9 +17,9 @@ use crate::{
 const STARVED_AFTER: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
 const LOOK_AGAIN: Duration = seconds(180);
-/// After each chunk of a delta that is due, so that nobody's asking can slow a release that is moving.
-const FAVOURS_WAIT: Duration = seconds(30);
-/// After the disk fails a build.
+/// Proxy fetches wait this long after each chunk of a delta that is due, so that they cannot slow a release that is moving.
+const PROXY_FETCH_WAIT: Duration = seconds(30);
+/// How long to wait after the disk fails a build.
 const RETRY: Duration = seconds(30);
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub(crate) struct Builder {
     fed_at: Time,
     /// All that this boat or another may be waiting for.
     due: Vec<ReleaseId>,
-    favours_at: Time,
+    proxy_fetch_at: Time,
     /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
     starving: bool,
     retry_at: Time,
@@ -55,7 +55,7 @@ struct Shortfall {
 pub(crate) struct Plan {
     /// Most urgent first.
     pub wants: Vec<Want>,
-    /// Versions that should stay on the shelf, most urgent first.
+    /// Versions that should stay installed, most urgent first.
     pub ingredients: Vec<Release>,
     /// Models that this station needs, and may not get without a search.
     pub sought: Vec<Release>,
@@ -93,11 +93,11 @@ impl Builder {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         stock: &Stock,
         goals: Goals,
     ) -> Plan {
-        if goals.to_build.iter().all(|goal| shelf.has(goal)) {
+        if goals.to_build.iter().all(|goal| installed.has(goal)) {
             (self.fed_at, self.starving) = (now, false);
         } else if now - self.fed_at >= self.starved_after {
             self.starving = true;
@@ -106,24 +106,24 @@ impl Builder {
         let last_resort: Vec<_> = goals
             .to_build
             .iter()
-            .filter_map(|goal| self.pursue(now, out, shelf, stock, goal, &mut plan))
+            .filter_map(|goal| self.pursue(now, out, installed, stock, goal, &mut plan))
             .collect();
         let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
         let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
         self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
 
-        let Freight { due, spare } = Freight::of(shelf, stock);
+        let RelaySet { due, spare } = RelaySet::of(installed, stock);
         plan.wants.extend(due.iter().map(|release| delta(stock.holdings, release)));
-        self.do_favours(now, out, shelf, stock, &mut plan);
+        self.fetch_by_proxy(now, out, installed, stock, &mut plan);
         self.due = plan.wants.iter().map(|want| want.release.id()).collect();
         plan.wants.extend(last_resort);
         plan.wants
             .extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.holdings, release) }));
 
-        plan.ingredients.extend(shelf.runner_up(stock.ledger, stock.boat, &goals.to_build).cloned());
+        plan.ingredients.extend(installed.runner_up(stock.ledger, stock.boat, &goals.to_build).cloned());
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
         plan.ingredients.splice(..0, in_hand.cloned());
-        // The shelf clears away the loose blocks of any other.
+        // The loose blocks of any other release are removed.
         self.lacks.retain(|id, _| plan.ingredients.iter().any(|release| release.id() == *id));
         plan
     }
@@ -133,13 +133,13 @@ impl Builder {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         stock: &Stock,
         goal: &Release,
         plan: &mut Plan,
     ) -> Option<Want> {
-        let route = Route::to(goal, shelf, stock);
-        self.build_from_delta(now, out, shelf, stock.holdings, &route, plan);
+        let route = Route::to(goal, installed, stock);
+        self.build_from_delta(now, out, installed, stock.holdings, &route, plan);
         plan.ingredients.extend(route.shortcut.cloned());
         if !route.by_blocks {
             plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
@@ -147,27 +147,27 @@ impl Builder {
         let shortcut = route.shortcut.filter(|_| route.by_blocks || self.starving)?;
         plan.sought.extend([goal.clone(), shortcut.clone()]);
         // A version that the detector refused has most of the blocks of the one before.
-        plan.ingredients.extend(shelf.sound().find(|built| shelf.has_failed(built)).cloned());
-        let mut blocks = self.fetch_blocks(now, out, shelf, self.choose(stock.search, goal, shortcut));
+        plan.ingredients.extend(installed.sound().find(|built| installed.has_failed(built)).cloned());
+        let mut blocks = self.fetch_blocks(now, out, installed, self.choose(stock.search, goal, shortcut));
         plan.wants.extend(blocks.take_if(|_| route.by_blocks));
         blocks
     }
 
-    /// One at a time. The other is kept, for a neighbour that has nearly all of it.
-    fn do_favours(
+    /// Fetches a model that a neighbour needs, one at a time. The last one is kept, for a neighbour that has nearly all of it.
+    fn fetch_by_proxy(
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         stock: &Stock,
         plan: &mut Plan,
     ) {
         plan.ingredients.extend(stock.search.kept(now).cloned());
-        let Some(favour) = stock.search.favours(now).find(|favour| !shelf.has(favour)) else { return };
-        let route = Route::to(favour, shelf, stock);
-        self.build_from_delta(now, out, shelf, stock.holdings, &route, plan);
-        if route.shortcut.is_some() && now >= self.favours_at {
-            plan.wants.extend(self.fetch_blocks(now, out, shelf, favour));
+        let Some(model) = stock.search.favours(now).find(|model| !installed.has(model)) else { return };
+        let route = Route::to(model, installed, stock);
+        self.build_from_delta(now, out, installed, stock.holdings, &route, plan);
+        if route.shortcut.is_some() && now >= self.proxy_fetch_at {
+            plan.wants.extend(self.fetch_blocks(now, out, installed, model));
         }
         plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
     }
@@ -177,7 +177,7 @@ impl Builder {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         holdings: &Holdings,
         route: &Route,
         plan: &mut Plan,
@@ -185,7 +185,7 @@ impl Builder {
         let Some(&(first, base)) = route.chain.first() else { return };
         plan.ingredients.extend([base.clone(), first.clone()]);
         if holdings.lacking(first).is_empty() {
-            self.build(now, out, shelf, first, Some(base));
+            self.build(now, out, installed, first, Some(base));
             plan.wants.extend(self.want(first));
         }
     }
@@ -204,10 +204,10 @@ impl Builder {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         model: &Release,
     ) -> Option<Want> {
-        self.build(now, out, shelf, model, None);
+        self.build(now, out, installed, model, None);
         self.want(model)
     }
 
@@ -218,7 +218,7 @@ impl Builder {
             self.starving &= chunk.part != Part::Delta;
         }
         if chunk.part == Part::Delta && self.due.contains(&id) {
-            self.favours_at = now + FAVOURS_WAIT;
+            self.proxy_fetch_at = now + PROXY_FETCH_WAIT;
         }
         if let Some(lacks) = self.lacks.get_mut(&id).filter(|lacks| lacks.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
@@ -238,13 +238,13 @@ impl Builder {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         result: Result<(), JobError>,
     ) -> Option<Damage> {
         let (release, base) = self.building.take().expect("a build is never abandoned");
         let (part, chunks) = match self.read_errors.judge(now, LASTING, &release, result) {
             Ok(()) => {
-                shelf.add(&release, now);
+                installed.add(&release, now);
                 self.lacks.remove(&release.id());
                 // It may have blocks that others lack.
                 self.lacks.values_mut().for_each(|lacks| lacks.stale_at = now);
@@ -264,7 +264,7 @@ impl Builder {
         let earlier = self.lacks.get(&release.id()).filter(|earlier| earlier.part == part);
         let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
         self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, had_base, stale_at });
-        // A whole delta on a sound base lacks nothing, so the base has probably rotted.
+        // A whole delta on a sound base lacks nothing, so the base is probably corrupt.
         base.map(Damage::Base)
     }
 
@@ -272,15 +272,15 @@ impl Builder {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &mut Shelf,
+        installed: &mut Installed,
         release: &Release,
         base: Option<&Release>,
     ) {
         let lacks = self.lacks.get(&release.id()).filter(|lacks| now < lacks.stale_at);
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
-        let free = self.building.is_none() && now >= self.retry_at && !shelf.is_clearing();
-        if free && !futile && shelf.begin(release) {
+        let free = self.building.is_none() && now >= self.retry_at && !installed.is_clearing();
+        if free && !futile && installed.begin(release) {
             self.building = Some((release.clone(), base.cloned()));
             out.job(Job::Build { release: release.clone(), base: base.cloned() });
         }

@@ -12,17 +12,17 @@ use driftnet_release::Release;
 use driftnet_store::version_folder;
 use serde::{Deserialize, Serialize};
 
-use super::Shelf;
+use super::Installed;
 use crate::{
     ledger::Ledger,
     output::{DetectorCall, Event, Hook, Output, Outputs},
 };
 
-/// From a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready late.
+/// The time from a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready late.
 const STOP_AFTER: Duration = seconds(20);
 /// A fallback that is loading by then has this much longer, which leaves `stop` four seconds.
 const LAST_CHANCE: Duration = seconds(6);
-/// After `stop` fails. It doubles while that lasts.
+/// How long to wait after `stop` fails. The wait doubles while that lasts.
 const RETRY: Duration = seconds(5);
 const LONGEST_RETRY: Duration = seconds(60);
 
@@ -59,9 +59,9 @@ struct Deadline {
 
 impl Detector {
     /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
-    pub fn new(now: Time, ledger: &Ledger, shelf: &Shelf) -> Self {
-        let mut detector = Self { may_have: shelf.ever_offered(), ..Self::default() };
-        // A rolled-back version stays on the shelf until the detector is rid of it. So if there is one, a revert was
+    pub fn new(now: Time, ledger: &Ledger, installed: &Installed) -> Self {
+        let mut detector = Self { may_have: installed.ever_offered(), ..Self::default() };
+        // A rolled-back version stays installed until the detector is rid of it. So if there is one, a revert was
         // cut short, and nobody knows how much of its time is left.
         detector.notice_rollbacks(now, ledger);
         detector.stop_now(now);

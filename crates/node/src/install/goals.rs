@@ -5,7 +5,7 @@ use std::iter::successors;
 use driftnet_base::Time;
 use driftnet_release::Release;
 
-use super::{Shelf, Stock, route};
+use super::{Installed, Stock, route};
 use crate::ledger::Ledger;
 
 #[derive(Default)]
@@ -19,38 +19,39 @@ pub(crate) struct Goals {
 
 impl Goals {
     /// Shore runs nothing, and builds the newest few to serve and to base releases on.
-    pub fn of_shore(ledger: &Ledger, shelf: &Shelf, kept: usize) -> Self {
+    pub fn of_shore(ledger: &Ledger, installed: &Installed, kept: usize) -> Self {
         let newest = ledger.live().take(kept).cloned();
-        Self { to_build: shelf.damaged(ledger).into_iter().chain(newest).collect(), ..Self::default() }
+        Self { to_build: installed.damaged(ledger).into_iter().chain(newest).collect(), ..Self::default() }
     }
 
     pub fn of(
         now: Time,
-        shelf: &Shelf,
+        installed: &Installed,
         &Stock { boat, ledger, holdings, search, in_demand, .. }: &Stock,
         starving: bool,
     ) -> Self {
-        let mut targets = shelf.targets(ledger, boat);
+        let mut targets = installed.targets(ledger, boat);
         let target = targets.next();
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and
         // searches for the better ones.
         let mut older: Vec<_> = targets.filter(|_| starving).collect();
-        let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, shelf, holdings));
+        let at_hand =
+            older.iter().position(|release| route::is_at_hand(release, ledger, installed, holdings));
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
         let found = search.worth_asking_for(now, target.into_iter().chain(older.iter().copied()));
 
         // The rest is for the sake of neighbours, who may be canaries with no other way to shore.
         let heads = [in_demand.first().copied(), ledger.on_trial().map(|(release, _)| release)];
-        let anchors = heads.into_iter().filter_map(|head| anchor(head?, ledger, shelf, in_demand));
+        let anchors = heads.into_iter().filter_map(|head| anchor(head?, ledger, installed, in_demand));
         let anchors = anchors.filter(|anchor| target.is_none_or(|target| target.version < anchor.version));
 
-        let mut to_build = shelf.damaged(ledger);
+        let mut to_build = installed.damaged(ledger);
         for goal in target.into_iter().chain(stopgap).chain(found).chain(anchors) {
             if !to_build.contains(goal) {
                 to_build.push(goal.clone());
             }
         }
-        let next = target.into_iter().chain(stopgap).find(|release| shelf.has(release)).cloned();
+        let next = target.into_iter().chain(stopgap).find(|release| installed.has(release)).cloned();
         Self { next, to_build, to_find: older.into_iter().cloned().collect() }
     }
 }
@@ -60,10 +61,10 @@ impl Goals {
 fn anchor<'a>(
     head: &'a Release,
     ledger: &'a Ledger,
-    shelf: &Shelf,
+    installed: &Installed,
     in_demand: &[&Release],
 ) -> Option<&'a Release> {
     let lineage = successors(Some(head), |release| ledger.base_of(release));
-    let is_fallback = |release: &Release| shelf.has_loaded(release) && !ledger.is_rolled_back(release);
+    let is_fallback = |release: &Release| installed.has_loaded(release) && !ledger.is_rolled_back(release);
     lineage.take_while(|release| !is_fallback(release)).find(|release| !in_demand.contains(release))
 }

@@ -3,22 +3,22 @@
 mod activator;
 mod builder;
 mod detector;
-mod freight;
 mod goals;
+mod installed;
 mod read_errors;
+mod relay_set;
 mod route;
 mod scrubber;
 mod search;
-mod shelf;
 
 pub use self::detector::Stop;
 pub(crate) use self::{
     activator::{Activator, SUSPICIOUS_TRIES},
     builder::{Builder, Damage, Stock},
     goals::Goals,
+    installed::Installed,
     read_errors::{LASTING, ReadErrors},
     route::is_at_hand,
     scrubber::{BUSY_FOR, Scrubber},
     search::Search,
-    shelf::Shelf,
 };

@@ -6,7 +6,7 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::Release;
 use driftnet_store::JobError;
 
-/// How long something must stay unreadable to count as rotten. A guess, well above the time that a disk's
+/// How long something must stay unreadable to count as corrupt. A guess, well above the time that a disk's
 /// controller takes to reset.
 pub(crate) const LASTING: Duration = seconds(120);
 

@@ -1,4 +1,4 @@
-//! The ways from what is on the shelf to a version that should be.
+//! The ways from the installed versions to one that should be installed.
 //!
 //! The usual route is a chain of deltas from a version that is already built. The other is the blocks of a
 //! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
@@ -7,13 +7,13 @@
 use driftnet_base::RadioKind;
 use driftnet_release::{Part, Release};
 
-use super::{Shelf, Stock};
+use super::{Installed, Stock};
 use crate::{chunks::Holdings, ledger::Ledger};
 
 /// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
 /// save nothing then.
 const FRAMING: u64 = 32;
-/// On a channel blocks come by plain pull, which takes this many times as long as a delta's beat.
+/// On a channel blocks come by plain pull, which takes this many times as long as a delta under the TDMA schedule.
 const PULL_COST: u64 = 2;
 
 #[derive(Default)]
@@ -29,18 +29,18 @@ pub(super) struct Route<'a> {
 impl<'a> Route<'a> {
     pub fn to(
         goal: &'a Release,
-        shelf: &Shelf,
+        installed: &Installed,
         &Stock { ledger, holdings, in_demand, radio, .. }: &Stock<'a>,
     ) -> Self {
-        if shelf.has(goal) {
+        if installed.has(goal) {
             return Self::default();
         }
-        let chain = chain(ledger, shelf, goal);
+        let chain = chain(ledger, installed, goal);
         let lacks = |&(release, _): &(&Release, &Release)| !holdings.lacking(release).is_empty();
         let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
-        let gone = gone.or((!is_rooted(&chain, shelf)).then_some(0));
+        let gone = gone.or((!is_rooted(&chain, installed)).then_some(0));
         let gap = gone.or_else(|| chain.iter().position(lacks));
-        if chain.is_empty() || shelf.is_damaged(goal) && gap.is_some() {
+        if chain.is_empty() || installed.is_damaged(goal) && gap.is_some() {
             return Self { chain: Vec::new(), by_blocks: true, shortcut: Some(goal) };
         }
         let beyond = chain[gap.unwrap_or(chain.len())..].iter().map(|&(release, _)| release);
@@ -69,16 +69,25 @@ fn is_cheaper(
 }
 
 /// Whether it is built, or can be with nothing more from the air.
-pub(crate) fn is_at_hand(release: &Release, ledger: &Ledger, shelf: &Shelf, holdings: &Holdings) -> bool {
-    let chain = chain(ledger, shelf, release);
-    shelf.has(release)
-        || is_rooted(&chain, shelf) && chain.iter().all(|(link, _)| holdings.lacking(link).is_empty())
+pub(crate) fn is_at_hand(
+    release: &Release,
+    ledger: &Ledger,
+    installed: &Installed,
+    holdings: &Holdings,
+) -> bool {
+    let chain = chain(ledger, installed, release);
+    installed.has(release)
+        || is_rooted(&chain, installed) && chain.iter().all(|(link, _)| holdings.lacking(link).is_empty())
 }
 
 /// Back to a version that is built, or as far as manifests are known.
-fn chain<'a>(ledger: &'a Ledger, shelf: &Shelf, goal: &'a Release) -> Vec<(&'a Release, &'a Release)> {
+fn chain<'a>(
+    ledger: &'a Ledger,
+    installed: &Installed,
+    goal: &'a Release,
+) -> Vec<(&'a Release, &'a Release)> {
     let (mut chain, mut release) = (Vec::new(), goal);
-    while let Some(base) = ledger.base_of(release).filter(|_| !shelf.has(release)) {
+    while let Some(base) = ledger.base_of(release).filter(|_| !installed.has(release)) {
         chain.push((release, base));
         release = base;
     }
@@ -86,6 +95,6 @@ fn chain<'a>(ledger: &'a Ledger, shelf: &Shelf, goal: &'a Release) -> Vec<(&'a R
     chain
 }
 
-fn is_rooted(chain: &[(&Release, &Release)], shelf: &Shelf) -> bool {
-    chain.first().is_some_and(|(_, base)| shelf.has(base))
+fn is_rooted(chain: &[(&Release, &Release)], installed: &Installed) -> bool {
+    chain.first().is_some_and(|(_, base)| installed.has(base))
 }

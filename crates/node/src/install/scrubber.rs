@@ -1,4 +1,4 @@
-//! Reads the disk slowly and for ever, so that rot is found while there is time to mend it.
+//! Reads the disk slowly and for ever, so that corruption is found while there is time to repair it.
 //!
 //! Each round covers what would hurt at once: the records, the running model and the newest delta. It also
 //! takes a stretch of everything else, which thus comes round more slowly.
@@ -9,21 +9,23 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::{BitSet, Part, Release};
 use driftnet_store::{Job, JobError, Repairs, Scrub};
 
-use super::{LASTING, ReadErrors, Shelf};
+use super::{Installed, LASTING, ReadErrors};
 use crate::{chunks::Holdings, output::Outputs};
 
-/// So that a small disk is not read all the time. The first round waits as long, since a start checks enough.
+///
+/// The least time between rounds, so that a small disk is not read all the time.
+/// The first round waits as long, since a start checks enough.
 const SHORTEST_ROUND: Duration = seconds(60);
-/// In one job. It holds up a build for a sixth of a second, at 100 MB/s.
+/// The bytes that one job reads. That holds up a build for a sixth of a second, at 100 MB/s.
 const PIECE_BYTES: u32 = 15_000_000;
-/// Pieces of the rest in each round: a quarter of a 600 MB model.
+/// How many pieces of everything else each round reads: a quarter of a 600 MB model.
 const STRETCH: usize = 10;
 /// While symbols are in the air the disk has better things to do. It only slows, or a liar could stop it.
 pub(crate) const BUSY_FOR: Duration = seconds(10);
 const BUSY_SLOWDOWN: u32 = 4;
-/// After a piece could not be read.
+/// How long to wait after a piece could not be read.
 const READ_AGAIN: Duration = seconds(10);
-/// Any more are left for their turn in a round.
+/// How many suspect pieces can wait to be read first. Any more are left for their turn in a round.
 const MOST_DOUBTS: usize = 8;
 
 #[derive(Default)]
@@ -35,7 +37,7 @@ pub(crate) struct Scrubber {
     read_errors: ReadErrors,
     round: VecDeque<Scrub>,
     rest: VecDeque<Scrub>,
-    /// Not before then: the next piece, and the next round.
+    /// The earliest times for the next piece and the next round.
     piece_at: Time,
     round_at: Time,
     reading: bool,
@@ -57,7 +59,7 @@ impl Scrubber {
         &mut self,
         now: Time,
         out: &mut Outputs,
-        shelf: &Shelf,
+        installed: &Installed,
         holdings: &Holdings,
         running: Option<&Release>,
         busy: bool,
@@ -67,7 +69,7 @@ impl Scrubber {
             return;
         }
         if self.round.is_empty() && now >= self.round_at {
-            self.begin_round(shelf, holdings, running);
+            self.begin_round(installed, holdings, running);
             self.round_at = now + SHORTEST_ROUND;
         }
         // What has left the disk since the round began would look damaged.
@@ -76,7 +78,7 @@ impl Scrubber {
                 let chunks = holdings.held(&release, Part::Delta)?.common(&chunks).collect();
                 Some(Scrub::Chunks(release, Part::Delta, chunks))
             }
-            Scrub::Chunks(ref release, ..) if !shelf.has(release) => None,
+            Scrub::Chunks(ref release, ..) if !installed.has(release) => None,
             other => Some(other),
         };
         if let Some(scrub) = std::iter::from_fn(|| self.doubts.pop_front()).find_map(still_here) {
@@ -90,7 +92,7 @@ impl Scrubber {
         out.job(Job::Scrub(scrub));
     }
 
-    /// Returns what to make of the answer. A piece that cannot be read is tried until it can, or counts as rotten.
+    /// Returns what to make of the answer. A piece that cannot be read is tried until it can, or counts as corrupt.
     pub fn handle_done(
         &mut self,
         now: Time,
@@ -107,12 +109,12 @@ impl Scrubber {
         result
     }
 
-    fn begin_round(&mut self, shelf: &Shelf, holdings: &Holdings, running: Option<&Release>) {
+    fn begin_round(&mut self, installed: &Installed, holdings: &Holdings, running: Option<&Release>) {
         let mut deltas: Vec<_> = holdings.deltas().collect();
         deltas.sort_by_key(|release| release.version);
         let newest = deltas.pop();
         if self.rest.is_empty() {
-            let others = shelf.sound().filter(|&release| Some(release) != running);
+            let others = installed.sound().filter(|&release| Some(release) != running);
             self.rest.extend(others.flat_map(|release| pieces(release, Part::Model)));
             self.rest.extend(deltas.into_iter().flat_map(|release| pieces(release, Part::Delta)));
             self.rest.push_back(Scrub::Parity);

@@ -7,11 +7,11 @@ use std::collections::BTreeSet;
 
 use driftnet_release::{Content, Version};
 
-use crate::upkeep::Upkeep;
+use crate::retention::Retention;
 
 /// However many releases nobody was given, a wiped boat must still find the one that its neighbours run. As many
 /// as shore keeps built, in case some of them are rolled back.
-const STAGED_FOR_ALL: usize = Upkeep::SHORE.versions;
+const STAGED_FOR_ALL: usize = Retention::SHORE.versions;
 
 #[derive(Clone, PartialEq)]
 pub(super) struct Window {

@@ -1,8 +1,8 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
+mod corruption;
 mod for_shore;
 mod records;
-mod rot;
 mod status;
 
 use std::time::Duration;
@@ -17,17 +17,18 @@ pub use self::status::{ReleaseStatus, Status};
 use crate::{
     chunks::Holdings,
     install::{
-        Activator, BUSY_FOR, Builder, Damage, Goals, ReadErrors, Scrubber, Search, Shelf, Stock, is_at_hand,
+        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, ReadErrors, Scrubber, Search, Stock,
+        is_at_hand,
     },
     ledger::Ledger,
     link::Link,
     output::{Hook, Notice, Output},
     reports::{self, Reporter},
+    retention::Retention,
     routing::Courier,
     submissions::Submissions,
     sync::Gossip,
     transfer::{self, Transfer},
-    upkeep::Upkeep,
     wire::{self, Body, Frame, Keyring},
 };
 
@@ -39,13 +40,13 @@ pub struct Settings {
     pub key: Secret<role::Boat>,
     /// The root's signed [`Licence`](driftnet_release::Licence) for `key`.
     pub licence: Bytes,
-    /// The founding one. Its replacements come in amendments.
+    /// The fleet's first frame key. Its replacements come in amendments.
     pub frame_key: FrameKey,
     pub radio: Radio,
     /// How often to run the detector's `health` command, if it has one.
     pub sample_every: Option<Duration>,
-    pub upkeep: Upkeep,
-    /// Must differ at every start.
+    pub retention: Retention,
+    /// It must differ at every start.
     pub seed: u64,
 }
 
@@ -61,14 +62,14 @@ pub struct Node {
     gossip: Gossip,
     holdings: Holdings,
     transfer: Box<dyn Transfer>,
-    shelf: Shelf,
+    installed: Installed,
     builder: Builder,
     search: Search,
     activator: Activator,
     scrubber: Scrubber,
-    /// Of the activator's verifying.
+    /// Errors that the disk gave while the activator verified a version.
     read_errors: ReadErrors,
-    upkeep: Upkeep,
+    retention: Retention,
     submissions: Submissions,
     courier: Courier,
     /// Shore has none.
@@ -92,7 +93,7 @@ impl Node {
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
         let reporter =
             (!at_shore).then(|| Reporter::new(now, io.rng.u16(..), key, licence, settings.sample_every));
-        let shelf = Shelf::new(&contents, settings.upkeep.versions);
+        let installed = Installed::new(&contents, settings.retention.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut io.out, settings.id, record.clone()));
@@ -101,15 +102,15 @@ impl Node {
             holdings.add(&mut io, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(io.now, &ledger, &shelf),
+            activator: Activator::new(io.now, &ledger, &installed),
             gossip: Gossip::new(&mut io, &ledger),
             transfer: transfer::for_radio(settings.radio.kind),
-            shelf,
+            installed,
             builder: Builder::new(now, &settings.radio),
             search: Search::default(),
-            scrubber: Scrubber::new(now, settings.upkeep.scrub_bytes_per_second),
+            scrubber: Scrubber::new(now, settings.retention.scrub_bytes_per_second),
             read_errors: ReadErrors::default(),
-            upkeep: settings.upkeep,
+            retention: settings.retention,
             submissions: Submissions::default(),
             courier: Courier::new(&mut io),
             reporter,
@@ -177,7 +178,7 @@ impl Node {
         self.io.poll();
         if now >= self.gossip.deadline() {
             let greetings = [self.courier.bearing()].into_iter().chain(self.transfer.greeting());
-            self.gossip.poll(&mut self.io, &self.ledger, &self.shelf, greetings);
+            self.gossip.poll(&mut self.io, &self.ledger, &self.installed, greetings);
         }
         if now >= self.courier.deadline() {
             self.courier.poll(&mut self.io);
@@ -192,7 +193,7 @@ impl Node {
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
         self.io.now = now;
-        let Self { io, holdings, shelf, builder, activator, .. } = self;
+        let Self { io, holdings, installed, builder, activator, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
                 holdings.handle_encoded(symbols);
@@ -213,7 +214,7 @@ impl Node {
             Done::SaveDelta(release, result) => {
                 self.submissions.handle_delta_saved(&mut io.out, release, result)
             }
-            Done::Build(_, result) => match builder.handle_built(io.now, &mut io.out, shelf, result) {
+            Done::Build(_, result) => match builder.handle_built(io.now, &mut io.out, installed, result) {
                 Some(Damage::Delta(release, chunks)) => {
                     holdings.lose(io, &release, Part::Delta, chunks.iter())
                 }
@@ -227,10 +228,10 @@ impl Node {
             Done::VerifyFactory(result) => self.handle_factory_verified(result),
             Done::Swap(_, result) => activator.handle_swapped(io.now, &mut io.out, result),
             Done::Mark(_, Mark::Loaded, result) => {
-                activator.handle_marked_loaded(io.now, &mut io.out, shelf, result)
+                activator.handle_marked_loaded(io.now, &mut io.out, installed, result)
             }
             Done::RemoveVersion(_, result) => {
-                shelf.handle_removed();
+                installed.handle_removed();
                 result.unwrap_or_else(|error| io.out.disk_error(&error));
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
@@ -246,7 +247,7 @@ impl Node {
     /// A detector command has ended. With none configured, answer [`Hook::passes_unset`] at once.
     pub fn handle_detector(&mut self, now: Time, hook: Hook, ok: bool) {
         self.io.now = now;
-        self.activator.handle_detector(self.io.now, &mut self.io.out, &mut self.shelf, hook, ok);
+        self.activator.handle_detector(self.io.now, &mut self.io.out, &mut self.installed, hook, ok);
         self.review();
     }
 
@@ -313,44 +314,45 @@ impl Node {
     }
 
     fn review_versions(&mut self) {
-        let Self { io, ledger, gossip, holdings, shelf, builder, search, activator, upkeep, .. } = self;
+        let Self { io, ledger, gossip, holdings, installed, builder, search, activator, retention, .. } =
+            self;
         let stock = Stock {
             boat: io.id,
             ledger,
             holdings,
             search,
-            in_demand: &ledger.in_demand(upkeep.deltas),
+            in_demand: &ledger.in_demand(retention.deltas),
             radio: io.radio.kind,
         };
         let goals = if io.id == BoatId::SHORE {
-            Goals::of_shore(ledger, shelf, upkeep.versions)
+            Goals::of_shore(ledger, installed, retention.versions)
         } else {
             if builder.is_starving() {
-                shelf.give_up_on_forgotten(ledger);
+                installed.give_up_on_forgotten(ledger);
             }
-            let goals = Goals::of(io.now, shelf, &stock, builder.is_starving());
+            let goals = Goals::of(io.now, installed, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
             let in_doubt = gossip.in_doubt(io);
-            activator.poll(io.now, &mut io.out, ledger, shelf, next, in_doubt);
+            activator.poll(io.now, &mut io.out, ledger, installed, next, in_doubt);
             goals
         };
-        let mut plan = builder.plan(io.now, &mut io.out, shelf, &stock, goals);
-        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, holdings));
+        let mut plan = builder.plan(io.now, &mut io.out, installed, &stock, goals);
+        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, installed, holdings));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());
-            plan.ingredients.extend(activator.unconfirmed(shelf));
+            plan.ingredients.extend(activator.unconfirmed(installed));
             let in_use: Vec<_> = activator.in_use(ledger).collect();
-            shelf.clear_out(&mut io.out, ledger, &in_use, &plan.ingredients);
+            installed.clear_out(&mut io.out, ledger, &in_use, &plan.ingredients);
         }
-        holdings.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());
+        holdings.arrange(io, plan.wants, &installed.servable(ledger), gossip.awake());
         self.transfer.handle_change(io, holdings);
         let busy = io.symbols_within(BUSY_FOR);
-        self.scrubber.poll(io.now, &mut io.out, shelf, holdings, activator.running(), busy);
+        self.scrubber.poll(io.now, &mut io.out, installed, holdings, activator.running(), busy);
     }
 
     fn review_health(&mut self) {
-        let Self { io, ledger, gossip, holdings, shelf, activator, courier, .. } = self;
+        let Self { io, ledger, gossip, holdings, installed, activator, courier, .. } = self;
         courier.review(io);
         let Some(reporter) = &mut self.reporter else {
             let (has_neighbours, in_doubt) = (io.degree > 0, gossip.in_doubt(io));
@@ -358,7 +360,7 @@ impl Node {
         };
         reporter.sample(io.now, &mut io.out, ledger, activator);
         if gossip.awake() {
-            let state = reports::state(io.now, io.id, ledger, shelf, holdings, activator);
+            let state = reports::state(io.now, io.id, ledger, installed, holdings, activator);
             reporter.report(io, ledger, state, courier);
         }
     }

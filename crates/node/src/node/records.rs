@@ -14,7 +14,7 @@ use crate::{
     submissions::Bundle,
 };
 
-/// After the disk refuses a record.
+/// How long to wait after the disk refuses a record.
 const SAVE_AGAIN: Duration = seconds(10);
 
 impl Node {
@@ -28,13 +28,13 @@ impl Node {
         // If shore has cleared a base away, perhaps nobody has it, and a release on it could never be built.
         let is_kept = |base: &Release| {
             base.version == Version::FACTORY
-                || self.ledger.live().take(self.upkeep.versions).any(|kept| kept == base)
-                || is_at_hand(base, &self.ledger, &self.shelf, &self.holdings)
+                || self.ledger.live().take(self.retention.versions).any(|kept| kept == base)
+                || is_at_hand(base, &self.ledger, &self.installed, &self.holdings)
         };
         let at_shore = self.io.id == BoatId::SHORE;
         let vet = |base: &Release| match self.ledger.releases().len() {
             _ if !at_shore => Ok(()),
-            so_far if so_far >= self.upkeep.releases => Err(LedgerError::TooManyReleases(so_far)),
+            so_far if so_far >= self.retention.releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
             _ => Err(LedgerError::BaseGone(base.version)),
         };
@@ -106,19 +106,19 @@ impl Node {
     /// Call only once every record's first save has ended: what a rotation dropped must not leave the disk before the
     /// rotation is there. Shore forgets nothing else, so that it can roll back whatever a boat may still run.
     pub(super) fn forget_the_past(&mut self) {
-        let Self { io, ledger, shelf, holdings, lapsed, .. } = self;
+        let Self { io, ledger, installed, holdings, lapsed, .. } = self;
         if !lapsed.is_empty() {
             let records = std::mem::take(lapsed);
             io.out.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
         }
-        if io.id == BoatId::SHORE || shelf.is_clearing() || ledger.window_start() == Version::FACTORY {
+        if io.id == BoatId::SHORE || installed.is_clearing() || ledger.window_start() == Version::FACTORY {
             return;
         }
-        let in_use: Vec<_> = shelf.all().chain(holdings.deltas()).map(Release::id).collect();
+        let in_use: Vec<_> = installed.all().chain(holdings.deltas()).map(Release::id).collect();
         let records = ledger.forget(|release| in_use.contains(&release));
         if !records.is_empty() {
             let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();
-            shelf.forget_all_but(&kept);
+            installed.forget_all_but(&kept);
             io.out.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
         }
     }

@@ -62,9 +62,9 @@ impl Node {
                 staged_percent: self.ledger.staged_percent(release),
                 allowed: self.ledger.allows(release, self.io.id),
                 rolled_back: self.ledger.is_rolled_back(release),
-                built: self.shelf.has(release),
-                damaged: self.shelf.is_damaged(release),
-                failed: self.shelf.has_failed(release),
+                built: self.installed.has(release),
+                damaged: self.installed.is_damaged(release),
+                failed: self.installed.has_failed(release),
             }
         };
         Status {

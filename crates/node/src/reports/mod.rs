@@ -3,8 +3,8 @@
 //! A thousand reports pass through one strait, so a boat speaks when something has changed and seldom
 //! otherwise. A report is written only at the moment that it can leave, so none grows stale at its source.
 
-mod gauge;
-mod patience;
+mod cusum;
+mod flood_timer;
 mod state;
 
 use std::time::Duration;
@@ -14,8 +14,8 @@ use driftnet_base::{Time, backoff, seconds};
 use driftnet_release::{Health, Report, Secret, Stage, State, Version, Waiting, role};
 use driftnet_store::version_folder;
 
-pub use self::gauge::Gauge;
-use self::patience::Patience;
+pub use self::cusum::Cusum;
+use self::flood_timer::FloodTimer;
 pub(crate) use self::state::state;
 use crate::{
     install::Activator,
@@ -33,7 +33,7 @@ const LATEST: Duration = seconds(20);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
 /// In a small stage they do not, so that the operator sees the canaries' scores.
 const FIRST_REPEAT: Duration = seconds(60);
-/// With no news. A round of 1,000 reports holds the air near shore for about two seconds.
+/// The time between reports when there is no news. A round of 1,000 reports holds the air near shore for about two seconds.
 pub const HEARTBEAT: Duration = seconds(600);
 /// A score is reported for this long after its last sample, or for three periods if they are longer.
 const SCORE_LIFE: Duration = seconds(30);
@@ -43,7 +43,7 @@ pub const MOST_CANARIES: usize = 64;
 pub(crate) struct Reporter {
     key: Secret<role::Boat>,
     licence: Bytes,
-    gauge: Gauge,
+    cusum: Cusum,
     /// `None` if the detector has no `health` command.
     sample_every: Option<Duration>,
     sample_at: Time,
@@ -61,7 +61,7 @@ pub(crate) struct Reporter {
     /// The next report, and the wait for the one after.
     due: (Time, Haste),
     repeat: Duration,
-    patience: Patience,
+    flood_timer: FloodTimer,
 }
 
 /// Shore is told whenever any of this changes.
@@ -84,7 +84,7 @@ impl Reporter {
         Self {
             key,
             licence,
-            gauge: Gauge::default(),
+            cusum: Cusum::default(),
             sample_every,
             sample_at: now,
             sampling: None,
@@ -96,15 +96,15 @@ impl Reporter {
             news: None,
             due: (Time::NEVER, Haste::Whenever),
             repeat: HEARTBEAT,
-            patience: Patience::default(),
+            flood_timer: FloodTimer::default(),
         }
     }
 
     /// Runs the `health` command if it is due, and the detector is settled on a version.
     pub fn sample(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
-        self.gauge.set_trial(ledger.on_trial().map(|(release, stage)| (release.version, stage.watch.drop)));
+        self.cusum.set_trial(ledger.on_trial().map(|(release, stage)| (release.version, stage.watch.drop)));
         let Some(release) = activator.running() else { return };
-        if self.gauge.set_running(release.version) {
+        if self.cusum.set_running(release.version) {
             self.covered_until = now;
         }
         if let Some(period) = self.sample_every
@@ -134,7 +134,7 @@ impl Reporter {
             let covers = period.min(now - self.covered_until);
             self.covered_until += covers;
             let score = score.filter(|score| (0.0..=1.0).contains(score));
-            self.gauge.sample(score, covers);
+            self.cusum.sample(score, covers);
             self.scored = score.map(|_| (asked, now + SCORE_LIFE.max(period * 3))).or(self.scored);
         }
     }
@@ -157,7 +157,7 @@ impl Reporter {
             let early = stage.is_some() && !news.soaked && news.down == muster.down.contains(link.id.0);
             muster.misses(link.id, news.down) && !early
         });
-        let missed = self.patience.notice(link.now, unheard.map(|muster| muster.stamp));
+        let missed = self.flood_timer.notice(link.now, unheard.map(|muster| muster.stamp));
         if self.news.replace(news) != Some(news) || missed {
             let (soonest, latest) = match haste {
                 Haste::Alarm | Haste::Urgent => (Duration::ZERO, Duration::ZERO),
@@ -175,7 +175,7 @@ impl Reporter {
             self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
             self.repeat = backoff(self.repeat, (!canary).into(), HEARTBEAT);
         }
-        if self.patience.runs_out(link, haste, &state) {
+        if self.flood_timer.runs_out(link, haste, &state) {
             let report = self.write(link, ledger, state, courier);
             courier.shout(link, ledger.trust(), &Shout { licence: self.licence.clone(), report });
         }
@@ -184,7 +184,7 @@ impl Reporter {
     /// With no score unless the version that runs has had one lately.
     fn health(&self, now: Time, state: &State) -> Health {
         let current = self.scored.is_some_and(|(of, until)| state.running == Some(of) && now < until);
-        let health = self.gauge.health();
+        let health = self.cusum.health();
         Health { score: health.score.filter(|_| current), ..health }
     }
 

@@ -5,7 +5,7 @@ use driftnet_release::{BoatId, Part, Release, State, Version, Waiting};
 
 use crate::{
     chunks::Holdings,
-    install::{Activator, SUSPICIOUS_TRIES, Shelf, Stop},
+    install::{Activator, Installed, SUSPICIOUS_TRIES, Stop},
     ledger::Ledger,
 };
 
@@ -13,27 +13,27 @@ pub(crate) fn state(
     now: Time,
     boat: BoatId,
     ledger: &Ledger,
-    shelf: &Shelf,
+    installed: &Installed,
     holdings: &Holdings,
     activator: &Activator,
 ) -> State {
     let running = activator.running().map(|release| release.version);
     let newest = ledger.newest_live();
-    let held_percent = if shelf.has(newest) { 100 } else { held_percent(holdings, newest) };
-    let is_refused = |release| shelf.has_failed(release) || activator.refuses(release);
+    let held_percent = if installed.has(newest) { 100 } else { held_percent(holdings, newest) };
+    let is_refused = |release| installed.has_failed(release) || activator.refuses(release);
     let waiting = match () {
         () if running == Some(newest.version) => None,
         () if activator.stop() == Some(Stop::Confirmed) => Some(Waiting::Stopped),
         () if activator.stop() == Some(Stop::Failed) => Some(Waiting::StopFailed),
         () if is_refused(newest) => Some(Waiting::LoadFailed),
-        () if shelf.is_damaged(newest) => Some(Waiting::Mending),
+        () if installed.is_damaged(newest) => Some(Waiting::Repairing),
         () if held_percent < 100 => Some(Waiting::Downloading),
         () if newest.version > Version::FACTORY && !ledger.allows(newest, boat) => Some(Waiting::NoStage),
         () if !activator.held_for(now).is_zero() => Some(Waiting::Held),
         () => Some(Waiting::Installing),
     };
     let keeps_crashing =
-        |release| shelf.times_tried(release) >= SUSPICIOUS_TRIES && !shelf.has_loaded(release);
+        |release| installed.times_tried(release) >= SUSPICIOUS_TRIES && !installed.has_loaded(release);
     let refused = ledger.on_trial().filter(|(release, _)| is_refused(release) || keeps_crashing(release));
     let refused = refused.map(|(release, _)| release.version);
     State { running, newest: newest.version, held_percent, waiting, refused }

@@ -2,7 +2,7 @@
 //!
 //! Every boat says `Hello` with a digest of its records every few seconds. A mismatch sets off inventories,
 //! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked,
-//! so a rollback crosses a hop in one frame. A boat that is far behind says what it has on its shelf, and is sent
+//! so a rollback crosses a hop in one frame. A boat that is far behind says what it has on its installed, and is sent
 //! the rollbacks of those ahead of all that it lacks.
 //!
 //! Only a piece can be verified. Every other message is a mere claim, under any name, so what it can make a boat spend
@@ -34,7 +34,7 @@ use self::{
 };
 use crate::{
     Ledger, RadioKind, Time,
-    install::Shelf,
+    install::Installed,
     io::Io,
     wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
@@ -289,7 +289,7 @@ impl Gossip {
         &mut self,
         io: &mut Io,
         ledger: &Ledger,
-        shelf: &Shelf,
+        installed: &Installed,
         greetings: impl Iterator<Item = Message>,
     ) {
         let hello = Message::Hello(ledger.digest());
@@ -312,7 +312,7 @@ impl Gossip {
             let lists = [
                 Some(hello.clone()),
                 chain::listing(io, ledger),
-                shelved::listing(ledger, shelf),
+                shelved::listing(ledger, installed),
                 Some(self.inventory(ledger)),
             ];
             let mut lists: Vec<_> = lists.into_iter().flatten().collect();

@@ -1,5 +1,5 @@
 //! A boat that has been away for hundreds of releases takes minutes to fetch every record, and has 30 s to revert.
-//! So it names the versions on its shelf, and a neighbour that knows a rollback of one sends that at once.
+//! So it names the versions on its installed, and a neighbour that knows a rollback of one sends that at once.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use driftnet_base::{TokenBucket, millis, seconds};
 use driftnet_release::{BitSet, BoatId, Version};
 
 use super::replies::Replies;
-use crate::{Ledger, install::Shelf, io::Io, wire::Message};
+use crate::{Ledger, install::Installed, io::Io, wire::Message};
 
 /// More than a boat keeps built by default, and what fits in a frame beside a full inventory.
 const LISTED: usize = 8;
@@ -42,9 +42,10 @@ impl Shelved {
 }
 
 /// With only the factory version there is nothing to say.
-pub(super) fn listing(ledger: &Ledger, shelf: &Shelf) -> Option<Message> {
-    let live =
-        shelf.all().filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
+pub(super) fn listing(ledger: &Ledger, installed: &Installed) -> Option<Message> {
+    let live = installed
+        .all()
+        .filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
     let versions: Vec<_> = live.rev().take(LISTED).map(|release| release.version).collect();
     (!versions.is_empty()).then_some(Message::Shelved(versions))
 }

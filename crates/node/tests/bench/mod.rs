@@ -85,7 +85,7 @@ impl Bench {
                 frame_key: FrameKey([0; 32]),
                 radio,
                 sample_every: None,
-                upkeep: Upkeep::BOAT,
+                retention: Retention::BOAT,
                 seed: 1,
             },
             contents,

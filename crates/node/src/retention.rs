@@ -1,11 +1,11 @@
-//! How much a station keeps on its disk, and how fast it looks that over.
+//! How much a station keeps on its disk, and how fast it checks that for corruption.
 
 use std::num::NonZero;
 
 /// Besides these, a disk holds the factory version, the few that it is building towards or
 /// from, and the records.
 #[derive(Clone, Copy, Debug)]
-pub struct Upkeep {
+pub struct Retention {
     /// Built versions: on a boat the running one and its fallbacks, at shore the newest that are live.
     pub versions: usize,
     /// Deltas are kept, and fetched, for this many of the newest releases.
@@ -18,7 +18,7 @@ pub struct Upkeep {
     pub audit_volumes: NonZero<u32>,
 }
 
-impl Upkeep {
+impl Retention {
     /// Two fallbacks, so that two rollbacks in a row need no download. Twelve deltas of 45 MB are still less than
     /// a model of 600, and the scrub comes round to that model every three minutes, at a twentieth of a slow disk.
     /// A thousand releases are nineteen years of weekly ones, and would fill a fifth of the volumes.

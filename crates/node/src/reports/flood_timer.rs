@@ -11,20 +11,20 @@ use crate::{
     wire::Haste,
 };
 
-/// With the air free, and while a release moves nearby. Each is the slowest that such a report has got home in
-/// peace (journal/17), and the next muster's way back.
+/// How long to wait with the air free, and while a release moves nearby. Each is the longest that such a report has
+/// taken with no attacker (journal/17), and the next muster's way back.
 const URGENT: [Duration; 2] = [seconds(20), seconds(45)];
-/// These wait for the release to pass. But a greedy neighbour can keep one moving for ever.
+/// Routine reports wait for the release to pass. But a greedy neighbour can keep one moving for ever.
 const ROUTINE: [Duration; 2] = [seconds(75), seconds(180)];
 
 #[derive(Default)]
-pub(super) struct Patience {
+pub(super) struct FloodTimer {
     /// The latest muster that misses this boat, and when it began to wait.
     unheard: Option<(Stamp, Time)>,
     shouted_under: Stamp,
 }
 
-impl Patience {
+impl FloodTimer {
     /// Takes the latest muster's stamp, if it misses this boat. Returns whether that has just begun.
     pub fn notice(&mut self, now: Time, missed_by: Option<Stamp>) -> bool {
         let since = self.unheard.map(|(_, since)| since);

@@ -1,7 +1,7 @@
 //! Turns a boat's samples into one fact: has its score fallen since the newest version was first staged?
 //!
 //! This is Page's CUSUM test, which is made to be looked at after every sample. Every boat runs the same one
-//! from the same moment, whether or not the stage includes it. So weather fells old and new versions alike,
+//! from the same moment, whether or not the stage includes it. So weather lowers old and new versions alike,
 //! and only the version can set them apart.
 
 use std::time::Duration;
@@ -13,12 +13,12 @@ use driftnet_release::{Health, Score, Version};
 const KEPT: usize = 30;
 /// Samples in a reported score; and in the baseline of a boat that had none when the trial began.
 const RECENT: usize = 6;
-/// The score is down once the shortfalls add up to this many drops. With noise of two thirds of a drop, that
+/// The boat is unhealthy once the shortfalls add up to this many drops. With noise of two thirds of a drop, that
 /// happens by chance about once in 100,000 samples.
 const LIMIT: f64 = 3.0;
 
 #[derive(Default)]
-pub struct Gauge {
+pub struct Cusum {
     samples: Recent<f64, KEPT>,
     running: Option<Version>,
     /// How many of the samples are of that version.
@@ -31,7 +31,7 @@ struct Trial {
     version: Version,
     drop: f64,
     baseline: Option<Baseline>,
-    /// In drops.
+    /// The cumulative sum, in units of `drop`.
     shortfall: f64,
     /// How many scores there have been since the shortfall was last nil.
     falling_for: usize,
@@ -46,7 +46,7 @@ struct Baseline {
     earlier: bool,
 }
 
-impl Gauge {
+impl Cusum {
     /// The detector runs this version. Returns whether that is a change.
     pub fn set_running(&mut self, version: Version) -> bool {
         if self.running == Some(version) {
@@ -71,14 +71,8 @@ impl Gauge {
         match &mut self.trial {
             Some(trial) if trial.version == version => trial.drop = drop,
             trial => {
-                *trial = Some(Trial {
-                    version,
-                    drop,
-                    baseline: None,
-                    shortfall: 0.0,
-                    falling_for: 0,
-                    fell_at: None,
-                });
+                let (baseline, fell_at) = (None, None);
+                *trial = Some(Trial { version, drop, baseline, shortfall: 0.0, falling_for: 0, fell_at });
                 self.fix_baseline();
             }
         }
@@ -133,7 +127,7 @@ impl Gauge {
 impl Trial {
     fn sample(&mut self, score: Option<f64>, watched: Duration) {
         self.shortfall += match (score, self.baseline) {
-            // Two failures in a row fell a boat.
+            // Two failures in a row make a boat unhealthy.
             (None, _) => LIMIT / 2.0,
             // A baseline of few samples is itself noisy, so it is given more slack.
             (Some(score), Some(Baseline { mean, samples, .. })) => {

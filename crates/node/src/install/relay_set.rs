@@ -1,24 +1,25 @@
-//! The deltas that a station fetches for the fleet's sake. Bytes go to every boat, since those that are to run them
+//! The relay set: the deltas that a station fetches for the fleet's sake. Bytes go to every boat, since those that are to run them
 //! need relays. No boat is told what the others lack, so each takes them to be as far behind as it is itself.
 
 use driftnet_release::Release;
 
-use super::{Shelf, Stock, route::Route};
+use super::{Installed, Stock, route::Route};
 
-pub(super) struct Freight<'a> {
+pub(super) struct RelaySet<'a> {
     /// Most urgent first: the way to each version that some boat may be waiting to run, and the newest release.
     pub due: Vec<&'a Release>,
     /// The rest, in case a rollback or a stage comes to need them.
     pub spare: Vec<&'a Release>,
 }
 
-impl<'a> Freight<'a> {
-    pub fn of(shelf: &Shelf, stock: &Stock<'a>) -> Self {
+impl<'a> RelaySet<'a> {
+    pub fn of(installed: &Installed, stock: &Stock<'a>) -> Self {
         let Stock { ledger, in_demand, .. } = *stock;
         let mut due = Vec::new();
-        for staged in ledger.live().filter(|live| !ledger.stages(live).is_empty() && !shelf.has_failed(live))
+        for staged in
+            ledger.live().filter(|live| !ledger.stages(live).is_empty() && !installed.has_failed(live))
         {
-            let route = Route::to(staged, shelf, stock);
+            let route = Route::to(staged, installed, stock);
             due.extend(route.chain.iter().map(|&(release, _)| release).filter(|_| !route.by_blocks));
             if ledger.staged_percent(staged) == 100.0 {
                 break;

@@ -25,15 +25,15 @@ pub enum Heard {
     Never,
 }
 
-pub struct Logbook {
-    /// Shore's. Its musters carry it to the boats, and their reports bring it back.
+pub struct ReportTable {
+    /// Shore's boot number. Its musters carry it to the boats, and their reports bring it back.
     boot: u32,
     /// The number of the latest muster that shore has signed.
     muster: u32,
-    pages: BTreeMap<BoatId, Page>,
+    rows: BTreeMap<BoatId, Row>,
 }
 
-struct Page {
+struct Row {
     report: Verified<Report>,
     heard_at: Time,
     boots: Boots,
@@ -41,9 +41,9 @@ struct Page {
     restarts: Restarts,
 }
 
-impl Logbook {
+impl ReportTable {
     pub fn new(boot: u32) -> Self {
-        Self { boot, muster: 0, pages: BTreeMap::new() }
+        Self { boot, muster: 0, rows: BTreeMap::new() }
     }
 
     pub fn boot(&self) -> u32 {
@@ -52,71 +52,71 @@ impl Logbook {
 
     pub(crate) fn note_muster(&mut self, number: u32) {
         if number < self.muster {
-            self.pages.values_mut().for_each(|page| page.boots.renumber(number));
+            self.rows.values_mut().for_each(|row| row.boots.renumber(number));
         }
         self.muster = number;
     }
 
     /// Ignores a report that is a repeat, or was overtaken on its way.
     pub fn enter(&mut self, now: Time, report: Verified<Report>, staged: bool) {
-        if report.stamp.shore_boot != self.boot && self.word(report.boat).is_some() {
+        if report.stamp.shore_boot != self.boot && self.current(report.boat).is_some() {
             return;
         }
-        let new = || Page {
+        let new = || Row {
             report: report.clone(),
             heard_at: now,
             boots: Boots::default(),
             down_already: false,
             restarts: Restarts::default(),
         };
-        let page = self.pages.entry(report.boat).or_insert_with(new);
+        let row = self.rows.entry(report.boat).or_insert_with(new);
         // Only this shore's own musters date a report. A higher number is from before a rotation.
         let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.muster;
-        let is_new_boot = page.boots.is_successor(report.boot);
-        if !page.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.muster) {
+        let is_new_boot = row.boots.is_successor(report.boot);
+        if !row.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.muster) {
             return;
         }
         // An old boot's report that comes late, or is replayed, names an old muster.
-        page.restarts.note(
+        row.restarts.note(
             now,
             &report.state,
             &report.health,
-            is_new_boot && report.stamp >= page.report.stamp,
+            is_new_boot && report.stamp >= row.report.stamp,
         );
-        page.down_already = report.is_down() && (page.down_already || !staged);
-        (page.report, page.heard_at) = (report, now);
+        row.down_already = report.is_down() && (row.down_already || !staged);
+        (row.report, row.heard_at) = (report, now);
     }
 
     pub fn report(&self, boat: BoatId) -> Option<&Report> {
-        self.pages.get(&boat).map(|page| &*page.report)
+        self.rows.get(&boat).map(|row| &*row.report)
     }
 
     /// Its report, if that was written since shore started.
-    pub fn word(&self, boat: BoatId) -> Option<&Report> {
+    pub fn current(&self, boat: BoatId) -> Option<&Report> {
         self.report(boat).filter(|report| report.stamp.shore_boot == self.boot)
     }
 
     /// Whether it has been down since before any stage included it.
     pub fn was_down_already(&self, boat: BoatId) -> bool {
-        self.pages.get(&boat).is_some_and(|page| page.down_already)
+        self.rows.get(&boat).is_some_and(|row| row.down_already)
     }
 
     /// The boats of which two are running.
     pub(crate) fn cloned(&self, now: Time) -> impl Iterator<Item = BoatId> {
-        self.pages.iter().filter(move |(_, page)| page.boots.overlap(now)).map(|(&boat, _)| boat)
+        self.rows.iter().filter(move |(_, row)| row.boots.overlap(now)).map(|(&boat, _)| boat)
     }
 
     /// The boats that have either just restarted, or been joined by a clone.
     pub(crate) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
-        self.pages.iter().filter(move |(_, page)| page.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
+        self.rows.iter().filter(move |(_, row)| row.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
     }
 
     pub fn restarting(&self, boat: BoatId, now: Time) -> Restarting {
-        self.pages.get(&boat).map_or(Restarting::No, |page| page.restarts.at(now))
+        self.rows.get(&boat).map_or(Restarting::No, |row| row.restarts.at(now))
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
-        self.pages.get(&boat).map(|page| now - page.heard_at)
+        self.rows.get(&boat).map(|row| now - row.heard_at)
     }
 
     pub fn heard(&self, boat: BoatId, now: Time) -> Heard {

@@ -1,6 +1,6 @@
-//! What a node does on finding that its disk has rotted. The next review sets about mending it.
+//! What a node does on finding corrupt data on its disk. The next review begins the repair.
 //!
-//! An error from the disk is not rot. The job is tried again, and nothing is given up unless one place stays
+//! An error from the disk is not corruption. The job is tried again, and nothing is given up unless one place stays
 //! unreadable while the rest of the disk works.
 
 use std::time::Duration;
@@ -22,7 +22,7 @@ impl Node {
         ChunkRef { release, part, number }: &ChunkRef,
         error: &JobError,
     ) {
-        let Self { io, holdings, shelf, builder, scrubber, .. } = self;
+        let Self { io, holdings, installed, builder, scrubber, .. } = self;
         holdings.handle_encoded(Vec::new());
         match error {
             JobError::Disk(_) | JobError::Unreadable { .. } => {
@@ -38,7 +38,7 @@ impl Node {
         }
         match part {
             Part::Delta => {}
-            _ if shelf.has(release) => shelf.found_damaged(&mut io.out, release),
+            _ if installed.has(release) => installed.found_damaged(&mut io.out, release),
             _ => builder.handle_lost(release),
         }
     }
@@ -50,32 +50,40 @@ impl Node {
             Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
                 return self.activator.handle_unverified(self.io.now, &mut self.io.out, &error);
             }
-            Err(_) => self.shelf.found_damaged(&mut self.io.out, release),
+            Err(_) => self.installed.found_damaged(&mut self.io.out, release),
         }
-        self.activator.handle_verified(self.io.now, &mut self.io.out, &self.ledger, &mut self.shelf, release);
+        self.activator.handle_verified(
+            self.io.now,
+            &mut self.io.out,
+            &self.ledger,
+            &mut self.installed,
+            release,
+        );
     }
 
     pub(super) fn handle_factory_verified(&mut self, result: Result<Repairs, JobError>) {
         let factory = self.ledger.trust().factory().clone();
-        let Self { io, shelf, .. } = self;
+        let Self { io, installed, .. } = self;
         if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
-            shelf.found_damaged(&mut io.out, &factory);
+            installed.found_damaged(&mut io.out, &factory);
         }
-        if result.is_ok() && shelf.is_damaged(&factory) {
-            shelf.add(&factory, io.now);
+        if result.is_ok() && installed.is_damaged(&factory) {
+            installed.add(&factory, io.now);
             io.out.event(Event::Built { version: factory.version });
         }
         self.handle_verified(&factory, result);
     }
 
     pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<Repairs, JobError>) {
-        let Self { io, holdings, shelf, scrubber, .. } = self;
+        let Self { io, holdings, installed, scrubber, .. } = self;
         match (&scrub, scrubber.handle_done(io.now, &scrub, result)) {
             (Scrub::Chunks(release, ..), Ok(repairs)) => self.note_repairs(release, repairs),
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
                 holdings.lose(io, release, Part::Delta, gaps.iter())
             }
-            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => shelf.found_damaged(&mut io.out, release),
+            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => {
+                installed.found_damaged(&mut io.out, release)
+            }
             (_, Err(error)) => io.out.disk_error(&error),
             (_, Ok(_)) => {}
         }

@@ -1,6 +1,6 @@
 //! The versions that are built on this disk, and what is known of each.
 //!
-//! Invariant: no build begins that would take the shelf past its size, whatever keeps it from being cleared out.
+//! Invariant: no build begins that would exceed the limit on installed versions, even if none can be removed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,11 +16,11 @@ use crate::{
     output::{Event, Outputs},
 };
 
-/// Places besides the fallbacks: for the factory version, one that is being built, its base, an anchor and two favours.
+/// Places besides the fallbacks: for the factory version, one that is being built, its base, an anchor and two proxy fetches.
 const OTHER_PLACES: usize = 6;
 
 #[derive(Default)]
-pub(crate) struct Shelf {
+pub(crate) struct Installed {
     built: BTreeMap<(Version, ReleaseId), Built>,
     /// Builds that were begun, and may have left an index or loose blocks.
     unfinished: Vec<Release>,
@@ -29,7 +29,7 @@ pub(crate) struct Shelf {
     tried: BTreeMap<ReleaseId, u8>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
     kept: usize,
-    /// The most urgent version that found no place since the shelf was last cleared out.
+    /// The most urgent version that found no place since the last [`clear_out`](Self::clear_out).
     waiting: Option<Release>,
     /// Removals that have not ended.
     removing: usize,
@@ -51,12 +51,12 @@ impl Built {
     }
 }
 
-impl Shelf {
+impl Installed {
     pub fn new(contents: &Contents, kept: usize) -> Self {
         let built = contents.built.iter().map(|release| (key(release), Built::new(release, None))).collect();
-        let mut shelf = Self { built, unfinished: contents.unfinished.clone(), kept, ..Self::default() };
-        contents.marks.iter().for_each(|(release, mark)| shelf.mark(release, *mark));
-        shelf
+        let mut installed = Self { built, unfinished: contents.unfinished.clone(), kept, ..Self::default() };
+        contents.marks.iter().for_each(|(release, mark)| installed.mark(release, *mark));
+        installed
     }
 
     /// Built, and not known to be damaged.
@@ -103,7 +103,7 @@ impl Shelf {
         newer.filter(move |release| ledger.allows(release, boat) && !self.has_failed(release))
     }
 
-    /// The newest model that the boat may run but passed by, as a base or a favour, since it last loaded one that
+    /// The newest model that the boat may run but passed by, as a base or a proxy fetch, since it last loaded one that
     /// the whole fleet runs. A rollback would have it fetched again.
     pub fn runner_up(&self, ledger: &Ledger, boat: BoatId, goals: &[Release]) -> Option<&Release> {
         let live = self.built.values().rev().filter(|built| !ledger.is_rolled_back(&built.release));
@@ -113,7 +113,7 @@ impl Shelf {
             .find(|model| ledger.allows(model, boat) && !self.has_failed(model) && !goals.contains(model))
     }
 
-    /// Fallbacks that need mending, oldest first, since the older may be an ingredient of the newer.
+    /// Fallbacks that need repairing, oldest first, since the older may be an ingredient of the newer.
     pub fn damaged(&self, ledger: &Ledger) -> Vec<Release> {
         self.fallbacks(ledger)
             .rev()
@@ -147,7 +147,7 @@ impl Shelf {
         self.sound().filter(|release| !ledger.is_rolled_back(release)).collect()
     }
 
-    /// Returns whether there is a place to build it. One that is to be mended has its own.
+    /// Returns whether there is a place to build it. One that is to be repaired has its own.
     pub fn begin(&mut self, release: &Release) -> bool {
         if self.built.contains_key(&key(release)) {
             return true;

@@ -7,13 +7,14 @@ use driftnet_base::seconds;
 use driftnet_release::{Content, Record, Verified, Version};
 use driftnet_store::{Done, Job, JobError};
 
-use crate::{Author, Deed, Entry, Event, Outbox, audit::Audit};
+use crate::{AuditAction, Author, Entry, Event, Outbox, audit::Audit};
 use driftnet_node::{Ledger, Ticket, Time};
 
-/// After the disk has refused a volume.
+/// How long to wait after the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
 
-pub(crate) struct Clerk {
+#[derive(Default)]
+pub(crate) struct AuditWriter {
     pub audit: Audit,
     serial: u64,
     /// One moment, on the node's clock and the wall's.
@@ -25,19 +26,11 @@ pub(crate) struct Clerk {
     archive_at: Time,
 }
 
-impl Clerk {
+impl AuditWriter {
     pub fn new(now: Time, unix_s: u64, notes: &[Bytes], volumes_kept: u32) -> Self {
         let audit = Audit::from_notes(notes);
         let serial = audit.last().map_or(0, |entry| entry.serial);
-        Self {
-            audit,
-            serial,
-            started: (now, unix_s),
-            saving: VecDeque::new(),
-            volumes_kept,
-            archiving: None,
-            archive_at: now,
-        }
+        Self { audit, serial, started: (now, unix_s), volumes_kept, ..Self::default() }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -49,7 +42,7 @@ impl Clerk {
         now: Time,
         out: &mut Outbox,
         version: Version,
-        deed: Deed,
+        deed: AuditAction,
         ticket: Option<Ticket>,
     ) {
         self.serial += 1;
@@ -70,10 +63,12 @@ impl Clerk {
     ) {
         for (count, record) in (1..).zip(records) {
             let deed = match &record.content {
-                Content::Release(_) => Deed::Published { by },
-                Content::Stage(stage) => Deed::Staged { percent: stage.percent, by },
-                Content::Rollback(_) => Deed::RolledBack { by },
-                Content::Amendment(amendment) => Deed::Amended { number: amendment.place + 1, by },
+                Content::Release(_) => AuditAction::Published { by },
+                Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
+                Content::Rollback(_) => AuditAction::RolledBack { by },
+                Content::Amendment(amendment) => {
+                    AuditAction::Amended { number: amendment.membership + 1, by }
+                }
             };
             let version = record.content.version().unwrap_or_else(|| ledger.releases()[0].version);
             self.write(now, out, version, deed, ticket.filter(|_| count == records.len()));
@@ -85,8 +80,8 @@ impl Clerk {
         let is_lost = |record: &&Verified<Record>| {
             let Content::Rollback(rollback) = &record.content else { return false };
             let deeds = || self.audit.deeds(rollback.version);
-            deeds().any(|deed| matches!(deed, Deed::Published { .. }))
-                && !deeds().any(|deed| matches!(deed, Deed::RolledBack { .. }))
+            deeds().any(|deed| matches!(deed, AuditAction::Published { .. }))
+                && !deeds().any(|deed| matches!(deed, AuditAction::RolledBack { .. }))
         };
         let lost: Vec<_> = ledger.records().filter(is_lost).cloned().collect();
         self.write_records(now, out, ledger, &lost, Author::Unknown, None);
@@ -99,7 +94,7 @@ impl Clerk {
             return;
         }
         if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
-            self.write(now, out, last.version, Deed::Heading(heading), None);
+            self.write(now, out, last.version, AuditAction::Heading(heading), None);
         } else if self.archiving.is_none()
             && now >= self.archive_at
             && let Some(volume) = self.audit.to_archive()
