@@ -9,7 +9,7 @@ use crate::{
     signed::{Statement, kind},
 };
 
-/// A model is hashed, built and repaired in blocks of this size.
+/// A model is hashed, built and mended in blocks of this size.
 pub const BLOCK_SIZE: usize = 1 << 20;
 
 /// Chunk numbers take 16 bits on the air, and a neighbour's holdings must fit in one frame.
@@ -68,7 +68,7 @@ pub struct Cut {
 }
 
 /// The three runs of bytes that boats can fetch for a release. The delta is the usual way; the index and
-/// the model's own blocks serve a boat that cannot use it, or that has corruption to repair.
+/// the model's own blocks serve a boat that cannot use it, or that has rot to mend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Part {
     Delta,

@@ -39,7 +39,7 @@ pub struct State {
     pub held_percent: u8,
     /// Why it does not run `newest`.
     pub waiting: Option<Waiting>,
-    /// The newest staged version, if the detector would not load it, or the boat keeps crashing as it tries.
+    /// The newest staged version, if the detector would not load it, or the boat keeps going down as it tries.
     pub refused: Option<Version>,
 }
 
@@ -68,7 +68,7 @@ pub struct Health {
     pub baseline: Option<Score>,
     /// How long its samples of the running version cover.
     pub watched_s: u32,
-    /// If it is unhealthy: what `watched_s` was when it fell. Zero if it fell on an earlier version.
+    /// If its score is down: what `watched_s` was when it fell. Zero if it fell on an earlier version.
     pub fell_at_s: Option<u32>,
 }
 

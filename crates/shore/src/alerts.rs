@@ -47,11 +47,9 @@ impl Shore {
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
     pub(crate) fn log_alerts(&mut self) {
         let (alerts, version) = (self.alerts(self.now), self.node.ledger().releases()[0].version);
-        let ended =
-            self.alerted.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);
-        let begun =
-            alerts.iter().filter(|alert| !self.alerted.contains(alert)).cloned().map(AuditAction::Alerted);
-        ended.chain(begun).for_each(|deed| self.writer.write(self.now, &mut self.out, version, deed, None));
-        self.alerted = alerts;
+        let before = std::mem::replace(&mut self.alerted, alerts.clone());
+        let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);
+        let begun = alerts.iter().filter(|alert| !before.contains(alert)).cloned().map(AuditAction::Alerted);
+        ended.chain(begun).for_each(|deed| self.audit(version, deed, None));
     }
 }

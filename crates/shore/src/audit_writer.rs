@@ -7,8 +7,8 @@ use driftnet_base::seconds;
 use driftnet_release::{Content, Record, Verified, Version};
 use driftnet_store::{Done, Job, JobError};
 
-use crate::{AuditAction, Author, Entry, Event, Outbox, audit::Audit};
-use driftnet_node::{Ledger, Ticket, Time};
+use crate::{AuditAction, Author, Entry, Event, Outbox, Shore, audit::Audit};
+use driftnet_node::{Ticket, Time};
 
 /// How long to wait after the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
@@ -50,41 +50,6 @@ impl AuditWriter {
         let entry = Entry { serial: self.serial, unix_s, version, deed };
         out.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
-    }
-
-    pub fn write_records(
-        &mut self,
-        now: Time,
-        out: &mut Outbox,
-        ledger: &Ledger,
-        records: &[Verified<Record>],
-        by: Author,
-        ticket: Option<Ticket>,
-    ) {
-        for (count, record) in (1..).zip(records) {
-            let deed = match &record.content {
-                Content::Release(_) => AuditAction::Published { by },
-                Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
-                Content::Rollback(_) => AuditAction::RolledBack { by },
-                Content::Amendment(amendment) => {
-                    AuditAction::Amended { number: amendment.membership + 1, by }
-                }
-            };
-            let version = record.content.version().unwrap_or_else(|| ledger.releases()[0].version);
-            self.write(now, out, version, deed, ticket.filter(|_| count == records.len()));
-        }
-    }
-
-    /// While a version's publication is not archived, neither is the entry for its rollback, if it has one.
-    pub fn write_lost_rollbacks(&mut self, now: Time, out: &mut Outbox, ledger: &Ledger) {
-        let is_lost = |record: &&Verified<Record>| {
-            let Content::Rollback(rollback) = &record.content else { return false };
-            let deeds = || self.audit.deeds(rollback.version);
-            deeds().any(|deed| matches!(deed, AuditAction::Published { .. }))
-                && !deeds().any(|deed| matches!(deed, AuditAction::RolledBack { .. }))
-        };
-        let lost: Vec<_> = ledger.records().filter(is_lost).cloned().collect();
-        self.write_records(now, out, ledger, &lost, Author::Unknown, None);
     }
 
     /// Begins a new volume, or puts an old one away.
@@ -129,5 +94,40 @@ impl AuditWriter {
         if let Some(ticket) = ticket {
             out.answer(ticket, result.map_err(|error| format!("could not save the order: {error}")));
         }
+    }
+}
+
+impl Shore {
+    /// Adds an entry to the audit log. With a ticket, that is answered once the entry is synced.
+    pub(crate) fn audit(&mut self, version: Version, deed: AuditAction, ticket: Option<Ticket>) {
+        self.writer.write(self.now, &mut self.out, version, deed, ticket);
+    }
+
+    /// Audits records that this shore did not sign. The ticket goes with the last.
+    pub(crate) fn audit_records(&mut self, records: &[Verified<Record>], by: Author, ticket: Option<Ticket>) {
+        for (count, record) in (1..).zip(records) {
+            let deed = match &record.content {
+                Content::Release(_) => AuditAction::Published { by },
+                Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
+                Content::Rollback(_) => AuditAction::RolledBack { by },
+                Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },
+            };
+            let version =
+                record.content.version().unwrap_or_else(|| self.node.ledger().releases()[0].version);
+            self.audit(version, deed, ticket.filter(|_| count == records.len()));
+        }
+    }
+
+    /// A power cut may have come between saving a rollback and saving its entry. While a version's publication is
+    /// not archived, neither is the entry for its rollback, if it has one.
+    pub(crate) fn audit_lost_rollbacks(&mut self) {
+        let is_lost = |record: &&Verified<Record>| {
+            let Content::Rollback(rollback) = &record.content else { return false };
+            let deeds = || self.writer.audit.deeds(rollback.version);
+            deeds().any(|deed| matches!(deed, AuditAction::Published { .. }))
+                && !deeds().any(|deed| matches!(deed, AuditAction::RolledBack { .. }))
+        };
+        let lost: Vec<_> = self.node.ledger().records().filter(is_lost).cloned().collect();
+        self.audit_records(&lost, Author::Unknown, None);
     }
 }

@@ -42,9 +42,7 @@ impl Shore {
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         let ledger = self.node.ledger();
         match order.decide(ledger, &self.credentials.roster(ledger), self.writer.audit.rollout.as_ref())? {
-            Decision::Write(version, deed) => {
-                self.writer.write(self.now, &mut self.out, version, deed, Some(ticket))
-            }
+            Decision::Write(version, deed) => self.audit(version, deed, Some(ticket)),
             Decision::Stage(staging) => self.orders.push_back((ticket, staging, self.now + ORDER_TIMEOUT)),
             Decision::RollBack(version) => self.roll_back(ticket, version, Author::Operator)?,
         }
@@ -97,7 +95,7 @@ impl Shore {
         if let Some(deed) =
             trial.look(self.now, self.node.rng(), &mut observations, &self.reports, stamp, widening)
         {
-            self.audit(version, deed);
+            self.audit(version, deed, None);
         }
     }
 
@@ -137,7 +135,7 @@ impl Shore {
             }
             _ => return,
         };
-        self.audit(version, AuditAction::Ended(ending));
+        self.audit(version, AuditAction::Ended(ending), None);
     }
 
     fn advance(&mut self, staging: &Staging) {
@@ -148,7 +146,7 @@ impl Shore {
         let ticket = self.node.ticket();
         if let Err(why) = self.stage(ticket, staging, Author::Shore) {
             self.out.event(Event::CannotSign { reason: why.to_string() });
-            self.audit(staging.version, AuditAction::Paused);
+            self.audit(staging.version, AuditAction::Paused, None);
         }
     }
 
@@ -160,7 +158,7 @@ impl Shore {
         let record = self.credentials.stage(self.node.ledger(), staging, unsure, &self.reports, self.now)?;
         let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
         self.signed = Some((stage.clone(), self.now));
-        self.audit(staging.version, AuditAction::Staged { percent: staging.percent, by });
+        self.audit(staging.version, AuditAction::Staged { percent: staging.percent, by }, None);
         self.out.job(self.node.submit_signed(ticket, record));
         Ok(())
     }
@@ -169,7 +167,7 @@ impl Shore {
         let ledger = self.node.ledger();
         let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
         self.out.job(self.node.submit_signed(ticket, record));
-        self.audit(version, AuditAction::RolledBack { by });
+        self.audit(version, AuditAction::RolledBack { by }, None);
         Ok(())
     }
 }

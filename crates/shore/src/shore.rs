@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 
 use driftnet_node::{Node, Notice, Output, Settings, Ticket, Time};
-use driftnet_release::{Content, Report, Stage, Version};
+use driftnet_release::{Content, Report, Stage};
 use driftnet_store::Contents;
 
 use crate::{
-    Alert, AuditAction, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
+    Alert, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
     musters::Musters, second_shore::SecondShore, trial::Trial, verdict::Since,
 };
 
@@ -42,18 +42,15 @@ impl Shore {
         now: Time,
         unix_s: u64,
     ) -> Self {
-        let mut writer =
-            AuditWriter::new(now, unix_s, &contents.notes, settings.retention.audit_volumes.get());
-        let (node, mut out) = (Node::new(settings, contents, now), Outbox::default());
-        // A power cut may have come between saving a rollback and saving its entry.
-        writer.write_lost_rollbacks(now, &mut out, node.ledger());
+        let writer = AuditWriter::new(now, unix_s, &contents.notes, settings.retention.audit_volumes.get());
+        let node = Node::new(settings, contents, now);
         let mut shore = Self {
             reports: ReportTable::new(node.boot()),
             second_shore: SecondShore::new(node.boot()),
             musters: Musters::new(now),
             node,
             now,
-            out,
+            out: Outbox::default(),
             credentials,
             writer,
             trial: None,
@@ -64,6 +61,7 @@ impl Shore {
             signed: None,
             look_at: now,
         };
+        shore.audit_lost_rollbacks();
         shore.drive(now, |_| ());
         shore
     }
@@ -90,7 +88,7 @@ impl Shore {
     }
 
     fn handle_notice(&mut self, notice: Notice) {
-        let (now, out, ledger) = (self.now, &mut self.out, self.node.ledger());
+        let ledger = self.node.ledger();
         match notice {
             Notice::Report(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
@@ -98,26 +96,17 @@ impl Shore {
                 };
                 let staged =
                     ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
-                self.reports.enter(now, report, staged);
+                self.reports.enter(self.now, report, staged);
             }
-            Notice::Received(record) => {
-                self.writer.write_records(now, out, ledger, &[record], Author::Elsewhere, None)
-            }
-            Notice::HandedIn(records, ticket) => {
-                self.writer.write_records(now, out, ledger, &records, Author::Operator, ticket)
-            }
+            Notice::Received(record) => self.audit_records(&[record], Author::Elsewhere, None),
+            Notice::HandedIn(records, ticket) => self.audit_records(&records, Author::Operator, ticket),
             Notice::Saved(record) => {
                 let Content::Stage(stage) = &record.content else { return };
                 let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
                 let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
-                out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
+                self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
             }
             Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
         }
-    }
-
-    /// Adds an entry to the audit log that nobody waits for.
-    pub(crate) fn audit(&mut self, version: Version, deed: AuditAction) {
-        self.writer.write(self.now, &mut self.out, version, deed, None);
     }
 }

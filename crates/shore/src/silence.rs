@@ -23,7 +23,7 @@ pub(crate) struct Silence {
 }
 
 impl Silence {
-    /// Marks the observations that are silent, and asks more of them if it should `go_on`.
+    /// Marks the boats that are silent, and asks more of them if it should `go_on`.
     pub fn review(
         &mut self,
         now: Time,

@@ -51,15 +51,12 @@ impl Shore {
             report: self.reports.report(member.id).cloned(),
             heard_s_ago: self.reports.silence(member.id, now).map(|silence| silence.as_secs()),
         });
+        let judged = |stage| self.trial.as_ref().filter(|trial| trial.is_of(stage));
         let trial = on_trial.map(|(_, stage)| TrialView {
             version: stage.version,
             percent: stage.percent,
             watch: stage.watch,
-            finding: self
-                .trial
-                .as_ref()
-                .filter(|trial| trial.is_of(stage))
-                .and_then(|trial| trial.finding.clone()),
+            finding: judged(stage).and_then(|trial| trial.finding.clone()),
         });
         FleetView {
             recovered: self.recovered,

@@ -1,7 +1,7 @@
 //! Makes a version's folder whole, from whatever on this disk verifies.
 //!
 //! Every block is found once before anything is written, so a build that cannot finish costs only reads.
-//! Invariants: a new folder gets its name only once it is whole and synced. An old one that cannot be repaired
+//! Invariants: a new folder gets its name only once it is whole and synced. An old one that cannot be mended
 //! where it lies has its files replaced one by one, so it never vanishes, unless it holds something that cannot
 //! be removed.
 
@@ -21,7 +21,7 @@ use crate::{
 
 impl Store {
     pub(crate) fn build(&self, release: &Release, base: Option<&Release>) -> Result<(), JobError> {
-        let built = match self.repair(release, base) {
+        let built = match self.mend(release, base) {
             Ok(_) => self.adopt(release),
             Err(JobError::Lacks(lacks)) => Err(JobError::Lacks(lacks)),
             Err(JobError::Disk(error)) if is_shortage(&error) => Err(error.into()),
@@ -132,7 +132,7 @@ impl Store {
         Some((Patch::open(release, &base_index, fetch, &*self.math)?, self.files(base, &base_index)))
     }
 
-    /// Those of these chunks of the delta that are missing or cannot be read back. Only the corrupt ones are removed.
+    /// Those of these chunks of the delta that are missing or cannot be read back. Only the rotten are removed.
     pub(crate) fn drop_unusable_chunks(&self, release: &Release, chunks: &BitSet) -> BitSet {
         let mut gaps = BitSet::default();
         for (number, hash) in (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)) {

@@ -80,7 +80,7 @@ impl Store {
         })
     }
 
-    /// Removes the chunk if it is corrupt, so that it is not listed again.
+    /// Removes the chunk if it has rotted, so that it is not listed again.
     pub(crate) fn loose(
         &self,
         release: &Release,

@@ -1,8 +1,8 @@
-//! Reads what nothing else reads, so that corruption is found before the bytes are needed.
+//! Reads what nothing else reads, so that rot is found before the bytes are needed.
 
 use driftnet_release::Part;
 
-use crate::{JobError, Lacks, Repairs, Scrub, Store, parity, paths::FACTORY_PARITY, store::repair_charter};
+use crate::{JobError, Lacks, Repairs, Scrub, Store, parity, paths::FACTORY_PARITY, store::mend_charter};
 
 impl Store {
     pub(crate) fn scrub(&self, scrub: &Scrub) -> Result<Repairs, JobError> {
@@ -18,7 +18,7 @@ impl Store {
             Scrub::Chunks(release, _, blocks) => Ok(self.verify_blocks(release, blocks)?.1),
             Scrub::Records => {
                 let records = self.records().scrub();
-                records.and(repair_charter(&*self.disk, &self.drafts, &self.charter))?;
+                records.and(mend_charter(&*self.disk, &self.drafts, &self.charter))?;
                 Ok(Repairs::default())
             }
             Scrub::Parity => self.scrub_parity().map(|()| Repairs::default()),
@@ -30,7 +30,7 @@ impl Store {
         if parity::is_sound(&*self.disk, &*self.math, &factory) {
             return Ok(());
         }
-        // What is left of the old parity is worth more than new parity over corruption.
+        // What is left of the old parity is worth more than new parity over rot.
         self.verify(&self.factory)?;
         Ok(self.drafts.save(&*self.disk, FACTORY_PARITY.as_ref(), &parity::make(&factory)?)?)
     }

@@ -22,7 +22,7 @@ impl Store {
     }
 
     /// Points `current` at the newest version that loaded here, is not rolled back and still verifies.
-    /// If it comes to the factory version, that is repaired first.
+    /// If it comes to the factory version, that is mended first.
     ///
     /// A version that cannot be read is tried again for as long as `try_again` says, and passed over only then.
     pub fn recover(
@@ -162,7 +162,7 @@ impl Store {
         }
     }
 
-    /// An index that is corrupt is no reason to give up a sound folder, which can make it again.
+    /// An index that has rotted is no reason to give up a sound folder, which can make it again.
     pub(crate) fn index_or_rescan(&self, release: &Release) -> Result<Index, JobError> {
         self.index(release).or_else(|error| self.rescan(release).ok_or(error))
     }

@@ -1,6 +1,6 @@
 //! How often the verdict is right, over thousands of rollouts.
 //!
-//! Every boat's cusum and shore's judge are the shipped code. The radio is not simulated: a boat switches, and
+//! Every boat's CUSUM test and shore's judge are the shipped code. The radio is not simulated: a boat switches, and
 //! a report arrives, after a random delay like those that `sim` shows. Cohorts are plain random samples, which
 //! is harder than shore's even spread. Nor are polls: the other boats answer at once, and a boat
 //! that is cut off is found silent after the time that shore would take.

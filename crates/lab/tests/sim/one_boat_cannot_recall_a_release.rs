@@ -74,7 +74,7 @@ fn whatever_it_says_and_whoever_else_is_heard() {
     }
 }
 
-/// A stage of one boat has no other observation, so it starts from two.
+/// A stage of one boat has no other boat to confirm it, so it starts from two.
 fn stages(boats: usize) -> impl Iterator<Item = (usize, usize)> {
     (2..=boats).filter(move |&staged| staged <= 10 || staged == boats).map(move |staged| (boats, staged))
 }

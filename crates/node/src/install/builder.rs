@@ -42,6 +42,7 @@ pub(crate) struct Builder {
     read_errors: ReadErrors,
 }
 
+#[derive(Clone)]
 struct Shortfall {
     part: Part,
     chunks: BitSet,
@@ -71,6 +72,7 @@ pub(crate) enum Damage {
 
 /// What a plan is made from.
 pub(crate) struct Stock<'a> {
+    pub now: Time,
     pub boat: BoatId,
     pub ledger: &'a Ledger,
     pub holdings: &'a Holdings,
@@ -91,30 +93,28 @@ impl Builder {
     /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
     pub fn plan(
         &mut self,
-        now: Time,
         out: &mut Outputs,
+
         installed: &mut Installed,
         stock: &Stock,
         goals: Goals,
     ) -> Plan {
+        let was_idle = self.building.is_none();
         if goals.to_build.iter().all(|goal| installed.has(goal)) {
-            (self.fed_at, self.starving) = (now, false);
-        } else if now - self.fed_at >= self.starved_after {
+            (self.fed_at, self.starving) = (stock.now, false);
+        } else if stock.now - self.fed_at >= self.starved_after {
             self.starving = true;
         }
         let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
-        let last_resort: Vec<_> = goals
-            .to_build
-            .iter()
-            .filter_map(|goal| self.pursue(now, out, installed, stock, goal, &mut plan))
-            .collect();
+        let last_resort: Vec<_> =
+            goals.to_build.iter().filter_map(|goal| self.pursue(installed, stock, goal, &mut plan)).collect();
         let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
         let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
         self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
 
         let RelaySet { due, spare } = RelaySet::of(installed, stock);
         plan.wants.extend(due.iter().map(|release| delta(stock.holdings, release)));
-        self.fetch_by_proxy(now, out, installed, stock, &mut plan);
+        self.fetch_by_proxy(installed, stock, &mut plan);
         self.due = plan.wants.iter().map(|want| want.release.id()).collect();
         plan.wants.extend(last_resort);
         plan.wants
@@ -125,21 +125,23 @@ impl Builder {
         plan.ingredients.splice(..0, in_hand.cloned());
         // The loose blocks of any other release are removed.
         self.lacks.retain(|id, _| plan.ingredients.iter().any(|release| release.id() == *id));
+        if was_idle && let Some((release, base)) = self.building.clone() {
+            out.job(Job::Build { release, base });
+        }
         plan
     }
 
     /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
     fn pursue(
         &mut self,
-        now: Time,
-        out: &mut Outputs,
+
         installed: &mut Installed,
         stock: &Stock,
         goal: &Release,
         plan: &mut Plan,
     ) -> Option<Want> {
         let route = Route::to(goal, installed, stock);
-        self.build_from_delta(now, out, installed, stock.holdings, &route, plan);
+        self.build_from_delta(installed, stock, &route, plan);
         plan.ingredients.extend(route.shortcut.cloned());
         if !route.by_blocks {
             plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
@@ -148,44 +150,30 @@ impl Builder {
         plan.sought.extend([goal.clone(), shortcut.clone()]);
         // A version that the detector refused has most of the blocks of the one before.
         plan.ingredients.extend(installed.sound().find(|built| installed.has_failed(built)).cloned());
-        let mut blocks = self.fetch_blocks(now, out, installed, self.choose(stock.search, goal, shortcut));
+        let mut blocks = self.fetch_blocks(stock.now, installed, self.choose(stock.search, goal, shortcut));
         plan.wants.extend(blocks.take_if(|_| route.by_blocks));
         blocks
     }
 
-    /// Fetches a model that a neighbour needs, one at a time. The last one is kept, for a neighbour that has nearly all of it.
-    fn fetch_by_proxy(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        stock: &Stock,
-        plan: &mut Plan,
-    ) {
-        plan.ingredients.extend(stock.search.kept(now).cloned());
-        let Some(model) = stock.search.favours(now).find(|model| !installed.has(model)) else { return };
+    /// Fetches a model that a neighbour needs, one at a time. The other is kept, for
+    /// a neighbour that has nearly all of it.
+    fn fetch_by_proxy(&mut self, installed: &mut Installed, stock: &Stock, plan: &mut Plan) {
+        plan.ingredients.extend(stock.search.kept(stock.now).cloned());
+        let Some(model) = stock.search.favours(stock.now).find(|model| !installed.has(model)) else { return };
         let route = Route::to(model, installed, stock);
-        self.build_from_delta(now, out, installed, stock.holdings, &route, plan);
-        if route.shortcut.is_some() && now >= self.proxy_fetch_at {
-            plan.wants.extend(self.fetch_blocks(now, out, installed, model));
+        self.build_from_delta(installed, stock, &route, plan);
+        if route.shortcut.is_some() && stock.now >= self.proxy_fetch_at {
+            plan.wants.extend(self.fetch_blocks(stock.now, installed, model));
         }
         plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
     }
 
     /// Takes the route's first step, if its delta is here.
-    fn build_from_delta(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        holdings: &Holdings,
-        route: &Route,
-        plan: &mut Plan,
-    ) {
+    fn build_from_delta(&mut self, installed: &mut Installed, stock: &Stock, route: &Route, plan: &mut Plan) {
         let Some(&(first, base)) = route.chain.first() else { return };
         plan.ingredients.extend([base.clone(), first.clone()]);
-        if holdings.lacking(first).is_empty() {
-            self.build(now, out, installed, first, Some(base));
+        if stock.holdings.lacking(first).is_empty() {
+            self.build(stock.now, installed, first, Some(base));
             plan.wants.extend(self.want(first));
         }
     }
@@ -200,14 +188,8 @@ impl Builder {
             .map_or(shortcut, |(model, _)| model)
     }
 
-    fn fetch_blocks(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        model: &Release,
-    ) -> Option<Want> {
-        self.build(now, out, installed, model, None);
+    fn fetch_blocks(&mut self, now: Time, installed: &mut Installed, model: &Release) -> Option<Want> {
+        self.build(now, installed, model, None);
         self.want(model)
     }
 
@@ -268,42 +250,24 @@ impl Builder {
         base.map(Damage::Base)
     }
 
-    fn build(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        release: &Release,
-        base: Option<&Release>,
-    ) {
+    /// Chooses the next build, unless one is under way. [`plan`](Self::plan) then starts it.
+    fn build(&mut self, now: Time, installed: &mut Installed, release: &Release, base: Option<&Release>) {
         let lacks = self.lacks.get(&release.id()).filter(|lacks| now < lacks.stale_at);
         let futile =
             lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
         let free = self.building.is_none() && now >= self.retry_at && !installed.is_clearing();
         if free && !futile && installed.begin(release) {
             self.building = Some((release.clone(), base.cloned()));
-            out.job(Job::Build { release: release.clone(), base: base.cloned() });
         }
     }
 
     fn want(&self, release: &Release) -> Option<Want> {
-        let Shortfall { part, chunks, fetched, .. } = self.lacks.get(&release.id())?;
-        Some(Want {
-            release: release.clone(),
-            part: *part,
-            chunks: chunks.clone(),
-            fetched: fetched.clone(),
-            can_wait: false,
-        })
+        let Shortfall { part, chunks, fetched, .. } = self.lacks.get(&release.id())?.clone();
+        Some(Want { release: release.clone(), part, chunks, fetched, can_wait: false })
     }
 }
 
 fn delta(holdings: &Holdings, release: &Release) -> Want {
-    Want {
-        release: release.clone(),
-        part: Part::Delta,
-        chunks: holdings.lacking(release),
-        fetched: BitSet::default(),
-        can_wait: false,
-    }
+    let (chunks, fetched) = (holdings.lacking(release), BitSet::default());
+    Want { release: release.clone(), part: Part::Delta, chunks, fetched, can_wait: false }
 }

@@ -2,7 +2,6 @@
 
 use std::iter::successors;
 
-use driftnet_base::Time;
 use driftnet_release::Release;
 
 use super::{Installed, Stock, route};
@@ -24,12 +23,8 @@ impl Goals {
         Self { to_build: installed.damaged(ledger).into_iter().chain(newest).collect(), ..Self::default() }
     }
 
-    pub fn of(
-        now: Time,
-        installed: &Installed,
-        &Stock { boat, ledger, holdings, search, in_demand, .. }: &Stock,
-        starving: bool,
-    ) -> Self {
+    pub fn of(installed: &Installed, stock: &Stock, starving: bool) -> Self {
+        let Stock { now, boat, ledger, holdings, search, in_demand, .. } = *stock;
         let mut targets = installed.targets(ledger, boat);
         let target = targets.next();
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and

@@ -27,11 +27,8 @@ pub(super) struct Route<'a> {
 }
 
 impl<'a> Route<'a> {
-    pub fn to(
-        goal: &'a Release,
-        installed: &Installed,
-        &Stock { ledger, holdings, in_demand, radio, .. }: &Stock<'a>,
-    ) -> Self {
+    pub fn to(goal: &'a Release, installed: &Installed, stock: &Stock<'a>) -> Self {
+        let Stock { ledger, holdings, in_demand, radio, .. } = *stock;
         if installed.has(goal) {
             return Self::default();
         }

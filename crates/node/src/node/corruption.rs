@@ -17,11 +17,8 @@ const LASTING_IN_A_REVERT: Duration = seconds(5);
 
 impl Node {
     /// A chunk could not be read to be sent.
-    pub(super) fn handle_unreadable(
-        &mut self,
-        ChunkRef { release, part, number }: &ChunkRef,
-        error: &JobError,
-    ) {
+    pub(super) fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
+        let ChunkRef { release, part, number } = chunk;
         let Self { io, holdings, installed, builder, scrubber, .. } = self;
         holdings.handle_encoded(Vec::new());
         match error {

@@ -317,6 +317,7 @@ impl Node {
         let Self { io, ledger, gossip, holdings, installed, builder, search, activator, retention, .. } =
             self;
         let stock = Stock {
+            now: io.now,
             boat: io.id,
             ledger,
             holdings,
@@ -330,13 +331,13 @@ impl Node {
             if builder.is_starving() {
                 installed.give_up_on_forgotten(ledger);
             }
-            let goals = Goals::of(io.now, installed, &stock, builder.is_starving());
+            let goals = Goals::of(installed, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
             let in_doubt = gossip.in_doubt(io);
             activator.poll(io.now, &mut io.out, ledger, installed, next, in_doubt);
             goals
         };
-        let mut plan = builder.plan(io.now, &mut io.out, installed, &stock, goals);
+        let mut plan = builder.plan(&mut io.out, installed, &stock, goals);
         search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, installed, holdings));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
