@@ -22,7 +22,7 @@ fn report(running: Version, baseline: Option<f64>, watched_s: u32, fell_at_s: Op
 /// What shore may have from a boat that is well: nothing, or word from before its switch, from its soak, from after
 /// it, or from after a restart that cost it its baseline.
 fn truths(membership: Membership) -> [Word; 5] {
-    let running = if place == Membership::Outside { OLD } else { NEW };
+    let running = if membership == Membership::Outside { OLD } else { NEW };
     let well = |running, watched_s| report(running, Some(0.95), watched_s, None);
     [None, well(OLD, 900), well(running, 60), well(running, 300), report(running, None, 300, None)]
 }
@@ -39,9 +39,9 @@ fn lies() -> [Word; 4] {
 }
 
 fn is_recalled(words: impl Iterator<Item = (Membership, Word)>) -> bool {
-    let observation = |((place, report), boat)| Observation {
+    let observation = |((membership, report), boat)| Observation {
         boat: BoatId(boat),
-        place,
+        membership,
         heard: Heard::Lately,
         report,
         down_already: false,
@@ -61,13 +61,13 @@ fn is_recalled(words: impl Iterator<Item = (Membership, Word)>) -> bool {
 #[test]
 fn whatever_it_says_and_whoever_else_is_heard() {
     for (boats, staged) in [2, 3, 4, 5, 8, 9, 10, 20, 100].into_iter().flat_map(stages) {
-        let place = |boat| if boat < staged { Membership::Newcomer } else { Membership::Outside };
+        let membership = |boat| if boat < staged { Membership::Newcomer } else { Membership::Outside };
         let splits = [0, 1, 2, staged - 1, staged].into_iter();
         for (split, truth) in splits.flat_map(|split| (0..25).map(move |truth| (split, truth))) {
             for (liar, lie) in [0, boats - 1].into_iter().flat_map(|liar| lies().map(|lie| (liar, lie))) {
-                let honest = |boat| truths(place(boat))[if boat < split { truth / 5 } else { truth % 5 }];
+                let honest = |boat| truths(membership(boat))[if boat < split { truth / 5 } else { truth % 5 }];
                 let words =
-                    (0..boats).map(|boat| (place(boat), if boat == liar { lie } else { honest(boat) }));
+                    (0..boats).map(|boat| (membership(boat), if boat == liar { lie } else { honest(boat) }));
                 assert!(!is_recalled(words), "boat {liar} of {boats}, with {staged} staged: {lie:?}");
             }
         }
