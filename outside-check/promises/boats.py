@@ -37,7 +37,7 @@ def was_called_for(story, line):
         return story.asked("publish", version, t)
     if line["what"] == "heard_rollback":
         return story.called_for_rollback(version, t)
-    by_shore = any(kind == "staged" and it["percent"] == line["percent"] for kind, it in story.deeds(version))
+    by_shore = any(kind == "staged" and it["percent"] == line["percent"] for kind, it in story.actions(version))
     by_hand = story.asked("stage", version, t, percent=line["percent"])
     return by_hand or by_shore and story.asked("rollout", version, t)
 

@@ -28,10 +28,10 @@ def shore_recalls_the_sick_and_only_the_sick(story, lines):
             yield line, "it scored well and every boat loaded it, but shore found it sick"
     for line in only(lines, "answer"):
         if line["command"] == "rollout" and line["ok"]:
-            deeds, sick = story.deeds(line["version"]), line["version"] in story.sick
-            if ("ended", "rolled_back" if sick else "complete") not in deeds:
+            actions, sick = story.actions(line["version"]), line["version"] in story.sick
+            if ("ended", "rolled_back" if sick else "complete") not in actions:
                 yield line, f"its rollout was not {'rolled back' if sick else 'completed'}"
-            if sick and any(kind == "staged" and it["percent"] == 100 for kind, it in deeds):
+            if sick and any(kind == "staged" and it["percent"] == 100 for kind, it in actions):
                 yield line, "it is sick, and got past the canaries"
 
 
@@ -47,7 +47,7 @@ def shore_never_contradicts_itself(story, lines):
             yield line, "this cohort has changed, is not its share, or leaves out boats of a smaller one"
     for line in only(lines, "model"):
         paused, recalled, verdict, percent, plan = False, False, None, None, []
-        for kind, it in story.deeds(line["version"]):
+        for kind, it in story.actions(line["version"]):
             if kind in ("began", "paused", "resumed"):
                 paused, plan = kind == "paused", it["stages"] if kind == "began" else plan
             elif kind == "rolled_back":
@@ -72,7 +72,7 @@ def silence_is_not_health(story, lines):
     numbers = {line["station"]: line["number"] for line in only(story.lines, "started")}
     for line in only(lines, "model"):
         version = line["version"]
-        soak = min((it["watch"]["soak_s"] for kind, it in story.deeds(version) if kind == "began"), default=0)
+        soak = min((it["watch"]["soak_s"] for kind, it in story.actions(version) if kind == "began"), default=0)
         loads = [load for load in only(story.lines, "activated") if load["version"] == version]
         for t, percent in story.verdicts(version, "healthy"):
             earlier = [boats for (of, share), boats in cohorts.items() if of == version and share < percent]
@@ -88,10 +88,10 @@ def shore_forgets_no_order_and_no_verdict(story, lines):
         if line["entry"] not in story.audit:
             yield line, "the audit log no longer has this"
     for line in only(lines, "answer"):
-        deed = {"rollout": "began", "pause": "paused", "resume": "resumed"}.get(line["command"])
-        if deed and line["ok"]:
+        action = {"rollout": "began", "pause": "paused", "resume": "resumed"}.get(line["command"])
+        if action and line["ok"]:
             confirmed = sum(other["version"] == line["version"] for other in story.confirmed(line["command"]))
-            if confirmed > sum(kind == deed for kind, _ in story.deeds(line["version"])):
+            if confirmed > sum(kind == action for kind, _ in story.actions(line["version"])):
                 yield line, "the audit log lacks this order"
 
 

@@ -72,14 +72,14 @@ class Story:
                 in_use = {*sorted(known)[-self.work["deltas"] :], max(known - banned, default=1)} - banned
             yield line, in_use
 
-    def deeds(self, version):
+    def actions(self, version):
         """Shore's audit log of a version, as (kind, details)."""
-        return [deed(entry) for entry in self.audit if entry["version"] == version]
+        return [action(entry) for entry in self.audit if entry["version"] == version]
 
     def verdicts(self, version, verdict):
         """When shore found the version so, and at what stage. If a kill kept that out of its log, to the second."""
         for entry in self.audit:
-            kind, it = deed(entry)
+            kind, it = action(entry)
             if (entry["version"], kind) == (version, "judged") and it["finding"]["verdict"] == verdict:
                 yield self.logged_at.get(entry["serial"], entry["unix_s"]), it["percent"]
 
@@ -100,8 +100,8 @@ class Story:
         return [line for line in self.answers(command) if line["ok"]]
 
 
-def deed(entry):
-    return (entry["deed"], None) if isinstance(entry["deed"], str) else next(iter(entry["deed"].items()))
+def action(entry):
+    return (entry["action"], None) if isinstance(entry["action"], str) else next(iter(entry["action"].items()))
 
 
 def only(lines, *whats):

@@ -143,7 +143,7 @@ pub enum Happening {
     /// An entry of shore's audit log.
     Audit {
         version: Version,
-        deed: AuditAction,
+        action: AuditAction,
     },
 
     // What the lab saw.

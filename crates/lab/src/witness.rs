@@ -23,7 +23,7 @@ pub fn happening(event: &shore::Event, chart: &Chart) -> Option<Happening> {
             Happening::Stage { version: version.0, percent, includes }
         }
         shore::Event::Audit { ref entry } => {
-            Happening::Audit { version: entry.version.0, deed: entry.deed.clone() }
+            Happening::Audit { version: entry.version.0, action: entry.action.clone() }
         }
         shore::Event::CannotSign { .. } => return None,
         shore::Event::Node(ref event) => return node_happening(event, chart),

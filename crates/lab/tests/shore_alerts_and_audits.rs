@@ -12,8 +12,8 @@ use shore_alone::{
 
 fn well(_: &mut Report) {}
 
-fn deeds(shore: &ShoreAlone) -> Vec<AuditAction> {
-    shore.view().audit.into_iter().map(|entry| entry.deed).collect()
+fn actions(shore: &ShoreAlone) -> Vec<AuditAction> {
+    shore.view().audit.into_iter().map(|entry| entry.action).collect()
 }
 
 fn hear_record(shore: &mut ShoreAlone, record: &Record) {
@@ -55,7 +55,10 @@ fn of_two_shores_the_one_in_use_leads_and_both_alert_until_one_stops() {
         for (place, shore) in shores.iter().enumerate() {
             let alert = Alert::SecondShore { standing_by: place != used };
             assert_eq!(
-                deeds(shore).iter().filter(|&deed| *deed == AuditAction::Alerted(alert.clone())).count(),
+                actions(shore)
+                    .iter()
+                    .filter(|&action| *action == AuditAction::Alerted(alert.clone()))
+                    .count(),
                 1
             );
             assert_eq!(shore.view().alerts, [alert]);
@@ -87,7 +90,7 @@ fn musters_from_before_a_restart_are_no_second_shore() {
         shore.receive(Message::Muster(muster));
         shore.wait(2);
     }
-    assert!(!deeds(&shore).iter().any(|deed| matches!(deed, AuditAction::Alerted(_))));
+    assert!(!actions(&shore).iter().any(|action| matches!(action, AuditAction::Alerted(_))));
 }
 
 #[test]
@@ -102,7 +105,7 @@ fn a_clone_is_named_until_one_of_the_two_falls_silent() {
     assert_eq!(shore.view().alerts, std::slice::from_ref(&alert));
     shore.hear([7], |report| report.boot = 2);
     shore.wait(600);
-    assert!(deeds(&shore).ends_with(&[AuditAction::Alerted(alert.clone()), AuditAction::Cleared(alert)]));
+    assert!(actions(&shore).ends_with(&[AuditAction::Alerted(alert.clone()), AuditAction::Cleared(alert)]));
 }
 
 #[test]
@@ -137,7 +140,7 @@ fn restarts_replays_and_false_names_are_no_clone() {
         shore.hear([7], |report| report.boot = 5);
         shore.wait(200);
     }
-    assert!(!deeds(&shore).iter().any(|deed| matches!(deed, AuditAction::Alerted(_))));
+    assert!(!actions(&shore).iter().any(|action| matches!(action, AuditAction::Alerted(_))));
 }
 
 /// Shore's disk was restored, so it did not know that the fleet already runs another version 2.
@@ -151,7 +154,7 @@ fn a_twin_refuses_a_rollout_and_ends_one_that_is_under_way() {
     shore.hear(1..=BOATS, |report| report.state.running = Some(NEW));
     shore.wait(30);
     let endings: Vec<_> =
-        deeds(&shore).into_iter().filter(|deed| matches!(deed, AuditAction::Ended(_))).collect();
+        actions(&shore).into_iter().filter(|action| matches!(action, AuditAction::Ended(_))).collect();
     assert_eq!(
         (endings, shore.view().alerts),
         (vec![AuditAction::Ended(Ending::Twins)], vec![Alert::Twins(NEW)])
@@ -169,7 +172,7 @@ fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_a_newer_sta
     shore.restart();
     let expected =
         [AuditAction::Published { by: Author::Operator }, AuditAction::RolledBack { by: Author::Elsewhere }];
-    assert_eq!((&deeds(&shore)[..2], shore.view().alerts), (&expected[..], vec![Alert::Recalled(NEW)]));
+    assert_eq!((&actions(&shore)[..2], shore.view().alerts), (&expected[..], vec![Alert::Recalled(NEW)]));
     let next = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
     shore.submit(&next.records[0]);
     assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
@@ -185,7 +188,8 @@ fn a_rollback_that_is_handed_in_is_audited_once_wherever_the_power_is_cut() {
         shore.submit(&FLEET.rollback(&RELEASE.release));
         shore.jobs_until_cut = usize::MAX;
         shore.submit(&FLEET.rollback(&RELEASE.release));
-        let entries = deeds(&shore).into_iter().filter(|deed| matches!(deed, AuditAction::RolledBack { .. }));
+        let entries =
+            actions(&shore).into_iter().filter(|action| matches!(action, AuditAction::RolledBack { .. }));
         assert_eq!(entries.count(), 1, "{cut_after}");
     }
 }

@@ -45,7 +45,7 @@ fn verdict(shore: &ShoreAlone) -> Verdict {
 /// It says so in its status, and in its audit log.
 fn has_alerted(shore: &ShoreAlone) -> bool {
     let is_alert =
-        |entry: &Entry| matches!(&entry.deed, AuditAction::Judged { finding, .. } if finding.alert);
+        |entry: &Entry| matches!(&entry.action, AuditAction::Judged { finding, .. } if finding.alert);
     shore.view().trial.unwrap().finding.unwrap().alert && shore.view().audit.iter().any(is_alert)
 }
 
@@ -102,11 +102,11 @@ fn two_liars_among_nine_neither_veto_a_release_nor_hide_one() {
     shore.hear(1..=BOATS, sick(|boat| !liars.contains(&boat)));
     shore.wait(20);
     assert!(shore.is_rolled_back() && shore.percent() == 4.5);
-    let evidence = shore.view().audit.into_iter().find_map(|entry| match entry.deed {
+    let evidence = shore.view().audit.into_iter().find_map(|entry| match entry.action {
         AuditAction::Judged { finding, .. } if finding.verdict == Verdict::Sick => Some(finding.evidence),
         _ => None,
     });
-    assert_eq!(evidence.unwrap().down.len(), 7);
+    assert_eq!(evidence.unwrap().unhealthy.len(), 7);
 }
 
 #[test]
@@ -236,7 +236,7 @@ fn a_relay_that_passes_on_only_the_canaries_alarms_in_a_storm_recalls_nothing() 
     shore.hear(canaries, storm);
     shore.wait(180);
     assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Confirming));
-    assert_eq!(shore.muster.down.len(), 9);
+    assert_eq!(shore.muster.unhealthy.len(), 9);
     // The others see from the muster that shore takes them for well, and shout.
     shore.hear(1..=BOATS, storm);
     shore.wait(600);

@@ -50,7 +50,7 @@ fn thousands_of_orders_and_power_cuts_lose_only_what_the_log_says_is_gone() {
     assert!(archived.len() >= 2500 && archived.iter().eq(confirmed.iter().take(archived.len())));
 
     let heading =
-        |entry: &Entry| if let AuditAction::Heading(it) = &entry.deed { Some(it.clone()) } else { None };
+        |entry: &Entry| if let AuditAction::Heading(it) = &entry.action { Some(it.clone()) } else { None };
     let (newest, volumes) = (shore.view().audit.iter().rev().find_map(heading).unwrap(), volumes(&shore));
     assert_eq!(volumes.len(), VOLUMES_KEPT as usize);
     assert_eq!(heading(&volumes[0][0]).unwrap().volume, newest.oldest_kept);

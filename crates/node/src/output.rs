@@ -153,8 +153,8 @@ impl Hook {
     }
 }
 
-/// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, which is before
-/// anything is done about it.
+/// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, which
+/// is before anything is done about it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {

@@ -25,8 +25,8 @@ pub struct Stamp {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Muster {
     pub stamp: Stamp,
-    /// The boats that shore believes to be down.
-    pub down: BitSet,
+    /// The boats that shore believes to be unhealthy.
+    pub unhealthy: BitSet,
     /// The boats that it has not heard lately, or whose whole soak it has not heard of.
     pub awaited: BitSet,
     /// A few boats that are to report at once, whether or not they have news.
@@ -54,13 +54,13 @@ impl Statement for Muster {
 
 impl Muster {
     /// Whether shore is without word from this boat, or believes it to be other than it is.
-    pub fn misses(&self, boat: BoatId, down: bool) -> bool {
+    pub fn misses(&self, boat: BoatId, unhealthy: bool) -> bool {
         let wanted = self.awaited.contains(boat.0) || self.polled.contains(&boat);
-        boat < MUSTERED && (wanted || down != self.down.contains(boat.0))
+        boat < MUSTERED && (wanted || unhealthy != self.unhealthy.contains(boat.0))
     }
 
     pub fn would_learn_from(&self, report: &Report) -> bool {
-        report.stamp.shore_boot == self.stamp.shore_boot && self.misses(report.boat, report.is_down())
+        report.stamp.shore_boot == self.stamp.shore_boot && self.misses(report.boat, report.is_unhealthy())
     }
 
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {

@@ -124,14 +124,14 @@ impl Statement for Report {
 
 impl Health {
     /// Its score has fallen, or the version on trial would not load.
-    pub fn is_down(&self, state: &State) -> bool {
+    pub fn is_unhealthy(&self, state: &State) -> bool {
         self.fell_at_s.is_some() || state.refused.is_some()
     }
 }
 
 impl Report {
-    pub fn is_down(&self) -> bool {
-        self.health.is_down(&self.state)
+    pub fn is_unhealthy(&self) -> bool {
+        self.health.is_unhealthy(&self.state)
     }
 
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {

@@ -50,6 +50,6 @@ impl Shore {
         let before = std::mem::replace(&mut self.alerted, alerts.clone());
         let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);
         let begun = alerts.iter().filter(|alert| !before.contains(alert)).cloned().map(AuditAction::Alerted);
-        ended.chain(begun).for_each(|deed| self.audit(version, deed, None));
+        ended.chain(begun).for_each(|action| self.audit(version, action, None));
     }
 }

@@ -22,9 +22,9 @@ pub struct Entry {
     pub serial: u64,
     /// For people. Nothing is decided by it.
     pub unix_s: u64,
-    /// The newest that was known, if the deed is about no version.
+    /// The newest that was known, if the action is about no version.
     pub version: Version,
-    pub deed: AuditAction,
+    pub action: AuditAction,
 }
 
 /// New kinds go at the end.
@@ -144,12 +144,12 @@ impl Audit {
 
     pub fn add(&mut self, entry: Entry) {
         let version = entry.version;
-        match (&entry.deed, self.rollout.as_mut().filter(|rollout| rollout.version == version)) {
+        match (&entry.action, self.rollout.as_mut().filter(|rollout| rollout.version == version)) {
             (AuditAction::Began(plan), _) => {
                 self.rollout = Some(Rollout { version, plan: plan.clone(), paused: false })
             }
             (AuditAction::Paused | AuditAction::Resumed, Some(rollout)) => {
-                rollout.paused = entry.deed == AuditAction::Paused
+                rollout.paused = entry.action == AuditAction::Paused
             }
             (AuditAction::Ended(_), Some(_)) => self.rollout = None,
             (AuditAction::Heading(heading), _) => self.rollout = heading.rollout.clone(),
@@ -163,23 +163,23 @@ impl Audit {
     }
 
     /// What has been done about one version, oldest first.
-    pub fn deeds(&self, version: Version) -> impl Iterator<Item = &AuditAction> {
-        self.entries.iter().filter(move |entry| entry.version == version).map(|entry| &entry.deed)
+    pub fn actions(&self, version: Version) -> impl Iterator<Item = &AuditAction> {
+        self.entries.iter().filter(move |entry| entry.version == version).map(|entry| &entry.action)
     }
 
     /// Whether it was rolled back, and not on an order given here.
     pub fn was_recalled(&self, version: Version) -> bool {
         let author =
-            |deed: &AuditAction| if let AuditAction::RolledBack { by } = deed { Some(*by) } else { None };
-        self.deeds(version).find_map(author).is_some_and(|by| by != Author::Operator)
+            |action: &AuditAction| if let AuditAction::RolledBack { by } = action { Some(*by) } else { None };
+        self.actions(version).find_map(author).is_some_and(|by| by != Author::Operator)
     }
 
     /// The newest version that the operator has had this shore stage, or roll out.
     pub fn newest_ordered(&self) -> Option<Version> {
-        let is_order = |deed: &AuditAction| {
-            matches!(deed, AuditAction::Began(_) | AuditAction::Staged { by: Author::Operator, .. })
+        let is_order = |action: &AuditAction| {
+            matches!(action, AuditAction::Began(_) | AuditAction::Staged { by: Author::Operator, .. })
         };
-        let ordered = self.entries.iter().filter(|entry| is_order(&entry.deed)).map(|entry| entry.version);
+        let ordered = self.entries.iter().filter(|entry| is_order(&entry.action)).map(|entry| entry.version);
         ordered.chain(self.rollout.as_ref().map(|rollout| rollout.version)).max()
     }
 
@@ -212,7 +212,7 @@ impl Audit {
     }
 
     fn headings(&self) -> impl Iterator<Item = (usize, &Heading)> {
-        self.entries.iter().enumerate().filter_map(|(at, entry)| match &entry.deed {
+        self.entries.iter().enumerate().filter_map(|(at, entry)| match &entry.action {
             AuditAction::Heading(heading) => Some((at, heading)),
             _ => None,
         })

@@ -42,12 +42,12 @@ impl AuditWriter {
         now: Time,
         out: &mut Outbox,
         version: Version,
-        deed: AuditAction,
+        action: AuditAction,
         ticket: Option<Ticket>,
     ) {
         self.serial += 1;
         let unix_s = self.started.1 + (now - self.started.0).as_secs();
-        let entry = Entry { serial: self.serial, unix_s, version, deed };
+        let entry = Entry { serial: self.serial, unix_s, version, action };
         out.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
     }
@@ -99,14 +99,14 @@ impl AuditWriter {
 
 impl Shore {
     /// Adds an entry to the audit log. With a ticket, that is answered once the entry is synced.
-    pub(crate) fn audit(&mut self, version: Version, deed: AuditAction, ticket: Option<Ticket>) {
-        self.writer.write(self.now, &mut self.out, version, deed, ticket);
+    pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
+        self.writer.write(self.now, &mut self.out, version, action, ticket);
     }
 
     /// Audits records that this shore did not sign. The ticket goes with the last.
     pub(crate) fn audit_records(&mut self, records: &[Verified<Record>], by: Author, ticket: Option<Ticket>) {
         for (count, record) in (1..).zip(records) {
-            let deed = match &record.content {
+            let action = match &record.content {
                 Content::Release(_) => AuditAction::Published { by },
                 Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
                 Content::Rollback(_) => AuditAction::RolledBack { by },
@@ -114,7 +114,7 @@ impl Shore {
             };
             let version =
                 record.content.version().unwrap_or_else(|| self.node.ledger().releases()[0].version);
-            self.audit(version, deed, ticket.filter(|_| count == records.len()));
+            self.audit(version, action, ticket.filter(|_| count == records.len()));
         }
     }
 
@@ -123,9 +123,9 @@ impl Shore {
     pub(crate) fn audit_lost_rollbacks(&mut self) {
         let is_lost = |record: &&Verified<Record>| {
             let Content::Rollback(rollback) = &record.content else { return false };
-            let deeds = || self.writer.audit.deeds(rollback.version);
-            deeds().any(|deed| matches!(deed, AuditAction::Published { .. }))
-                && !deeds().any(|deed| matches!(deed, AuditAction::RolledBack { .. }))
+            let actions = || self.writer.audit.actions(rollback.version);
+            actions().any(|action| matches!(action, AuditAction::Published { .. }))
+                && !actions().any(|action| matches!(action, AuditAction::RolledBack { .. }))
         };
         let lost: Vec<_> = self.node.ledger().records().filter(is_lost).cloned().collect();
         self.audit_records(&lost, Author::Unknown, None);

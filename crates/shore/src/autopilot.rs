@@ -42,7 +42,7 @@ impl Shore {
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         let ledger = self.node.ledger();
         match order.decide(ledger, &self.credentials.roster(ledger), self.writer.audit.rollout.as_ref())? {
-            Decision::Write(version, deed) => self.audit(version, deed, Some(ticket)),
+            Decision::Write(version, action) => self.audit(version, action, Some(ticket)),
             Decision::Stage(staging) => self.orders.push_back((ticket, staging, self.now + ORDER_TIMEOUT)),
             Decision::RollBack(version) => self.roll_back(ticket, version, Author::Operator)?,
         }
@@ -92,10 +92,10 @@ impl Shore {
         let widening =
             rollout.map_or(Widening::Manual, |rollout| rollout.widening(stage, observations.len()));
         let (version, stamp) = (release.version, self.musters.stamp());
-        if let Some(deed) =
+        if let Some(action) =
             trial.look(self.now, self.node.rng(), &mut observations, &self.reports, stamp, widening)
         {
-            self.audit(version, deed, None);
+            self.audit(version, action, None);
         }
     }
 

@@ -21,8 +21,8 @@ pub struct Observation {
     pub heard: Heard,
     /// From its latest report.
     pub report: Option<(State, Health)>,
-    /// It has said that it is down since before any stage included it.
-    pub down_already: bool,
+    /// It has said that it is unhealthy since before any stage included it.
+    pub unhealthy_already: bool,
     pub restarting: Restarting,
     /// Shore has asked it for a report, and had none.
     pub silent: bool,
@@ -30,8 +30,9 @@ pub struct Observation {
 
 impl Observation {
     /// It is unhealthy by its own report, or because it keeps restarting.
-    pub(crate) fn is_down(&self) -> bool {
-        self.restarting != Restarting::No || self.report.is_some_and(|(state, health)| health.is_down(&state))
+    pub(crate) fn is_unhealthy(&self) -> bool {
+        self.restarting != Restarting::No
+            || self.report.is_some_and(|(state, health)| health.is_unhealthy(&state))
     }
 
     fn has_soaked(&self, version: Version, watch: Watch, needs_baseline: bool) -> bool {
@@ -57,32 +58,32 @@ pub struct Evidence {
     /// The boats that a stage includes and those that none does, whether or not they have been heard from.
     pub included: usize,
     pub outside: usize,
-    /// The boats in the stage. Those that would not load the version are down.
+    /// The boats in the stage. Those that would not load the version are unhealthy.
     pub staged: Group,
     /// The boats on older versions.
     pub others: Group,
-    /// Staged boats that went down during their own soak.
-    pub down_in_soak: usize,
+    /// Staged boats that became unhealthy during their own soak.
+    pub unhealthy_in_soak: usize,
     pub refused: usize,
     pub restarting: usize,
-    /// Staged boats that were not down when last heard, and do not answer.
+    /// Staged boats that were not unhealthy when last heard, and do not answer.
     pub silent: usize,
-    /// Staged boats that have reported a whole soak, or are down.
+    /// Staged boats that have reported a whole soak, or are unhealthy.
     pub answered: usize,
-    /// Boats of earlier stages that have been through their own soak, how many of them are down now, and how many
+    /// Boats of earlier stages that have been through their own soak, how many of them are unhealthy now, and how many
     /// of those fell only after it.
     pub proven: usize,
-    pub proven_down: usize,
+    pub proven_unhealthy: usize,
     pub proven_fell_later: usize,
-    /// Staged boats that are down and have not switched yet, so that the version is not to blame.
-    pub down_before: usize,
-    /// Staged boats that are down on the version, and were before it came to them.
-    pub down_already: usize,
+    /// Staged boats that are unhealthy and have not switched yet, so that the version is not to blame.
+    pub unhealthy_before: usize,
+    /// Staged boats that are unhealthy on the version, and were before it came to them.
+    pub unhealthy_already: usize,
     /// The boats that the widest stage added, and how many of them have answered.
     pub newcomers: usize,
     pub soaked: usize,
-    /// Some of the staged boats that are down, and some of those that shore is waiting for.
-    pub down: Vec<BoatId>,
+    /// Some of the staged boats that are unhealthy, and some of those that shore is waiting for.
+    pub unhealthy: Vec<BoatId>,
     pub awaited: Vec<BoatId>,
 }
 
@@ -90,7 +91,7 @@ pub struct Evidence {
 pub struct Group {
     /// Only those that have been heard from.
     pub boats: usize,
-    pub down: usize,
+    pub unhealthy: usize,
     /// Medians, for people. The verdict does not use them.
     pub score: Option<Score>,
     pub baseline: Option<Score>,
@@ -109,18 +110,19 @@ impl Evidence {
             let low =
                 report.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some() && it.score < floor);
             let fell = |health: Health| health.fell_at_s.is_some() || low && corroborated;
-            let down = report.is_some_and(|(_, health)| {
+            let unhealthy = report.is_some_and(|(_, health)| {
                 health.trial == Some(version) && fell(health) || observation.restarting != Restarting::No
             });
             if observation.membership == Membership::Outside {
-                // A boat that is down keeps saying so. Once it has stopped, it cannot make a storm of a sick version.
-                let report = report.filter(|_| !down || observation.heard == Heard::Lately);
-                report.inspect(|_| evidence.others.count(down));
+                // A boat that is unhealthy keeps saying so. Once it has stopped, it cannot make a storm of a sick
+                // version.
+                let report = report.filter(|_| !unhealthy || observation.heard == Heard::Lately);
+                report.inspect(|_| evidence.others.count(unhealthy));
                 others.extend(report.map(|(_, health)| health));
                 continue;
             }
-            let blamed =
-                report.is_some_and(|report| evidence.count_staged(version, watch, observation, report, down));
+            let blamed = report
+                .is_some_and(|report| evidence.count_staged(version, watch, observation, report, unhealthy));
             // A score says nothing if it cannot be found low, or is low by one boat's word. That matters
             // while there are boats left to spare.
             let needs_baseline = outside > 0 && (floor.is_none() || low && !corroborated);
@@ -143,12 +145,12 @@ impl Evidence {
         watch: Watch,
         observation: &Observation,
         (state, health): (State, Health),
-        down: bool,
+        unhealthy: bool,
     ) -> bool {
         let (runs, refused) = (state.running == Some(version), state.refused == Some(version));
         // A boat that keeps restarting may seldom get as far as to say what it runs.
         let restarting = observation.restarting != Restarting::No && (runs || state.running.is_none());
-        let blamed = refused || restarting || runs && down;
+        let blamed = refused || restarting || runs && unhealthy;
         // Without a baseline the boat has restarted since it switched, and this is not its first soak.
         let fell_early =
             health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
@@ -157,16 +159,16 @@ impl Evidence {
             observation.membership == Membership::Earlier && runs && health.watched_s >= watch.soak_s;
 
         self.staged.count(blamed);
-        self.down_in_soak += usize::from(in_soak);
+        self.unhealthy_in_soak += usize::from(in_soak);
         self.refused += usize::from(refused);
         self.restarting += usize::from(restarting);
         self.proven += usize::from(proven);
-        self.proven_down += usize::from(proven && blamed);
+        self.proven_unhealthy += usize::from(proven && blamed);
         self.proven_fell_later += usize::from(proven && blamed && !in_soak);
-        self.down_before += usize::from(down && !blamed);
-        self.down_already += usize::from(down && runs && observation.down_already);
+        self.unhealthy_before += usize::from(unhealthy && !blamed);
+        self.unhealthy_already += usize::from(unhealthy && runs && observation.unhealthy_already);
         if blamed {
-            name(&mut self.down, observation.boat);
+            name(&mut self.unhealthy, observation.boat);
         }
         blamed
     }
@@ -183,9 +185,9 @@ impl Evidence {
 }
 
 impl Group {
-    fn count(&mut self, down: bool) {
+    fn count(&mut self, unhealthy: bool) {
         self.boats += 1;
-        self.down += usize::from(down);
+        self.unhealthy += usize::from(unhealthy);
     }
 
     fn describe(&mut self, healths: &[Health]) {
@@ -204,7 +206,7 @@ fn earlier_scores(version: Version, observations: &[Observation]) -> Vec<Score> 
     heard.filter_map(|observation| earlier(observation.report?)).collect()
 }
 
-/// A boat that restarted has lost its own earlier scores. It is down if it scores a drop below what nine boats
+/// A boat that restarted has lost its own earlier scores. It is unhealthy if it scores a drop below what nine boats
 /// in ten scored on older versions.
 fn floor(watch: Watch, earlier: Vec<Score>, fleet: usize) -> Option<Score> {
     let enough = earlier.len() >= FEWEST_PEERS.min(fleet / 2);

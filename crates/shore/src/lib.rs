@@ -1,11 +1,12 @@
 //! What only shore does: it signs stages and rollbacks, and judges the fleet's health.
 //!
-//! A [`Shore`] wraps a [`Node`](driftnet_node::Node), and like it has no I/O or clock. Drivers hold a [`Station`], which
-//! is either.
+//! A [`Shore`] wraps a [`Node`](driftnet_node::Node), and like it has no I/O or clock. Drivers hold a [`Station`],
+//! which is either.
 //!
 //! - `shore`, `station`, `outbox`: the wrapping, and shore's own events.
 //! - `signing`, `refusal`: what may be signed, and why not.
-//! - `report_table`, `boots`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and which of them a stage includes.
+//! - `report_table`, `boots`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and
+//!   which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `audit_writer`, `view`: the record of it all, and the picture for the operator.

@@ -83,8 +83,8 @@ impl Shore {
 
 fn draw_up(roster: &Roster, stage: Option<&Stage>, reports: &ReportTable, now: Time) -> Muster {
     let boats = || roster.boats.iter().map(|member| member.id).filter(|&boat| boat < MUSTERED);
-    let is_down =
-        |report: &Report| report.is_down() && report.health.trial == stage.map(|stage| stage.version);
+    let is_unhealthy =
+        |report: &Report| report.is_unhealthy() && report.health.trial == stage.map(|stage| stage.version);
     let is_awaited = |&boat: &BoatId| {
         let Some(report) = reports.current(boat) else { return true };
         reports.heard(boat, now) != Heard::Lately
@@ -92,7 +92,10 @@ fn draw_up(roster: &Roster, stage: Option<&Stage>, reports: &ReportTable, now: T
                 .is_some_and(|stage| stage.includes(boat) && !stage.is_soaked(&report.state, &report.health))
     };
     Muster {
-        down: boats().filter(|&boat| reports.current(boat).is_some_and(is_down)).map(|boat| boat.0).collect(),
+        unhealthy: boats()
+            .filter(|&boat| reports.current(boat).is_some_and(is_unhealthy))
+            .map(|boat| boat.0)
+            .collect(),
         awaited: boats().filter(is_awaited).map(|boat| boat.0).collect(),
         ..Muster::default()
     }

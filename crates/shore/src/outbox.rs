@@ -26,9 +26,9 @@ pub enum Event {
 impl Event {
     pub fn needs_operator(&self) -> bool {
         match self {
-            Self::Audit { entry } => match &entry.deed {
+            Self::Audit { entry } => match &entry.action {
                 AuditAction::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
-                deed => matches!(deed, AuditAction::Alerted(_)),
+                action => matches!(action, AuditAction::Alerted(_)),
             },
             Self::Node(event) => {
                 matches!(event, node::Event::NothingToRun { .. } | node::Event::StopFailed { .. })

@@ -21,7 +21,7 @@ impl Poll {
         let seems_well = |observation: &&Observation| {
             observation.membership == Membership::Outside
                 && observation.boat < MUSTERED
-                && !observation.is_down()
+                && !observation.is_unhealthy()
         };
         let mut others: Vec<_> = observations.iter().filter(seems_well).collect();
         rng.shuffle(&mut others);
@@ -39,6 +39,6 @@ impl Poll {
     }
 
     fn is_well(&self, boat: BoatId, reports: &ReportTable) -> Option<bool> {
-        reports.current(boat).filter(|report| report.stamp > self.after).map(|report| !report.is_down())
+        reports.current(boat).filter(|report| report.stamp > self.after).map(|report| !report.is_unhealthy())
     }
 }

@@ -37,7 +37,7 @@ struct Row {
     report: Verified<Report>,
     heard_at: Time,
     boots: Boots,
-    down_already: bool,
+    unhealthy_already: bool,
     restarts: Restarts,
 }
 
@@ -66,7 +66,7 @@ impl ReportTable {
             report: report.clone(),
             heard_at: now,
             boots: Boots::default(),
-            down_already: false,
+            unhealthy_already: false,
             restarts: Restarts::default(),
         };
         let row = self.rows.entry(report.boat).or_insert_with(new);
@@ -83,7 +83,7 @@ impl ReportTable {
             &report.health,
             is_new_boot && report.stamp >= row.report.stamp,
         );
-        row.down_already = report.is_down() && (row.down_already || !staged);
+        row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
         (row.report, row.heard_at) = (report, now);
     }
 
@@ -96,9 +96,9 @@ impl ReportTable {
         self.report(boat).filter(|report| report.stamp.shore_boot == self.boot)
     }
 
-    /// Whether it has been down since before any stage included it.
-    pub fn was_down_already(&self, boat: BoatId) -> bool {
-        self.rows.get(&boat).is_some_and(|row| row.down_already)
+    /// Whether it has been unhealthy since before any stage included it.
+    pub fn was_unhealthy_already(&self, boat: BoatId) -> bool {
+        self.rows.get(&boat).is_some_and(|row| row.unhealthy_already)
     }
 
     /// The boats of which two are running.

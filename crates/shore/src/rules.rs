@@ -1,6 +1,6 @@
 //! What the evidence shows at one moment. docs/rollouts.md has these rules in words, and their error rates.
 //!
-//! - A version is sick only if a quorum of staged boats is down. The quorum and the margin for liars go by the
+//! - A version is sick only if a quorum of staged boats is unhealthy. The quorum and the margin for liars go by the
 //!   boats that the stage includes, so no timing or loss of reports can lower them.
 //! - It is healthy only on the word of boats that have soaked.
 //! - A silent boat counts on neither side.
@@ -11,19 +11,19 @@ use crate::{Doubt, Evidence, Verdict, Widening, tally::Tally};
 /// the soak, and a milder one at its end.
 const DURING_SOAK: f64 = 0.001;
 const AFTER_SOAK: f64 = 0.005;
-/// So many staged boats that say they are down are not believed, as long as they are under one in `FORGIVEN`.
+/// So many staged boats that say they are unhealthy are not believed, as long as they are under one in `FORGIVEN`.
 const LIARS: usize = 2;
 const FORGIVEN: usize = 4;
 pub const FEWEST_CANARIES: usize = LIARS * FORGIVEN + 1;
 /// One boat in this many may be missing at the end of a soak. Over twice the 5% that may be captured.
 const MISSING: usize = 6;
-/// One boat in this many may be down on any version: the 5% that may be captured.
-const USUALLY_DOWN: usize = 20;
-/// It is weather if more than one in so many are down, of the staged boats and of the others.
+/// One boat in this many may be unhealthy on any version: the 5% that may be captured.
+const USUALLY_UNHEALTHY: usize = 20;
+/// It is weather if more than one in so many are unhealthy, of the staged boats and of the others.
 const STAGED_IN_STORM: usize = 4;
 const OTHERS_IN_STORM: usize = 8;
 /// A stage of a fifth of the fleet is the last word before 100%. In a small fleet it has too few of an island's
-/// boats for any test, so there it is enough that one staged boat in 25 is down, and no other at all.
+/// boats for any test, so there it is enough that one staged boat in 25 is unhealthy, and no other at all.
 const LAST_WORD: usize = 5;
 const ISLAND: usize = 25;
 
@@ -48,7 +48,7 @@ impl Rules<'_> {
         })
     }
 
-    /// The chance of this many staged boats being down, if the version made no difference.
+    /// The chance of this many staged boats being unhealthy, if the version made no difference.
     pub fn p_value(&self) -> f64 {
         self.chance(self.staged(), if self.is_alone() { self.usual() } else { self.others() })
     }
@@ -60,9 +60,9 @@ impl Rules<'_> {
         answered * 2 >= included && lacks_few(included, answered) && lacks_few(newcomers, soaked)
     }
 
-    /// So many are down that it matters whether the rest are silent.
+    /// So many are unhealthy that it matters whether the rest are silent.
     pub fn silence_matters(&self) -> bool {
-        self.evidence.staged.down >= LIARS && self.exceeds_the_captured(self.evidence.staged.down)
+        self.evidence.staged.unhealthy >= LIARS && self.exceeds_the_captured(self.evidence.staged.unhealthy)
     }
 
     fn is_sick(&self) -> bool {
@@ -75,38 +75,42 @@ impl Rules<'_> {
 
     fn is_island(&self) -> bool {
         let (staged, others) = (self.staged(), self.others());
-        // Boats that are down on any version fall into a stage by chance. Only the test allows for that.
-        let fell = staged.forgiving(self.liars() + self.evidence.down_already);
+        // Boats that are unhealthy on any version fall into a stage by chance. Only the test allows for that.
+        let fell = staged.forgiving(self.liars() + self.evidence.unhealthy_already);
         let is_last_word = staged.boats * LAST_WORD >= staged.boats + others.boats;
-        let are_enough = self.is_quorum(staged) && fell.down * ISLAND >= fell.boats;
-        is_last_word && are_enough && others.down == 0 && self.is_soak_over(self.evidence.silent)
+        let are_enough = self.is_quorum(staged) && fell.unhealthy * ISLAND >= fell.boats;
+        is_last_word && are_enough && others.unhealthy == 0 && self.is_soak_over(self.evidence.silent)
     }
 
     /// Hardly a boat is left on an old version, but some have run the new one much longer than the rest. Weather
     /// harms both kinds alike, so it is the version if either kind is worse off. A fall during a boat's soak counts
     /// however late shore hears of it.
     fn is_sick_in_last_soak(&self) -> bool {
-        let Evidence { down_in_soak, down_before, proven, proven_down, proven_fell_later, .. } =
-            *self.evidence;
-        let (staged, proven_boats) = (self.staged(), Tally::new(proven_down, proven));
-        let many_fell = self.is_worse_than_usual(Tally::new(down_in_soak, staged.boats));
+        let Evidence {
+            unhealthy_in_soak, unhealthy_before, proven, proven_unhealthy, proven_fell_later, ..
+        } = *self.evidence;
+        let (staged, proven_boats) = (self.staged(), Tally::new(proven_unhealthy, proven));
+        let many_fell = self.is_worse_than_usual(Tally::new(unhealthy_in_soak, staged.boats));
         if proven < FEWEST_CANARIES {
             // They are too few for the test, but they can show that a storm has harmed them too.
             let harmed_too = Tally::new(proven_fell_later, proven).plus(self.others());
             return many_fell && !is_storm(harmed_too, STAGED_IN_STORM);
         }
-        let rest = Tally::new(staged.down + down_before - proven_down, self.evidence.staged.boats - proven);
+        let rest = Tally::new(
+            staged.unhealthy + unhealthy_before - proven_unhealthy,
+            self.evidence.staged.boats - proven,
+        );
         let is_worse = |these, those| self.chance(these, those) <= DURING_SOAK;
         !self.is_soak_over(0) && is_worse(proven_boats, rest) || many_fell && is_worse(rest, proven_boats)
     }
 
-    /// More are down than the others' rate explains. Only boats that have answered earn a margin for liars.
+    /// More are unhealthy than the others' rate explains. Only boats that have answered earn a margin for liars.
     fn is_suspect(&self) -> bool {
-        let Evidence { included, answered, down_already, .. } = *self.evidence;
+        let Evidence { included, answered, unhealthy_already, .. } = *self.evidence;
         let forgiven = liars(answered).max(self.lone_dissenter().saturating_sub(included - answered));
         let others = if self.is_alone() { self.usual() } else { self.others() };
         let staged = self.staged();
-        staged.exceeds_one_in(2) || staged.forgiving(forgiven + down_already).stands_out(others)
+        staged.exceeds_one_in(2) || staged.forgiving(forgiven + unhealthy_already).stands_out(others)
     }
 
     /// Nearly all have answered, of the new boats and of the whole stage. So many `more` may be missing too.
@@ -130,18 +134,18 @@ impl Rules<'_> {
 
     /// One more than the liars, or the whole of a smaller stage.
     fn is_quorum(&self, staged: Tally) -> bool {
-        staged.down >= self.evidence.included.clamp(1, LIARS + 1)
+        staged.unhealthy >= self.evidence.included.clamp(1, LIARS + 1)
     }
 
-    /// Most of the boats that report are down. Two will do among three or four, if shore cannot ask another.
+    /// Most of the boats that report are unhealthy. Two will do among three or four, if shore cannot ask another.
     fn is_majority(&self, staged: Tally) -> bool {
         let cannot_ask = self.widening != Widening::Possible && self.evidence.included <= 2 * LIARS;
-        let are_enough = self.is_quorum(staged) || cannot_ask && staged.down >= LIARS;
-        are_enough && staged.exceeds_one_in(2) && self.exceeds_the_captured(staged.down)
+        let are_enough = self.is_quorum(staged) || cannot_ask && staged.unhealthy >= LIARS;
+        are_enough && staged.exceeds_one_in(2) && self.exceeds_the_captured(staged.unhealthy)
     }
 
-    fn exceeds_the_captured(&self, down: usize) -> bool {
-        Tally::new(down, self.evidence.included).exceeds_one_in(USUALLY_DOWN)
+    fn exceeds_the_captured(&self, unhealthy: usize) -> bool {
+        Tally::new(unhealthy, self.evidence.included).exceeds_one_in(USUALLY_UNHEALTHY)
     }
 
     fn chance(&self, these: Tally, those: Tally) -> f64 {
@@ -161,26 +165,26 @@ impl Rules<'_> {
         liars(self.evidence.included)
     }
 
-    /// A boat that has not reported yet is not down.
+    /// A boat that has not reported yet is not unhealthy.
     fn staged(&self) -> Tally {
-        Tally::new(self.evidence.staged.down, self.evidence.included - self.evidence.silent)
+        Tally::new(self.evidence.staged.unhealthy, self.evidence.included - self.evidence.silent)
     }
 
     fn others(&self) -> Tally {
-        Tally::new(self.evidence.others.down, self.evidence.others.boats)
+        Tally::new(self.evidence.others.unhealthy, self.evidence.others.boats)
     }
 
     fn usual(&self) -> Tally {
-        Tally::new(self.evidence.included / USUALLY_DOWN, self.evidence.included)
+        Tally::new(self.evidence.included / USUALLY_UNHEALTHY, self.evidence.included)
     }
 }
 
-/// More than one in `parts` are down, and that is not just one boat's word against another's.
+/// More than one in `parts` are unhealthy, and that is not just one boat's word against another's.
 fn is_storm(boats: Tally, parts: usize) -> bool {
-    boats.exceeds_one_in(parts) && boats.down >= boats.boats.min(2)
+    boats.exceeds_one_in(parts) && boats.unhealthy >= boats.boats.min(2)
 }
 
-/// How many of so many boats are not believed if they say that they are down.
+/// How many of so many boats are not believed if they say that they are unhealthy.
 fn liars(boats: usize) -> usize {
     LIARS.min(boats.saturating_sub(1) / FORGIVEN)
 }

@@ -1,7 +1,7 @@
-//! Which staged boats are silent, so that their last word cannot outvote the boats that are down.
+//! Which staged boats are silent, so that their last word cannot outvote the boats that are unhealthy.
 //!
 //! A boat with no news says nothing, so shore has to ask. A boat is silent once it has had time to answer and has
-//! not, though boats that are down have got through all along. So a shore that is cut off finds nobody silent.
+//! not, though boats that are unhealthy have got through all along. So a shore that is cut off finds nobody silent.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -34,7 +34,7 @@ impl Silence {
         let quiet = |boat| reports.silence(boat, now).unwrap_or(Duration::MAX);
         let mut staged: Vec<_> =
             observations.iter_mut().filter(|it| it.membership != Membership::Outside).collect();
-        let last_alarm = staged.iter().filter(|it| it.is_down()).map(|it| quiet(it.boat)).min();
+        let last_alarm = staged.iter().filter(|it| it.is_unhealthy()).map(|it| quiet(it.boat)).min();
         let gets_through = last_alarm.is_some_and(|quiet| quiet < SHOUTED);
         self.asked.retain(|&boat, &mut at| gets_through && quiet(boat) > now - at);
         for observation in &mut staged {
@@ -43,9 +43,9 @@ impl Silence {
         }
 
         staged.retain(|it| go_on && !it.silent && it.boat < MUSTERED && quiet(it.boat) >= ASK_AFTER);
-        // One boat that is down is asked too, if none has been heard, to show that reports get through.
-        let accuser = staged.iter().find(|it| it.is_down() && last_alarm >= Some(ASK_AFTER));
-        let mut rest: Vec<_> = staged.iter().filter(|it| !it.is_down()).map(|it| it.boat).collect();
+        // One boat that is unhealthy is asked too, if none has been heard, to show that reports get through.
+        let accuser = staged.iter().find(|it| it.is_unhealthy() && last_alarm >= Some(ASK_AFTER));
+        let mut rest: Vec<_> = staged.iter().filter(|it| !it.is_unhealthy()).map(|it| it.boat).collect();
         rest.sort_by_key(|boat| !self.asked.contains_key(boat));
         self.asking = accuser.map(|it| it.boat).into_iter().chain(rest).take(ASKED).collect();
         // A boat that is no longer named has stopped trying, so its time to answer begins again.

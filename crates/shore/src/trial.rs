@@ -103,7 +103,7 @@ pub(crate) fn observations(
         },
         heard: reports.heard(boat, now),
         report: reports.current(boat).map(|report| (report.state, report.health)),
-        down_already: reports.was_down_already(boat),
+        unhealthy_already: reports.was_unhealthy_already(boat),
         restarting: reports.restarting(boat, now),
         silent: false,
     };

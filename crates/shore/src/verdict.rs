@@ -14,7 +14,7 @@ use driftnet_node::Time;
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
-/// After a storm, boats come up again one by one. The last of them are not the version's victims either.
+/// After a storm, boats recover one by one. The last of them are not the version's victims either.
 const CLEARING: Duration = seconds(120);
 /// Time for a report that was swallowed to be missed, shouted, and carried home. A guess; see journal/34.
 pub(crate) const SHOUTED: Duration = seconds(240);
@@ -35,11 +35,11 @@ pub enum Verdict {
 pub enum Doubt {
     /// Too few boats have reported a whole soak.
     Soaking,
-    /// More staged boats are down than others, though not so many that it proves anything.
+    /// More staged boats are unhealthy than others, though not so many that it proves anything.
     Suspect,
     /// That has lasted, or a boat or two stay silent. Only more boats can settle it.
     Inconclusive,
-    /// Many boats are down, on old and new versions alike.
+    /// Many boats are unhealthy, on old and new versions alike.
     Weather,
     /// It looks sick, and will be rolled back if it stays so.
     Confirming,
@@ -52,7 +52,7 @@ pub struct Finding {
     pub verdict: Verdict,
     /// The doubt has lasted, or shore can do nothing to settle it. The operator must decide.
     pub alert: bool,
-    /// The chance of this many staged boats being down, if the version made no difference.
+    /// The chance of this many staged boats being unhealthy, if the version made no difference.
     pub p_value: f64,
     pub evidence: Evidence,
 }

@@ -38,7 +38,7 @@ impl Display for Summary<'_> {
         if let Some(TrialView { version, percent, finding: Some(finding), .. }) = &fleet.trial {
             writeln!(f, "Version {version} at {percent}%: {}.\n  {}", verdict(finding), grounds(finding))?;
             let evidence = &finding.evidence;
-            for (title, boats) in [("Down", &evidence.down), ("Waiting for", &evidence.awaited)] {
+            for (title, boats) in [("Down", &evidence.unhealthy), ("Waiting for", &evidence.awaited)] {
                 if !boats.is_empty() {
                     writeln!(f, "  {title}: {}.", names(fleet, boats))?;
                 }
@@ -75,9 +75,9 @@ impl Display for Boats<'_> {
 impl Display for AuditLog<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:20}  VERSION  ENTRY", "TIME")?;
-        for Entry { unix_s, version, deed, .. } in &self.0.audit {
+        for Entry { unix_s, version, action, .. } in &self.0.audit {
             let time = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(LAST_DATE_S.min(*unix_s)));
-            write!(f, "\n{time}  {:7}  {}", version.0, words::deed(deed))?;
+            write!(f, "\n{time}  {:7}  {}", version.0, words::action(action))?;
         }
         Ok(())
     }

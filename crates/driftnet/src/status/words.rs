@@ -1,4 +1,4 @@
-//! Shore's findings and deeds in words, the same on the command line and on the dashboard.
+//! Shore's findings and actions in words, the same on the command line and on the dashboard.
 
 use std::fmt::Display;
 
@@ -7,14 +7,14 @@ use driftnet_release::{State, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Doubt, Ending, Finding, Group, Verdict};
 use humantime_serde::re::humantime::format_duration;
 
-pub fn deed(deed: &AuditAction) -> String {
+pub fn action(action: &AuditAction) -> String {
     let author = |by: &Author| match by {
         Author::Operator => "the operator",
         Author::Shore => "shore",
         Author::Elsewhere => "another station",
         Author::Unknown => "shore or the operator, just before a restart",
     };
-    match deed {
+    match action {
         AuditAction::Began(plan) => {
             format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
         }
@@ -104,10 +104,10 @@ pub fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
     )
 }
 
-fn group(Group { boats, down, score, baseline }: Group) -> String {
+fn group(Group { boats, unhealthy, score, baseline }: Group) -> String {
     let now = score.map(|score| format!(", score {score}"));
     let before = score.and(baseline).map(|baseline| format!(" (was {baseline})"));
-    format!("{down} of {boats} down{}{}", now.unwrap_or_default(), before.unwrap_or_default())
+    format!("{unhealthy} of {boats} down{}{}", now.unwrap_or_default(), before.unwrap_or_default())
 }
 
 pub fn state(boat: &BoatView) -> String {

@@ -108,7 +108,7 @@ fn rollout(out: &mut Out, fleet: &FleetView) -> fmt::Result {
     out.single("trial_version", "The newest staged version, which shore watches.", [version])?;
     out.labelled("trial_verdict", "1 for the verdict on it.", "verdict", [(verdict, 1)])?;
     out.labelled("trial_boats", "Boats heard from.", "group", groups.map(|(name, g)| (name, g.boats)))?;
-    out.labelled("trial_down", "Boats that are down.", "group", groups.map(|(name, g)| (name, g.down)))?;
+    out.labelled("trial_down", "Boats that are down.", "group", groups.map(|(name, g)| (name, g.unhealthy)))?;
     out.labelled("trial_score", "The median health score.", "group", scores)
 }
 

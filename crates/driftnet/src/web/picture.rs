@@ -59,7 +59,7 @@ impl<'a> Picture<'a> {
         let audit = fleet.audit.iter().rev().map(|entry| Entry {
             unix_s: entry.unix_s,
             version: entry.version,
-            text: words::deed(&entry.deed),
+            text: words::action(&entry.action),
         });
         Self {
             recovered: fleet.recovered,

@@ -38,7 +38,7 @@ fn a_recall_alerts_until_the_next_release() {
     harbour.publish(2);
     harbour.at_shore("rollout 2 --stages 50,100 --soak 6s");
     let is_warning =
-        |line: &Value| line["level"] == "warn" && line["entry"]["deed"]["alerted"]["recalled"] == 2;
+        |line: &Value| line["level"] == "warn" && line["entry"]["action"]["alerted"]["recalled"] == 2;
     harbour.wait_until("it is logged", || harbour.events("shore", "audit").iter().any(is_warning));
     let metrics = || http(&harbour, "shore", "GET /metrics", "", "");
     let recalls = |count: u8| metrics().contains(&format!("driftnet_alerts{{reason=\"recalled\"}} {count}"));

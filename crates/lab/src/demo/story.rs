@@ -34,12 +34,12 @@ impl Story {
             self.gave_address = true;
         }
         let history = view.director.history();
-        let deeds = history[self.lines_read..].iter().filter_map(|line| deed(&line.event));
-        let deeds = deeds.map(|deed| style(deed).bold().to_string());
+        let actions = history[self.lines_read..].iter().filter_map(|line| action(&line.event));
+        let actions = actions.map(|action| style(action).bold().to_string());
         self.lines_read = history.len();
         let reached = milestones(view.director.knowledge()).into_iter();
         let time = style(format!("{:4.0} s", view.director.since_zero(view.now).abs())).dim();
-        let happened = deeds.chain(reached.filter(|milestone| self.told.insert(milestone.clone())));
+        let happened = actions.chain(reached.filter(|milestone| self.told.insert(milestone.clone())));
         news.extend(happened.map(|text| format!("{time}  {text}")));
         news
     }
@@ -56,14 +56,14 @@ fn opening(scenario: &Scenario) -> Vec<String> {
     ]
 }
 
-fn deed(event: &Happening) -> Option<String> {
+fn action(event: &Happening) -> Option<String> {
     Some(match event {
         Happening::Publish { version, delta, .. } => {
             format!("Shore publishes version {version}, a {delta} delta")
         }
         Happening::Rollout { version, .. } => format!("The operator leaves version {version} to shore"),
-        Happening::Audit { version, deed: AuditAction::Judged { finding, .. } } => {
-            let Group { boats, down, score, baseline } = finding.evidence.staged;
+        Happening::Audit { version, action: AuditAction::Judged { finding, .. } } => {
+            let Group { boats, unhealthy, score, baseline } = finding.evidence.staged;
             let (score, baseline) = (score?, baseline?);
             let verdict = match finding.verdict {
                 Verdict::Healthy => "healthy",
@@ -71,7 +71,7 @@ fn deed(event: &Happening) -> Option<String> {
                 Verdict::NotEnoughEvidence(_) => return None,
             };
             format!(
-                "Version {version} is {verdict}: {down} of {boats} boats down, score {score} (was {baseline})"
+                "Version {version} is {verdict}: {unhealthy} of {boats} boats down, score {score} (was {baseline})"
             )
         }
         Happening::Stage { version, percent, includes } => {

@@ -103,11 +103,12 @@ impl Knowledge {
                 self.rollbacks.entry(version).or_default().extend(chart.find(via));
             }
             Happening::Rollout { version, .. } => self.rollout = Some(version),
-            Happening::Audit { version, ref deed } => {
-                self.rollout.take_if(|rollout| *rollout == version && matches!(deed, AuditAction::Ended(_)));
+            Happening::Audit { version, ref action } => {
+                self.rollout
+                    .take_if(|rollout| *rollout == version && matches!(action, AuditAction::Ended(_)));
                 let sick = [Verdict::NotEnoughEvidence(Doubt::Confirming), Verdict::Sick];
                 self.confirming =
-                    matches!(deed, AuditAction::Judged { finding, .. } if sick.contains(&finding.verdict));
+                    matches!(action, AuditAction::Judged { finding, .. } if sick.contains(&finding.verdict));
             }
             _ if stale => {}
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),

@@ -211,7 +211,7 @@ impl Tricks {
     /// Its own shouts always contradict the muster, so that every boat must pass them on and shore sign another.
     fn play_shore(&mut self, ledger: &Ledger, to: BoatId) -> Option<Shot> {
         if self.dice.random_ratio(1, 16) {
-            return self.report(ledger, if self.muster.down.contains(self.id.0) { 1.0 } else { 0.0 });
+            return self.report(ledger, if self.muster.unhealthy.contains(self.id.0) { 1.0 } else { 0.0 });
         }
         let (name, to, message) = self.lure.receipt().or_else(|| {
             let (name, lie) = self.lure.lie(

@@ -30,7 +30,7 @@ pub struct Kind {
     failures: [f64; 2],
     loads: bool,
     /// Which boats lie, by their place in the order of inclusion and on the chart.
-    /// Those of a good release say that they are down, and those of a bad one that they are well.
+    /// Those of a good release say that they are unhealthy, and those of a bad one that they are well.
     liar: fn(usize, usize) -> bool,
     /// They lie only once they run the new version. Otherwise on any version, from when a storm would begin.
     lie_in_wait: bool,

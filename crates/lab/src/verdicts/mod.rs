@@ -126,7 +126,7 @@ impl Rollout {
             membership: Membership::Outside,
             heard: Heard::Lately,
             report: Some((state(OLD, None), Health { trial: None, ..boat.cusum.health() })),
-            down_already: false,
+            unhealthy_already: false,
             restarting: Restarting::No,
             silent: false,
         };
@@ -178,7 +178,7 @@ impl Rollout {
 
     /// Whether three in four of the other boats that shore takes for well would say so now.
     fn others_confirm(&self) -> bool {
-        let is_well = |(state, health): (State, Health)| !health.is_down(&state);
+        let is_well = |(state, health): (State, Health)| !health.is_unhealthy(&state);
         let seems_well =
             |it: &Observation| it.membership == Membership::Outside && it.report.is_some_and(is_well);
         let asked =
@@ -218,8 +218,8 @@ impl Rollout {
                 boat.reports.pop_front();
                 let (state, health) = letter.report;
                 observation.report = Some(letter.report);
-                observation.down_already = health.is_down(&state)
-                    && (observation.down_already || observation.membership == Membership::Outside);
+                observation.unhealthy_already = health.is_unhealthy(&state)
+                    && (observation.unhealthy_already || observation.membership == Membership::Outside);
                 boat.restarts.note(Time(now * SECOND), &state, &health, letter.restarted);
             }
             observation.restarting = boat.restarts.at(Time(now * SECOND));

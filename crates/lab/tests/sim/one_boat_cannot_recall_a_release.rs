@@ -44,7 +44,7 @@ fn is_recalled(words: impl Iterator<Item = (Membership, Word)>) -> bool {
         membership,
         heard: Heard::Lately,
         report,
-        down_already: false,
+        unhealthy_already: false,
         restarting: Restarting::No,
         silent: report.is_none(),
     };
@@ -65,7 +65,8 @@ fn whatever_it_says_and_whoever_else_is_heard() {
         let splits = [0, 1, 2, staged - 1, staged].into_iter();
         for (split, truth) in splits.flat_map(|split| (0..25).map(move |truth| (split, truth))) {
             for (liar, lie) in [0, boats - 1].into_iter().flat_map(|liar| lies().map(|lie| (liar, lie))) {
-                let honest = |boat| truths(membership(boat))[if boat < split { truth / 5 } else { truth % 5 }];
+                let honest =
+                    |boat| truths(membership(boat))[if boat < split { truth / 5 } else { truth % 5 }];
                 let words =
                     (0..boats).map(|boat| (membership(boat), if boat == liar { lie } else { honest(boat) }));
                 assert!(!is_recalled(words), "boat {liar} of {boats}, with {staged} staged: {lie:?}");

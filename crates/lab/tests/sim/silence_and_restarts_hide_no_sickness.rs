@@ -112,7 +112,7 @@ fn the_audit_log_gives_the_score_that_the_sick_release_had() {
     for release in ["health = 0.5", "health = 0.5\nsick_after = '90s'"] {
         let history = harbour(12, release, &rollout("[25, 100]"), RECALLED).history;
         let score = history.into_iter().find_map(|line| match line.event {
-            Happening::Audit { deed: AuditAction::Judged { finding, .. }, .. }
+            Happening::Audit { action: AuditAction::Judged { finding, .. }, .. }
                 if finding.verdict == Verdict::Sick =>
             {
                 finding.evidence.staged.score

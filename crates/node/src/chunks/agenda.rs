@@ -49,7 +49,8 @@ impl Agenda {
         for moving in [&mut self.fed_at, &mut self.given_at] {
             moving.retain(|_, at| io.now - *at < MOVING_FOR && io.radio.kind == RadioKind::Channel);
         }
-        // A neighbour's asking puts off only what can wait. A stream that is no item is a model on the installed versions.
+        // A neighbour's asking puts off only what can wait. A stream that is no item is a model on the installed
+        // versions.
         let mut giving = self.given_at.keys().any(|&given| items.iter().all(|item| item.stream != given));
         self.streams.clear();
         for &Item { stream, lacking, can_wait } in items {

@@ -248,7 +248,8 @@ impl Activator {
         if self.change.is_some() {
             return;
         }
-        // If a damaged version has nothing to fall back to, the detector must at least load it again once it is repaired.
+        // If a damaged version has nothing to fall back to, the detector must at least load it again once it is
+        // repaired.
         let is_sure = |chosen| self.detector.surely_runs(chosen) && !installed.is_damaged(chosen);
         if !self.chosen.as_ref().is_some_and(is_sure) {
             self.standing = Standing::Unloaded;

@@ -17,7 +17,8 @@ use crate::{
 const STARVED_AFTER: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
 const LOOK_AGAIN: Duration = seconds(180);
-/// Proxy fetches wait this long after each chunk of a delta that is due, so that they cannot slow a release that is moving.
+/// Proxy fetches wait this long after each chunk of a delta that is due, so that they cannot slow a release that is
+/// moving.
 const PROXY_FETCH_WAIT: Duration = seconds(30);
 /// How long to wait after the disk fails a build.
 const RETRY: Duration = seconds(30);

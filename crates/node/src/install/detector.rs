@@ -18,7 +18,8 @@ use crate::{
     output::{DetectorCall, Event, Hook, Output, Outputs},
 };
 
-/// The time from a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready late.
+/// The time from a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready
+/// late.
 const STOP_AFTER: Duration = seconds(20);
 /// A fallback that is loading by then has this much longer, which leaves `stop` four seconds.
 const LAST_CHANCE: Duration = seconds(6);

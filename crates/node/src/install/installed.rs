@@ -16,7 +16,8 @@ use crate::{
     output::{Event, Outputs},
 };
 
-/// Places besides the fallbacks: for the factory version, one that is being built, its base, an anchor and two proxy fetches.
+/// Places besides the fallbacks: for the factory version, one that is being built, its base, an anchor and two proxy
+/// fetches.
 const OTHER_PLACES: usize = 6;
 
 #[derive(Default)]

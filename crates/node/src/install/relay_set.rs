@@ -1,5 +1,6 @@
-//! The relay set: the deltas that a station fetches for the fleet's sake. Bytes go to every boat, since those that are to run them
-//! need relays. No boat is told what the others lack, so each takes them to be as far behind as it is itself.
+//! The relay set: the deltas that a station fetches for the fleet's sake. Bytes go to every boat, since those that
+//! are to run them need relays. No boat is told what the others lack, so each takes them to be as far behind as it
+//! is itself.
 
 use driftnet_release::Release;
 

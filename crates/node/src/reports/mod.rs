@@ -33,7 +33,8 @@ const LATEST: Duration = seconds(20);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
 /// In a small stage they do not, so that the operator sees the canaries' scores.
 const FIRST_REPEAT: Duration = seconds(60);
-/// The time between reports when there is no news. A round of 1,000 reports holds the air near shore for about two seconds.
+/// The time between reports when there is no news. A round of 1,000 reports holds the air near shore for about two
+/// seconds.
 pub const HEARTBEAT: Duration = seconds(600);
 /// A score is reported for this long after its last sample, or for three periods if they are longer.
 const SCORE_LIFE: Duration = seconds(30);
@@ -68,7 +69,7 @@ pub(crate) struct Reporter {
 #[derive(Clone, Copy, PartialEq)]
 struct News {
     state: State,
-    down: bool,
+    unhealthy: bool,
     soaked: bool,
     prompts: u32,
 }
@@ -148,14 +149,15 @@ impl Reporter {
         // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
         let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
         let haste = match () {
-            _ if news.down => Haste::Alarm,
+            _ if news.unhealthy => Haste::Alarm,
             _ if canary || polled || restarted => Haste::Urgent,
             _ => Haste::Soon,
         };
-        // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is down.
+        // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is unhealthy.
         let unheard = courier.muster().filter(|muster| {
-            let early = stage.is_some() && !news.soaked && news.down == muster.down.contains(link.id.0);
-            muster.misses(link.id, news.down) && !early
+            let early =
+                stage.is_some() && !news.soaked && news.unhealthy == muster.unhealthy.contains(link.id.0);
+            muster.misses(link.id, news.unhealthy) && !early
         });
         let missed = self.flood_timer.notice(link.now, unheard.map(|muster| muster.stamp));
         if self.news.replace(news) != Some(news) || missed {
@@ -166,7 +168,7 @@ impl Reporter {
             self.due = (self.due.0.min(link.between(soonest, latest)), haste);
             let on_trial = cohort.is_some() && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
-            self.repeat = if news.down || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
+            self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
         if link.now >= self.due.0 && courier.has_way(link, self.due.1) {
             let report = self.write(link, ledger, state, courier);
@@ -204,7 +206,7 @@ impl News {
         // A download is news by the quarter.
         Self {
             state: State { held_percent: state.held_percent / 25, ..state },
-            down: health.is_down(&state),
+            unhealthy: health.is_unhealthy(&state),
             soaked: stage.is_some_and(|stage| stage.is_soaked(&state, health)),
             prompts,
         }

@@ -55,9 +55,9 @@ fn every_kind_of_signed_statement() {
     let licence = Licence { station: BoatId(1), key: auk.public() }.sign(&fleet.root, &fleet.trust);
     let symbol = Symbol { number: 5, xor: XorSet::NONE, bytes: "symbol".into() };
     let voucher = Voucher { licence: licence.clone(), symbols: vec![Fingerprint::of(1, 2, &symbol)] };
-    let (down, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
+    let (unhealthy, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
     let signer = Signer { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };
-    let muster = Muster { stamp: STAMP, down, awaited, polled: vec![BoatId(900)], signer };
+    let muster = Muster { stamp: STAMP, unhealthy, awaited, polled: vec![BoatId(900)], signer };
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
         ("roster", roster().sign(&fleet.root, &fleet.trust)),

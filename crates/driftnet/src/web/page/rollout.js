@@ -56,7 +56,7 @@ export function showRollout(fleet) {
   fill($("#stages"), stages.map((percent) => stage(percent, fleet, shown)));
 }
 
-function group(name, { boats, down, score: now, baseline }, tone) {
+function group(name, { boats, unhealthy, score: now, baseline }, tone) {
   const change = Math.round((now - baseline) / 10) / 1000;
   const against = now != null && baseline != null && `${change < 0 ? "−" : "+"}${Math.abs(change).toFixed(3)} on ${score(baseline)}`;
   return el(
@@ -64,7 +64,7 @@ function group(name, { boats, down, score: now, baseline }, tone) {
     el("p.faint", name),
     el("p", el("b.figure", score(now)), " ", el("span.faint", against)),
     bar((now ?? 0) / 10000, tone),
-    el("p.faint", `${count(down)} of ${boatCount(boats)} down`),
+    el("p.faint", `${count(unhealthy)} of ${boatCount(boats)} down`),
   );
 }
 
@@ -77,11 +77,11 @@ function names(label, ids, fleet) {
 export function showHealth(fleet) {
   if (!fleet.trial?.finding) return fill($("#health"), title("Health"), el("p.faint", "No version is on trial."));
   const { version, finding: { evidence, p_value } } = fleet.trial;
-  const staged = group(`Staged for version ${version}`, evidence.staged, evidence.staged.down ? "warning" : "newest");
+  const staged = group(`Staged for version ${version}`, evidence.staged, evidence.staged.unhealthy ? "warning" : "newest");
   fill(
     $("#health"),
     title("Health against baseline", el("span.faint", `p = ${p_value.toPrecision(2)}`)),
     el("div.groups", staged, group("On older versions", evidence.others, "older")),
-    names("Down:", evidence.down, fleet) || names("Waiting for", evidence.awaited, fleet),
+    names("Down:", evidence.unhealthy, fleet) || names("Waiting for", evidence.awaited, fleet),
   );
 }
