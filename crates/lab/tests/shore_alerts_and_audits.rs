@@ -2,8 +2,9 @@
 
 mod shore_alone;
 
-use driftnet_node::{shore::*, wire::*};
+use driftnet_node::wire::*;
 use driftnet_release::*;
+use driftnet_shore::*;
 use shore_alone::{
     fleet::{noise, one_file},
     *,
@@ -11,25 +12,25 @@ use shore_alone::{
 
 fn well(_: &mut Report) {}
 
-fn deeds(shore: &Station) -> Vec<Deed> {
-    shore.view().audit.into_iter().map(|entry| entry.deed).collect()
+fn actions(shore: &ShoreAlone) -> Vec<AuditAction> {
+    shore.view().audit.into_iter().map(|entry| entry.action).collect()
 }
 
-fn hear_record(shore: &mut Station, record: &Record) {
+fn hear_record(shore: &mut ShoreAlone, record: &Record) {
     let piece = Piece { record: record.id.into(), number: 0, count: 1, bytes: record.bytes.clone() };
     shore.receive(Message::Piece(piece));
 }
 
 /// Shores with different boots.
-fn two_shores() -> [Station; 2] {
-    let [first, mut second] = [(); 2].map(|()| Station::new());
+fn two_shores() -> [ShoreAlone; 2] {
+    let [first, mut second] = [(); 2].map(|()| ShoreAlone::new());
     second.wait(5);
     second.restart();
     [first, second]
 }
 
 /// The boats between them pass on every muster. Returns how often those changed boots.
-fn run_together([first, second]: &mut [Station; 2], seconds: u32) -> usize {
+fn run_together([first, second]: &mut [ShoreAlone; 2], seconds: u32) -> usize {
     let mut boots = Vec::new();
     for _ in 0..seconds {
         first.receive(Message::Muster(second.signed_muster.clone()));
@@ -53,7 +54,13 @@ fn of_two_shores_the_one_in_use_leads_and_both_alert_until_one_stops() {
         assert_eq!(run_together(&mut shores, 1800), 0);
         for (place, shore) in shores.iter().enumerate() {
             let alert = Alert::SecondShore { standing_by: place != used };
-            assert_eq!(deeds(shore).iter().filter(|&deed| *deed == Deed::Alerted(alert.clone())).count(), 1);
+            assert_eq!(
+                actions(shore)
+                    .iter()
+                    .filter(|&action| *action == AuditAction::Alerted(alert.clone()))
+                    .count(),
+                1
+            );
             assert_eq!(shore.view().alerts, [alert]);
         }
         // Alone, either takes reports under a muster of its own.
@@ -69,7 +76,7 @@ fn of_two_shores_the_one_in_use_leads_and_both_alert_until_one_stops() {
 
 #[test]
 fn musters_from_before_a_restart_are_no_second_shore() {
-    let (mut shore, mut recorded) = (Station::new(), Vec::new());
+    let (mut shore, mut recorded) = (ShoreAlone::new(), Vec::new());
     for boat in 1..=60 {
         shore.hear([boat], well);
         recorded.push(shore.signed_muster.clone());
@@ -83,12 +90,12 @@ fn musters_from_before_a_restart_are_no_second_shore() {
         shore.receive(Message::Muster(muster));
         shore.wait(2);
     }
-    assert!(!deeds(&shore).iter().any(|deed| matches!(deed, Deed::Alerted(_))));
+    assert!(!actions(&shore).iter().any(|action| matches!(action, AuditAction::Alerted(_))));
 }
 
 #[test]
 fn a_clone_is_named_until_one_of_the_two_falls_silent() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     for _ in 0..3 {
         shore.hear([7], |report| report.boot = 1);
         shore.hear([7], |report| report.boot = 2);
@@ -98,12 +105,12 @@ fn a_clone_is_named_until_one_of_the_two_falls_silent() {
     assert_eq!(shore.view().alerts, std::slice::from_ref(&alert));
     shore.hear([7], |report| report.boot = 2);
     shore.wait(600);
-    assert!(deeds(&shore).ends_with(&[Deed::Alerted(alert.clone()), Deed::Cleared(alert)]));
+    assert!(actions(&shore).ends_with(&[AuditAction::Alerted(alert.clone()), AuditAction::Cleared(alert)]));
 }
 
 #[test]
 fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     for boot in [1, 2] {
         let report = Report { boot, ..shore.report(7) };
         shore.deliver(report.sign(&key(7), &FLEET.trust));
@@ -118,7 +125,7 @@ fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
 
 #[test]
 fn restarts_replays_and_false_names_are_no_clone() {
-    let (mut shore, mut withheld) = (Station::new(), Vec::new());
+    let (mut shore, mut withheld) = (ShoreAlone::new(), Vec::new());
     for boot in 0..5 {
         for _ in 0..2 {
             shore.hear([7], |report| report.boot = boot);
@@ -133,21 +140,25 @@ fn restarts_replays_and_false_names_are_no_clone() {
         shore.hear([7], |report| report.boot = 5);
         shore.wait(200);
     }
-    assert!(!deeds(&shore).iter().any(|deed| matches!(deed, Deed::Alerted(_))));
+    assert!(!actions(&shore).iter().any(|action| matches!(action, AuditAction::Alerted(_))));
 }
 
 /// Shore's disk was restored, so it did not know that the fleet already runs another version 2.
 #[test]
 fn a_twin_refuses_a_rollout_and_ends_one_that_is_under_way() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
     let twin = FLEET.publish(&FLEET.factory, one_file(&noise(2, 2000)));
     hear_record(&mut shore, &twin.records[0]);
     hear_record(&mut shore, &FLEET.stage(&twin.release, 100.0));
     shore.hear(1..=BOATS, |report| report.state.running = Some(NEW));
     shore.wait(30);
-    let endings: Vec<_> = deeds(&shore).into_iter().filter(|deed| matches!(deed, Deed::Ended(_))).collect();
-    assert_eq!((endings, shore.view().alerts), (vec![Deed::Ended(Ending::Twins)], vec![Alert::Twins(NEW)]));
+    let endings: Vec<_> =
+        actions(&shore).into_iter().filter(|action| matches!(action, AuditAction::Ended(_))).collect();
+    assert_eq!(
+        (endings, shore.view().alerts),
+        (vec![AuditAction::Ended(Ending::Twins)], vec![Alert::Twins(NEW)])
+    );
     let refusal = Refusal::Twins(NEW).to_string();
     assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Err(refusal)));
     assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
@@ -156,11 +167,12 @@ fn a_twin_refuses_a_rollout_and_ends_one_that_is_under_way() {
 
 #[test]
 fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_a_newer_stage() {
-    let mut shore = Station::new();
+    let mut shore = ShoreAlone::new();
     hear_record(&mut shore, &FLEET.rollback(&RELEASE.release));
     shore.restart();
-    let expected = [Deed::Published { by: Author::Operator }, Deed::RolledBack { by: Author::Elsewhere }];
-    assert_eq!((&deeds(&shore)[..2], shore.view().alerts), (&expected[..], vec![Alert::Recalled(NEW)]));
+    let expected =
+        [AuditAction::Published { by: Author::Operator }, AuditAction::RolledBack { by: Author::Elsewhere }];
+    assert_eq!((&actions(&shore)[..2], shore.view().alerts), (&expected[..], vec![Alert::Recalled(NEW)]));
     let next = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
     shore.submit(&next.records[0]);
     assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
@@ -171,12 +183,13 @@ fn a_rollback_from_sea_is_audited_and_alerts_through_a_restart_until_a_newer_sta
 #[test]
 fn a_rollback_that_is_handed_in_is_audited_once_wherever_the_power_is_cut() {
     for cut_after in [0, 1, 2, usize::MAX] {
-        let mut shore = Station::new();
+        let mut shore = ShoreAlone::new();
         shore.jobs_until_cut = cut_after;
         shore.submit(&FLEET.rollback(&RELEASE.release));
         shore.jobs_until_cut = usize::MAX;
         shore.submit(&FLEET.rollback(&RELEASE.release));
-        let entries = deeds(&shore).into_iter().filter(|deed| matches!(deed, Deed::RolledBack { .. }));
+        let entries =
+            actions(&shore).into_iter().filter(|action| matches!(action, AuditAction::RolledBack { .. }));
         assert_eq!(entries.count(), 1, "{cut_after}");
     }
 }

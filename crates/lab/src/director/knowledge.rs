@@ -5,8 +5,8 @@ use std::{
     fmt,
 };
 
-use driftnet_node::shore::{Deed, Doubt, Verdict};
 use driftnet_release::Charter;
+use driftnet_shore::{AuditAction, Doubt, Verdict};
 
 use crate::{
     history::{Happening, Life, Memory},
@@ -103,11 +103,12 @@ impl Knowledge {
                 self.rollbacks.entry(version).or_default().extend(chart.find(via));
             }
             Happening::Rollout { version, .. } => self.rollout = Some(version),
-            Happening::Audit { version, ref deed } => {
-                self.rollout.take_if(|rollout| *rollout == version && matches!(deed, Deed::Ended(_)));
+            Happening::Audit { version, ref action } => {
+                self.rollout
+                    .take_if(|rollout| *rollout == version && matches!(action, AuditAction::Ended(_)));
                 let sick = [Verdict::NotEnoughEvidence(Doubt::Confirming), Verdict::Sick];
                 self.confirming =
-                    matches!(deed, Deed::Judged { finding, .. } if sick.contains(&finding.verdict));
+                    matches!(action, AuditAction::Judged { finding, .. } if sick.contains(&finding.verdict));
             }
             _ if stale => {}
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),

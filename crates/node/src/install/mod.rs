@@ -3,23 +3,22 @@
 mod activator;
 mod builder;
 mod detector;
-mod freight;
 mod goals;
+mod installed;
 mod read_errors;
+mod relay_set;
 mod route;
 mod scrubber;
 mod search;
-mod shelf;
 
+pub use self::detector::Stop;
 pub(crate) use self::{
     activator::{Activator, SUSPICIOUS_TRIES},
-    builder::{Builder, Stock},
+    builder::{Builder, Damage, Stock},
     goals::Goals,
-    route::is_at_hand,
-    search::Search,
-    shelf::Shelf,
-};
-pub(crate) use self::{
+    installed::Installed,
     read_errors::{LASTING, ReadErrors},
-    scrubber::Scrubber,
+    route::is_at_hand,
+    scrubber::{BUSY_FOR, Scrubber},
+    search::Search,
 };

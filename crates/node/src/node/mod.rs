@@ -1,36 +1,35 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
-mod duty;
+mod corruption;
+mod for_shore;
 mod records;
-mod rot;
 mod status;
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::seconds;
+use driftnet_base::{Radio, Time, seconds};
 use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 
-use self::duty::Duty;
-pub use self::{
-    duty::Role,
-    status::{ReleaseStatus, Status, Stop},
-};
+use self::records::announce;
+pub use self::status::{ReleaseStatus, Status};
 use crate::{
-    Frame, Hook, Keyring, Ledger, Output, Radio, Ticket, Time, Upkeep,
     chunks::Holdings,
-    install::ReadErrors,
-    install::Scrubber,
-    install::{Activator, Builder, Goals, Search, Shelf, Stock, is_at_hand},
-    io::Io,
-    reports,
+    install::{
+        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, ReadErrors, Scrubber, Search, Stock,
+        is_at_hand,
+    },
+    ledger::Ledger,
+    link::Link,
+    output::{Hook, Notice, Output},
+    reports::{self, Reporter},
+    retention::Retention,
     routing::Courier,
-    shore::{Context, FleetView, Order, Refusal},
-    submissions::{self, Submissions},
+    submissions::Submissions,
     sync::Gossip,
     transfer::{self, Transfer},
-    wire::{self, Body},
+    wire::{self, Body, Frame, Keyring},
 };
 
 /// Everything slower than the radio (retries, bounded waits) is looked at this often.
@@ -41,12 +40,13 @@ pub struct Settings {
     pub key: Secret<role::Boat>,
     /// The root's signed [`Licence`](driftnet_release::Licence) for `key`.
     pub licence: Bytes,
-    /// The founding one. Its replacements come in amendments.
+    /// The fleet's first frame key. Its replacements come in amendments.
     pub frame_key: FrameKey,
     pub radio: Radio,
-    pub role: Role,
-    pub upkeep: Upkeep,
-    /// Must differ at every start.
+    /// How often to run the detector's `health` command, if it has one.
+    pub sample_every: Option<Duration>,
+    pub retention: Retention,
+    /// It must differ at every start.
     pub seed: u64,
 }
 
@@ -56,23 +56,26 @@ pub struct Settings {
 /// [`poll_output`](Self::poll_output) until it is empty, doing what each output says in order, and then
 /// arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
 pub struct Node {
-    io: Io,
+    io: Link,
     key: Secret<role::Boat>,
     ledger: Ledger,
     gossip: Gossip,
     holdings: Holdings,
     transfer: Box<dyn Transfer>,
-    shelf: Shelf,
+    installed: Installed,
     builder: Builder,
     search: Search,
     activator: Activator,
     scrubber: Scrubber,
-    /// Of the activator's verifying.
+    /// Errors that the disk gave while the activator verified a version.
     read_errors: ReadErrors,
-    upkeep: Upkeep,
+    retention: Retention,
     submissions: Submissions,
     courier: Courier,
-    duty: Duty,
+    /// Shore has none.
+    reporter: Option<Reporter>,
+    /// At shore, a random number that tells this start from every other.
+    boot: u32,
     /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
     unheard: Vec<Verified<Record>>,
     /// Records that the disk refused, and when to try again.
@@ -84,32 +87,34 @@ pub struct Node {
 
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
-        let mut io = Io::new(&settings, now);
-        let mut duty = Duty::new(&mut io, &settings, &contents.notes);
-        let shelf = Shelf::new(&contents, settings.upkeep.versions);
+        let mut io = Link::new(&settings, now);
+        let at_shore = settings.id == BoatId::SHORE;
+        let boot = if at_shore { io.rng.u32(1..) } else { 0 };
+        let (key, licence) = (settings.key.clone(), settings.licence.clone());
+        let reporter =
+            (!at_shore).then(|| Reporter::new(now, io.rng.u16(..), key, licence, settings.sample_every));
+        let installed = Installed::new(&contents, settings.retention.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
-        contents.records.iter().for_each(|record| duty.announce(&mut io, &ledger, record));
-        if let Some(autopilot) = duty.autopilot() {
-            autopilot.audit_lost_rollbacks(&mut io, &ledger);
-        }
+        contents.records.iter().for_each(|record| announce(&mut io.out, settings.id, record.clone()));
         let mut holdings = Holdings::new(&settings, ledger.trust());
         for (release, chunks) in &contents.deltas {
             holdings.add(&mut io, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(&io, &ledger, &shelf),
+            activator: Activator::new(io.now, &ledger, &installed),
             gossip: Gossip::new(&mut io, &ledger),
             transfer: transfer::for_radio(settings.radio.kind),
-            shelf,
-            builder: Builder::new(now),
+            installed,
+            builder: Builder::new(now, &settings.radio),
             search: Search::default(),
-            scrubber: Scrubber::new(now, settings.upkeep.scrub_bytes_per_second),
+            scrubber: Scrubber::new(now, settings.retention.scrub_bytes_per_second),
             read_errors: ReadErrors::default(),
-            upkeep: settings.upkeep,
+            retention: settings.retention,
             submissions: Submissions::default(),
             courier: Courier::new(&mut io),
-            duty,
+            reporter,
+            boot,
             unheard: Vec::new(),
             unsaved: (Vec::new(), now),
             lapsed: Vec::new(),
@@ -155,9 +160,7 @@ impl Node {
                     for report in
                         self.courier.handle(&mut self.io, self.ledger.trust(), frame.sender, message)
                     {
-                        if let Some(autopilot) = self.duty.autopilot() {
-                            autopilot.handle_report(now, &self.ledger, &report);
-                        }
+                        self.io.out.notice(Notice::Report(report));
                     }
                     self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
                     self.holdings.handle_message(&mut self.io, self.ledger.trust(), message);
@@ -175,7 +178,7 @@ impl Node {
         self.io.poll();
         if now >= self.gossip.deadline() {
             let greetings = [self.courier.bearing(&self.io)].into_iter().chain(self.transfer.greeting());
-            self.gossip.poll(&mut self.io, &self.ledger, &self.shelf, greetings);
+            self.gossip.poll(&mut self.io, &self.ledger, &self.installed, greetings);
         }
         if now >= self.courier.deadline() {
             self.courier.poll(&mut self.io);
@@ -190,7 +193,7 @@ impl Node {
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
         self.io.now = now;
-        let Self { io, holdings, shelf, builder, activator, .. } = self;
+        let Self { io, holdings, installed, builder, activator, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
                 holdings.handle_encoded(symbols);
@@ -206,25 +209,29 @@ impl Node {
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
-            Done::SaveNote(result) => {
-                self.duty.autopilot().expect("only shore saves notes").handle_note_saved(io, result);
+            // The code that wraps the node asked for these.
+            Done::SaveNote(_) | Done::Archive(_) => {}
+            Done::SaveDelta(release, result) => {
+                self.submissions.handle_delta_saved(&mut io.out, release, result)
             }
-            Done::Archive(result) => {
-                self.duty.autopilot().expect("only shore saves notes").handle_archived(io, result);
-            }
-            Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(io, release, result),
-            Done::Build(_, result) => {
-                if let Some(base) = builder.handle_built(io, shelf, holdings, result) {
+            Done::Build(_, result) => match builder.handle_built(io.now, &mut io.out, installed, result) {
+                Some(Damage::Delta(release, chunks)) => {
+                    holdings.lose(io, &release, Part::Delta, chunks.iter())
+                }
+                Some(Damage::Base(base)) => {
                     let blocks = base.layout(Part::Model).all();
                     self.scrubber.doubt(Scrub::Chunks(base, Part::Model, blocks));
                 }
-            }
+                None => {}
+            },
             Done::Verify(release, result) => self.handle_verified(&release, result),
             Done::VerifyFactory(result) => self.handle_factory_verified(result),
-            Done::Swap(_, result) => activator.handle_swapped(io, result),
-            Done::Mark(_, Mark::Loaded, result) => activator.handle_marked_loaded(io, shelf, result),
+            Done::Swap(_, result) => activator.handle_swapped(io.now, &mut io.out, result),
+            Done::Mark(_, Mark::Loaded, result) => {
+                activator.handle_marked_loaded(io.now, &mut io.out, installed, result)
+            }
             Done::RemoveVersion(_, result) => {
-                shelf.handle_removed();
+                installed.handle_removed();
                 result.unwrap_or_else(|error| io.out.disk_error(&error));
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
@@ -240,39 +247,24 @@ impl Node {
     /// A detector command has ended. With none configured, answer [`Hook::passes_unset`] at once.
     pub fn handle_detector(&mut self, now: Time, hook: Hook, ok: bool) {
         self.io.now = now;
-        self.activator.handle_detector(&mut self.io, &mut self.shelf, hook, ok);
+        self.activator.handle_detector(self.io.now, &mut self.io.out, &mut self.installed, hook, ok);
         self.review();
     }
 
     /// The `health` command has ended, with a score unless it failed or hung.
     pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
         self.io.now = now;
-        if let Duty::Boat(reporter) = &mut self.duty {
+        if let Some(reporter) = &mut self.reporter {
             reporter.handle_sample(now, &self.activator, score);
         }
         self.review();
-    }
-
-    /// Takes an order from the operator at shore. [`Output::Submitted`] answers.
-    pub fn order(&mut self, now: Time, order: Order) -> Ticket {
-        self.io.now = now;
-        let Self { io, ledger, submissions, courier, duty, .. } = self;
-        let ticket = submissions.ticket();
-        match duty.autopilot() {
-            Some(autopilot) => {
-                autopilot.order(&mut Context { io, ledger, submissions, courier }, ticket, order)
-            }
-            None => submissions::answer(io, ticket, Err(Refusal::NotShore.to_string())),
-        }
-        self.review();
-        ticket
     }
 
     /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.
     /// It is too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {
         self.io.now = now;
-        self.activator.hold(&mut self.io, lease)
+        self.activator.hold(self.io.now, &mut self.io.out, lease)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -304,18 +296,12 @@ impl Node {
         &self.io.egress.sealer.keyring
     }
 
-    /// `None` on a boat.
-    pub fn fleet(&self, now: Time) -> Option<FleetView> {
-        let Duty::Shore(autopilot) = &self.duty else { return None };
-        Some(autopilot.view(now, &self.ledger))
-    }
-
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
         self.review_at = self.io.now + REVIEW;
         self.save_again();
         self.gossip.try_to_wake(&self.io);
-        self.activator.command(&mut self.io, &self.ledger);
+        self.activator.command(self.io.now, &mut self.io.out, &self.ledger);
         self.review_at = self.review_at.min(self.activator.wake_at(self.io.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.io.id == BoatId::SHORE && !self.submissions.is_idle();
@@ -328,59 +314,55 @@ impl Node {
     }
 
     fn review_versions(&mut self) {
-        let Self { io, ledger, gossip, holdings, shelf, builder, search, activator, upkeep, .. } = self;
+        let Self { io, ledger, gossip, holdings, installed, builder, search, activator, retention, .. } =
+            self;
         let stock = Stock {
+            now: io.now,
+            boat: io.id,
             ledger,
             holdings,
             search,
-            in_demand: &ledger.in_demand(upkeep.deltas),
+            in_demand: &ledger.in_demand(retention.deltas),
             radio: io.radio.kind,
         };
         let goals = if io.id == BoatId::SHORE {
-            Goals::of_shore(ledger, shelf, upkeep.versions)
+            Goals::of_shore(ledger, installed, retention.versions)
         } else {
             if builder.is_starving() {
-                shelf.give_up_on_forgotten(ledger);
+                installed.give_up_on_forgotten(ledger);
             }
-            let goals = Goals::of(io.now, io.id, shelf, &stock, builder.is_starving());
+            let goals = Goals::of(installed, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
             let in_doubt = gossip.in_doubt(io);
-            activator.poll(io, ledger, shelf, next, in_doubt);
+            activator.poll(io.now, &mut io.out, ledger, installed, next, in_doubt);
             goals
         };
-        let mut plan = builder.plan(io, shelf, &stock, goals);
-        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, shelf, holdings));
+        let mut plan = builder.plan(&mut io.out, installed, &stock, goals);
+        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, installed, holdings));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());
-            plan.ingredients.extend(activator.unconfirmed(shelf));
+            plan.ingredients.extend(activator.unconfirmed(installed));
             let in_use: Vec<_> = activator.in_use(ledger).collect();
-            shelf.clear_out(io, ledger, &in_use, &plan.ingredients);
+            installed.clear_out(&mut io.out, ledger, &in_use, &plan.ingredients);
         }
-        holdings.arrange(io, plan.wants, &shelf.servable(ledger), gossip.awake());
+        holdings.arrange(io, plan.wants, &installed.servable(ledger), gossip.awake());
         self.transfer.handle_change(io, holdings);
-        self.scrubber.poll(io, shelf, holdings, activator.running());
+        let busy = io.symbols_within(BUSY_FOR);
+        self.scrubber.poll(io.now, &mut io.out, installed, holdings, activator.running(), busy);
     }
 
     fn review_health(&mut self) {
-        let Self { io, ledger, gossip, holdings, shelf, activator, submissions, courier, .. } = self;
+        let Self { io, ledger, gossip, holdings, installed, activator, courier, .. } = self;
         courier.review(io);
-        match &mut self.duty {
-            Duty::Shore(autopilot) => {
-                let in_doubt = gossip.in_doubt(io);
-                autopilot.review(&mut Context { io, ledger, submissions, courier }, in_doubt);
-            }
-            Duty::Boat(reporter) => {
-                reporter.sample(io, ledger, activator);
-                if gossip.awake() {
-                    reporter.report(
-                        io,
-                        ledger,
-                        reports::state(io, ledger, shelf, holdings, activator),
-                        courier,
-                    );
-                }
-            }
+        let Some(reporter) = &mut self.reporter else {
+            let (has_neighbours, in_doubt) = (io.neighbours.count() > 0, gossip.in_doubt(io));
+            return io.out.notice(Notice::Reviewed { has_neighbours, in_doubt });
+        };
+        reporter.sample(io.now, &mut io.out, ledger, activator);
+        if gossip.awake() {
+            let state = reports::state(io.now, io.id, ledger, installed, holdings, activator);
+            reporter.report(io, ledger, state, courier);
         }
     }
 }

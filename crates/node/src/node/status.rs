@@ -4,6 +4,7 @@ use driftnet_release::{BoatId, Epoch, Part, Release, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
+use crate::install::Stop;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -25,16 +26,6 @@ pub struct Status {
     pub held_for_s: u64,
     /// Newest first. The last is the factory version.
     pub releases: Vec<ReleaseStatus>,
-}
-
-/// How the `stop` command ended, in a revert that found no fallback in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Stop {
-    /// The rolled-back version is off.
-    Confirmed,
-    /// The rolled-back version may still run.
-    Failed,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,9 +62,9 @@ impl Node {
                 staged_percent: self.ledger.staged_percent(release),
                 allowed: self.ledger.allows(release, self.io.id),
                 rolled_back: self.ledger.is_rolled_back(release),
-                built: self.shelf.has(release),
-                damaged: self.shelf.is_damaged(release),
-                failed: self.shelf.has_failed(release),
+                built: self.installed.has(release),
+                damaged: self.installed.is_damaged(release),
+                failed: self.installed.has_failed(release),
             }
         };
         Status {

@@ -30,7 +30,7 @@ use self::{
     replies::Replies,
 };
 use crate::{
-    install::Shelf,
+    install::Installed,
     ledger::Ledger,
     link::{Class, Link, Turn, Wait},
     wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
@@ -264,7 +264,7 @@ impl Gossip {
         &mut self,
         link: &mut Link,
         ledger: &Ledger,
-        shelf: &Shelf,
+        installed: &Installed,
         greetings: impl Iterator<Item = Message>,
     ) {
         let hello = Message::Hello(ledger.digest());
@@ -285,10 +285,10 @@ impl Gossip {
             }
         }
         if self.listing.take_if(|turn| turn.has_come(link, Class::Inventory, wait)).is_some() {
-            self.send_lists(link, Class::Inventory, ledger, shelf);
+            self.send_lists(link, Class::Inventory, ledger, installed);
         }
         if self.reminders.poll(link) {
-            self.send_lists(link, Class::Reminder, ledger, shelf);
+            self.send_lists(link, Class::Reminder, ledger, installed);
             for piece in reminders::samples(link, ledger) {
                 link.send(Class::Reminder, None, &[piece]);
             }
@@ -306,10 +306,10 @@ impl Gossip {
         self.replies.poll(link, ledger, wait);
     }
 
-    fn send_lists(&mut self, link: &mut Link, class: Class, ledger: &Ledger, shelf: &Shelf) {
+    fn send_lists(&mut self, link: &mut Link, class: Class, ledger: &Ledger, installed: &Installed) {
         let mut lists = vec![Message::Hello(ledger.digest())];
         lists.extend(chain::listing(link, ledger));
-        lists.extend(shelved::listing(ledger, shelf));
+        lists.extend(shelved::listing(ledger, installed));
         lists.push(self.inventory(ledger));
         // A neighbour under a hidden sender's burst hears few frames, so one must be enough to stop that sender.
         lists.extend(ledger.newest_rollback().map(|record| replies::piece(ledger, record, 0)));

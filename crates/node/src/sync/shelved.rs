@@ -5,7 +5,7 @@ use driftnet_release::{BitSet, BoatId, Version};
 
 use super::replies::Replies;
 use crate::{
-    install::Shelf,
+    install::Installed,
     ledger::Ledger,
     link::{Class, Link},
     wire::Message,
@@ -31,9 +31,9 @@ pub(super) fn answer(
 }
 
 /// With only the factory version there is nothing to say.
-pub(super) fn listing(ledger: &Ledger, shelf: &Shelf) -> Option<Message> {
+pub(super) fn listing(ledger: &Ledger, installed: &Installed) -> Option<Message> {
     let live =
-        shelf.all().filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
+        installed.all().filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
     let versions: Vec<_> = live.rev().take(LISTED).map(|release| release.version).collect();
     (!versions.is_empty()).then_some(Message::Shelved(versions))
 }

@@ -1,0 +1,94 @@
+//! What a node does on finding corrupt data on its disk. The next review begins the repair.
+//!
+//! An error from the disk is not corruption. The job is tried again, and nothing is given up unless one place stays
+//! unreadable while the rest of the disk works.
+
+use std::time::Duration;
+
+use driftnet_base::seconds;
+use driftnet_release::{Part, Release};
+use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
+
+use super::Node;
+use crate::{install::LASTING, output::Event};
+
+/// A revert cannot wait long for a fallback that will not be read. The boat returns to it once it can be.
+const LASTING_IN_A_REVERT: Duration = seconds(5);
+
+impl Node {
+    /// A chunk could not be read to be sent.
+    pub(super) fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
+        let ChunkRef { release, part, number } = chunk;
+        let Self { io, holdings, installed, builder, scrubber, .. } = self;
+        holdings.handle_encoded(Vec::new());
+        match error {
+            JobError::Disk(_) | JobError::Unreadable { .. } => {
+                io.out.disk_error(error);
+                holdings.rest_from_serving(io.now);
+                if let JobError::Unreadable { .. } = error {
+                    scrubber.doubt(Scrub::Chunks(release.clone(), *part, [*number].into_iter().collect()));
+                }
+                return;
+            }
+            JobError::Lacks(Lacks::Delta(blended)) => holdings.lose(io, release, *part, blended.iter()),
+            _ => holdings.lose(io, release, *part, [*number]),
+        }
+        match part {
+            Part::Delta => {}
+            _ if installed.has(release) => installed.found_damaged(&mut io.out, release),
+            _ => builder.handle_lost(release),
+        }
+    }
+
+    pub(super) fn handle_verified(&mut self, release: &Release, result: Result<Repairs, JobError>) {
+        let patience = if self.is_reverting() { LASTING_IN_A_REVERT } else { LASTING };
+        match self.read_errors.judge(self.io.now, patience, release, result) {
+            Ok(repairs) => self.note_repairs(release, repairs),
+            Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
+                return self.activator.handle_unverified(self.io.now, &mut self.io.out, &error);
+            }
+            Err(_) => self.installed.found_damaged(&mut self.io.out, release),
+        }
+        self.activator.handle_verified(
+            self.io.now,
+            &mut self.io.out,
+            &self.ledger,
+            &mut self.installed,
+            release,
+        );
+    }
+
+    pub(super) fn handle_factory_verified(&mut self, result: Result<Repairs, JobError>) {
+        let factory = self.ledger.trust().factory().clone();
+        let Self { io, installed, .. } = self;
+        if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
+            installed.found_damaged(&mut io.out, &factory);
+        }
+        if result.is_ok() && installed.is_damaged(&factory) {
+            installed.add(&factory, io.now);
+            io.out.event(Event::Built { version: factory.version });
+        }
+        self.handle_verified(&factory, result);
+    }
+
+    pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<Repairs, JobError>) {
+        let Self { io, holdings, installed, scrubber, .. } = self;
+        match (&scrub, scrubber.handle_done(io.now, &scrub, result)) {
+            (Scrub::Chunks(release, ..), Ok(repairs)) => self.note_repairs(release, repairs),
+            (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
+                holdings.lose(io, release, Part::Delta, gaps.iter())
+            }
+            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => {
+                installed.found_damaged(&mut io.out, release)
+            }
+            (_, Err(error)) => io.out.disk_error(&error),
+            (_, Ok(_)) => {}
+        }
+    }
+
+    fn note_repairs(&mut self, release: &Release, repairs: Repairs) {
+        if repairs.unsigned > 0 {
+            self.io.out.event(Event::Tampered { version: release.version });
+        }
+    }
+}

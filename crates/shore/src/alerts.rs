@@ -1,0 +1,55 @@
+//! What needs the operator. Each alert is worked out afresh from what shore knows, and so ends with its cause.
+
+use driftnet_release::{BoatId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditAction, Shore, signing::has_twin};
+use driftnet_node::Time;
+
+/// New kinds go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Alert {
+    /// This version was rolled back, and not by the operator here. Staging a newer one ends this.
+    Recalled(Version),
+    /// Two releases have this number, which is the newest.
+    Twins(Version),
+    SecondShore {
+        /// Whether this one leaves the reports and the verdict to the other.
+        standing_by: bool,
+    },
+    /// Two boats are running with this one's identity.
+    Cloned { boat: BoatId, name: String },
+}
+
+impl Shore {
+    pub(crate) fn alerts(&self, now: Time) -> Vec<Alert> {
+        let ledger = self.node.ledger();
+        let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
+        let rolled_back = ledger.releases().into_iter().find(|release| ledger.is_rolled_back(release));
+        let is_recall =
+            |&version: &Version| Some(version) > on_trial && self.writer.audit.was_recalled(version);
+        let standing_by = self.second_shore.leads();
+        let of_fleet = [
+            rolled_back.map(|release| release.version).filter(is_recall).map(Alert::Recalled),
+            has_twin(ledger, live).then_some(Alert::Twins(live.version)),
+            self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
+        ];
+        let cloned = self.reports.cloned(now).filter_map(|boat| {
+            Some(Alert::Cloned {
+                boat,
+                name: self.credentials.roster.member(ledger.trust(), boat)?.name.clone(),
+            })
+        });
+        of_fleet.into_iter().flatten().chain(cloned).collect()
+    }
+
+    /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
+    pub(crate) fn log_alerts(&mut self) {
+        let (alerts, version) = (self.alerts(self.now), self.node.ledger().releases()[0].version);
+        let before = std::mem::replace(&mut self.alerted, alerts.clone());
+        let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);
+        let begun = alerts.iter().filter(|alert| !before.contains(alert)).cloned().map(AuditAction::Alerted);
+        ended.chain(begun).for_each(|action| self.audit(version, action, None));
+    }
+}

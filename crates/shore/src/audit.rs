@@ -1,0 +1,220 @@
+//! The audit log: every order, verdict and signature, in order. It is also shore's only memory, for the rollout
+//! under way is whatever the log adds up to. How far that has come is read from the signed stages alone, so
+//! the two can never disagree.
+//!
+//! It is cut into volumes, each under a heading that repeats the rollout under way. So the newest two are all that
+//! shore needs, and the rest go to files.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use driftnet_release::{Version, Watch};
+use driftnet_store::Volume;
+use serde::{Deserialize, Serialize};
+
+use crate::{Alert, Finding, Picks};
+
+/// Entries in a volume, unless more came at once. As many are shown.
+const VOLUME: usize = 500;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub serial: u64,
+    /// For people. Nothing is decided by it.
+    pub unix_s: u64,
+    /// The newest that was known, if the action is about no version.
+    pub version: Version,
+    pub action: AuditAction,
+}
+
+/// New kinds go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditAction {
+    Began(Plan),
+    Paused,
+    Resumed,
+    Judged {
+        percent: f64,
+        finding: Finding,
+    },
+    Staged {
+        percent: f64,
+        by: Author,
+    },
+    RolledBack {
+        by: Author,
+    },
+    Ended(Ending),
+    Heading(Heading),
+    Published {
+        by: Author,
+    },
+    /// The root has changed the fleet's keys or boats. Amendments are counted from 1.
+    Amended {
+        number: u32,
+        by: Author,
+    },
+    Alerted(Alert),
+    Cleared(Alert),
+}
+
+/// The first entry of each volume but the first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heading {
+    pub volume: u32,
+    /// Volumes before this one are now removed, so the log itself says what it has lost.
+    pub oldest_kept: u32,
+    pub rollout: Option<Rollout>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Author {
+    /// By an order, or by handing this shore a signed record.
+    Operator,
+    Shore,
+    /// The record came over the radio.
+    Elsewhere,
+    /// A power cut lost the first entry for this record.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// The last stage was healthy. Shore goes on watching it.
+    Complete,
+    RolledBack,
+    /// A newer version was staged.
+    Superseded,
+    /// Another release turned out to have the same number.
+    Twins,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// In percent, rising.
+    pub stages: Vec<f64>,
+    pub watch: Watch,
+    /// Whether each stage after the first waits for the operator.
+    pub gate: bool,
+    pub picks: Picks,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self { stages: vec![3.0, 25.0, 100.0], watch: Watch::default(), gate: false, picks: Picks::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollout {
+    pub version: Version,
+    pub plan: Plan,
+    pub paused: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Audit {
+    /// Those that are not archived.
+    entries: VecDeque<Entry>,
+    pub rollout: Option<Rollout>,
+}
+
+impl Entry {
+    pub(crate) fn to_note(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("a Vec always has room").into()
+    }
+
+    fn to_line(&self) -> String {
+        serde_json::to_string(self).expect("an entry is plain data") + "\n"
+    }
+}
+
+impl Audit {
+    pub fn from_notes(notes: &[Bytes]) -> Self {
+        let mut entries: Vec<Entry> =
+            notes.iter().filter_map(|note| postcard::from_bytes(note).ok()).collect();
+        entries.sort_by_key(|entry| entry.serial);
+        let mut audit = Self::default();
+        entries.into_iter().for_each(|entry| audit.add(entry));
+        audit
+    }
+
+    pub fn add(&mut self, entry: Entry) {
+        let version = entry.version;
+        match (&entry.action, self.rollout.as_mut().filter(|rollout| rollout.version == version)) {
+            (AuditAction::Began(plan), _) => {
+                self.rollout = Some(Rollout { version, plan: plan.clone(), paused: false })
+            }
+            (AuditAction::Paused | AuditAction::Resumed, Some(rollout)) => {
+                rollout.paused = entry.action == AuditAction::Paused
+            }
+            (AuditAction::Ended(_), Some(_)) => self.rollout = None,
+            (AuditAction::Heading(heading), _) => self.rollout = heading.rollout.clone(),
+            _ => {}
+        }
+        self.entries.push_back(entry);
+    }
+
+    pub fn last(&self) -> Option<&Entry> {
+        self.entries.back()
+    }
+
+    /// What has been done about one version, oldest first.
+    pub fn actions(&self, version: Version) -> impl Iterator<Item = &AuditAction> {
+        self.entries.iter().filter(move |entry| entry.version == version).map(|entry| &entry.action)
+    }
+
+    /// Whether it was rolled back, and not on an order given here.
+    pub fn was_recalled(&self, version: Version) -> bool {
+        let author =
+            |action: &AuditAction| if let AuditAction::RolledBack { by } = action { Some(*by) } else { None };
+        self.actions(version).find_map(author).is_some_and(|by| by != Author::Operator)
+    }
+
+    /// The newest version that the operator has had this shore stage, or roll out.
+    pub fn newest_ordered(&self) -> Option<Version> {
+        let is_order = |action: &AuditAction| {
+            matches!(action, AuditAction::Began(_) | AuditAction::Staged { by: Author::Operator, .. })
+        };
+        let ordered = self.entries.iter().filter(|entry| is_order(&entry.action)).map(|entry| entry.version);
+        ordered.chain(self.rollout.as_ref().map(|rollout| rollout.version)).max()
+    }
+
+    pub fn shown(&self) -> Vec<Entry> {
+        self.entries.range(self.entries.len().saturating_sub(VOLUME)..).cloned().collect()
+    }
+
+    /// The next entry, if the newest volume is full. `kept` volumes stay besides the two in memory.
+    pub fn heading_due(&self, kept: u32) -> Option<Heading> {
+        let (begins, volume) = self.headings().last().map_or((0, 2), |(at, last)| (at, last.volume + 1));
+        let oldest_kept = (volume - 1).saturating_sub(kept).max(1);
+        let is_full = self.entries.len() - begins >= VOLUME;
+        is_full.then(|| Heading { volume, oldest_kept, rollout: self.rollout.clone() })
+    }
+
+    /// The oldest volume, if two follow it.
+    pub fn to_archive(&self) -> Option<Volume> {
+        let mut later = self.headings().filter(|&(at, _)| at > 0);
+        let ((len, next), (_, newest)) = (later.next()?, later.last()?);
+        Some(Volume {
+            number: next.volume - 1,
+            notes: self.entries.range(..len).map(Entry::to_note).collect(),
+            text: self.entries.range(..len).map(Entry::to_line).collect::<String>().into(),
+            oldest_kept: newest.oldest_kept,
+        })
+    }
+
+    pub fn drop_oldest(&mut self, count: usize) {
+        self.entries.drain(..count);
+    }
+
+    fn headings(&self) -> impl Iterator<Item = (usize, &Heading)> {
+        self.entries.iter().enumerate().filter_map(|(at, entry)| match &entry.action {
+            AuditAction::Heading(heading) => Some((at, heading)),
+            _ => None,
+        })
+    }
+}

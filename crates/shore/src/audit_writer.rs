@@ -1,0 +1,133 @@
+//! Writes the audit log. An order takes effect, and is confirmed, only once its entry is synced.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use driftnet_base::seconds;
+use driftnet_release::{Content, Record, Verified, Version};
+use driftnet_store::{Done, Job, JobError};
+
+use crate::{AuditAction, Author, Entry, Event, Outbox, Shore, audit::Audit};
+use driftnet_node::{Ticket, Time};
+
+/// How long to wait after the disk has refused a volume.
+const ARCHIVE_AGAIN: Duration = seconds(60);
+
+#[derive(Default)]
+pub(crate) struct AuditWriter {
+    pub audit: Audit,
+    serial: u64,
+    /// One moment, on the node's clock and the wall's.
+    started: (Time, u64),
+    saving: VecDeque<(Entry, Option<Ticket>)>,
+    volumes_kept: u32,
+    /// How many entries are on their way to a file.
+    archiving: Option<usize>,
+    archive_at: Time,
+}
+
+impl AuditWriter {
+    pub fn new(now: Time, unix_s: u64, notes: &[Bytes], volumes_kept: u32) -> Self {
+        let audit = Audit::from_notes(notes);
+        let serial = audit.last().map_or(0, |entry| entry.serial);
+        Self { audit, serial, started: (now, unix_s), volumes_kept, ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.saving.is_empty()
+    }
+
+    pub fn write(
+        &mut self,
+        now: Time,
+        out: &mut Outbox,
+        version: Version,
+        action: AuditAction,
+        ticket: Option<Ticket>,
+    ) {
+        self.serial += 1;
+        let unix_s = self.started.1 + (now - self.started.0).as_secs();
+        let entry = Entry { serial: self.serial, unix_s, version, action };
+        out.job(Job::SaveNote(entry.to_note()));
+        self.saving.push_back((entry, ticket));
+    }
+
+    /// Begins a new volume, or puts an old one away.
+    pub fn tidy(&mut self, now: Time, out: &mut Outbox) {
+        // A heading must sum up all that comes before it.
+        if !self.is_idle() {
+            return;
+        }
+        if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
+            self.write(now, out, last.version, AuditAction::Heading(heading), None);
+        } else if self.archiving.is_none()
+            && now >= self.archive_at
+            && let Some(volume) = self.audit.to_archive()
+        {
+            self.archiving = Some(volume.notes.len());
+            out.job(Job::Archive(volume));
+        }
+    }
+
+    /// Takes the end of any job, and ignores those that are the node's.
+    pub fn handle_done(&mut self, now: Time, out: &mut Outbox, done: &Done) {
+        if let Done::SaveNote(Err(error)) | Done::Archive(Err(error)) = done {
+            out.disk_error(error);
+        }
+        match done {
+            Done::SaveNote(result) => self.handle_saved(out, result.as_ref().copied()),
+            Done::Archive(Ok(())) => {
+                self.audit.drop_oldest(self.archiving.take().expect("it was sent from here"))
+            }
+            Done::Archive(Err(_)) => (self.archiving, self.archive_at) = (None, now + ARCHIVE_AGAIN),
+            _ => {}
+        }
+    }
+
+    /// What shore did by itself has happened, even if the disk will not say so.
+    fn handle_saved(&mut self, out: &mut Outbox, result: Result<(), &JobError>) {
+        let (entry, ticket) = self.saving.pop_front().expect("each saved note was written here");
+        if result.is_ok() || ticket.is_none() {
+            out.event(Event::Audit { entry: Box::new(entry.clone()) });
+            self.audit.add(entry);
+        }
+        if let Some(ticket) = ticket {
+            out.answer(ticket, result.map_err(|error| format!("could not save the order: {error}")));
+        }
+    }
+}
+
+impl Shore {
+    /// Adds an entry to the audit log. With a ticket, that is answered once the entry is synced.
+    pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
+        self.writer.write(self.now, &mut self.out, version, action, ticket);
+    }
+
+    /// Audits records that this shore did not sign. The ticket goes with the last.
+    pub(crate) fn audit_records(&mut self, records: &[Verified<Record>], by: Author, ticket: Option<Ticket>) {
+        for (count, record) in (1..).zip(records) {
+            let action = match &record.content {
+                Content::Release(_) => AuditAction::Published { by },
+                Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
+                Content::Rollback(_) => AuditAction::RolledBack { by },
+                Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },
+            };
+            let version =
+                record.content.version().unwrap_or_else(|| self.node.ledger().releases()[0].version);
+            self.audit(version, action, ticket.filter(|_| count == records.len()));
+        }
+    }
+
+    /// A power cut may have come between saving a rollback and saving its entry. While a version's publication is
+    /// not archived, neither is the entry for its rollback, if it has one.
+    pub(crate) fn audit_lost_rollbacks(&mut self) {
+        let is_lost = |record: &&Verified<Record>| {
+            let Content::Rollback(rollback) = &record.content else { return false };
+            let actions = || self.writer.audit.actions(rollback.version);
+            actions().any(|action| matches!(action, AuditAction::Published { .. }))
+                && !actions().any(|action| matches!(action, AuditAction::RolledBack { .. }))
+        };
+        let lost: Vec<_> = self.node.ledger().records().filter(is_lost).cloned().collect();
+        self.audit_records(&lost, Author::Unknown, None);
+    }
+}

@@ -1,0 +1,78 @@
+//! The starts of one boat that shore has heard from. They put its reports in order, and show whether it has a clone.
+//!
+//! After a restart, the boot before writes no more reports. So there are two boats of one name if each of two boots has
+//! written a report since shore first heard the other. A report proves its age by the muster that it names, under the
+//! boat's own signature: neither delay, replay nor a false name can make one boat look like two.
+
+use std::time::Duration;
+
+use driftnet_base::{Recent, seconds};
+use driftnet_release::Report;
+
+use crate::LATELY;
+use driftnet_node::Time;
+
+/// A report could be replayed once its boat has restarted this often since.
+const KEPT: usize = 16;
+/// Long enough for a few musters. After that, the boat's routine reports settle it.
+const POLL_FOR: Duration = seconds(60);
+
+/// The one that was heard last comes first.
+#[derive(Default)]
+pub(crate) struct Boots(Recent<Boot, KEPT>);
+
+struct Boot {
+    id: u16,
+    /// The highest so far.
+    serial: u32,
+    heard_at: Time,
+    /// It was running before any muster with a higher number was signed.
+    began_by: u32,
+    /// It was still running once the muster with this number was signed.
+    ran_until: u32,
+}
+
+impl Boots {
+    /// Returns whether the report is new. `muster` is the number of the latest, and `named` that of the report's.
+    pub fn enter(&mut self, now: Time, report: &Report, named: u32, muster: u32) -> bool {
+        if self.0.iter().any(|boot| boot.id == report.boot && boot.serial >= report.serial) {
+            return false;
+        }
+        let began_by = self.0.take(|boot| boot.id == report.boot).map_or(muster, |boot| boot.began_by);
+        self.0.push(Boot {
+            id: report.boot,
+            serial: report.serial,
+            heard_at: now,
+            began_by,
+            ran_until: named,
+        });
+        true
+    }
+
+    /// Whether this boot has not been heard before, and some other has.
+    pub fn is_successor(&self, id: u16) -> bool {
+        !self.0.is_empty() && self.0.iter().all(|boot| boot.id != id)
+    }
+
+    /// A rotation has begun the musters' numbers again, so the old ones date nothing.
+    pub fn renumber(&mut self, muster: u32) {
+        self.0.iter_mut().for_each(|boot| (boot.began_by, boot.ran_until) = (muster, 0));
+    }
+
+    /// Whether a new boot has just been heard, so that a poll would show whether the one before still runs.
+    pub fn is_worth_a_poll(&self, now: Time) -> bool {
+        let Some(began_by) = self.0.iter().map(|boot| boot.began_by).max() else { return false };
+        self.0.len() > 1
+            && now - self.0[0].heard_at < POLL_FOR
+            && self.0.iter().all(|boot| boot.ran_until <= began_by)
+    }
+
+    /// Whether two that ran at the same time have both been heard lately.
+    pub fn overlap(&self, now: Time) -> bool {
+        let lately = || self.0.iter().take_while(|boot| now - boot.heard_at < LATELY);
+        let outlived_start = |one: &Boot, other: &Boot| one.ran_until > other.began_by;
+        lately().enumerate().any(|(place, one)| {
+            lately().take(place).any(|other| outlived_start(one, other) && outlived_start(other, one))
+        })
+    }
+}

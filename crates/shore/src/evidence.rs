@@ -1,0 +1,224 @@
+//! What the reports say about a staged version, boiled down to counts of boats.
+//!
+//! Each boat has one vote, however loud its numbers. Boats inside and outside the stage are counted by the same
+//! rule, and those whose bad news is still on its way dilute both sides alike.
+
+use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
+use serde::{Deserialize, Serialize};
+
+use crate::{Heard, Restarting};
+
+/// Boats named in the evidence, of each kind.
+const NAMED: usize = 32;
+/// The fewest boats whose scores can stand in for another's missing baseline: a tenth of them is then one liar.
+const FEWEST_PEERS: usize = 10;
+
+/// What shore knows of one boat on the roster.
+#[derive(Clone, Copy)]
+pub struct Observation {
+    pub boat: BoatId,
+    pub membership: Membership,
+    pub heard: Heard,
+    /// From its latest report.
+    pub report: Option<(State, Health)>,
+    /// It has said that it is unhealthy since before any stage included it.
+    pub unhealthy_already: bool,
+    pub restarting: Restarting,
+    /// Shore has asked it for a report, and had none.
+    pub silent: bool,
+}
+
+impl Observation {
+    /// It is unhealthy by its own report, or because it keeps restarting.
+    pub(crate) fn is_unhealthy(&self) -> bool {
+        self.restarting != Restarting::No
+            || self.report.is_some_and(|(state, health)| health.is_unhealthy(&state))
+    }
+
+    fn has_soaked(&self, version: Version, watch: Watch, needs_baseline: bool) -> bool {
+        let covers = |(state, health): (State, Health)| {
+            let telling = health.score.is_some() && (health.baseline.is_some() || !needs_baseline);
+            state.running == Some(version) && telling && health.watched_s >= watch.soak_s
+        };
+        self.heard == Heard::Lately && !self.silent && self.report.is_some_and(covers)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Membership {
+    /// No stage includes it.
+    Outside,
+    /// The widest stage added it, and so its soak is the one that is waited for.
+    Newcomer,
+    Earlier,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The boats that a stage includes and those that none does, whether or not they have been heard from.
+    pub included: usize,
+    pub outside: usize,
+    /// The boats in the stage. Those that would not load the version are unhealthy.
+    pub staged: Group,
+    /// The boats on older versions.
+    pub others: Group,
+    /// Staged boats that became unhealthy during their own soak.
+    pub unhealthy_in_soak: usize,
+    pub refused: usize,
+    pub restarting: usize,
+    /// Staged boats that were not unhealthy when last heard, and do not answer.
+    pub silent: usize,
+    /// Staged boats that have reported a whole soak, or are unhealthy.
+    pub answered: usize,
+    /// Boats of earlier stages that have been through their own soak, how many of them are unhealthy now, and how many
+    /// of those fell only after it.
+    pub proven: usize,
+    pub proven_unhealthy: usize,
+    pub proven_fell_later: usize,
+    /// Staged boats that are unhealthy and have not switched yet, so that the version is not to blame.
+    pub unhealthy_before: usize,
+    /// Staged boats that are unhealthy on the version, and were before it came to them.
+    pub unhealthy_already: usize,
+    /// The boats that the widest stage added, and how many of them have answered.
+    pub newcomers: usize,
+    pub soaked: usize,
+    /// Some of the staged boats that are unhealthy, and some of those that shore is waiting for.
+    pub unhealthy: Vec<BoatId>,
+    pub awaited: Vec<BoatId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// Only those that have been heard from.
+    pub boats: usize,
+    pub unhealthy: usize,
+    /// Medians, for people. The verdict does not use them.
+    pub score: Option<Score>,
+    pub baseline: Option<Score>,
+}
+
+impl Evidence {
+    pub fn gather(version: Version, watch: Watch, observations: &[Observation]) -> Self {
+        let outside =
+            observations.iter().filter(|observation| observation.membership == Membership::Outside).count();
+        let mut evidence = Self { included: observations.len() - outside, outside, ..Self::default() };
+        let earlier = earlier_scores(version, observations);
+        let (corroborated, floor) = (earlier.len() > 1, floor(watch, earlier, observations.len()));
+        let (mut staged, mut others) = (Vec::new(), Vec::new());
+        for observation in observations {
+            let report = observation.report.filter(|_| observation.heard != Heard::Never);
+            let low =
+                report.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some() && it.score < floor);
+            let fell = |health: Health| health.fell_at_s.is_some() || low && corroborated;
+            let unhealthy = report.is_some_and(|(_, health)| {
+                health.trial == Some(version) && fell(health) || observation.restarting != Restarting::No
+            });
+            if observation.membership == Membership::Outside {
+                // A boat that is unhealthy keeps saying so. Once it has stopped, it cannot make a storm of a sick
+                // version.
+                let report = report.filter(|_| !unhealthy || observation.heard == Heard::Lately);
+                report.inspect(|_| evidence.others.count(unhealthy));
+                others.extend(report.map(|(_, health)| health));
+                continue;
+            }
+            let blamed = report
+                .is_some_and(|report| evidence.count_staged(version, watch, observation, report, unhealthy));
+            // A score says nothing if it cannot be found low, or is low by one boat's word. That matters
+            // while there are boats left to spare.
+            let needs_baseline = outside > 0 && (floor.is_none() || low && !corroborated);
+            let answered = blamed || observation.has_soaked(version, watch, needs_baseline);
+            evidence.count_answer(observation, answered);
+            let is_silent = observation.silent && !blamed;
+            evidence.silent += usize::from(is_silent);
+            let on_version = report.filter(|(state, _)| state.running == Some(version) && !is_silent);
+            staged.extend(on_version.map(|(_, health)| health));
+        }
+        evidence.staged.describe(&staged);
+        evidence.others.describe(&others);
+        evidence
+    }
+
+    /// Returns whether it counts against the version.
+    fn count_staged(
+        &mut self,
+        version: Version,
+        watch: Watch,
+        observation: &Observation,
+        (state, health): (State, Health),
+        unhealthy: bool,
+    ) -> bool {
+        let (runs, refused) = (state.running == Some(version), state.refused == Some(version));
+        // A boat that keeps restarting may seldom get as far as to say what it runs.
+        let restarting = observation.restarting != Restarting::No && (runs || state.running.is_none());
+        let blamed = refused || restarting || runs && unhealthy;
+        // Without a baseline the boat has restarted since it switched, and this is not its first soak.
+        let fell_early =
+            health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
+        let in_soak = blamed && (refused || fell_early || observation.restarting == Restarting::FromTheStart);
+        let proven =
+            observation.membership == Membership::Earlier && runs && health.watched_s >= watch.soak_s;
+
+        self.staged.count(blamed);
+        self.unhealthy_in_soak += usize::from(in_soak);
+        self.refused += usize::from(refused);
+        self.restarting += usize::from(restarting);
+        self.proven += usize::from(proven);
+        self.proven_unhealthy += usize::from(proven && blamed);
+        self.proven_fell_later += usize::from(proven && blamed && !in_soak);
+        self.unhealthy_before += usize::from(unhealthy && !blamed);
+        self.unhealthy_already += usize::from(unhealthy && runs && observation.unhealthy_already);
+        if blamed {
+            name(&mut self.unhealthy, observation.boat);
+        }
+        blamed
+    }
+
+    fn count_answer(&mut self, observation: &Observation, answered: bool) {
+        let is_new = observation.membership == Membership::Newcomer;
+        self.answered += usize::from(answered);
+        self.newcomers += usize::from(is_new);
+        self.soaked += usize::from(is_new && answered);
+        if !answered {
+            name(&mut self.awaited, observation.boat);
+        }
+    }
+}
+
+impl Group {
+    fn count(&mut self, unhealthy: bool) {
+        self.boats += 1;
+        self.unhealthy += usize::from(unhealthy);
+    }
+
+    fn describe(&mut self, healths: &[Health]) {
+        self.score = quantile(healths.iter().filter_map(|health| health.score).collect(), 2);
+        self.baseline = quantile(healths.iter().filter_map(|health| health.baseline).collect(), 2);
+    }
+}
+
+/// What the boats scored on older versions.
+fn earlier_scores(version: Version, observations: &[Observation]) -> Vec<Score> {
+    let earlier = |(state, health): (State, Health)| match health.baseline {
+        Some(baseline) if health.trial == Some(version) => Some(baseline),
+        _ => health.score.filter(|_| state.running < Some(version)),
+    };
+    let heard = observations.iter().filter(|observation| observation.heard != Heard::Never);
+    heard.filter_map(|observation| earlier(observation.report?)).collect()
+}
+
+/// A boat that restarted has lost its own earlier scores. It is unhealthy if it scores a drop below what nine boats
+/// in ten scored on older versions.
+fn floor(watch: Watch, earlier: Vec<Score>, fleet: usize) -> Option<Score> {
+    let enough = earlier.len() >= FEWEST_PEERS.min(fleet / 2);
+    Some(Score::new(quantile(earlier, 10).filter(|_| enough)?.value() - watch.drop.value()))
+}
+
+/// The score that one in `parts` lies below.
+fn quantile(mut scores: Vec<Score>, parts: usize) -> Option<Score> {
+    let rank = scores.len() / parts;
+    (!scores.is_empty()).then(|| *scores.select_nth_unstable(rank).1)
+}
+
+fn name(list: &mut Vec<BoatId>, boat: BoatId) {
+    list.extend((list.len() < NAMED).then_some(boat));
+}

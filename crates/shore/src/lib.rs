@@ -1,0 +1,61 @@
+//! What only shore does: it signs stages and rollbacks, and judges the fleet's health.
+//!
+//! A [`Shore`] wraps a [`Node`](driftnet_node::Node), and like it has no I/O or clock. Drivers hold a [`Station`],
+//! which is either.
+//!
+//! - `shore`, `station`, `outbox`: the wrapping, and shore's own events.
+//! - `signing`, `refusal`: what may be signed, and why not.
+//! - `report_table`, `boots`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and
+//!   which of them a stage includes.
+//! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
+//! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
+//! - `audit`, `audit_writer`, `view`: the record of it all, and the picture for the operator.
+//! - `alerts`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
+
+mod alerts;
+mod audit;
+mod audit_writer;
+mod autopilot;
+mod boots;
+mod cohort;
+mod evidence;
+mod musters;
+mod orders;
+mod outbox;
+mod poll;
+mod refusal;
+mod report_table;
+mod restarts;
+mod rules;
+mod second_shore;
+mod shore;
+mod signing;
+mod silence;
+mod station;
+mod tally;
+mod trial;
+mod verdict;
+mod view;
+
+pub use self::{
+    alerts::Alert,
+    audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
+    cohort::{Picks, a_few_more, cohort_size},
+    evidence::{Evidence, Group, Membership, Observation},
+    orders::{Order, Staging},
+    outbox::Event,
+    refusal::Refusal,
+    report_table::{Heard, LATELY},
+    restarts::{Restarting, Restarts},
+    rules::FEWEST_CANARIES,
+    shore::Shore,
+    signing::{Credentials, rollback},
+    station::Station,
+    verdict::{Circumstances, Doubt, Finding, Judge, Verdict, Widening},
+    view::{BoatView, FleetView, TrialView},
+};
+use self::{
+    outbox::Outbox,
+    report_table::ReportTable,
+    signing::{check_percent, published, stageable},
+};

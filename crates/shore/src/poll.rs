@@ -1,0 +1,44 @@
+//! A check on the boats that shore believes to be well, before it calls a version sick.
+//!
+//! A boat with no news says nothing. So a relay that passed on the staged boats' alarms in a storm, and dropped
+//! the others', would make the weather look like the version. So would a restart, until all have reported.
+
+use driftnet_release::{BoatId, MUSTERED, Stamp};
+
+use crate::{Membership, Observation, ReportTable};
+
+/// Three in four must say that they are well, which leaves room for a few that are captured or dead.
+pub(crate) const ASKED: usize = 12;
+
+pub(crate) struct Poll {
+    boats: Vec<BoatId>,
+    /// A report that names a later muster was written after the poll began.
+    after: Stamp,
+}
+
+impl Poll {
+    pub fn begin(observations: &[Observation], after: Stamp, rng: &mut driftnet_base::Rng) -> Self {
+        let seems_well = |observation: &&Observation| {
+            observation.membership == Membership::Outside
+                && observation.boat < MUSTERED
+                && !observation.is_unhealthy()
+        };
+        let mut others: Vec<_> = observations.iter().filter(seems_well).collect();
+        rng.shuffle(&mut others);
+        others.sort_by_key(|observation| observation.heard);
+        Self { boats: others.iter().take(ASKED).map(|observation| observation.boat).collect(), after }
+    }
+
+    pub fn unanswered(&self, reports: &ReportTable) -> impl Iterator<Item = BoatId> {
+        self.boats.iter().copied().filter(|&boat| self.is_well(boat, reports).is_none())
+    }
+
+    pub fn has_passed(&self, reports: &ReportTable) -> bool {
+        let well = self.boats.iter().filter(|&&boat| self.is_well(boat, reports) == Some(true));
+        well.count() * 4 >= self.boats.len() * 3
+    }
+
+    fn is_well(&self, boat: BoatId, reports: &ReportTable) -> Option<bool> {
+        reports.current(boat).filter(|report| report.stamp > self.after).map(|report| !report.is_unhealthy())
+    }
+}

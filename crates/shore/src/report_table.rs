@@ -1,0 +1,129 @@
+//! Each boat's latest report. It is never saved: when shore starts, the boats report again.
+//!
+//! A report from before that start could be a replay, however true it once was. It is shown until the boat sends
+//! another, and is no evidence.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_base::seconds;
+use driftnet_release::{BoatId, Report, Verified};
+
+use crate::{Restarting, Restarts, boots::Boots};
+use driftnet_node::{HEARTBEAT, Time};
+
+/// A boat that is silent for longer has missed a heartbeat.
+pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
+/// Routine reports wait while a release moves, so a boat that is silent this long may still be well.
+const A_WHILE: Duration = seconds(3600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heard {
+    /// It has not missed a heartbeat.
+    Lately,
+    AWhileAgo,
+    /// Or too long ago to count.
+    Never,
+}
+
+pub struct ReportTable {
+    /// Shore's boot number. Its musters carry it to the boats, and their reports bring it back.
+    boot: u32,
+    /// The number of the latest muster that shore has signed.
+    muster: u32,
+    rows: BTreeMap<BoatId, Row>,
+}
+
+struct Row {
+    report: Verified<Report>,
+    heard_at: Time,
+    boots: Boots,
+    unhealthy_already: bool,
+    restarts: Restarts,
+}
+
+impl ReportTable {
+    pub fn new(boot: u32) -> Self {
+        Self { boot, muster: 0, rows: BTreeMap::new() }
+    }
+
+    pub fn boot(&self) -> u32 {
+        self.boot
+    }
+
+    pub(crate) fn note_muster(&mut self, number: u32) {
+        if number < self.muster {
+            self.rows.values_mut().for_each(|row| row.boots.renumber(number));
+        }
+        self.muster = number;
+    }
+
+    /// Ignores a report that is a repeat, or was overtaken on its way.
+    pub fn enter(&mut self, now: Time, report: Verified<Report>, staged: bool) {
+        if report.stamp.shore_boot != self.boot && self.current(report.boat).is_some() {
+            return;
+        }
+        let new = || Row {
+            report: report.clone(),
+            heard_at: now,
+            boots: Boots::default(),
+            unhealthy_already: false,
+            restarts: Restarts::default(),
+        };
+        let row = self.rows.entry(report.boat).or_insert_with(new);
+        // Only this shore's own musters date a report. A higher number is from before a rotation.
+        let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.muster;
+        let is_new_boot = row.boots.is_successor(report.boot);
+        if !row.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.muster) {
+            return;
+        }
+        // An old boot's report that comes late, or is replayed, names an old muster.
+        row.restarts.note(
+            now,
+            &report.state,
+            &report.health,
+            is_new_boot && report.stamp >= row.report.stamp,
+        );
+        row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
+        (row.report, row.heard_at) = (report, now);
+    }
+
+    pub fn report(&self, boat: BoatId) -> Option<&Report> {
+        self.rows.get(&boat).map(|row| &*row.report)
+    }
+
+    /// Its report, if that was written since shore started.
+    pub fn current(&self, boat: BoatId) -> Option<&Report> {
+        self.report(boat).filter(|report| report.stamp.shore_boot == self.boot)
+    }
+
+    /// Whether it has been unhealthy since before any stage included it.
+    pub fn was_unhealthy_already(&self, boat: BoatId) -> bool {
+        self.rows.get(&boat).is_some_and(|row| row.unhealthy_already)
+    }
+
+    /// The boats of which two are running.
+    pub(crate) fn cloned(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        self.rows.iter().filter(move |(_, row)| row.boots.overlap(now)).map(|(&boat, _)| boat)
+    }
+
+    /// The boats that have either just restarted, or been joined by a clone.
+    pub(crate) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        self.rows.iter().filter(move |(_, row)| row.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
+    }
+
+    pub fn restarting(&self, boat: BoatId, now: Time) -> Restarting {
+        self.rows.get(&boat).map_or(Restarting::No, |row| row.restarts.at(now))
+    }
+
+    pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
+        self.rows.get(&boat).map(|row| now - row.heard_at)
+    }
+
+    pub fn heard(&self, boat: BoatId, now: Time) -> Heard {
+        match self.silence(boat, now) {
+            Some(silence) if silence < LATELY => Heard::Lately,
+            Some(silence) if silence < A_WHILE => Heard::AWhileAgo,
+            _ => Heard::Never,
+        }
+    }
+}

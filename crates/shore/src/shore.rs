@@ -1,0 +1,112 @@
+//! Shore's state, and how it listens to the node that it wraps.
+
+use std::collections::VecDeque;
+
+use driftnet_node::{Node, Notice, Output, Settings, Ticket, Time};
+use driftnet_release::{Content, Report, Stage};
+use driftnet_store::Contents;
+
+use crate::{
+    Alert, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
+    musters::Musters, second_shore::SecondShore, trial::Trial, verdict::Since,
+};
+
+pub struct Shore {
+    pub(crate) node: Node,
+    pub(crate) now: Time,
+    pub(crate) out: Outbox,
+    pub(crate) credentials: Credentials,
+    pub(crate) musters: Musters,
+    pub(crate) writer: AuditWriter,
+    pub(crate) reports: ReportTable,
+    pub(crate) trial: Option<Trial>,
+    /// Whether it has compared records with a boat since the start.
+    pub(crate) recovered: bool,
+    pub(crate) second_shore: SecondShore,
+    /// The alerts that are in the audit log, and have not ended.
+    pub(crate) alerted: Vec<Alert>,
+    /// Since when it has had a neighbour.
+    pub(crate) met: Since,
+    /// The operator's stages that wait their turn, and until when.
+    pub(crate) orders: VecDeque<(Ticket, Staging, Time)>,
+    /// The last stage signed. If its save failed, part of it may yet be found on the disk.
+    pub(crate) signed: Option<(Stage, Time)>,
+    pub(crate) look_at: Time,
+}
+
+impl Shore {
+    pub(crate) fn new(
+        settings: Settings,
+        credentials: Credentials,
+        contents: Contents,
+        now: Time,
+        unix_s: u64,
+    ) -> Self {
+        let writer = AuditWriter::new(now, unix_s, &contents.notes, settings.retention.audit_volumes.get());
+        let node = Node::new(settings, contents, now);
+        let mut shore = Self {
+            reports: ReportTable::new(node.boot()),
+            second_shore: SecondShore::new(node.boot()),
+            musters: Musters::new(now),
+            node,
+            now,
+            out: Outbox::default(),
+            credentials,
+            writer,
+            trial: None,
+            recovered: false,
+            alerted: Vec::new(),
+            met: Since::default(),
+            orders: VecDeque::new(),
+            signed: None,
+            look_at: now,
+        };
+        shore.audit_lost_rollbacks();
+        shore.drive(now, |_| ());
+        shore
+    }
+
+    /// Makes one call to the node. Then it queues the node's outputs, and acts on each notice in its place among them.
+    pub(crate) fn drive<T>(&mut self, now: Time, call: impl FnOnce(&mut Node) -> T) -> T {
+        self.now = now;
+        let result = call(&mut self.node);
+        let mut withheld = None;
+        loop {
+            while let Some(notice) = self.node.poll_notice() {
+                // Records that were handed in are confirmed only once their entries in the audit log are saved too.
+                if let Notice::HandedIn(_, ticket) = notice {
+                    withheld = ticket;
+                }
+                self.handle_notice(notice);
+            }
+            match self.node.poll_output() {
+                None => return result,
+                Some(Output::Submitted { ticket, .. }) if withheld == Some(ticket) => {}
+                Some(output) => self.out.0.push_back(output.map_event(Event::Node)),
+            }
+        }
+    }
+
+    fn handle_notice(&mut self, notice: Notice) {
+        let ledger = self.node.ledger();
+        match notice {
+            Notice::Report(bytes) => {
+                let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
+                    return;
+                };
+                let staged =
+                    ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
+                self.reports.enter(self.now, report, staged);
+            }
+            Notice::Received(record) => self.audit_records(&[record], Author::Elsewhere, None),
+            Notice::HandedIn(records, ticket) => self.audit_records(&records, Author::Operator, ticket),
+            Notice::Saved(record) => {
+                let Content::Stage(stage) = &record.content else { return };
+                let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
+                let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
+                self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
+            }
+            Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What may be signed, given the records so far.
+
+use driftnet_release::{Record, Release, Rollback, Roster, Secret, Stage, Verified, Version, role};
+
+use crate::{Refusal, ReportTable, Staging, cohort::Draw};
+use driftnet_node::{Ledger, LedgerError, Time};
+
+/// What makes a station shore: the rollout key and the roster.
+#[derive(Clone)]
+pub struct Credentials {
+    /// More than one, so that shore can be given the next before the rotation and never be without.
+    keys: Vec<Secret<role::Rollout>>,
+    pub(crate) roster: Verified<Roster>,
+}
+
+impl Credentials {
+    pub fn new(keys: Vec<Secret<role::Rollout>>, roster: Verified<Roster>) -> Self {
+        Self { keys, roster }
+    }
+
+    /// The fleet as it is now, after enrolments and revocations.
+    pub fn roster(&self, ledger: &Ledger) -> Roster {
+        self.roster.amended(ledger.trust())
+    }
+
+    /// The one that is in force.
+    pub fn key(&self, ledger: &Ledger) -> Result<&Secret<role::Rollout>, Refusal> {
+        let wanted = ledger.trust().keys().rollout;
+        self.keys.iter().find(|key| key.public() == wanted).ok_or(Refusal::RetiredKey(wanted.fingerprint()))
+    }
+
+    /// Includes every boat of the version's earlier stages, and of one that is `unsure` to have been saved.
+    pub(crate) fn stage(
+        &self,
+        ledger: &Ledger,
+        &Staging { version, percent, watch, ref picks }: &Staging,
+        unsure: Option<&Stage>,
+        reports: &ReportTable,
+        now: Time,
+    ) -> Result<Verified<Record>, Refusal> {
+        let release = stageable(ledger, version)?;
+        check_percent(percent)?;
+        if percent < ledger.staged_percent(release) {
+            return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
+        }
+        let earlier =
+            ledger.stages(release).iter().chain(unsure.filter(|stage| stage.release == release.id()));
+        let earlier = earlier.flat_map(|stage| &stage.boats).flat_map(|boats| boats.iter()).collect();
+        let draw = Draw { release: release.id(), roster: &self.roster(ledger), reports, now };
+        let boats = (percent < 100.0).then(|| draw.cohort(percent, earlier, picks)).transpose()?;
+        let stage =
+            Stage { release: release.id(), version, epoch: ledger.trust().epoch(), percent, boats, watch };
+        Ok(stage.sign(self.key(ledger)?, ledger.trust())?)
+    }
+}
+
+/// Needs no roster, so it can be signed away from shore.
+pub fn rollback(
+    key: &Secret<role::Rollout>,
+    ledger: &Ledger,
+    version: Version,
+) -> Result<Verified<Record>, Refusal> {
+    published(ledger, version)?;
+    Ok(Rollback { version, epoch: ledger.trust().epoch() }.sign(key, ledger.trust())?)
+}
+
+/// The one release that a stage of this version would be for.
+pub(crate) fn stageable(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
+    let release = ledger.live_release(published(ledger, version)?.version)?;
+    if !ledger.is_recent(version) {
+        return Err(Refusal::Forgotten(version));
+    }
+    if has_twin(ledger, release) { Err(Refusal::Twins(version)) } else { Ok(release) }
+}
+
+/// Orders and reports name a version by its number alone, so they cannot tell two such releases apart.
+pub(crate) fn has_twin(ledger: &Ledger, release: &Release) -> bool {
+    ledger.live().any(|other| other.version == release.version && other != release)
+}
+
+pub(crate) fn check_percent(percent: f64) -> Result<(), Refusal> {
+    if percent > 0.0 && percent <= 100.0 { Ok(()) } else { Err(Refusal::BadPercent(percent)) }
+}
+
+pub(crate) fn published(ledger: &Ledger, version: Version) -> Result<&Release, Refusal> {
+    if version == Version::FACTORY {
+        return Err(Refusal::Factory);
+    }
+    Ok(ledger.release(version).ok_or(LedgerError::Unknown(version))?)
+}
