@@ -35,7 +35,7 @@ That was not enough, and the fleets that we tuned on were too small to show it. 
 a second run with the full model: among a thousand boats, there is often a spot where the first few to have figures all sat between two senders.
 It was found by a run made for another purpose; three fresh seeds had passed. `wide-sense-channel` had missed on one of its three, with 1,207 s, and takes 1,088 on that seed now.
 Weather spoils every round and a meeting only some, so a place is now judged by each
-boat's *best* round of five, and a boat with fewer counts as clear (`only_lasting_loss_is_weather`). That seed takes 826 s, the storm 1,068 to 1,151, and captured `isles` gained 6%.
+boat's *best* round of five, and a boat with fewer counts as clear (`only_lasting_loss_lengthens_the_rounds`). That seed takes 826 s, the storm 1,068 to 1,151, and captured `isles` gained 6%.
 
 **What is left.** The figure has to reach the conductor, which leaves the beat once its own neighbours are done. Weather that
 begins after that is met only by the local changes.

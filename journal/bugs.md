@@ -219,7 +219,7 @@ The other five, and what the next seeds found. [Backlogs](45-backlogs.md) has th
 | A liar held a boat up for ever if its three newest versions were lost | It tries them all in turn | `only-a-liar-has-the-newest-four` |
 | Boats changed guides whenever a relay finished, and a favour that paused was cleared away for older ones. Found by the outside check, whose 157 s of silence this may not wholly explain | A working guide is kept, and so is the last favour | `a_guide_that_is_at_work_gives_way_only_to_a_much_nearer_one`, `a_pause_in_the_asking_does_not_lose_a_favour_to_earlier_ones` |
 | The fix for 205855 kept a staged release's delta past `disk.deltas`. Found when a new test passed too easily | Only deltas in demand are due | `though_an_old_release_is_still_staged_for_other_boats` |
-| A beat that was sounded amid other releases ran at half speed or less (501068) | It follows the last beat | `a_backlog_keeps_its_tempo` |
+| A beat that was sounded amid other releases ran at half speed or less (501068) | It follows the last beat | `a_backlog_keeps_the_radios_pace` |
 | The swarm ran a story with attackers past shore's hour (504385) | It was the verdict's fault, and [the stories are long again](50-silence-restarts-and-doubt.md) | 504385 |
 
 ## The outside check, on the final code
@@ -274,7 +274,7 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | Two neighbours that both won a round both stopped | A round lost, and a false lesson about carrier sense | A neighbour's turn explains the backlog | None of its own |
-| The beat's front outran a change of tempo | Islands out of step for several rounds | Three rounds' notice | `a_change_of_tempo_is_known_in_time` |
+| The beat's front outran a change of tempo | Islands out of step for several rounds | Three rounds' notice | `new_parameters_are_known_in_time` |
 | A slow disk missed a full turn's top-ups in every round | A relay was taken for deaf | Missed slots come off the last share | `slow-disk-misses-short-turns` |
 | On thin fleets one relay could send every chunk twice | 2.8 copies on a link | [Thrift](39-followings.md) | `a-relay-sends-every-chunk-twice` |
 
@@ -283,12 +283,12 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | Rounds were sized for the conductor's neighbours | A storm over far islands cost 1.75 times, for 1.19 times the loss | [Weather](40-bad-weather.md) | `bad_weather_far_from_the_conductor_lengthens_the_rounds` |
-| Boats between two senders then passed for a storm | The main job took up to 1,104 s in peace | A boat's best round counts | `only_lasting_loss_is_weather` |
+| Boats between two senders then passed for a storm | The main job took up to 1,104 s in peace | A boat's best round counts | `only_lasting_loss_lengthens_the_rounds` |
 | A boat that wanted a chunk said so only every 8 s, whoever came by. Found when its test failed after an unrelated change | A passing boat went unused for up to 18 s | A new name hastens the adverts: 3 to 6 s on ten seeds | `a_passing_boat_is_noticed_within_seconds` |
 | A short turn had one voucher, sent just as a hidden polluter began its own | A chunk waited sixteen rounds for twelve symbols | A second voucher follows soon | `no_tactic_doubles_the_time_or_recalls_a_good_release` |
 | Each boat forgave a liar at its own time, and one echo spreads a claim. This and the next eight were [found in traces](43-deceit.md) | Liars won some 20 rounds of 140 | Only sending restores a say, and a boat met far ahead must earn one | `boats_that_claim_everything_and_send_nothing_cost_no_rounds` |
 | A greedy boat had a clean slate with every boat that had just met it | It had an island's rounds for 150 s | Earlier gains count too | `a_greedy_boat_gains_nothing_by_coming_late` |
-| Anyone could draw records and inventories into the middle of a burst | Thousands of spoilt symbols | They wait for a pause | `only_a_rollback_breaks_into_a_beat` |
+| Anyone could draw records and inventories into the middle of a burst | Thousands of spoilt symbols | They wait for a pause | `only_a_rollback_breaks_into_a_round` |
 | Pings waited behind the sounding's own symbols | A wrong latency, and a clock that kept leaping | They go on until the trips settle | None: no small fleet showed it |
 | Copies of a sender's frames passed for the kernel's echo, and the daemon dropped every frame in its own name | Backlogs, blamed on rivals | The daemon drops only what it has just sent | None: it changes no time that a test could see |
 | All senders vouched at the same slots, and began short turns together | A hidden polluter stalled a boat for minutes | Random gaps, and turns of at least 40 slots | `a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender` |

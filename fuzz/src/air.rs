@@ -3,7 +3,15 @@
 
 use std::time::Duration;
 
-use driftnet_node::{RadioKind, wire::*};
+use driftnet_node::{
+    RadioKind,
+    transfer::{
+        pull,
+        tdma::{self, Beacon, Claim, ClaimState, Needs, Params, Schedule, Subtree},
+        unicast,
+    },
+    wire::*,
+};
 use driftnet_release::{BitSet, BoatId, Fingerprint, Part, SYMBOL_SIZE, Symbol, Voucher, XorSet};
 
 use crate::{
@@ -43,7 +51,7 @@ fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let (stream, us) = (stream_id(MOVING.0.id(), Part::Delta), BoatId(1));
     let (held, all) = (ChunkId { stream, number: 0 }, BitSet::full(6));
-    let receipt = Receipt { chunk: held, next: 0, missing: 64 };
+    let receipt = unicast::Receipt { chunk: held, next: 0, missing: 64 };
     let rollback = FLEET.rollback(&MOVING.0);
     let letter = Letter { haste: Haste::Urgent, report: vec![17; 80].into() };
     let model = stream_id(MOVING.0.id(), Part::Model);
@@ -51,29 +59,29 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let talk = [
         Message::Hello(Digest(1)),
         Message::Bearing(Bearing { hops: 1, muster: 1 }),
-        Message::Following(Following { share: 400, importance: 50 }),
+        tdma::Message::Subtree(Subtree { share: 400, importance: 50 }).into(),
         Message::Inventory(vec![rollback.id.into()]),
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),
         Message::Search(vec![lead]),
         Message::Shelved(vec![MOVING.0.version]),
-        Message::Wary,
-        Message::Crowded { senders: 3 },
-        Message::DrawnOut { sender: BoatId(1), number: 7 },
-        Message::Cautious { number: 7, for_s: 120 },
+        Message::WantVouchers,
+        pull::Message::Contention { senders: 3 }.into(),
+        pull::Message::SlowBurst { sender: BoatId(1), number: 7 }.into(),
+        pull::Message::BackingOff { number: 7, for_s: 120 }.into(),
         voucher(stream),
-        Message::Neighbours(vec![1, 2]),
-        Message::Advert(Advert { stream, have: all.clone(), wants: false }),
-        Message::Ask { from: us, chunk: held, missing: 64, more: 6 },
-        Message::Pong { to: us, sent: 1, heard: 20_000 },
-        Message::Timing { to: us, frame_time: 6000, delivery: Fraction(200) },
-        ballot(stream, 0),
-        ballot(stream, 30),
-        ballot(stream, 60),
-        Message::Needs { stream, chunks: all },
-        Message::Answer { offer: 0, receipt: Some(receipt) },
-        Message::Receipt(receipt),
-        Message::Offer(Offer { serial: 0, stream, chunks: vec![4, 5] }),
+        tdma::Message::Neighbours(vec![1, 2]).into(),
+        pull::Message::Adverts(vec![pull::Advert { stream, have: all.clone(), wants: false }]).into(),
+        pull::Message::Ask(pull::Ask { provider: us, chunk: held, missing: 64, lacking: 6 }).into(),
+        tdma::Message::Pong { to: us, sent: 1, heard: 20_000 }.into(),
+        tdma::Message::Timing { to: us, frame_time: 6000, delivery: Fraction(200) }.into(),
+        beacon(stream, 0),
+        beacon(stream, 30),
+        beacon(stream, 60),
+        unicast::Message::Needs { stream, chunks: all }.into(),
+        unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
+        unicast::Message::Receipt(receipt).into(),
+        unicast::Message::Offer(unicast::Offer { serial: 0, stream, chunks: vec![4, 5] }).into(),
         Message::Piece(Piece {
             record: rollback.id.into(),
             number: 0,
@@ -100,23 +108,32 @@ fn voucher(stream: StreamId) -> Message {
     )
 }
 
-fn ballot(stream: StreamId, milliseconds: u64) -> Message {
-    let tempo =
-        Tempo { from: 0, frame_time: 6250, delay: 30_000, delivery: Fraction(200), frames: 100, overhead: 0 };
-    let beat = Beat { stream, conductor: BoatId(2), latency: 20_000, expires: 70_000_000, tempo, next: None };
-    let own = Claim { score: 9, chunk: 4, xor: XorSet::NONE, revision: 1 };
-    Message::Ballot(Box::new(Ballot {
-        tag: beat.tag(),
-        clock: milliseconds * 1000 / Ballot::TICK,
-        warmth: 2,
+fn beacon(stream: StreamId, milliseconds: u64) -> Message {
+    let params = Params {
+        from: 0,
+        frame_time: 6250,
+        delay: 30_000,
+        delivery: Fraction(200),
+        frames: 100,
+        overhead: 0,
+    };
+    let schedule =
+        Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };
+    let own =
+        Claim { score: 9, chunk: 4, xor: XorSet::NONE, state: ClaimState { revision: 0, is_claimed: true } };
+    tdma::Message::Beacon(Box::new(Beacon {
+        tag: schedule.tag(),
+        clock: milliseconds * 1000 / Beacon::TICK,
+        ttl: 2,
         idle: 0,
-        weather: Fraction(170),
+        worst_delivery: Fraction(170),
         delivery: Fraction(200),
         needs: Needs { chunks: BitSet::full(4), partial: vec![(1, 9)] },
         own,
-        echoes: vec![(BoatId(3), own)],
-        rumours: Vec::new(),
-        lesson: None,
-        beat: Some(beat),
+        one_hop: vec![(BoatId(3), own)],
+        two_hop: Vec::new(),
+        overlap_limit: None,
+        schedule: Some(schedule),
     }))
+    .into()
 }

@@ -61,6 +61,7 @@ impl Station {
 
     pub fn start(id: BoatId, kind: RadioKind, contents: Contents) -> Self {
         let settings = Settings {
+            strategy: driftnet_node::transfer::Config::default().build(kind).unwrap(),
             id,
             key: KEYS[usize::from(id.0)].clone(),
             licence: LICENCE.clone(),

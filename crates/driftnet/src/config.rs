@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{LEAST_SHARE, RadioKind, Retention};
+use driftnet_node::{LEAST_SHARE, RadioKind, Retention, transfer};
 use serde::Deserialize;
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
@@ -33,6 +33,8 @@ pub struct Config {
     #[serde(default = "default_identity")]
     pub identity: PathBuf,
     pub radio: Radio,
+    #[serde(default)]
+    pub transfer: transfer::Config,
     #[serde(default)]
     pub detector: Detector,
     #[serde(default)]
@@ -64,6 +66,10 @@ impl Config {
         Ok(config)
     }
 
+    pub fn strategy(&self) -> Result<Box<dyn transfer::Strategy>> {
+        self.transfer.build(self.radio.kind).map_err(anyhow::Error::msg)
+    }
+
     fn parse(text: &str) -> Result<Self> {
         let config: Self = toml::from_str(text)?;
         let radio = &config.radio;
@@ -76,6 +82,7 @@ impl Config {
             "`neighbours` is only for kind = \"links\": on a channel one broadcast reaches them all"
         );
         ensure!((LEAST_SHARE..=1.0).contains(&radio.share), "`share` must be from {LEAST_SHARE} to 1");
+        config.strategy()?;
         let Detector { activate, activate_folder, stop, .. } = &config.detector;
         ensure!(
             stop.is_some() || activate.is_none() && activate_folder.is_none(),

@@ -6,18 +6,17 @@
 //! - `wire`, `link`: frames and messages, who is in range, and the way onto the air.
 //! - `ledger`, `submissions`: the signed records, and those that an operator hands in.
 //! - `chunks`: which chunks this boat holds and wants, and the symbols on their way in and out.
-//! - `transfer`: who sends what when, for each kind of radio.
 //! - `install`: building, activating and reverting versions, and the slow search for corruption.
 //! - `sync`: how neighbours come to hold the same records.
 //! - `routing`, `reports`: how a report gets to shore, and what a boat says in it.
 //! - `node`: all of these, wired together.
 //!
-//! What only shore does is in the crate `driftnet-shore`, which wraps a [`Node`].
+//! What only shore does is in the crate `driftnet-shore`, which wraps a [`Node`]. Who sends which chunk when
+//! is in `driftnet-transfer`.
 
 mod chunks;
 mod cut;
 mod install;
-mod io;
 mod ledger;
 mod link;
 mod node;
@@ -27,11 +26,11 @@ mod retention;
 mod routing;
 mod submissions;
 mod sync;
-mod transfer;
 pub mod wire;
 
 pub use cut::cut;
 pub use driftnet_base::{LEAST_SHARE, Radio, RadioKind, Time};
+pub use driftnet_transfer as transfer;
 pub use install::Stop;
 pub use ledger::{Ledger, LedgerError, Withdrawal};
 pub use node::{Node, ReleaseStatus, Settings, Status};

@@ -8,6 +8,7 @@ use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook, RadioKind, wire::*};
 use driftnet_release::{BoatId, Part, Report};
 use driftnet_store::{CURRENT, Lane, version_folder};
+use driftnet_transfer::pull;
 
 fn on_third() -> (Bench, Published, Published) {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
@@ -138,7 +139,7 @@ fn a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved(
     fs::remove_file(bench.path(version_folder(&second.release).join("model.bin"))).unwrap();
     bench.hear(&publish(3, &second).records[0]);
     let chunk = ChunkId { stream: stream_id(second.release.id(), Part::Model), number: 0 };
-    let ask = Message::Ask { from: BoatId(1), chunk, missing: 10, more: 1 };
+    let ask = pull::Message::Ask(pull::Ask { provider: BoatId(1), chunk, missing: 10, lacking: 1 }).into();
     bench.receive(BoatId(2), Body::Messages(vec![ask]));
     assert!(bench.run_job(Lane::Chunks));
     bench.report_jobs();

@@ -1,4 +1,4 @@
-//! A wary boat keeps only what has been vouched for, and a short chunk has a single voucher.
+//! A verifying boat keeps only what has been vouched for, and a short chunk has a single voucher.
 
 mod bench;
 
@@ -6,6 +6,7 @@ use bench::{Bench, FLEET, publish};
 use driftnet_node::wire::*;
 use driftnet_release::{BitSet, BoatId, Part};
 use driftnet_store::Lane;
+use driftnet_transfer::unicast;
 
 /// What the boat says just after hearing these.
 fn answer(bench: &mut Bench, messages: Vec<Message>) -> Vec<Message> {
@@ -24,16 +25,17 @@ fn when_the_upload_begins_again() {
     let chunk = ChunkId { stream: stream_id(second.release.id(), Part::Delta), number: 0 };
     for attempt in 1..=3 {
         bench.pass(30);
-        let needs = Message::Needs { stream: chunk.stream, chunks: BitSet::full(1) };
+        let needs = unicast::Message::Needs { stream: chunk.stream, chunks: BitSet::full(1) }.into();
         let offer =
-            answer(&mut bench, vec![Message::Wary, needs]).into_iter().rev().find_map(
-                |message| match message {
-                    Message::Offer(offer) => Some(offer.serial),
+            answer(&mut bench, vec![Message::WantVouchers, needs]).into_iter().rev().find_map(|message| {
+                match message.decode()? {
+                    unicast::Message::Offer(offer) => Some(offer.serial),
                     _ => None,
-                },
-            );
-        let receipt = Some(Receipt { chunk, next: 0, missing: 1 });
-        let said = answer(&mut bench, vec![Message::Answer { offer: offer.unwrap(), receipt }]);
+                }
+            });
+        let receipt = Some(unicast::Receipt { chunk, next: 0, missing: 1 });
+        let said =
+            answer(&mut bench, vec![unicast::Message::Answer { offer: offer.unwrap(), receipt }.into()]);
         assert!(said.iter().any(|message| matches!(message, Message::Voucher(_))), "attempt {attempt}");
     }
 }

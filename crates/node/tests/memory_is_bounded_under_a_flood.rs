@@ -6,6 +6,7 @@ use bench::{Bench, FLEET, fleet::peak_kb, publish};
 use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::{BitSet, BoatId, Part, SYMBOL_SIZE, Symbol, XorSet};
 use driftnet_store::Lane;
+use driftnet_transfer::{pull, tdma, unicast};
 use fastrand::Rng;
 
 /// An hour of a 2 Mbps radio.
@@ -50,10 +51,17 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
             count: 215,
             bytes,
         }),
-        4 => Message::Needs { stream, chunks: BitSet::full(11_000) },
-        5 => Message::Neighbours(vec![u16::MAX]),
-        6 => Message::Ask { from: BoatId(1), chunk, missing: dice.u16(..), more: dice.u16(..) },
-        7 => Message::Offer(Offer { serial: dice.u8(..), stream, chunks: vec![0; 1400] }),
+        4 => unicast::Message::Needs { stream, chunks: BitSet::full(11_000) }.into(),
+        5 => tdma::Message::Neighbours(vec![u16::MAX]).into(),
+        6 => pull::Message::Ask(pull::Ask {
+            provider: BoatId(1),
+            chunk,
+            missing: dice.u16(..),
+            lacking: dice.u16(..),
+        })
+        .into(),
+        7 => unicast::Message::Offer(unicast::Offer { serial: dice.u8(..), stream, chunks: vec![0; 1400] })
+            .into(),
         8 => Message::Voucher(bytes),
         _ => {
             let letters = std::iter::repeat_with(letter).take(7).collect();

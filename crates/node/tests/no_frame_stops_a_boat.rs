@@ -9,6 +9,7 @@ use driftnet_store::Lane;
 use fastrand::Rng;
 
 const FRAMES: usize = 200_000;
+const TRANSFER: u8 = 4;
 /// Zero to three, and the edges of each width, as varints.
 const NUMBERS: [&[u8]; 9] =
     [&[0], &[0], &[1], &[2], &[3], &[0x7f], &[0xff, 1], &[0xff, 0xff, 3], &[0xff, 0xff, 0xff, 0xff, 0xf]];
@@ -55,6 +56,11 @@ fn symbol(dice: &mut Rng, streams: &[StreamId]) -> Body {
 fn message(dice: &mut Rng, names: &[Vec<u8>]) -> Body {
     let mut fields: Vec<_> = (0..24).map(|_| NUMBERS[dice.usize(..NUMBERS.len())]).collect();
     fields[dice.usize(..3)] = &names[dice.usize(..names.len())];
-    let bytes = [vec![dice.u8(..24)], fields.concat(), vec![0xff; 300]].concat();
+    let of_kind = |kind| [vec![kind], fields.concat(), vec![0xff; 300]].concat();
+    // Most kinds are inside `Message::Transfer`, after the number of a strategy's protocol.
+    let bytes = match dice.u8(..5) {
+        protocol @ 1..=3 => postcard::to_stdvec(&(TRANSFER, protocol, of_kind(dice.u8(..8)))).unwrap(),
+        _ => of_kind(dice.u8(..16)),
+    };
     Body::Messages(postcard::from_bytes(&bytes).into_iter().collect())
 }

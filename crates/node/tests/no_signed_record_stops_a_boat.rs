@@ -9,6 +9,7 @@ use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::*;
 use driftnet_store::version_folder;
+use driftnet_transfer::unicast;
 use fastrand::Rng;
 
 const SEEDS: u64 = 40;
@@ -34,7 +35,9 @@ fn two_releases_with_one_stream_number_are_kept_apart() {
             let chunks = (0..long.layout(Part::Delta).chunks()).collect();
             bench.receive(
                 BoatId(3),
-                Body::Messages(vec![Message::Offer(Offer { serial: 0, stream, chunks })]),
+                Body::Messages(vec![
+                    unicast::Message::Offer(unicast::Offer { serial: 0, stream, chunks }).into(),
+                ]),
             );
         }
         let honest = publish(2, &FLEET.factory);

@@ -115,6 +115,7 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
         key: identity::read_station_key(folder)?,
         licence: identity::read_licence(folder)?,
         radio: config.radio.nominal(),
+        strategy: config.strategy()?,
         sample_every: config.detector.health.as_ref().map(|_| config.detector.health_every),
         retention: config.disk.retention(retention),
         seed: getrandom::u64()?,

@@ -42,6 +42,7 @@ fn station(out: &mut Out, status: &Status) -> fmt::Result {
     out.single("neighbours", "Stations in direct range.", [status.neighbours])?;
     out.single("records", "Signed records held.", [status.records])?;
     out.single("shut_out", "1 if it lacks the fleet's newest frame key.", [u8::from(status.shut_out)])?;
+    out.labelled("transfer_events_total", "What the transfer strategy has done.", "event", &status.transfer)?;
     out.single("hold_seconds", "What is left of a hold on activation.", [status.held_for_s])
 }
 

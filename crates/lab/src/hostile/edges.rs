@@ -3,12 +3,16 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_node::wire::Message;
+use driftnet_node::{
+    transfer::{Protocol, pull, tdma, unicast},
+    wire::Message,
+};
 use driftnet_release::BoatId;
 use rand::{
     RngExt,
     seq::{IndexedRandom, IteratorRandom},
 };
+use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
 use crate::seed::Dice;
@@ -16,32 +20,44 @@ use crate::seed::Dice;
 /// Numbers changed in one message, at most.
 const CHANGES: usize = 3;
 
-/// The latest message of each kind, with its sender. Kinds go by their first byte on the air.
+/// The latest message of each kind, with its sender.
 #[derive(Default)]
-pub(super) struct Edges(BTreeMap<u8, (BoatId, Message)>);
+pub(super) struct Edges(BTreeMap<(u8, (u8, u8)), (BoatId, Message)>);
 
 impl Edges {
     pub fn hear(&mut self, sender: BoatId, message: &Message) {
         if let Ok(bytes) = postcard::to_stdvec(message) {
-            self.0.insert(bytes[0], (sender, message.clone()));
+            let inner = if let Message::Transfer(payload) = message { payload.kind() } else { (0, 0) };
+            self.0.insert((bytes[0], inner), (sender, message.clone()));
         }
     }
 
     /// A changed message, and the name of the boat that sent the true one.
     pub fn lie(&self, dice: &mut Dice) -> Option<(BoatId, Message)> {
-        // Ballots have the most fields by far.
-        let ballot = self.0.values().find(|(_, message)| matches!(message, Message::Ballot(_)));
-        let (sender, message) = ballot.filter(|_| dice.random()).or_else(|| self.0.values().choose(dice))?;
+        // Beacons have the most fields by far.
+        let beacon =
+            self.0.values().find(|(_, message)| matches!(message.decode(), Some(tdma::Message::Beacon(_))));
+        let (sender, message) = beacon.filter(|_| dice.random()).or_else(|| self.0.values().choose(dice))?;
         let mut message = message.clone();
         for _ in 0..dice.random_range(1..=CHANGES) {
-            message = changed(&message, dice).unwrap_or(message);
+            let lie = match message {
+                Message::Transfer(_) => changed_inside::<tdma::Message>(&message, dice)
+                    .or_else(|| changed_inside::<pull::Message>(&message, dice))
+                    .or_else(|| changed_inside::<unicast::Message>(&message, dice)),
+                _ => changed(&message, dice),
+            };
+            message = lie.unwrap_or(message);
         }
         Some((*sender, message))
     }
 }
 
+fn changed_inside<M: Protocol>(message: &Message, dice: &mut Dice) -> Option<Message> {
+    changed::<M>(message.decode()?, dice).map(Message::from)
+}
+
 /// `None` if the number that was drawn does not fit its field.
-fn changed(message: &Message, dice: &mut Dice) -> Option<Message> {
+fn changed<M: Serialize + DeserializeOwned>(message: &M, dice: &mut Dice) -> Option<M> {
     let mut tree = serde_json::to_value(message).ok()?;
     let field = numbers(&mut tree).into_iter().choose(dice)?;
     let old = field.as_u64()?;

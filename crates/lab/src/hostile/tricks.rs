@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Ledger, RadioKind, Settings, Time,
+    transfer::{pull, unicast},
     wire::{
         Batch, Body, ChunkId, Digest, Haste, Letter, MAX_DATAGRAM, Message, Piece, RecordTag, Shout,
         UNREACHABLE, stream_id,
@@ -203,8 +204,12 @@ impl Tricks {
         let (chunk, missing) = self.any_chunk(ledger)?;
         let more = ledger.live().next()?.layout(Part::Delta).chunks();
         Some(match self.radio {
-            RadioKind::Channel => Message::Ask { from, chunk, missing, more },
-            RadioKind::Links => Message::Needs { stream: chunk.stream, chunks: BitSet::full(more) },
+            RadioKind::Channel => {
+                pull::Message::Ask(pull::Ask { provider: from, chunk, missing, lacking: more }).into()
+            }
+            RadioKind::Links => {
+                unicast::Message::Needs { stream: chunk.stream, chunks: BitSet::full(more) }.into()
+            }
         })
     }
 

@@ -122,6 +122,7 @@ impl<'a> Processes<'a> {
             licence,
             frame_key: self.operator.frame_key()?,
             radio: self.scenario.radio.as_told(),
+            strategy: self.scenario.strategy(),
             sample_every: None,
             retention: driftnet_node::Retention::BOAT,
             seed: self.scenario.seed ^ station as u64,

@@ -111,6 +111,7 @@ impl<'a> Operator<'a> {
                 [log]
                 format = "json"
             };
+            config.insert("transfer".into(), toml::Value::try_from(&scenario.transfer)?);
             if let Some(deltas) = scenario.fleet.keep.deltas.map(|deltas| deltas.get() as i64) {
                 config.insert("disk".into(), toml::toml! { deltas = deltas }.into());
             }

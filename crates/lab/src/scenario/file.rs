@@ -31,6 +31,7 @@ impl Scenario {
 
     fn checked(self) -> Result<Self> {
         let Self { fleet, radio, .. } = &self;
+        self.transfer.build(radio.kind).map_err(anyhow::Error::msg)?;
         for (key, value) in [
             ("fleet.model", fleet.model.0),
             ("fleet.disk", fleet.disk.0),

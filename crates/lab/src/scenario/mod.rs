@@ -7,7 +7,7 @@ mod selector;
 
 use std::{num::NonZero, path::PathBuf};
 
-use driftnet_node::Retention;
+use driftnet_node::{Retention, transfer};
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
@@ -39,6 +39,9 @@ pub struct Scenario {
     pub fleet: FleetSettings,
     #[serde(default)]
     pub radio: RadioSettings,
+    /// Every station's `[transfer]` table.
+    #[serde(default)]
+    pub transfer: transfer::Config,
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
     #[serde(default)]
@@ -49,6 +52,10 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    pub fn strategy(&self) -> Box<dyn transfer::Strategy> {
+        self.transfer.build(self.radio.kind).expect("checked as the scenario was read")
+    }
+
     /// The sum of the `delta` sizes: one copy, when the air is counted.
     pub fn total_delta(&self) -> u64 {
         self.releases().map(|release| release.delta.0).sum()

@@ -238,6 +238,7 @@ impl Boat {
             licence: world.licences[self.station].clone(),
             frame_key: world.frame_key.clone(),
             radio: world.radio,
+            strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
             sample_every: Some(self.role.sample_every),
             retention: Retention { deltas: world.kept_deltas, ..retention },
             seed: self.seeds.random(),

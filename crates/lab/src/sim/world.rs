@@ -27,6 +27,7 @@ pub(super) struct World {
     pub licences: Vec<Bytes>,
     /// What boats are told of their radio.
     pub radio: Radio,
+    pub transfer: driftnet_node::transfer::Config,
     pub kept_deltas: usize,
     /// Whether the radio ever flips bits.
     pub corrupts: bool,
@@ -54,6 +55,7 @@ impl World {
             frame_key: signer::frame_key(scenario.seed),
             licences: Vec::new(),
             radio: scenario.radio.as_told(),
+            transfer: scenario.transfer.clone(),
             kept_deltas: scenario.fleet.keep.deltas(),
             corrupts: scenario.radio.corrupt.0 > 0.0,
             math: Arc::default(),

@@ -247,6 +247,7 @@ impl ShoreAlone {
 fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {
     let (store, contents) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
     let settings = Settings {
+        strategy: driftnet_node::transfer::Config::default().build(driftnet_node::RadioKind::Links).unwrap(),
         id: BoatId::SHORE,
         key: key(0),
         licence: Default::default(),

@@ -3,9 +3,8 @@
 mod common;
 mod simulated;
 
-mod a_backlog_keeps_its_tempo;
+mod a_backlog_keeps_the_radios_pace;
 mod a_cap_leaves_air_for_others;
-mod a_change_of_tempo_is_known_in_time;
 mod a_disk_error_is_not_rot;
 mod a_lie_does_not_outlast_its_liar;
 mod a_misbehaving_detector_cannot_keep_a_bad_model;
@@ -14,11 +13,12 @@ mod a_rotten_fallback_does_not_delay_a_revert;
 mod attackers_only_slow_their_neighbours;
 mod boats_outlive_their_disks;
 mod boats_recover_from_faults;
-mod channel_keeps_a_beat;
+mod channel_keeps_a_schedule;
 mod health_decides_a_rollout;
 mod keys_change_over_the_mesh;
 mod lies_do_not_hold_up_a_crowd;
 mod links_are_kept_busy;
+mod new_parameters_are_known_in_time;
 mod one_boat_cannot_recall_a_release;
 mod radio_follows_the_contract;
 mod releases_spread_and_roll_back;

@@ -2,68 +2,66 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{ChunkId, Time, seconds};
 use driftnet_release::{BoatId, Part, Symbol, Trust, XorSet};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{Holdings, Stream};
+use super::{ChunkTable, Stream};
 use crate::{
-    Event, RadioKind,
-    io::Io,
-    wire::{ChunkId, Message},
+    link::Link,
+    output::{Event, Outputs},
+    wire::stream_id,
 };
 
 /// After the disk refuses a chunk, asking for more at once would only waste air.
 const DISK_REST: Duration = seconds(10);
 
-impl Holdings {
-    /// Returns the chunk that the symbol is of, if the transfer should know of it.
+impl ChunkTable {
+    /// Returns the chunk that the symbol is of, to this boat. It is of none while it waits for a voucher.
     pub fn handle_symbol(
         &mut self,
-        io: &mut Io,
+        link: &mut Link,
+        out: &mut Outputs,
         sender: BoatId,
         chunk: ChunkId,
         symbol: &Symbol,
     ) -> Option<ChunkId> {
-        if self.inbox.contradicts(chunk, symbol) {
-            self.grow_wary(io);
+        if self.reassembly.contradicts(chunk, symbol) {
+            self.start_verifying(link);
         }
-        if !self.is_wary(io) {
-            self.take(io, chunk, symbol, None)
-        } else if self.wariness.clears(io, sender, chunk, symbol) {
-            self.take(io, chunk, symbol, Some(sender))
+        if !self.is_verifying(link.now) {
+            self.take(link.now, out, chunk, symbol, None)
+        } else if self.verifying.clears(link, sender, chunk, symbol) {
+            self.take(link.now, out, chunk, symbol, Some(sender))
         } else {
-            // A link stalls without receipts, and its next voucher comes only with more symbols.
-            (io.radio.kind == RadioKind::Links).then_some(chunk)
+            None
         }
     }
 
-    pub fn handle_message(&mut self, io: &mut Io, trust: &Trust, message: &Message) {
-        match message {
-            Message::Wary => self.vouching.asked(io.now),
-            Message::Voucher(voucher) if self.is_wary(io) => {
-                let Some((signer, cleared)) = self.wariness.hear(io.now, trust, voucher) else { return };
-                cleared.iter().for_each(|(chunk, symbol)| _ = self.take(io, *chunk, symbol, Some(signer)));
-            }
-            _ => {}
+    pub fn handle_voucher(&mut self, now: Time, out: &mut Outputs, trust: &Trust, voucher: &[u8]) {
+        if self.is_verifying(now)
+            && let Some((signer, cleared)) = self.verifying.hear(now, trust, voucher)
+        {
+            cleared.iter().for_each(|(chunk, symbol)| _ = self.take(now, out, *chunk, symbol, Some(signer)));
         }
     }
 
     /// What was taken on trust before is probably spoilt too.
-    fn grow_wary(&mut self, io: &mut Io) {
-        if self.wariness.raise(io) {
-            self.inbox.purge(None);
+    fn start_verifying(&mut self, link: &mut Link) {
+        if self.verifying.raise(link) {
+            self.reassembly.purge(None);
         }
     }
 
-    fn is_wary(&self, io: &Io) -> bool {
-        self.wariness.is_on(io.now) && self.wanted().next().is_some()
+    fn is_verifying(&self, now: Time) -> bool {
+        self.verifying.is_on(now) && !self.priority.streams().is_empty()
     }
 
-    /// Returns the chunk that the symbol is of, to this boat: none if it blends two that are lacking.
+    /// Returns the chunk that the symbol is of, to this boat: none if it XORs two that are lacking.
     fn take(
         &mut self,
-        io: &mut Io,
+        now: Time,
+        out: &mut Outputs,
         chunk: ChunkId,
         symbol: &Symbol,
         signer: Option<BoatId>,
@@ -75,69 +73,77 @@ impl Holdings {
             self.sort_out(stream, chunk, symbol.xor)?
         };
         let chunk = ChunkId { number, ..chunk };
-        if stream.want.contains(number) {
-            self.agenda.fed(io.now, chunk.stream);
-            if let Some(symbols) = self.inbox.add(chunk, symbol, xor, signer, || stream.layout.code(number)) {
-                io.out.job(Job::Assemble(stream.chunk(number), symbols));
+        if stream.state.want.contains(number) {
+            self.priority.received(now, chunk.stream);
+            if let Some(symbols) =
+                self.reassembly.add(chunk, symbol, xor, signer, || stream.layout.code(number))
+            {
+                out.job(Job::Assemble(stream.chunk(number), symbols));
             }
         }
         Some(chunk)
     }
 
-    /// Splits a blend into the one chunk that is lacking, if any is, and the rest. A chunk that is being decoded
+    /// Splits an XOR-coded symbol into the one chunk that is lacking, if any is, and the rest. A chunk that is being decoded
     /// counts as held, since its job is ahead in the lane.
     fn sort_out(&self, stream: &Stream, chunk: ChunkId, xor: XorSet) -> Option<(u16, XorSet)> {
         let all = || xor.chunks().iter().copied().chain([chunk.number]);
         let sound =
             stream.part == Part::Delta && all().all(|other| stream.layout.can_xor(chunk.number, other));
         let mut lacking = all().filter(|&number| {
-            !stream.have.contains(number) && !self.inbox.is_full(ChunkId { number, ..chunk })
+            !stream.state.have.contains(number) && !self.reassembly.is_full(ChunkId { number, ..chunk })
         });
         let number = lacking.next().unwrap_or(chunk.number);
         (sound && lacking.next().is_none())
             .then(|| (number, all().filter(|&other| other != number).collect()))
     }
 
-    pub fn handle_assembled(&mut self, io: &mut Io, chunk: &ChunkRef, result: &Result<(), JobError>) {
+    pub fn handle_assembled(
+        &mut self,
+        link: &mut Link,
+        out: &mut Outputs,
+        chunk: &ChunkRef,
+        result: &Result<(), JobError>,
+    ) {
         let id = id_of(chunk);
-        let shares = self.inbox.shares(id);
+        let shares = self.reassembly.shares(id);
         let guilty = match result {
             Err(JobError::Damaged) => {
-                self.grow_wary(io);
-                let suspect = self.wariness.blame(io, &shares);
-                self.inbox.remove_share(id, suspect);
+                self.start_verifying(link);
+                let suspect = self.verifying.blame(link.now, out, &shares);
+                self.reassembly.remove_share(id, suspect);
                 suspect.filter(|_| shares.len() == 1)
             }
             _ => {
-                let guilty = self.inbox.suspect(id).filter(|_| result.is_ok());
-                self.inbox.remove(id);
+                let guilty = self.reassembly.suspect(id).filter(|_| result.is_ok());
+                self.reassembly.remove(id);
                 guilty
             }
         };
         if result.is_ok() {
-            self.wariness.acquit(shares.into_keys().flatten());
+            self.verifying.acquit(shares.into_keys().flatten());
         }
         if let Some(boat) = guilty {
-            self.wariness.convict(io, boat);
-            self.inbox.purge(guilty);
+            self.verifying.convict(link.now, out, boat);
+            self.reassembly.purge(guilty);
         }
         match result {
             Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
-                self.add(io, &chunk.release, [chunk.number]);
+                self.add(out, &chunk.release, [chunk.number]);
             }
             Ok(()) => {}
             Err(JobError::Disk(error)) => {
-                io.out.disk_error(error);
-                self.rest_until = io.now + DISK_REST;
+                out.disk_error(error);
+                self.rest_until = link.now + DISK_REST;
             }
-            Err(JobError::Lacks(Lacks::Delta(blended))) => {
-                self.lose(io, &chunk.release, Part::Delta, blended.iter())
+            Err(JobError::Lacks(Lacks::Delta(chunks))) => {
+                self.lose(out, &chunk.release, Part::Delta, chunks.iter())
             }
-            Err(_) => io.out.event(Event::BadSymbols { version: chunk.release.version }),
+            Err(_) => out.event(Event::BadSymbols { version: chunk.release.version }),
         }
     }
 }
 
 fn id_of(chunk: &ChunkRef) -> ChunkId {
-    ChunkId { stream: crate::wire::stream_id(chunk.release.id(), chunk.part), number: chunk.number }
+    ChunkId { stream: stream_id(chunk.release.id(), chunk.part), number: chunk.number }
 }

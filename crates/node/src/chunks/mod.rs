@@ -1,41 +1,45 @@
 //! The chunks that this boat holds and wants, whatever the radio.
 //!
 //! A chunk counts as held only once it is verified and synced, and only held chunks are offered or sent.
+//!
+//! - On the way in: `intake`, `reassembly`, and `verifying` once a symbol has been wrong.
+//! - On the way out: `sending`, `encode_cache`, and `vouching` for a neighbour that is verifying.
+//! - `priority`: which streams to ask for now.
 
-mod agenda;
-mod inbox;
+mod encode_cache;
 mod intake;
-mod supply;
+mod priority;
+mod reassembly;
+mod sending;
+mod verifying;
 mod vouching;
-mod wariness;
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{
-    BitSet, BoatId, Code, Layout, Part, Release, ReleaseId, Symbol, Trust, Verified, XorSet,
-};
+use driftnet_base::{BitSet, StreamId, Time};
+use driftnet_release::{Layout, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job};
+use driftnet_transfer as transfer;
 
 use self::{
-    agenda::{Agenda, Item},
-    inbox::Inbox,
-    supply::Supply,
-    vouching::Vouching,
-    wariness::Wariness,
+    priority::{Item, Priority},
+    reassembly::Reassembly,
+    verifying::Verifying,
 };
+pub(crate) use self::{sending::Transfer, vouching::Vouching};
 use crate::{
-    Event, Settings, Time,
-    io::Io,
-    wire::{ChunkId, StreamId},
+    link::Link,
+    output::{Event, Outputs},
+    wire::stream_id,
 };
 
 /// One part of one release.
-pub(crate) struct Stream {
-    pub release: Release,
-    pub part: Part,
-    pub layout: Layout,
-    pub have: BitSet,
-    pub want: BitSet,
+struct Stream {
+    release: Release,
+    part: Part,
+    layout: Layout,
+    /// All that a strategy may know of it.
+    state: transfer::Stream,
 }
 
 /// Chunks to fetch.
@@ -50,109 +54,28 @@ pub(crate) struct Want {
     pub can_wait: bool,
 }
 
-pub(crate) struct Holdings {
+#[derive(Default)]
+pub(crate) struct ChunkTable {
     streams: BTreeMap<StreamId, Stream>,
     /// A thief with the release key can make two releases share a stream's number. The first keeps it for good,
     /// since whatever is remembered under a number assumes one layout. It grows only as the ledger does.
     owners: BTreeMap<StreamId, ReleaseId>,
-    agenda: Agenda,
-    serving: bool,
+    priority: Priority,
+    is_serving: bool,
     rest_until: Time,
-    inbox: Inbox,
-    supply: Supply,
-    wariness: Wariness,
-    vouching: Vouching,
+    reassembly: Reassembly,
+    verifying: Verifying,
 }
 
-/// What the transfer sees.
-impl Holdings {
-    pub fn stream(&self, id: StreamId) -> Option<&Stream> {
-        self.streams.get(&id)
-    }
-
-    /// The streams to ask for.
-    pub fn wanted(&self) -> impl Iterator<Item = (StreamId, &Stream)> {
-        self.agenda.streams().map(|id| (id, &self.streams[&id])).filter(|(_, stream)| !stream.want.is_empty())
-    }
-
-    /// What may be advertised and sent of a stream.
-    pub fn offered(&self, id: StreamId) -> Option<&BitSet> {
-        self.stream(id).filter(|_| self.serving).map(|stream| &stream.have)
-    }
-
-    pub fn offers(&self, chunk: ChunkId) -> bool {
-        self.offered(chunk.stream).is_some_and(|have| have.contains(chunk.number))
-    }
-
-    pub fn code(&self, chunk: ChunkId) -> Option<Code> {
-        let layout = self.stream(chunk.stream)?.layout;
-        (chunk.number < layout.chunks()).then(|| layout.code(chunk.number))
-    }
-
-    /// How many more symbols of the chunk are of use: none if it is unwanted, or being decoded.
-    pub fn missing(&self, chunk: ChunkId) -> u16 {
-        match self.stream(chunk.stream).filter(|stream| stream.want.contains(chunk.number)) {
-            Some(stream) => stream.layout.code(chunk.number).needed() - self.inbox.count(chunk),
-            None => 0,
-        }
-    }
-
-    /// A symbol of an offered chunk. If it is not ready, it is prepared: ask again when a job has ended.
-    pub fn symbol(&mut self, io: &mut Io, chunk: ChunkId, number: u16) -> Option<Verified<Symbol>> {
-        self.blended_symbol(io, chunk, XorSet::NONE, number)
-    }
-
-    pub fn blended_symbol(
-        &mut self,
-        io: &mut Io,
-        chunk: ChunkId,
-        xor: XorSet,
-        number: u16,
-    ) -> Option<Verified<Symbol>> {
-        let offered = xor.with(chunk.number).all(|number| self.offers(ChunkId { number, ..chunk }));
-        let stream = self.streams.get(&chunk.stream).filter(|_| offered)?;
-        self.supply.get(io, stream, chunk, xor, number)
-    }
-
-    /// Returns how many frames it took: two, if a voucher went first.
-    pub fn send(
-        &mut self,
-        io: &mut Io,
-        to: Option<BoatId>,
-        chunk: ChunkId,
-        symbol: &Verified<Symbol>,
-    ) -> u32 {
-        let vouched = self.vouching.precede(io, &self.supply, to, chunk, symbol);
-        self.agenda.given(io.now, chunk.stream);
-        io.egress.send_symbol(io.now, to, chunk, symbol);
-        1 + u32::from(vouched)
-    }
-
-    /// Whether this boat's symbols are being refused.
-    pub fn bans(&self, now: Time, boat: BoatId) -> bool {
-        self.wariness.bans(now, boat)
-    }
-}
-
-/// What the rest of the node sees.
-impl Holdings {
-    pub fn new(settings: &Settings, trust: &Trust) -> Self {
-        Self {
-            streams: BTreeMap::new(),
-            owners: BTreeMap::new(),
-            agenda: Agenda::default(),
-            serving: false,
-            rest_until: Time::default(),
-            inbox: Inbox::default(),
-            supply: Supply::default(),
-            wariness: Wariness::default(),
-            vouching: Vouching::new(settings, trust.fleet()),
-        }
+impl ChunkTable {
+    /// With `one_at_a_time`, no stream is asked for while a more urgent one is moving.
+    pub fn new(one_at_a_time: bool) -> Self {
+        Self { priority: Priority::new(one_at_a_time), ..Self::default() }
     }
 
     pub fn held(&self, release: &Release, part: Part) -> Option<&BitSet> {
-        let stream = self.stream(crate::wire::stream_id(release.id(), part))?;
-        (stream.release == *release).then_some(&stream.have)
+        let stream = self.streams.get(&stream_id(release.id(), part))?;
+        (stream.release == *release).then_some(&stream.state.have)
     }
 
     /// The releases whose deltas are kept.
@@ -173,14 +96,15 @@ impl Holdings {
     }
 
     /// These chunks of the delta are on disk.
-    pub fn add(&mut self, io: &mut Io, release: &Release, chunks: impl IntoIterator<Item = u16>) {
+    pub fn add(&mut self, out: &mut Outputs, release: &Release, chunks: impl IntoIterator<Item = u16>) {
         let Some(stream) = self.open(release, Part::Delta) else { return };
-        let new = chunks.into_iter().filter(|&number| stream.have.insert(number)).count();
-        let (version, held, chunks) = (release.version, stream.have.len() as u16, stream.layout.chunks());
+        let new = chunks.into_iter().filter(|&number| stream.state.have.insert(number)).count();
+        let (version, held, chunks) =
+            (release.version, stream.state.have.len() as u16, stream.layout.chunks());
         if new > 0 {
-            io.out.event(Event::Progress { version, held, chunks });
+            out.event(Event::Progress { version, held, chunks });
             if held == chunks {
-                io.out.event(Event::Delivered { version });
+                out.event(Event::Delivered { version });
             }
         }
     }
@@ -188,28 +112,35 @@ impl Holdings {
     /// These chunks cannot be read, so from this moment they are not offered.
     pub fn lose(
         &mut self,
-        io: &mut Io,
+        out: &mut Outputs,
         release: &Release,
         part: Part,
         chunks: impl IntoIterator<Item = u16>,
     ) {
-        let Some(stream) = self.streams.get_mut(&crate::wire::stream_id(release.id(), part)) else { return };
-        chunks.into_iter().for_each(|number| stream.have.remove(number));
+        let Some(stream) = self.streams.get_mut(&stream_id(release.id(), part)) else { return };
+        chunks.into_iter().for_each(|number| stream.state.have.remove(number));
         // Of a model, the installed versions says so.
         if part == Part::Delta {
-            io.out.event(Event::Damaged { version: release.version });
+            out.event(Event::Damaged { version: release.version });
         }
     }
 
     /// Sets what to fetch, most urgent first, and what to offer: the deltas among `wants`, even if nothing
     /// of them is lacking, and these `models`. Any other delta is removed.
-    pub fn arrange(&mut self, io: &mut Io, wants: Vec<Want>, models: &[&Release], serving: bool) {
+    pub fn arrange(
+        &mut self,
+        link: &mut Link,
+        out: &mut Outputs,
+        wants: Vec<Want>,
+        models: &[&Release],
+        is_serving: bool,
+    ) {
         self.streams.retain(|_, stream| {
-            stream.want = BitSet::default();
+            stream.state.want = BitSet::default();
             let keep = stream.part == Part::Delta
                 && wants.iter().any(|want| want.part == Part::Delta && want.release == stream.release);
             if !keep && stream.part == Part::Delta {
-                io.out.job(Job::RemoveDelta(stream.release.clone()));
+                out.job(Job::RemoveDelta(stream.release.clone()));
             }
             keep
         });
@@ -218,57 +149,60 @@ impl Holdings {
         }
         let mut wanted = Vec::new();
         for Want { release, part, chunks, fetched, can_wait } in wants {
-            let id = crate::wire::stream_id(release.id(), part);
+            let id = stream_id(release.id(), part);
             if part == Part::Model {
                 self.offer_whole(&release, Part::Index);
             }
             let Some(stream) = self.open(&release, part) else { continue };
-            stream.want = chunks;
-            stream.have.add(&fetched);
+            stream.state.want = chunks;
+            stream.state.have.add(&fetched);
             if wanted.iter().all(|item: &Item| item.stream != id) {
-                wanted.push(Item { stream: id, lacking: !stream.want.is_empty(), can_wait });
+                wanted.push(Item { stream: id, lacking: !stream.state.want.is_empty(), can_wait });
             }
         }
-        self.agenda.set(io, if io.now < self.rest_until { &[] } else { &wanted });
+        self.priority.set(link.now, if link.now < self.rest_until { &[] } else { &wanted });
         let streams = &self.streams;
-        self.inbox.retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.want.contains(chunk.number)));
-        if self.wanted().next().is_some() {
-            self.wariness.remind(io);
+        self.reassembly
+            .retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.state.want.contains(chunk.number)));
+        if !self.priority.streams().is_empty() {
+            self.verifying.remind(link);
         }
-        self.serving = serving;
-    }
-
-    pub fn handle_encoded(&mut self, symbols: Vec<Verified<Symbol>>) {
-        self.supply.fill(symbols);
-    }
-
-    pub fn rest_from_serving(&mut self, now: Time) {
-        self.supply.rest(now);
+        self.is_serving = is_serving;
     }
 
     fn offer_whole(&mut self, release: &Release, part: Part) {
         if let Some(stream) = self.open(release, part) {
-            stream.have = stream.layout.all();
+            stream.state.have = stream.layout.all();
         }
     }
 
     /// `None` if the stream's number is another release's.
     fn open(&mut self, release: &Release, part: Part) -> Option<&mut Stream> {
-        let id = crate::wire::stream_id(release.id(), part);
+        let id = stream_id(release.id(), part);
         if *self.owners.entry(id).or_insert(release.id()) != release.id() {
             return None;
         }
-        Some(self.streams.entry(id).or_insert_with(|| Stream {
-            release: release.clone(),
-            part,
-            layout: release.layout(part),
-            have: BitSet::default(),
-            want: BitSet::default(),
-        }))
+        Some(self.streams.entry(id).or_insert_with(|| Stream::new(release, part)))
     }
 }
 
 impl Stream {
+    fn new(release: &Release, part: Part) -> Self {
+        let layout = release.layout(part);
+        let code = |chunk| transfer::Code {
+            needed: layout.code(chunk).needed(),
+            length: layout.code(chunk).length(),
+        };
+        let (chunks, usual, last) = (layout.chunks(), code(0), code(layout.chunks().saturating_sub(1)));
+        let state = transfer::Stream {
+            layout: transfer::Layout { chunks, usual, last },
+            is_delta: part == Part::Delta,
+            have: BitSet::default(),
+            want: BitSet::default(),
+        };
+        Self { release: release.clone(), part, layout, state }
+    }
+
     fn chunk(&self, number: u16) -> ChunkRef {
         ChunkRef { release: self.release.clone(), part: self.part, number }
     }

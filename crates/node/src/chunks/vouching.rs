@@ -1,4 +1,4 @@
-//! The sender's side of the defence against wrong symbols: while a neighbour is [wary](super::wariness), a signed
+//! The sender's side of the defence against wrong symbols: while a neighbour is [verifying](super::verifying), a signed
 //! voucher goes out among every few symbols. That takes 3% of the air, and nothing in peace.
 
 use std::{
@@ -7,17 +7,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_base::{Recent, seconds};
-use driftnet_release::{BoatId, Fingerprint, FleetId, Secret, Symbol, Voucher, XorSet, role};
+use driftnet_base::{ChunkId, Recent, Rng, Time, seconds};
+use driftnet_release::{BoatId, Fingerprint, FleetId, Secret, Voucher, XorSet, role};
+use driftnet_transfer::SymbolId;
 
-use super::supply::Supply;
-use crate::{
-    Settings, Time,
-    io::Io,
-    wire::{ChunkId, Message},
-};
+use super::encode_cache::EncodeCache;
+use crate::wire::{self, Message};
 
-/// Many times the gap between a wary boat's reminders, which in a beat is a round.
+/// Many times the gap between a verifying boat's reminders, which in a TDMA schedule is a round.
 const LASTS: Duration = seconds(60);
 /// A frame holds the fingerprints of this many symbols on each side of the one being sent.
 const REACH: u16 = 72;
@@ -29,10 +26,11 @@ const FIRST_GAP: RangeInclusive<u16> = 8..=20;
 /// More than any transfer has going at once.
 const MAX_RUNS: usize = 16;
 
-pub(super) struct Vouching {
+pub(crate) struct Vouching {
     key: Secret<role::Boat>,
     licence: Bytes,
     fleet: FleetId,
+    rng: Rng,
     until: Time,
     /// Each with the symbols still to come before its next voucher is due.
     runs: Recent<(Run, Range<u16>), MAX_RUNS>,
@@ -41,50 +39,42 @@ pub(super) struct Vouching {
 type Run = (Option<BoatId>, ChunkId, XorSet);
 
 impl Vouching {
-    pub fn new(settings: &Settings, fleet: FleetId) -> Self {
-        let (key, licence) = (settings.key.clone(), settings.licence.clone());
-        Self { key, licence, fleet, until: Time::default(), runs: Recent::default() }
+    pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId, rng: Rng) -> Self {
+        Self { key, licence, fleet, rng, until: Time::default(), runs: Recent::default() }
     }
 
     pub fn asked(&mut self, now: Time) {
         self.until = now + LASTS;
     }
 
-    /// Call just before sending the symbol. Returns whether a voucher went.
-    pub fn precede(
+    /// Call just before sending the symbol. Returns the voucher that must go first, if one is due.
+    pub(super) fn voucher_before(
         &mut self,
-        io: &mut Io,
-        supply: &Supply,
+        now: Time,
+        cache: &EncodeCache,
         to: Option<BoatId>,
-        chunk: ChunkId,
-        symbol: &Symbol,
-    ) -> bool {
-        let (run, number) = ((to, chunk, symbol.xor), symbol.number);
-        if io.now >= self.until {
-            return false;
+        SymbolId { chunk, xor, number }: SymbolId,
+    ) -> Option<Message> {
+        let run = (to, chunk, xor);
+        if now >= self.until {
+            return None;
         }
         // A run that goes back has begun again, perhaps because its voucher was lost.
         let rest = self.runs.take(|last| last.0 == run).map(|last| last.1);
         let gap = match rest.filter(|rest| (rest.start..rest.start + REACH).contains(&number)) {
             Some(rest) if number < rest.end => {
                 self.runs.push((run, number + 1..rest.end));
-                return false;
+                return None;
             }
-            None if to.is_none() => io.rng.u16(FIRST_GAP),
-            _ => io.rng.u16(GAP),
+            None if to.is_none() => self.rng.u16(FIRST_GAP),
+            _ => self.rng.u16(GAP),
         };
         self.runs.push((run, number + 1..number + gap));
-        let near =
-            (number.saturating_sub(REACH)..number + REACH).filter_map(|n| supply.ready(chunk, symbol.xor, n));
+        let near = (number.saturating_sub(REACH)..number + REACH).filter_map(|n| cache.ready(chunk, xor, n));
         let symbols = near.map(|symbol| Fingerprint::of(chunk.stream.0, chunk.number, symbol)).collect();
-        let voucher = [Message::Voucher(
-            Voucher { licence: self.licence.clone(), symbols }.sign(&self.key, self.fleet),
-        )];
+        let voucher =
+            Message::Voucher(Voucher { licence: self.licence.clone(), symbols }.sign(&self.key, self.fleet));
         // A licence that has been damaged could be any length.
-        let fits = crate::wire::fits(&voucher);
-        if fits {
-            io.send(crate::link::Class::Control, to, &voucher);
-        }
-        fits
+        wire::fits(std::slice::from_ref(&voucher)).then_some(voucher)
     }
 }

@@ -2,13 +2,13 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use driftnet_base::{Radio, RadioKind, Time, seconds};
+use driftnet_base::{Radio, Time, seconds};
 use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{Goals, Installed, LASTING, ReadErrors, Search, relay_set::RelaySet, route::Route};
 use crate::{
-    chunks::{Holdings, Want},
+    chunks::{ChunkTable, Want},
     ledger::Ledger,
     output::{Event, Outputs},
 };
@@ -76,10 +76,11 @@ pub(crate) struct Stock<'a> {
     pub now: Time,
     pub boat: BoatId,
     pub ledger: &'a Ledger,
-    pub holdings: &'a Holdings,
+    pub table: &'a ChunkTable,
     pub search: &'a Search,
     pub in_demand: &'a [&'a Release],
-    pub radio: RadioKind,
+    /// What a byte of a whole model costs to fetch, in bytes of a delta.
+    pub model_cost: u64,
 }
 
 impl Builder {
@@ -114,12 +115,11 @@ impl Builder {
         self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
 
         let RelaySet { due, spare } = RelaySet::of(installed, stock);
-        plan.wants.extend(due.iter().map(|release| delta(stock.holdings, release)));
+        plan.wants.extend(due.iter().map(|release| delta(stock.table, release)));
         self.fetch_by_proxy(installed, stock, &mut plan);
         self.due = plan.wants.iter().map(|want| want.release.id()).collect();
         plan.wants.extend(last_resort);
-        plan.wants
-            .extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.holdings, release) }));
+        plan.wants.extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.table, release) }));
 
         plan.ingredients.extend(installed.runner_up(stock.ledger, stock.boat, &goals.to_build).cloned());
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
@@ -145,7 +145,7 @@ impl Builder {
         self.build_from_delta(installed, stock, &route, plan);
         plan.ingredients.extend(route.shortcut.cloned());
         if !route.by_blocks {
-            plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
+            plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
         }
         let shortcut = route.shortcut.filter(|_| route.by_blocks || self.starving)?;
         plan.sought.extend([goal.clone(), shortcut.clone()]);
@@ -166,14 +166,14 @@ impl Builder {
         if route.shortcut.is_some() && stock.now >= self.proxy_fetch_at {
             plan.wants.extend(self.fetch_blocks(stock.now, installed, model));
         }
-        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.holdings, release)));
+        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
     }
 
     /// Takes the route's first step, if its delta is here.
     fn build_from_delta(&mut self, installed: &mut Installed, stock: &Stock, route: &Route, plan: &mut Plan) {
         let Some(&(first, base)) = route.chain.first() else { return };
         plan.ingredients.extend([base.clone(), first.clone()]);
-        if stock.holdings.lacking(first).is_empty() {
+        if stock.table.lacking(first).is_empty() {
             self.build(stock.now, installed, first, Some(base));
             plan.wants.extend(self.want(first));
         }
@@ -268,7 +268,7 @@ impl Builder {
     }
 }
 
-fn delta(holdings: &Holdings, release: &Release) -> Want {
-    let (chunks, fetched) = (holdings.lacking(release), BitSet::default());
+fn delta(table: &ChunkTable, release: &Release) -> Want {
+    let (chunks, fetched) = (table.lacking(release), BitSet::default());
     Want { release: release.clone(), part: Part::Delta, chunks, fetched, can_wait: false }
 }

@@ -24,14 +24,13 @@ impl Goals {
     }
 
     pub fn of(installed: &Installed, stock: &Stock, starving: bool) -> Self {
-        let Stock { now, boat, ledger, holdings, search, in_demand, .. } = *stock;
+        let Stock { now, boat, ledger, table, search, in_demand, .. } = *stock;
         let mut targets = installed.targets(ledger, boat);
         let target = targets.next();
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and
         // searches for the better ones.
         let mut older: Vec<_> = targets.filter(|_| starving).collect();
-        let at_hand =
-            older.iter().position(|release| route::is_at_hand(release, ledger, installed, holdings));
+        let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, installed, table));
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
         let found = search.worth_asking_for(now, target.into_iter().chain(older.iter().copied()));
 

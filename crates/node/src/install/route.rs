@@ -4,17 +4,14 @@
 //! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
 //! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
 
-use driftnet_base::RadioKind;
 use driftnet_release::{Part, Release};
 
 use super::{Installed, Stock};
-use crate::{chunks::Holdings, ledger::Ledger};
+use crate::{chunks::ChunkTable, ledger::Ledger};
 
 /// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
 /// save nothing then.
 const FRAMING: u64 = 32;
-/// On a channel blocks come by plain pull, which takes this many times as long as a delta under the TDMA schedule.
-const PULL_COST: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct Route<'a> {
@@ -28,12 +25,12 @@ pub(super) struct Route<'a> {
 
 impl<'a> Route<'a> {
     pub fn to(goal: &'a Release, installed: &Installed, stock: &Stock<'a>) -> Self {
-        let Stock { ledger, holdings, in_demand, radio, .. } = *stock;
+        let Stock { ledger, table, in_demand, model_cost, .. } = *stock;
         if installed.has(goal) {
             return Self::default();
         }
         let chain = chain(ledger, installed, goal);
-        let lacks = |&(release, _): &(&Release, &Release)| !holdings.lacking(release).is_empty();
+        let lacks = |&(release, _): &(&Release, &Release)| !table.lacking(release).is_empty();
         let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
         let gone = gone.or((!is_rooted(&chain, installed)).then_some(0));
         let gap = gone.or_else(|| chain.iter().position(lacks));
@@ -46,22 +43,16 @@ impl<'a> Route<'a> {
         let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
         let shortcut = for_all.or_else(|| live.next());
         let by_blocks =
-            gone.is_some() || shortcut.is_some_and(|model| is_cheaper(model, &chain, holdings, radio));
+            gone.is_some() || shortcut.is_some_and(|model| is_cheaper(model, &chain, table, model_cost));
         Self { chain: if gone.is_some() { Vec::new() } else { chain }, by_blocks, shortcut }
     }
 }
 
 /// Whether what is left of the model costs less than what is left of the deltas that lead to it.
-fn is_cheaper(
-    model: &Release,
-    chain: &[(&Release, &Release)],
-    holdings: &Holdings,
-    radio: RadioKind,
-) -> bool {
+fn is_cheaper(model: &Release, chain: &[(&Release, &Release)], table: &ChunkTable, model_cost: u64) -> bool {
     let deltas = chain.iter().map(|&(release, _)| release).filter(|release| release.version <= model.version);
-    let deltas: u64 = deltas.map(|release| holdings.bytes_lacking(release, Part::Delta)).sum();
-    let blocks =
-        holdings.bytes_lacking(model, Part::Model) * if radio == RadioKind::Channel { PULL_COST } else { 1 };
+    let deltas: u64 = deltas.map(|release| table.bytes_lacking(release, Part::Delta)).sum();
+    let blocks = table.bytes_lacking(model, Part::Model) * model_cost;
     deltas > blocks + blocks / FRAMING
 }
 
@@ -70,11 +61,11 @@ pub(crate) fn is_at_hand(
     release: &Release,
     ledger: &Ledger,
     installed: &Installed,
-    holdings: &Holdings,
+    table: &ChunkTable,
 ) -> bool {
     let chain = chain(ledger, installed, release);
     installed.has(release)
-        || is_rooted(&chain, installed) && chain.iter().all(|(link, _)| holdings.lacking(link).is_empty())
+        || is_rooted(&chain, installed) && chain.iter().all(|(link, _)| table.lacking(link).is_empty())
 }
 
 /// Back to a version that is built, or as far as manifests are known.

@@ -10,7 +10,7 @@ use driftnet_release::{BitSet, Part, Release};
 use driftnet_store::{Job, JobError, Repairs, Scrub};
 
 use super::{Installed, LASTING, ReadErrors};
-use crate::{chunks::Holdings, output::Outputs};
+use crate::{chunks::ChunkTable, output::Outputs};
 
 ///
 /// The least time between rounds, so that a small disk is not read all the time.
@@ -60,7 +60,7 @@ impl Scrubber {
         now: Time,
         out: &mut Outputs,
         installed: &Installed,
-        holdings: &Holdings,
+        table: &ChunkTable,
         running: Option<&Release>,
         busy: bool,
     ) {
@@ -69,13 +69,13 @@ impl Scrubber {
             return;
         }
         if self.round.is_empty() && now >= self.round_at {
-            self.begin_round(installed, holdings, running);
+            self.begin_round(installed, table, running);
             self.round_at = now + SHORTEST_ROUND;
         }
         // What has left the disk since the round began would look damaged.
         let still_here = |scrub| match scrub {
             Scrub::Chunks(release, Part::Delta, chunks) => {
-                let chunks = holdings.held(&release, Part::Delta)?.common(&chunks).collect();
+                let chunks = table.held(&release, Part::Delta)?.common(&chunks).collect();
                 Some(Scrub::Chunks(release, Part::Delta, chunks))
             }
             Scrub::Chunks(ref release, ..) if !installed.has(release) => None,
@@ -109,8 +109,8 @@ impl Scrubber {
         result
     }
 
-    fn begin_round(&mut self, installed: &Installed, holdings: &Holdings, running: Option<&Release>) {
-        let mut deltas: Vec<_> = holdings.deltas().collect();
+    fn begin_round(&mut self, installed: &Installed, table: &ChunkTable, running: Option<&Release>) {
+        let mut deltas: Vec<_> = table.deltas().collect();
         deltas.sort_by_key(|release| release.version);
         let newest = deltas.pop();
         if self.rest.is_empty() {

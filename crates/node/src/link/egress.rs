@@ -3,10 +3,12 @@
 //! A sender waits until its [`Class`] [is ready](Egress::is_ready), usually with a [`Turn`](super::Turn), and then
 //! calls [`send`](Egress::send), which charges the frame to that class.
 
-use std::{collections::VecDeque, mem::discriminant, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time, seconds};
+use driftnet_base::{
+    BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time, seconds,
+};
 use driftnet_release::{Symbol, Verified};
 
 use super::{
@@ -14,7 +16,6 @@ use super::{
     paced::Paced,
     rollback::Rollback,
     shares::{CLASSES, Class},
-    slots::ControlSlots,
 };
 use crate::wire::{self, Message, Sealer};
 
@@ -82,7 +83,7 @@ impl Egress {
         budget.charge(now, cost);
         budget.last = Some(Sent { at: now, len, jitter: 0.75 + self.rng.f64() / 2.0 });
         if class.is_piggybacked() && self.slots.is_some() {
-            self.piggybacked.retain(|old| messages.iter().all(|new| !is_same_kind(old, new)));
+            self.piggybacked.retain(|old| messages.iter().all(|new| !old.is_same_kind(new)));
             return self.piggybacked.extend_from_slice(messages);
         }
         let mut messages = std::borrow::Cow::from(messages);
@@ -270,7 +271,7 @@ impl Egress {
     }
 
     /// Whether this is a rollback's quiet period, in which no symbol may be sent.
-    pub fn is_hushed(&self, now: Time) -> bool {
+    pub fn is_quiet_period(&self, now: Time) -> bool {
         self.rollback.as_ref().is_some_and(|rollback| now < rollback.quiet_until)
     }
 
@@ -283,8 +284,4 @@ impl Egress {
     pub fn next_slot(&mut self, now: Time, may_be_reserved: bool) -> Time {
         self.slots.as_ref().and_then(|slots| slots.next(now, &mut self.rng, may_be_reserved)).unwrap_or(now)
     }
-}
-
-fn is_same_kind(one: &Message, other: &Message) -> bool {
-    discriminant(one) == discriminant(other)
 }

@@ -1,7 +1,7 @@
 //! The link layer: who is in range, and the way onto the air.
 //!
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
-//! - `turn`, `slots`: how a sender waits for its share, and for a moment without symbols.
+//! - `turn`: how a sender waits for its share, and for a moment without symbols.
 //! - `rollback`: the quiet period and the repeats that get a rollback past symbols.
 //! - `paced`: broadcasts that go to one neighbour at a time.
 
@@ -10,23 +10,19 @@ mod egress;
 mod paced;
 mod rollback;
 mod shares;
-mod slots;
 mod turn;
 
 use std::time::Duration;
 
 use driftnet_base::{BoatId, Neighbours, Radio, Rng, Time, crowd, seconds};
+use driftnet_release::FrameKey;
 
 pub(crate) use self::{
     egress::Egress,
     shares::Class,
-    slots::ControlSlots,
     turn::{Turn, Wait},
 };
-use crate::{
-    Settings,
-    wire::{Keyring, Message, Sealer},
-};
+use crate::wire::{Keyring, Message, Sealer};
 
 /// How often the neighbours that have fallen silent are looked for.
 const SWEEP: Duration = seconds(15);
@@ -40,22 +36,20 @@ pub(crate) struct Link {
     pub egress: Egress,
     /// When this station last gained a manifest, or a verified chunk.
     pub gained_at: Option<Time>,
-    pub out: crate::output::Outputs,
     sweep_at: Time,
 }
 
 impl Link {
-    pub fn new(settings: &Settings, now: Time) -> Self {
-        let mut rng = Rng::with_seed(settings.seed);
-        let sealer = Sealer::new(Keyring::new(&settings.frame_key), settings.id, rng.u32(..));
+    pub fn new(id: BoatId, radio: Radio, frame_key: &FrameKey, seed: u64, now: Time) -> Self {
+        let mut rng = Rng::with_seed(seed);
+        let sealer = Sealer::new(Keyring::new(frame_key), id, rng.u32(..));
         Self {
             now,
-            id: settings.id,
-            radio: settings.radio,
-            neighbours: Neighbours::new(settings.id),
-            egress: Egress::new(settings.radio, sealer, rng.fork()),
+            id,
+            radio,
+            neighbours: Neighbours::new(id),
+            egress: Egress::new(radio, sealer, rng.fork()),
             gained_at: None,
-            out: Default::default(),
             rng,
             sweep_at: now,
         }

@@ -19,39 +19,39 @@ impl Node {
     /// A chunk could not be read to be sent.
     pub(super) fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
         let ChunkRef { release, part, number } = chunk;
-        let Self { io, holdings, installed, builder, scrubber, .. } = self;
-        holdings.handle_encoded(Vec::new());
+        let Self { link, out, table, installed, builder, scrubber, .. } = self;
+        self.transfer.cache.fill(Vec::new());
         match error {
             JobError::Disk(_) | JobError::Unreadable { .. } => {
-                io.out.disk_error(error);
-                holdings.rest_from_serving(io.now);
+                out.disk_error(error);
+                self.transfer.cache.rest(link.now);
                 if let JobError::Unreadable { .. } = error {
                     scrubber.doubt(Scrub::Chunks(release.clone(), *part, [*number].into_iter().collect()));
                 }
                 return;
             }
-            JobError::Lacks(Lacks::Delta(blended)) => holdings.lose(io, release, *part, blended.iter()),
-            _ => holdings.lose(io, release, *part, [*number]),
+            JobError::Lacks(Lacks::Delta(chunks)) => table.lose(out, release, *part, chunks.iter()),
+            _ => table.lose(out, release, *part, [*number]),
         }
         match part {
             Part::Delta => {}
-            _ if installed.has(release) => installed.found_damaged(&mut io.out, release),
+            _ if installed.has(release) => installed.found_damaged(out, release),
             _ => builder.handle_lost(release),
         }
     }
 
     pub(super) fn handle_verified(&mut self, release: &Release, result: Result<Repairs, JobError>) {
         let patience = if self.is_reverting() { LASTING_IN_A_REVERT } else { LASTING };
-        match self.read_errors.judge(self.io.now, patience, release, result) {
+        match self.read_errors.judge(self.link.now, patience, release, result) {
             Ok(repairs) => self.note_repairs(release, repairs),
             Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
-                return self.activator.handle_unverified(self.io.now, &mut self.io.out, &error);
+                return self.activator.handle_unverified(self.link.now, &mut self.out, &error);
             }
-            Err(_) => self.installed.found_damaged(&mut self.io.out, release),
+            Err(_) => self.installed.found_damaged(&mut self.out, release),
         }
         self.activator.handle_verified(
-            self.io.now,
-            &mut self.io.out,
+            self.link.now,
+            &mut self.out,
             &self.ledger,
             &mut self.installed,
             release,
@@ -60,35 +60,33 @@ impl Node {
 
     pub(super) fn handle_factory_verified(&mut self, result: Result<Repairs, JobError>) {
         let factory = self.ledger.trust().factory().clone();
-        let Self { io, installed, .. } = self;
+        let Self { link, out, installed, .. } = self;
         if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
-            installed.found_damaged(&mut io.out, &factory);
+            installed.found_damaged(out, &factory);
         }
         if result.is_ok() && installed.is_damaged(&factory) {
-            installed.add(&factory, io.now);
-            io.out.event(Event::Built { version: factory.version });
+            installed.add(&factory, link.now);
+            out.event(Event::Built { version: factory.version });
         }
         self.handle_verified(&factory, result);
     }
 
     pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<Repairs, JobError>) {
-        let Self { io, holdings, installed, scrubber, .. } = self;
-        match (&scrub, scrubber.handle_done(io.now, &scrub, result)) {
+        let Self { link, out, table, installed, scrubber, .. } = self;
+        match (&scrub, scrubber.handle_done(link.now, &scrub, result)) {
             (Scrub::Chunks(release, ..), Ok(repairs)) => self.note_repairs(release, repairs),
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
-                holdings.lose(io, release, Part::Delta, gaps.iter())
+                table.lose(out, release, Part::Delta, gaps.iter())
             }
-            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => {
-                installed.found_damaged(&mut io.out, release)
-            }
-            (_, Err(error)) => io.out.disk_error(&error),
+            (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => installed.found_damaged(out, release),
+            (_, Err(error)) => out.disk_error(&error),
             (_, Ok(_)) => {}
         }
     }
 
     fn note_repairs(&mut self, release: &Release, repairs: Repairs) {
         if repairs.unsigned > 0 {
-            self.io.out.event(Event::Tampered { version: release.version });
+            self.out.event(Event::Tampered { version: release.version });
         }
     }
 }

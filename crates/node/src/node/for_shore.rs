@@ -12,12 +12,12 @@ impl Node {
     /// The next notice, if it comes before the next output. [`poll_output`](Self::poll_output) drops any that were
     /// not taken.
     pub fn poll_notice(&mut self) -> Option<Notice> {
-        self.io.out.pop_notice()
+        self.out.pop_notice()
     }
 
     /// Brings the next review forward to now.
     pub fn review_now(&mut self, now: Time) {
-        self.io.now = now;
+        self.link.now = now;
         self.review();
     }
 
@@ -28,7 +28,7 @@ impl Node {
 
     /// The station's only source of randomness, so that one seed replays all that it does.
     pub fn rng(&mut self) -> &mut Rng {
-        &mut self.io.rng
+        &mut self.link.rng
     }
 
     pub fn ticket(&mut self) -> Ticket {
@@ -38,7 +38,7 @@ impl Node {
     /// Answers a request that this station cannot serve.
     pub fn refuse(&mut self, reason: String) -> Ticket {
         let ticket = self.ticket();
-        self.io.out.answer(ticket, Err(reason));
+        self.out.answer(ticket, Err(reason));
         ticket
     }
 
@@ -60,7 +60,7 @@ impl Node {
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.courier.handle_muster(&mut self.io, self.ledger.trust(), signed);
+        self.courier.handle_muster(&mut self.link, self.ledger.trust(), signed);
     }
 
     /// A shore that stands by attracts no reports, and relays them as a boat does.

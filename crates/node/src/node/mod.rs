@@ -11,25 +11,25 @@ use bytes::Bytes;
 use driftnet_base::{Radio, Time, seconds};
 use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
+use driftnet_transfer::{Input, Strategy, SymbolId};
 
 use self::records::announce;
 pub use self::status::{ReleaseStatus, Status};
 use crate::{
-    chunks::Holdings,
+    chunks::{ChunkTable, Transfer, Vouching},
     install::{
         Activator, BUSY_FOR, Builder, Damage, Goals, Installed, ReadErrors, Scrubber, Search, Stock,
         is_at_hand,
     },
     ledger::Ledger,
     link::Link,
-    output::{Hook, Notice, Output},
+    output::{Hook, Notice, Output, Outputs},
     reports::{self, Reporter},
     retention::Retention,
     routing::Courier,
     submissions::Submissions,
     sync::Gossip,
-    transfer::{self, Transfer},
-    wire::{self, Body, Frame, Keyring},
+    wire::{self, Body, Frame, Keyring, Message},
 };
 
 /// Everything slower than the radio (retries, bounded waits) is looked at this often.
@@ -43,6 +43,8 @@ pub struct Settings {
     /// The fleet's first frame key. Its replacements come in amendments.
     pub frame_key: FrameKey,
     pub radio: Radio,
+    /// From [`Config::build`](driftnet_transfer::Config::build).
+    pub strategy: Box<dyn Strategy>,
     /// How often to run the detector's `health` command, if it has one.
     pub sample_every: Option<Duration>,
     pub retention: Retention,
@@ -56,12 +58,13 @@ pub struct Settings {
 /// [`poll_output`](Self::poll_output) until it is empty, doing what each output says in order, and then
 /// arrange to call [`handle_timeout`](Self::handle_timeout) at [`poll_timeout`](Self::poll_timeout).
 pub struct Node {
-    io: Link,
+    link: Link,
+    out: Outputs,
     key: Secret<role::Boat>,
     ledger: Ledger,
     gossip: Gossip,
-    holdings: Holdings,
-    transfer: Box<dyn Transfer>,
+    table: ChunkTable,
+    transfer: Transfer,
     installed: Installed,
     builder: Builder,
     search: Search,
@@ -87,24 +90,27 @@ pub struct Node {
 
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
-        let mut io = Link::new(&settings, now);
+        let mut link = Link::new(settings.id, settings.radio, &settings.frame_key, settings.seed, now);
+        let mut out = Outputs::default();
         let at_shore = settings.id == BoatId::SHORE;
-        let boot = if at_shore { io.rng.u32(1..) } else { 0 };
+        let boot = if at_shore { link.rng.u32(1..) } else { 0 };
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
         let reporter =
-            (!at_shore).then(|| Reporter::new(now, io.rng.u16(..), key, licence, settings.sample_every));
+            (!at_shore).then(|| Reporter::new(now, link.rng.u16(..), key, licence, settings.sample_every));
         let installed = Installed::new(&contents, settings.retention.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
-        contents.records.iter().for_each(|record| announce(&mut io.out, settings.id, record.clone()));
-        let mut holdings = Holdings::new(&settings, ledger.trust());
+        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record.clone()));
+        let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
+        let vouching =
+            Vouching::new(settings.key.clone(), settings.licence, ledger.trust().fleet(), link.rng.fork());
         for (release, chunks) in &contents.deltas {
-            holdings.add(&mut io, release, chunks.iter());
+            table.add(&mut out, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(io.now, &ledger, &installed),
-            gossip: Gossip::new(&mut io, &ledger),
-            transfer: transfer::for_radio(settings.radio.kind),
+            activator: Activator::new(link.now, &ledger, &installed),
+            gossip: Gossip::new(&mut link, &ledger),
+            transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
             installed,
             builder: Builder::new(now, &settings.radio),
             search: Search::default(),
@@ -112,7 +118,7 @@ impl Node {
             read_errors: ReadErrors::default(),
             retention: settings.retention,
             submissions: Submissions::default(),
-            courier: Courier::new(&mut io),
+            courier: Courier::new(&mut link),
             reporter,
             boot,
             unheard: Vec::new(),
@@ -120,90 +126,102 @@ impl Node {
             lapsed: Vec::new(),
             review_at: now,
             key: settings.key,
-            io,
+            link,
+            out,
             ledger,
-            holdings,
+            table,
         };
         node.rekey();
         node.review();
         node
     }
 
-    /// For each frame from the air. One in this boat's own name is taken to be a copy or a forgery.
+    /// For each frame from the air.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
-        self.io.now = now;
-        self.transfer.overhear(&mut self.io, frame.sender, &frame.body);
-        match &frame.body {
-            _ if frame.sender == self.io.id => {}
-            Body::Symbol(..) if !self.keyring().is_newest(frame) => {}
-            Body::Symbol(chunk, symbol) => {
-                self.io.egress.saw_symbol(now);
-                if let Some(chunk) = self.holdings.handle_symbol(&mut self.io, frame.sender, *chunk, symbol) {
-                    self.transfer.handle_symbol(
-                        &mut self.io,
-                        &self.holdings,
-                        frame.sender,
-                        chunk,
-                        symbol.number,
-                    );
-                }
-            }
-            Body::Messages(messages) if wire::repeats_a_kind(messages) => {}
-            Body::Messages(messages) => {
-                self.io.neighbours.heard(now, frame.sender);
-                for message in self.keyring().heeded(frame, messages) {
-                    if let Some(record) =
-                        self.gossip.handle(&mut self.io, &self.ledger, frame.sender, message)
-                    {
-                        self.hear(record);
-                    }
-                    for report in
-                        self.courier.handle(&mut self.io, self.ledger.trust(), frame.sender, message)
-                    {
-                        self.io.out.notice(Notice::Report(report));
-                    }
-                    self.search.handle(&mut self.io, &self.ledger, frame.sender, message);
-                    self.holdings.handle_message(&mut self.io, self.ledger.trust(), message);
-                    self.transfer.handle_message(&mut self.io, &self.holdings, frame.sender, message);
-                }
-            }
+        self.link.now = now;
+        let from = frame.sender;
+        // A frame in this boat's own name is a copy or a forgery.
+        if from == self.link.id {
+            return;
         }
-        if now >= self.transfer.deadline() {
-            self.transfer.poll(&mut self.io, &mut self.holdings);
+        let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
+        self.tell_strategy(Input::Frame { from, len, is_symbol });
+        match &frame.body {
+            Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {
+                self.link.egress.saw_symbol(now);
+                let of = self.table.handle_symbol(&mut self.link, &mut self.out, from, *chunk, symbol);
+                let symbol = SymbolId { chunk: *chunk, xor: symbol.xor, number: symbol.number };
+                self.tell_strategy(Input::Symbol { from, symbol, of });
+            }
+            Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
+                self.link.neighbours.heard(now, from);
+                self.keyring().heeded(frame, messages).for_each(|message| self.handle_message(from, message));
+            }
+            _ => {}
+        }
+        if now >= self.transfer.strategy.deadline() {
+            self.poll_strategy();
         }
     }
 
+    fn handle_message(&mut self, from: BoatId, message: &Message) {
+        let Self { link, out, ledger, .. } = self;
+        match message {
+            Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
+            Message::WantVouchers => self.transfer.vouching.asked(link.now),
+            Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
+            _ => {
+                for report in self.courier.handle(link, ledger.trust(), from, message) {
+                    out.notice(Notice::Report(report));
+                }
+                self.search.handle(link, ledger, from, message);
+                if let Some(record) = self.gossip.handle(link, ledger, from, message) {
+                    self.hear(record);
+                }
+            }
+        }
+    }
+
+    fn tell_strategy(&mut self, input: Input) {
+        self.transfer.handle(&mut self.link, &mut self.out, &mut self.table, input);
+    }
+
+    fn poll_strategy(&mut self) {
+        self.transfer.poll(&mut self.link, &mut self.out, &mut self.table);
+    }
+
     pub fn handle_timeout(&mut self, now: Time) {
-        self.io.now = now;
-        self.io.poll();
+        self.link.now = now;
+        self.link.poll();
         if now >= self.gossip.deadline() {
-            let greetings = [self.courier.bearing(&self.io)].into_iter().chain(self.transfer.greeting());
-            self.gossip.poll(&mut self.io, &self.ledger, &self.installed, greetings);
+            let greeting = self.transfer.strategy.greeting(&self.link.neighbours).map(Message::Transfer);
+            let greetings = [self.courier.bearing(&self.link)].into_iter().chain(greeting);
+            self.gossip.poll(&mut self.link, &self.ledger, &self.installed, greetings);
         }
         if now >= self.courier.deadline() {
-            self.courier.poll(&mut self.io);
+            self.courier.poll(&mut self.link);
         }
         if now >= self.review_at {
             self.review();
         }
-        if now >= self.transfer.deadline() {
-            self.transfer.poll(&mut self.io, &mut self.holdings);
+        if now >= self.transfer.strategy.deadline() {
+            self.poll_strategy();
         }
     }
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
-        self.io.now = now;
-        let Self { io, holdings, installed, builder, activator, .. } = self;
+        self.link.now = now;
+        let Self { link, out, table, installed, builder, activator, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
-                holdings.handle_encoded(symbols);
-                return self.transfer.poll(io, holdings);
+                self.transfer.cache.fill(symbols);
+                return self.poll_strategy();
             }
             Done::Encode(chunk, Err(error)) => self.handle_unreadable(&chunk, &error),
             Done::Assemble(chunk, result) => {
-                holdings.handle_assembled(io, &chunk, &result);
+                table.handle_assembled(link, out, &chunk, &result);
                 if result.is_ok() {
-                    io.gained_at = Some(now);
+                    link.gained_at = Some(now);
                     builder.handle_fetched(now, &chunk);
                     self.search.handle_fetched(now);
                 }
@@ -211,13 +229,9 @@ impl Node {
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
             // The code that wraps the node asked for these.
             Done::SaveNote(_) | Done::Archive(_) => {}
-            Done::SaveDelta(release, result) => {
-                self.submissions.handle_delta_saved(&mut io.out, release, result)
-            }
-            Done::Build(_, result) => match builder.handle_built(io.now, &mut io.out, installed, result) {
-                Some(Damage::Delta(release, chunks)) => {
-                    holdings.lose(io, &release, Part::Delta, chunks.iter())
-                }
+            Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(out, release, result),
+            Done::Build(_, result) => match builder.handle_built(link.now, out, installed, result) {
+                Some(Damage::Delta(release, chunks)) => table.lose(out, &release, Part::Delta, chunks.iter()),
                 Some(Damage::Base(base)) => {
                     let blocks = base.layout(Part::Model).all();
                     self.scrubber.doubt(Scrub::Chunks(base, Part::Model, blocks));
@@ -226,19 +240,19 @@ impl Node {
             },
             Done::Verify(release, result) => self.handle_verified(&release, result),
             Done::VerifyFactory(result) => self.handle_factory_verified(result),
-            Done::Swap(_, result) => activator.handle_swapped(io.now, &mut io.out, result),
+            Done::Swap(_, result) => activator.handle_swapped(link.now, out, result),
             Done::Mark(_, Mark::Loaded, result) => {
-                activator.handle_marked_loaded(io.now, &mut io.out, installed, result)
+                activator.handle_marked_loaded(link.now, out, installed, result)
             }
             Done::RemoveVersion(_, result) => {
                 installed.handle_removed();
-                result.unwrap_or_else(|error| io.out.disk_error(&error));
+                result.unwrap_or_else(|error| out.disk_error(&error));
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
             Done::Mark(_, Mark::Failed | Mark::Tried(_), result)
             | Done::RemoveDelta(_, result)
             | Done::Forget(result) => {
-                result.unwrap_or_else(|error| io.out.disk_error(&error));
+                result.unwrap_or_else(|error| out.disk_error(&error));
             }
         }
         self.review();
@@ -246,14 +260,14 @@ impl Node {
 
     /// A detector command has ended. With none configured, answer [`Hook::passes_unset`] at once.
     pub fn handle_detector(&mut self, now: Time, hook: Hook, ok: bool) {
-        self.io.now = now;
-        self.activator.handle_detector(self.io.now, &mut self.io.out, &mut self.installed, hook, ok);
+        self.link.now = now;
+        self.activator.handle_detector(self.link.now, &mut self.out, &mut self.installed, hook, ok);
         self.review();
     }
 
     /// The `health` command has ended, with a score unless it failed or hung.
     pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
-        self.io.now = now;
+        self.link.now = now;
         if let Some(reporter) = &mut self.reporter {
             reporter.handle_sample(now, &self.activator, score);
         }
@@ -263,22 +277,22 @@ impl Node {
     /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.
     /// It is too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {
-        self.io.now = now;
-        self.activator.hold(self.io.now, &mut self.io.out, lease)
+        self.link.now = now;
+        self.activator.hold(self.link.now, &mut self.out, lease)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let frame = self.io.egress.pop_frame().map(|(to, datagram)| Output::Send { to, datagram });
-        frame.or_else(|| self.io.out.pop())
+        let frame = self.link.egress.pop_frame().map(|(to, datagram)| Output::Send { to, datagram });
+        frame.or_else(|| self.out.pop())
     }
 
     pub fn poll_timeout(&self) -> Time {
         self.review_at
-            .min(self.io.deadline())
+            .min(self.link.deadline())
             .min(self.gossip.deadline())
             .min(self.courier.deadline())
-            .min(self.transfer.deadline())
-            .max(self.io.now)
+            .min(self.transfer.strategy.deadline())
+            .max(self.link.now)
     }
 
     /// Ask whenever the outputs are empty. While this holds, the lanes that [give way](driftnet_store::Lane::gives_way)
@@ -293,39 +307,40 @@ impl Node {
 
     /// For [`Frame::open`].
     pub fn keyring(&self) -> &Keyring {
-        &self.io.egress.sealer.keyring
+        &self.link.egress.sealer.keyring
     }
 
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
-        self.review_at = self.io.now + REVIEW;
+        self.review_at = self.link.now + REVIEW;
         self.save_again();
-        self.gossip.try_to_wake(&self.io);
-        self.activator.command(self.io.now, &mut self.io.out, &self.ledger);
-        self.review_at = self.review_at.min(self.activator.wake_at(self.io.now));
+        self.gossip.try_to_wake(&self.link);
+        self.activator.command(self.link.now, &mut self.out, &self.ledger);
+        self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
-        let publishing = self.io.id == BoatId::SHORE && !self.submissions.is_idle();
+        let publishing = self.link.id == BoatId::SHORE && !self.submissions.is_idle();
         if self.unheard.is_empty() && !publishing {
             self.review_versions();
             self.forget_the_past();
         }
-        self.transfer.poll(&mut self.io, &mut self.holdings);
+        self.poll_strategy();
         self.review_health();
     }
 
     fn review_versions(&mut self) {
-        let Self { io, ledger, gossip, holdings, installed, builder, search, activator, retention, .. } =
-            self;
+        let Self {
+            link, out, ledger, gossip, table, installed, builder, search, activator, retention, ..
+        } = self;
         let stock = Stock {
-            now: io.now,
-            boat: io.id,
+            now: link.now,
+            boat: link.id,
             ledger,
-            holdings,
+            table,
             search,
             in_demand: &ledger.in_demand(retention.deltas),
-            radio: io.radio.kind,
+            model_cost: self.transfer.strategy.model_cost(),
         };
-        let goals = if io.id == BoatId::SHORE {
+        let goals = if link.id == BoatId::SHORE {
             Goals::of_shore(ledger, installed, retention.versions)
         } else {
             if builder.is_starving() {
@@ -333,36 +348,36 @@ impl Node {
             }
             let goals = Goals::of(installed, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
-            let in_doubt = gossip.in_doubt(io);
-            activator.poll(io.now, &mut io.out, ledger, installed, next, in_doubt);
+            let in_doubt = gossip.in_doubt(link);
+            activator.poll(link.now, out, ledger, installed, next, in_doubt);
             goals
         };
-        let mut plan = builder.plan(&mut io.out, installed, &stock, goals);
-        search.review(io, ledger, &plan, |release| is_at_hand(release, ledger, installed, holdings));
+        let mut plan = builder.plan(out, installed, &stock, goals);
+        search.review(link, ledger, &plan, |release| is_at_hand(release, ledger, installed, table));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());
             plan.ingredients.extend(activator.unconfirmed(installed));
             let in_use: Vec<_> = activator.in_use(ledger).collect();
-            installed.clear_out(&mut io.out, ledger, &in_use, &plan.ingredients);
+            installed.clear_out(out, ledger, &in_use, &plan.ingredients);
         }
-        holdings.arrange(io, plan.wants, &installed.servable(ledger), gossip.awake());
-        self.transfer.handle_change(io, holdings);
-        let busy = io.symbols_within(BUSY_FOR);
-        self.scrubber.poll(io.now, &mut io.out, installed, holdings, activator.running(), busy);
+        table.arrange(link, out, plan.wants, &installed.servable(ledger), gossip.awake());
+        self.transfer.handle(link, out, table, Input::Changed);
+        let busy = link.symbols_within(BUSY_FOR);
+        self.scrubber.poll(link.now, out, installed, table, activator.running(), busy);
     }
 
     fn review_health(&mut self) {
-        let Self { io, ledger, gossip, holdings, installed, activator, courier, .. } = self;
-        courier.review(io);
+        let Self { link, out, ledger, gossip, table, installed, activator, courier, .. } = self;
+        courier.review(link);
         let Some(reporter) = &mut self.reporter else {
-            let (has_neighbours, in_doubt) = (io.neighbours.count() > 0, gossip.in_doubt(io));
-            return io.out.notice(Notice::Reviewed { has_neighbours, in_doubt });
+            let (has_neighbours, in_doubt) = (link.neighbours.count() > 0, gossip.in_doubt(link));
+            return out.notice(Notice::Reviewed { has_neighbours, in_doubt });
         };
-        reporter.sample(io.now, &mut io.out, ledger, activator);
+        reporter.sample(link.now, out, ledger, activator);
         if gossip.awake() {
-            let state = reports::state(io.now, io.id, ledger, installed, holdings, activator);
-            reporter.report(io, ledger, state, courier);
+            let state = reports::state(link.now, link.id, ledger, installed, table, activator);
+            reporter.report(link, ledger, state, courier);
         }
     }
 }

@@ -20,7 +20,7 @@ const SAVE_AGAIN: Duration = seconds(10);
 impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
     pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
-        self.io.now = now;
+        self.link.now = now;
         let pending =
             |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);
         let saved =
@@ -29,23 +29,23 @@ impl Node {
         let is_kept = |base: &Release| {
             base.version == Version::FACTORY
                 || self.ledger.live().take(self.retention.versions).any(|kept| kept == base)
-                || is_at_hand(base, &self.ledger, &self.installed, &self.holdings)
+                || is_at_hand(base, &self.ledger, &self.installed, &self.table)
         };
-        let at_shore = self.io.id == BoatId::SHORE;
+        let at_shore = self.link.id == BoatId::SHORE;
         let vet = |base: &Release| match self.ledger.releases().len() {
             _ if !at_shore => Ok(()),
             so_far if so_far >= self.retention.releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
             _ => Err(LedgerError::BaseGone(base.version)),
         };
-        self.submissions.submit(&mut self.io.out, &self.ledger, bundle, saved, vet)
+        self.submissions.submit(&mut self.out, &self.ledger, bundle, saved, vet)
     }
 
     /// Takes a record from a neighbour.
     pub(super) fn hear(&mut self, record: Verified<Record>) {
         if self.admit(&record) {
-            self.io.out.notice(Notice::Received(record.clone()));
-            self.io.out.job(Job::SaveRecords(vec![record]));
+            self.out.notice(Notice::Received(record.clone()));
+            self.out.job(Job::SaveRecords(vec![record]));
         }
     }
 
@@ -58,18 +58,18 @@ impl Node {
         if new {
             self.lapsed.extend(before.into_iter().filter(|old| self.ledger.record(old.id.into()).is_none()));
             self.rekey();
-            self.gossip.learnt(&mut self.io, &self.ledger, record);
-            self.activator.command(self.io.now, &mut self.io.out, &self.ledger);
+            self.gossip.learnt(&mut self.link, &self.ledger, record);
+            self.activator.command(self.link.now, &mut self.out, &self.ledger);
             self.unheard.push(record.clone());
             if record.content.release().is_some() {
-                self.io.gained_at = Some(self.io.now);
+                self.link.gained_at = Some(self.link.now);
             }
         }
         new
     }
 
     pub(super) fn rekey(&mut self) {
-        self.io.egress.sealer.keyring.follow(self.ledger.trust(), self.io.id, &self.key);
+        self.link.egress.sealer.keyring.follow(self.ledger.trust(), self.link.id, &self.key);
     }
 
     pub(super) fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
@@ -83,49 +83,49 @@ impl Node {
                 admitted.push(record.clone());
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
-                announce(&mut self.io.out, self.io.id, self.unheard.swap_remove(at));
+                announce(&mut self.out, self.link.id, self.unheard.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
                 self.unsaved.0.push(record);
-                self.unsaved.1 = self.io.now + SAVE_AGAIN;
+                self.unsaved.1 = self.link.now + SAVE_AGAIN;
             }
         }
-        let result = result.inspect_err(|error| self.io.out.disk_error(error));
+        let result = result.inspect_err(|error| self.out.disk_error(error));
         if let Some((ticket, delta, handed_in)) = claim {
             if let Some(release) = delta.filter(|_| result.is_ok()) {
-                self.holdings.add(&mut self.io, &release, 0..release.layout(Part::Delta).chunks());
+                self.table.add(&mut self.out, &release, 0..release.layout(Part::Delta).chunks());
             }
             let result = result.map_err(|error| format!("could not save the record: {error}"));
             if handed_in && !admitted.is_empty() {
-                self.io.out.notice(Notice::HandedIn(admitted, result.is_ok().then_some(ticket)));
+                self.out.notice(Notice::HandedIn(admitted, result.is_ok().then_some(ticket)));
             }
-            self.io.out.answer(ticket, result);
+            self.out.answer(ticket, result);
         }
     }
 
     /// Call only once every record's first save has ended: what a rotation dropped must not leave the disk before the
     /// rotation is there. Shore forgets nothing else, so that it can roll back whatever a boat may still run.
     pub(super) fn forget_the_past(&mut self) {
-        let Self { io, ledger, installed, holdings, lapsed, .. } = self;
+        let Self { link, out, ledger, installed, table, lapsed, .. } = self;
         if !lapsed.is_empty() {
             let records = std::mem::take(lapsed);
-            io.out.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
+            out.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
         }
-        if io.id == BoatId::SHORE || installed.is_clearing() || ledger.window_start() == Version::FACTORY {
+        if link.id == BoatId::SHORE || installed.is_clearing() || ledger.window_start() == Version::FACTORY {
             return;
         }
-        let in_use: Vec<_> = installed.all().chain(holdings.deltas()).map(Release::id).collect();
+        let in_use: Vec<_> = installed.all().chain(table.deltas()).map(Release::id).collect();
         let records = ledger.forget(|release| in_use.contains(&release));
         if !records.is_empty() {
             let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();
             installed.forget_all_but(&kept);
-            io.out.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
+            out.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
         }
     }
 
     pub(super) fn save_again(&mut self) {
-        if self.io.now >= self.unsaved.1 && !self.unsaved.0.is_empty() {
-            self.io.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
+        if self.link.now >= self.unsaved.1 && !self.unsaved.0.is_empty() {
+            self.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
         }
     }
 }

@@ -1,5 +1,7 @@
 //! What a node can say of itself.
 
+use std::collections::BTreeMap;
+
 use driftnet_release::{BoatId, Epoch, Part, Release, Version};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,8 @@ pub struct Status {
     pub shut_out: bool,
     /// Seconds left of its hold on activation, rounded up.
     pub held_for_s: u64,
+    /// How often the transfer strategy has noted each event, as `event` or `event.reason`. See docs/transfer.md.
+    pub transfer: BTreeMap<String, u64>,
     /// Newest first. The last is the factory version.
     pub releases: Vec<ReleaseStatus>,
 }
@@ -58,26 +62,30 @@ impl Node {
                 base: self.ledger.base_of(release).map(|base| base.version),
                 model_bytes: release.model.len,
                 delta_bytes,
-                held_bytes: delta_bytes - self.holdings.bytes_lacking(release, Part::Delta),
+                held_bytes: delta_bytes - self.table.bytes_lacking(release, Part::Delta),
                 staged_percent: self.ledger.staged_percent(release),
-                allowed: self.ledger.allows(release, self.io.id),
+                allowed: self.ledger.allows(release, self.link.id),
                 rolled_back: self.ledger.is_rolled_back(release),
                 built: self.installed.has(release),
                 damaged: self.installed.is_damaged(release),
                 failed: self.installed.has_failed(release),
             }
         };
+        let counter = |(&(event, reason), &count): (&(&str, &str), &u64)| {
+            (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
+        };
         Status {
-            id: self.io.id,
+            id: self.link.id,
             running: self.activator.running().map(|release| release.version),
             stop: self.activator.stop(),
             awake: self.gossip.awake(),
-            neighbours: self.io.neighbours.count() as u32,
+            neighbours: self.link.neighbours.count() as u32,
             records: self.ledger.records().len(),
             amendments: self.ledger.trust().changes().count(),
             epoch: self.ledger.trust().epoch(),
             shut_out: self.keyring().generation() < self.ledger.trust().generation(),
-            held_for_s: self.activator.held_for(self.io.now).as_secs_f64().ceil() as u64,
+            held_for_s: self.activator.held_for(self.link.now).as_secs_f64().ceil() as u64,
+            transfer: self.transfer.counters.iter().map(counter).collect(),
             releases: self.ledger.releases().into_iter().map(describe).collect(),
         }
     }

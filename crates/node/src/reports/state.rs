@@ -4,7 +4,7 @@ use driftnet_base::Time;
 use driftnet_release::{BoatId, Part, Release, State, Version, Waiting};
 
 use crate::{
-    chunks::Holdings,
+    chunks::ChunkTable,
     install::{Activator, Installed, SUSPICIOUS_TRIES, Stop},
     ledger::Ledger,
 };
@@ -14,12 +14,12 @@ pub(crate) fn state(
     boat: BoatId,
     ledger: &Ledger,
     installed: &Installed,
-    holdings: &Holdings,
+    table: &ChunkTable,
     activator: &Activator,
 ) -> State {
     let running = activator.running().map(|release| release.version);
     let newest = ledger.newest_live();
-    let held_percent = if installed.has(newest) { 100 } else { held_percent(holdings, newest) };
+    let held_percent = if installed.has(newest) { 100 } else { held_percent(table, newest) };
     let is_refused = |release| installed.has_failed(release) || activator.refuses(release);
     let waiting = match () {
         () if running == Some(newest.version) => None,
@@ -39,7 +39,7 @@ pub(crate) fn state(
     State { running, newest: newest.version, held_percent, waiting, refused }
 }
 
-fn held_percent(holdings: &Holdings, release: &Release) -> u8 {
-    let held = holdings.held(release, Part::Delta).map_or(0, |held| held.len());
+fn held_percent(table: &ChunkTable, release: &Release) -> u8 {
+    let held = table.held(release, Part::Delta).map_or(0, |held| held.len());
     (100 * held / usize::from(release.layout(Part::Delta).chunks().max(1))) as u8
 }

@@ -6,9 +6,10 @@ use std::mem::discriminant;
 
 use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version};
+use driftnet_transfer::{Payload, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::{Ballot, Batch, Bearing, ChunkId, Following, Fraction, Shout, StreamId};
+use super::{Batch, Bearing, Shout, StreamId};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -45,55 +46,8 @@ pub enum Message {
         have: BitSet,
     },
     Piece(Piece),
-    Advert(Advert),
-    /// On a channel: `from`, broadcast enough of this chunk for `missing` symbols to reach me. I lack `more` chunks.
-    Ask {
-        from: BoatId,
-        chunk: ChunkId,
-        missing: u16,
-        more: u16,
-    },
-    /// On links: the chunks that I want and that nobody is sending me.
-    Needs {
-        stream: StreamId,
-        chunks: BitSet,
-    },
-    Offer(Offer),
-    /// On links: the answer to an offer. A first receipt takes it up.
-    Answer {
-        offer: u8,
-        receipt: Option<Receipt>,
-    },
-    Receipt(Receipt),
-    /// On a channel: the boats that I hear, as the gaps between their rising numbers.
-    Neighbours(Vec<u16>),
-    /// On a channel: answer at once. Times are microseconds on each boat's own clock.
-    Ping {
-        to: BoatId,
-        sent: u32,
-    },
-    Pong {
-        to: BoatId,
-        sent: u32,
-        heard: u32,
-    },
-    /// On a channel: I queued a batch that ends with symbol `last`. A few of you, time it.
-    TimeBatch {
-        last: u16,
-    },
-    /// The batch's microseconds for each symbol, and the share of the burst that arrived.
-    Timing {
-        to: BoatId,
-        frame_time: u32,
-        delivery: Fraction,
-    },
-    Ballot(Box<Ballot>),
-    /// On a channel: `sender`'s symbol for this slot came so many slots late.
-    Backlog {
-        sender: BoatId,
-        slot: u16,
-        slots: u8,
-    },
+    /// A message of the transfer strategy, which alone reads it.
+    Transfer(Payload),
     /// With every `Hello` that is not part of an exchange of records.
     Bearing(Bearing),
     Reports(Batch),
@@ -109,7 +63,7 @@ pub enum Message {
         tags: Vec<RecordTag>,
     },
     /// I have been sent wrong symbols, so vouch for yours.
-    Wary,
+    WantVouchers,
     /// A signed [`Voucher`](driftnet_release::Voucher) for the symbols around this frame.
     Voucher(Bytes),
     /// The models that somebody is searching for, and the routes to them.
@@ -117,32 +71,36 @@ pub enum Message {
     /// A signed [`Muster`](driftnet_release::Muster).
     Muster(Bytes),
     Shout(Shout),
-    /// On a channel: with every `Bearing`.
-    Following(Following),
     /// The versions that I run or might, and know no rollback of.
     Shelved(Vec<Version>),
-    /// On a channel under a cap: I hear symbols from so many senders.
-    Crowded {
-        senders: u8,
-    },
-    /// On a channel under a cap: `sender`'s volley with this symbol took longer than it would alone.
-    DrawnOut {
-        sender: BoatId,
-        number: u16,
-    },
-    /// On a channel under a cap, after my volley with this symbol: I send slowly for so many more seconds.
-    Cautious {
-        number: u16,
-        for_s: u16,
-    },
+}
+
+impl<M: Protocol> From<M> for Message {
+    fn from(message: M) -> Self {
+        Self::Transfer(Payload::new(&message))
+    }
+}
+
+impl Message {
+    /// The message inside, if this is one of that strategy's.
+    pub fn decode<M: Protocol>(&self) -> Option<&M> {
+        if let Self::Transfer(payload) = self { payload.decode() } else { None }
+    }
+
+    pub(crate) fn is_same_kind(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Transfer(one), Self::Transfer(other)) => one.kind() == other.kind(),
+            _ => discriminant(self) == discriminant(other),
+        }
+    }
 }
 
 /// No honest frame has two messages of one kind, but for those that ask for nothing. Any other frame is ignored, or it could
 /// draw a hundred answers, or be its own witness.
 pub(crate) fn repeats_a_kind(messages: &[Message]) -> bool {
     messages.iter().enumerate().any(|(at, message)| {
-        !matches!(message, Message::Advert(_) | Message::Shout(_) | Message::Piece(_))
-            && messages[..at].iter().any(|earlier| discriminant(earlier) == discriminant(message))
+        !matches!(message, Message::Shout(_) | Message::Piece(_))
+            && messages[..at].iter().any(|earlier| earlier.is_same_kind(message))
     })
 }
 
@@ -160,25 +118,6 @@ pub struct Lead {
     pub asks: bool,
     /// Whether a neighbour asks that of the sender.
     pub is_asked: bool,
-}
-
-/// On links: I have time to send you one of these, and would rather it were the first.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Offer {
-    /// Comes back in the answer.
-    pub serial: u8,
-    pub stream: StreamId,
-    pub chunks: Vec<u16>,
-}
-
-/// On links: how a chunk is coming along.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Receipt {
-    pub chunk: ChunkId,
-    /// The symbols before this one, round the code, have arrived or are lost.
-    pub next: u16,
-    /// How many more it takes. Zero ends the upload.
-    pub missing: u16,
 }
 
 /// A whole record if `count` is one, and otherwise a [`Slice`] of it.
@@ -200,13 +139,4 @@ impl Piece {
     pub fn count(record: &Record) -> u16 {
         if record.bytes.len() <= PIECE_SIZE { 1 } else { Slice::count(record.bytes.len()) }
     }
-}
-
-/// What the sender has of one stream.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Advert {
-    pub stream: StreamId,
-    pub have: BitSet,
-    /// Whether it wants more. Holders advertise only while some neighbour does.
-    pub wants: bool,
 }

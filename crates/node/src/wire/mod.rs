@@ -1,15 +1,13 @@
 //! What goes on the air. docs/wire.md is the specification.
 
-mod beat;
 mod frame;
 mod keyring;
 mod message;
 mod reports;
 
-pub use beat::{Ballot, Beat, Claim, Following, Lesson, Needs, Tempo};
 pub use driftnet_base::{ChunkId, Fraction, MAX_DATAGRAM, StreamId, UNREACHABLE};
 pub use frame::{BadFrame, Body, Frame, Sealer, fits, size};
 pub use keyring::Keyring;
 pub(crate) use message::repeats_a_kind;
-pub use message::{Advert, Digest, Lead, Message, Offer, PIECE_SIZE, Piece, Receipt, RecordTag, stream_id};
+pub use message::{Digest, Lead, Message, PIECE_SIZE, Piece, RecordTag, stream_id};
 pub use reports::{Batch, Bearing, Haste, Letter, Shout};

@@ -14,6 +14,7 @@ use std::{
 use driftnet_node::{wire::*, *};
 use driftnet_release::*;
 use driftnet_store::*;
+use driftnet_transfer::tdma::{self, Beacon, Params, Schedule};
 use fleet::{Fleet, Published, noise, one_file, overwritten};
 use tempfile::TempDir;
 
@@ -84,6 +85,7 @@ impl Bench {
                 licence: bytes::Bytes::new(),
                 frame_key: FrameKey([0; 32]),
                 radio,
+                strategy: transfer::Config::default().build(radio.kind).unwrap(),
                 sample_every: None,
                 retention: Retention::BOAT,
                 seed: 1,
@@ -114,10 +116,10 @@ impl Bench {
         self.receive(NEIGHBOUR, Body::Messages(vec![Message::Piece(piece)]));
     }
 
-    /// Three neighbours keep a beat for the delta, in rounds of 2.7 s, and say that so much of this one has arrived.
-    pub fn hear_ballots(&mut self, version: &Published, delivery: Fraction) {
+    /// Three neighbours keep a schedule for the delta, in rounds of 2.7 s, and say that so much of this one has arrived.
+    pub fn hear_beacons(&mut self, version: &Published, delivery: Fraction) {
         let stream = stream_id(version.release.id(), Part::Delta);
-        let tempo = Tempo {
+        let params = Params {
             from: 0,
             frame_time: 6000,
             delay: 30_000,
@@ -126,23 +128,27 @@ impl Bench {
             overhead: 0,
         };
         let expires = self.now.0 + 60_000_000;
-        let beat = Beat { stream, conductor: BoatId::SHORE, latency: 0, expires, tempo, next: None };
-        let ballot = Ballot {
-            tag: beat.tag(),
-            clock: self.now.0 / Ballot::TICK,
-            warmth: 2,
+        let schedule =
+            Schedule { stream, coordinator: BoatId::SHORE, latency: 0, expires, params, next: None };
+        let beacon = Beacon {
+            tag: schedule.tag(),
+            clock: self.now.0 / Beacon::TICK,
+            ttl: 2,
             idle: 0,
             delivery,
-            weather: Fraction::ONE,
-            needs: Needs { chunks: BitSet::full(1), partial: Vec::new() },
-            own: Claim::default(),
-            echoes: Vec::new(),
-            rumours: Vec::new(),
-            lesson: None,
-            beat: Some(beat),
+            worst_delivery: Fraction::ONE,
+            needs: tdma::Needs { chunks: BitSet::full(1), partial: Vec::new() },
+            own: tdma::Claim::default(),
+            one_hop: Vec::new(),
+            two_hop: Vec::new(),
+            overlap_limit: None,
+            schedule: Some(schedule),
         };
         for boat in [2, 3, 4] {
-            self.receive(BoatId(boat), Body::Messages(vec![Message::Ballot(Box::new(ballot.clone()))]));
+            self.receive(
+                BoatId(boat),
+                Body::Messages(vec![tdma::Message::Beacon(Box::new(beacon.clone())).into()]),
+            );
         }
     }
 

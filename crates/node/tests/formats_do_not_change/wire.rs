@@ -1,7 +1,12 @@
 //! Frames are from boat 7, under a frame key of all 9s.
 
-use driftnet_node::wire::{Needs, *};
+use driftnet_node::wire::*;
 use driftnet_release::*;
+use driftnet_transfer::{
+    pull,
+    tdma::{self, Beacon, Claim, ClaimState, Needs, OverlapLimit, Params, Schedule, Subtree},
+    unicast,
+};
 
 use crate::{expect_vectors, fleet::noise};
 
@@ -14,9 +19,14 @@ fn set() -> BitSet {
     [0, 3, 17].into_iter().collect()
 }
 
-fn ballot() -> Ballot {
-    let claim = Claim { score: 500, chunk: 6, xor: [5, 8].into_iter().collect(), revision: 1 };
-    let tempo = Tempo {
+fn beacon() -> Beacon {
+    let claim = Claim {
+        score: 500,
+        chunk: 6,
+        xor: [5, 8].into_iter().collect(),
+        state: ClaimState { revision: 0, is_claimed: true },
+    };
+    let params = Params {
         from: 1_000_000,
         frame_time: 6000,
         delay: 40_000,
@@ -24,31 +34,31 @@ fn ballot() -> Ballot {
         frames: 600,
         overhead: 350,
     };
-    Ballot {
+    Beacon {
         tag: 1,
         clock: 70_000,
-        warmth: 2,
+        ttl: 2,
         idle: 0,
         delivery: Fraction(200),
-        weather: Fraction(170),
+        worst_delivery: Fraction(170),
         needs: Needs { chunks: set(), partial: vec![(3, 150)] },
         own: claim,
-        echoes: vec![(TO, claim)],
-        rumours: vec![],
-        lesson: Some(Lesson { limit: Fraction(30), age: 4 }),
-        beat: Some(Beat {
+        one_hop: vec![(TO, claim)],
+        two_hop: vec![],
+        overlap_limit: Some(OverlapLimit { limit: Fraction(30), age: 4 }),
+        schedule: Some(Schedule {
             stream: STREAM,
-            conductor: TO,
+            coordinator: TO,
             latency: 20_000,
             expires: 90_000_000,
-            tempo,
+            params,
             next: None,
         }),
     }
 }
 
 fn messages() -> Vec<(&'static str, Message)> {
-    let receipt = Receipt { chunk: CHUNK, next: 20, missing: 5 };
+    let receipt = unicast::Receipt { chunk: CHUNK, next: 20, missing: 5 };
     let lead =
         Lead { model: STREAM, lasts_s: 600, hops: Some(3), guide: Some(TO), asks: true, is_asked: false };
     let letters = vec![Letter { haste: Haste::Soon, report: "report".into() }];
@@ -57,33 +67,40 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("inventory", Message::Inventory(vec![TAG, RecordTag(1)])),
         ("want record", Message::WantRecord { from: TO, record: TAG, have: set() }),
         ("piece", Message::Piece(Piece { record: TAG, number: 1, count: 2, bytes: "piece".into() })),
-        ("advert", Message::Advert(Advert { stream: STREAM, have: set(), wants: true })),
-        ("ask", Message::Ask { from: TO, chunk: CHUNK, missing: 40, more: 2 }),
-        ("needs", Message::Needs { stream: STREAM, chunks: set() }),
-        ("offer", Message::Offer(Offer { serial: 9, stream: STREAM, chunks: vec![130, 2] })),
-        ("answer", Message::Answer { offer: 9, receipt: Some(receipt) }),
-        ("receipt", Message::Receipt(receipt)),
-        ("neighbours", Message::Neighbours(vec![1, 200])),
-        ("ping", Message::Ping { to: TO, sent: 1000 }),
-        ("pong", Message::Pong { to: TO, sent: 1000, heard: 2000 }),
-        ("time batch", Message::TimeBatch { last: 30 }),
-        ("timing", Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }),
-        ("ballot", Message::Ballot(Box::new(ballot()))),
-        ("backlog", Message::Backlog { sender: TO, slot: 400, slots: 3 }),
+        (
+            "advert",
+            pull::Message::Adverts(vec![pull::Advert { stream: STREAM, have: set(), wants: true }]).into(),
+        ),
+        ("ask", pull::Message::Ask(pull::Ask { provider: TO, chunk: CHUNK, missing: 40, lacking: 2 }).into()),
+        ("needs", unicast::Message::Needs { stream: STREAM, chunks: set() }.into()),
+        (
+            "offer",
+            unicast::Message::Offer(unicast::Offer { serial: 9, stream: STREAM, chunks: vec![130, 2] })
+                .into(),
+        ),
+        ("answer", unicast::Message::Answer { offer: 9, receipt: Some(receipt) }.into()),
+        ("receipt", unicast::Message::Receipt(receipt).into()),
+        ("neighbours", tdma::Message::Neighbours(vec![1, 200]).into()),
+        ("ping", tdma::Message::Ping { to: TO, sent: 1000 }.into()),
+        ("pong", tdma::Message::Pong { to: TO, sent: 1000, heard: 2000 }.into()),
+        ("time batch", tdma::Message::TimeBatch { last: 30 }.into()),
+        ("timing", tdma::Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }.into()),
+        ("beacon", tdma::Message::Beacon(Box::new(beacon())).into()),
+        ("backlog", tdma::Message::Backlog { sender: TO, slot: 400, late: 3 }.into()),
         ("bearing", Message::Bearing(Bearing { hops: 4, muster: 0x1234 })),
         ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, letters })),
         ("taken", Message::Taken { from: TO, number: 8, count: 1 }),
         ("chain", Message::Chain { first: 2, tags: vec![TAG] }),
-        ("wary", Message::Wary),
+        ("want vouchers", Message::WantVouchers),
         ("voucher", Message::Voucher("voucher".into())),
         ("search", Message::Search(vec![lead])),
         ("muster", Message::Muster("muster".into())),
         ("shout", Message::Shout(Shout { licence: "licence".into(), report: "report".into() })),
-        ("following", Message::Following(Following { share: 400, importance: 50 })),
+        ("subtree", tdma::Message::Subtree(Subtree { share: 400, importance: 50 }).into()),
         ("shelved", Message::Shelved(vec![Version(2), Version(300)])),
-        ("crowded", Message::Crowded { senders: 3 }),
-        ("drawn-out", Message::DrawnOut { sender: BoatId(300), number: 700 }),
-        ("cautious", Message::Cautious { number: 700, for_s: 360 }),
+        ("contention", pull::Message::Contention { senders: 3 }.into()),
+        ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),
+        ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
     ]
 }
 
@@ -107,13 +124,12 @@ fn frames_of_messages_and_of_repair_symbols() {
         Chunk::verify(bytes.clone().into(), Hash::of(&bytes), &Direct).unwrap()
     });
     let encode = |xor, others| chunks[0].encode(Code::new(3000, 2), 5..6, xor, others, &Direct).remove(0);
-    let (plain, blended) =
-        (encode(XorSet::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
+    let (plain, coded) = (encode(XorSet::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
     let body = |symbol: &Symbol| Body::Symbol(CHUNK, symbol.clone());
     let frames = [
         ("hello and inventory", sealer.seal_messages(&gossip), Body::Messages(gossip)),
         ("symbol 5", sealer.seal_symbol(CHUNK, &plain), body(&plain)),
-        ("symbol 5 with two chunks blended in", sealer.seal_symbol(CHUNK, &blended), body(&blended)),
+        ("symbol 5 with two chunks XORed in", sealer.seal_symbol(CHUNK, &coded), body(&coded)),
     ];
     let opened = frames.map(|(name, datagram, body)| {
         assert_eq!(Frame::open(&keyring, &datagram).unwrap().body, body);

@@ -1,0 +1,73 @@
+//! Which of the streams that are wanted to ask for now, and in what order.
+//!
+//! With some strategies one stream takes nearly all of the air. A stream is then not asked for while a more urgent
+//! one is moving. What is overheard of it is still kept.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_base::{StreamId, Time, seconds};
+
+/// A transfer asks for only four streams at a time, and the most urgent may be on offer nowhere. So behind these
+/// few, the others take turns. A turn outlasts the longest gap between two adverts.
+const ALWAYS_FIRST: usize = 3;
+const TURN: Duration = seconds(10);
+/// A stream is moving for this long after each symbol: a few rounds of a TDMA schedule.
+const MOVING_FOR: Duration = seconds(30);
+
+#[derive(Default)]
+pub(super) struct Priority {
+    one_at_a_time: bool,
+    streams: Vec<StreamId>,
+    /// When a wanted symbol of each stream last came, and when we last sent one.
+    received_at: BTreeMap<StreamId, Time>,
+    sent_at: BTreeMap<StreamId, Time>,
+}
+
+/// A stream that is wanted, or would be if it were not whole.
+pub(super) struct Item {
+    pub stream: StreamId,
+    pub lacking: bool,
+    pub can_wait: bool,
+}
+
+impl Priority {
+    pub fn new(one_at_a_time: bool) -> Self {
+        Self { one_at_a_time, ..Self::default() }
+    }
+
+    pub fn streams(&self) -> &[StreamId] {
+        &self.streams
+    }
+
+    pub fn received(&mut self, now: Time, stream: StreamId) {
+        self.received_at.insert(stream, now);
+    }
+
+    pub fn sent(&mut self, now: Time, stream: StreamId) {
+        self.sent_at.insert(stream, now);
+    }
+
+    /// Takes the streams most urgent first.
+    pub fn set(&mut self, now: Time, items: &[Item]) {
+        for moving in [&mut self.received_at, &mut self.sent_at] {
+            moving.retain(|_, at| now - *at < MOVING_FOR && self.one_at_a_time);
+        }
+        // A neighbour's asking puts off only what can wait. A stream that is no item is a model on the installed
+        // versions.
+        let mut is_sending = self.sent_at.keys().any(|&sent| items.iter().all(|item| item.stream != sent));
+        self.streams.clear();
+        for &Item { stream, lacking, can_wait } in items {
+            if lacking && !(can_wait && is_sending) {
+                if self.received_at.contains_key(&stream) {
+                    self.streams.insert(0, stream);
+                    break;
+                }
+                self.streams.push(stream);
+            }
+            is_sending |= self.sent_at.contains_key(&stream);
+        }
+        if let Some(others) = self.streams.get_mut(ALWAYS_FIRST..).filter(|others| !others.is_empty()) {
+            others.rotate_left((now.0 / TURN.as_micros() as u64 % others.len() as u64) as usize);
+        }
+    }
+}

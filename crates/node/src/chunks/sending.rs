@@ -1,0 +1,152 @@
+//! The node's side of a [`Strategy`]: it calls the strategy, and does what that asks for.
+//!
+//! This is the only place where a symbol is sent, and it sends none but those of chunks that the table offers.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, Rng, StreamId, Time};
+use driftnet_release::{Symbol, Verified};
+use driftnet_transfer::{
+    self as transfer, Air, Context, ControlSlots, Counters, Input, Payload, Strategy, SymbolId,
+};
+
+use super::{ChunkTable, encode_cache::EncodeCache, vouching::Vouching};
+use crate::{
+    link::{Class, Egress, Link},
+    output::Outputs,
+    wire::Message,
+};
+
+pub(crate) struct Transfer {
+    pub strategy: Box<dyn Strategy>,
+    pub counters: Counters,
+    pub cache: EncodeCache,
+    pub vouching: Vouching,
+    /// The strategy has its own, so that a change to it does not alter what the rest of the node draws.
+    rng: Rng,
+}
+
+impl Transfer {
+    pub fn new(strategy: Box<dyn Strategy>, vouching: Vouching, rng: Rng) -> Self {
+        Self { strategy, counters: Counters::default(), cache: EncodeCache::default(), vouching, rng }
+    }
+
+    pub fn handle(&mut self, link: &mut Link, out: &mut Outputs, table: &mut ChunkTable, input: Input) {
+        self.call(link, out, table, |strategy, cx| strategy.handle(cx, input));
+    }
+
+    pub fn poll(&mut self, link: &mut Link, out: &mut Outputs, table: &mut ChunkTable) {
+        self.call(link, out, table, |strategy, cx| strategy.poll(cx));
+    }
+
+    fn call(
+        &mut self,
+        link: &mut Link,
+        out: &mut Outputs,
+        table: &mut ChunkTable,
+        call: impl FnOnce(&mut dyn Strategy, &mut Context),
+    ) {
+        let Self { strategy, counters, cache, vouching, rng } = self;
+        let Link { now, id, radio, ref neighbours, ref mut egress, .. } = *link;
+        let mut air = Sender { now, egress, out, table, cache, vouching, sent: Vec::new() };
+        let chunks = &TableAt(table, now);
+        call(
+            &mut **strategy,
+            &mut Context { now, id, radio, rng, neighbours, chunks, air: &mut air, counters },
+        );
+        air.sent.into_iter().for_each(|stream| table.priority.sent(now, stream));
+    }
+}
+
+struct TableAt<'a>(&'a ChunkTable, Time);
+
+impl transfer::Chunks for TableAt<'_> {
+    fn stream(&self, id: StreamId) -> Option<&transfer::Stream> {
+        self.0.streams.get(&id).map(|stream| &stream.state)
+    }
+
+    fn wanted(&self) -> &[StreamId] {
+        self.0.priority.streams()
+    }
+
+    fn is_serving(&self) -> bool {
+        self.0.is_serving
+    }
+
+    fn received(&self, chunk: ChunkId) -> u16 {
+        self.0.reassembly.count(chunk)
+    }
+
+    fn is_banned(&self, boat: BoatId) -> bool {
+        self.0.verifying.bans(self.1, boat)
+    }
+}
+
+struct Sender<'a> {
+    now: Time,
+    egress: &'a mut Egress,
+    out: &'a mut Outputs,
+    table: &'a ChunkTable,
+    cache: &'a mut EncodeCache,
+    vouching: &'a mut Vouching,
+    sent: Vec<StreamId>,
+}
+
+impl Sender<'_> {
+    fn symbol(&mut self, id: SymbolId) -> Option<Verified<Symbol>> {
+        let stream = self.table.streams.get(&id.chunk.stream).filter(|_| self.table.is_serving)?;
+        let is_held = id.xor.with(id.chunk.number).all(|number| stream.state.have.contains(number));
+        is_held.then(|| self.cache.get(self.now, self.out, stream, id))?
+    }
+}
+
+impl Air for Sender<'_> {
+    fn send(&mut self, class: transfer::Class, to: Option<BoatId>, messages: Vec<Payload>) {
+        let messages: Vec<_> = messages.into_iter().map(Message::Transfer).collect();
+        self.egress.send(self.now, egress_class(class), to, &messages);
+    }
+
+    fn prepare(&mut self, symbol: SymbolId) -> bool {
+        self.symbol(symbol).is_some()
+    }
+
+    fn send_symbol(&mut self, to: Option<BoatId>, id: SymbolId) -> u32 {
+        let Some(symbol) = self.symbol(id) else { return 0 };
+        let voucher = self.vouching.voucher_before(self.now, self.cache, to, id);
+        voucher
+            .iter()
+            .for_each(|it| self.egress.send(self.now, Class::Control, to, std::slice::from_ref(it)));
+        self.egress.send_symbol(self.now, to, id.chunk, &symbol);
+        self.sent.push(id.chunk.stream);
+        1 + u32::from(voucher.is_some())
+    }
+
+    fn idle_at(&self) -> Time {
+        self.egress.idle_at()
+    }
+
+    fn clear_at(&self) -> Time {
+        self.egress.clear_at(self.now)
+    }
+
+    fn is_quiet_period(&self) -> bool {
+        self.egress.is_quiet_period(self.now)
+    }
+
+    fn period(&self, class: transfer::Class, len: usize) -> Duration {
+        self.egress.period(self.now, egress_class(class), len)
+    }
+
+    fn set_control_slots(&mut self, slots: Option<ControlSlots>) {
+        self.egress.set_control_slots(slots);
+    }
+}
+
+fn egress_class(class: transfer::Class) -> Class {
+    match class {
+        transfer::Class::Control => Class::Control,
+        transfer::Class::Beacon => Class::Beacon,
+        transfer::Class::Advert => Class::Advert,
+        transfer::Class::Background => Class::Background,
+    }
+}

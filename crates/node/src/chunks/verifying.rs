@@ -1,0 +1,174 @@
+//! The listener's side of the defence against wrong symbols. One spoils a whole chunk, and its name proves nothing.
+//! So once a chunk fails its hash, or two symbols claim one place, a boat asks its neighbours to [vouch](super::vouching) for what they send,
+//! and takes nothing else.
+//!
+//! Invariants:
+//! - Only a signer is ever blamed, and only for a chunk that holds symbols that it vouched for.
+//! - An honest signer can share such a chunk with a polluter and be taken for it. So every ban ends, and one
+//!   sound chunk clears a signer's record. Only a signer whose symbols were certainly wrong is banned for long.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use driftnet_base::{ChunkId, MAX_DATAGRAM, Recent, Time, TokenBucket, backoff, seconds};
+use driftnet_release::{BoatId, Fingerprint, Symbol, Trust, Verified, Voucher};
+
+use crate::{
+    link::{Class, Link},
+    output::{Event, Outputs},
+    wire::Message,
+};
+
+/// Each time that it lapses beside a polluter costs a chunk.
+const LASTS: Duration = seconds(900);
+const REMIND_EVERY: Duration = seconds(2);
+/// Several seconds of vouchers, and the symbols that the next few may yet cover.
+const MAX_VOUCHERS: usize = 64;
+const MAX_WAITING: usize = 128;
+/// Each ban is four times the last. It may fall on an honest signer, so it never outlasts the polluter by long.
+const FIRST_BAN: Duration = seconds(3);
+const LONGEST_BAN: Duration = seconds(100);
+/// A stranger that shared the chunk with a credible signer is not missed, and stays out until the chunk is whole.
+const STRANGERS_BAN: Duration = seconds(45);
+/// A polluter that is not simply jamming keeps to about a tenth of the air. A signer is credible once it has outrun
+/// this share, with these savings. That only orders the suspects.
+const OUTRUN_SHARE: f64 = 0.15;
+const OUTRUN_SAVINGS: Duration = seconds(1);
+/// For proven guilt. It ends, since failing memory could do the same.
+const SENTENCE: Duration = seconds(3600);
+
+#[derive(Default)]
+pub(super) struct Verifying {
+    until: Time,
+    remind_at: Time,
+    vouchers: Recent<(BoatId, Verified<Voucher>), MAX_VOUCHERS>,
+    waiting: Recent<(Fingerprint, ChunkId, Symbol), MAX_WAITING>,
+    /// Only licensed stations can be here.
+    signers: BTreeMap<BoatId, Signer>,
+}
+
+struct Signer {
+    /// It has had a part in a sound chunk, or has outrun its `pace`.
+    is_credible: bool,
+    pace: TokenBucket,
+    /// Spoilt chunks that it had a part in.
+    spoilt: u32,
+    bans: u32,
+    banned_until: Time,
+}
+
+impl Default for Signer {
+    fn default() -> Self {
+        let pace = TokenBucket::new(OUTRUN_SAVINGS);
+        Self { is_credible: false, pace, spoilt: 0, bans: 0, banned_until: Time::default() }
+    }
+}
+
+impl Verifying {
+    pub fn is_on(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    pub fn bans(&self, now: Time, boat: BoatId) -> bool {
+        self.signers.get(&boat).is_some_and(|signer| now < signer.banned_until)
+    }
+
+    /// Call now and then, while anything is wanted.
+    pub fn remind(&mut self, link: &mut Link) {
+        if self.is_on(link.now) && link.now >= self.remind_at {
+            self.remind_at = link.now + REMIND_EVERY;
+            link.send(Class::Advert, None, &[Message::WantVouchers]);
+        }
+    }
+
+    /// Whether `sender` has vouched for the symbol. If not, it waits for a voucher.
+    pub fn clears(&mut self, link: &Link, sender: BoatId, chunk: ChunkId, symbol: &Symbol) -> bool {
+        if self.bans(link.now, sender) {
+            return false;
+        }
+        let fingerprint = Fingerprint::of(chunk.stream.0, chunk.number, symbol);
+        let vouched =
+            self.vouchers.iter().any(|(signer, v)| *signer == sender && v.symbols.contains(&fingerprint));
+        if vouched {
+            let (signer, airtime) =
+                (self.signers.entry(sender).or_default(), link.radio.bare_airtime(MAX_DATAGRAM));
+            signer.is_credible |= !signer.pace.take(link.now, airtime.div_f64(OUTRUN_SHARE));
+        } else {
+            self.waiting.push((fingerprint, chunk, symbol.clone()));
+        }
+        vouched
+    }
+
+    /// Returns the voucher's signer, and the symbols that were waiting for it.
+    pub fn hear(
+        &mut self,
+        now: Time,
+        trust: &Trust,
+        voucher: &[u8],
+    ) -> Option<(BoatId, Vec<(ChunkId, Symbol)>)> {
+        let (signer, voucher) =
+            Voucher::verify(voucher, trust).ok().filter(|&(boat, _)| !self.bans(now, boat))?;
+        let mut cleared = Vec::new();
+        self.waiting.retain(|(fingerprint, chunk, symbol)| {
+            let vouched = voucher.symbols.contains(fingerprint);
+            cleared.extend(vouched.then(|| (*chunk, symbol.clone())));
+            !vouched
+        });
+        self.vouchers.push((signer, voucher));
+        Some((signer, cleared))
+    }
+
+    /// A symbol was wrong. Returns whether this boat was trusting until now.
+    pub fn raise(&mut self, link: &mut Link) -> bool {
+        let was_trusting = !self.is_on(link.now);
+        if was_trusting {
+            link.send(Class::Control, None, &[Message::WantVouchers]);
+        }
+        self.until = link.now + LASTS;
+        was_trusting
+    }
+
+    pub fn acquit(&mut self, signers: impl Iterator<Item = BoatId>) {
+        signers.for_each(|signer| {
+            _ = self.signers.insert(signer, Signer { is_credible: true, ..Signer::default() })
+        });
+    }
+
+    /// It has signed for a wrong symbol, beyond doubt.
+    pub fn convict(&mut self, now: Time, out: &mut Outputs, boat: BoatId) {
+        self.ban(now, out, boat, SENTENCE);
+    }
+
+    /// A chunk has failed, with so many symbols from each signer. Returns whose to drop: `None` is the symbols
+    /// that nobody vouched for, which are always the first suspects.
+    pub fn blame(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        shares: &BTreeMap<Option<BoatId>, usize>,
+    ) -> Option<BoatId> {
+        let signers: Vec<_> =
+            shares.iter().map(|(signer, &count)| Some(((*signer)?, count))).collect::<Option<_>>()?;
+        signers.iter().for_each(|&(signer, _)| self.signers.entry(signer).or_default().spoilt += 1);
+        let any_credible = signers.iter().any(|(boat, _)| self.signers[boat].is_credible);
+        let is_stranger = |signer: &Signer| any_credible && !signer.is_credible && signer.bans == 0;
+        // First the stranger that sent the most, since an honest one would soon have been credible. Then the signer
+        // most often in a spoilt chunk, one not yet tried, and the cheapest to fetch again.
+        let rank = |&(boat, count): &(BoatId, usize)| {
+            let signer = &self.signers[&boat];
+            (is_stranger(signer).then_some(count), signer.spoilt, Reverse(signer.bans), Reverse(count))
+        };
+        let (boat, _) = signers.into_iter().max_by_key(rank)?;
+        let signer = self.signers.get_mut(&boat)?;
+        let first = if is_stranger(signer) { STRANGERS_BAN } else { FIRST_BAN };
+        let ban = backoff(first, 2 * signer.bans, LONGEST_BAN);
+        signer.bans += 1;
+        self.ban(now, out, boat, ban);
+        Some(boat)
+    }
+
+    fn ban(&mut self, now: Time, out: &mut Outputs, boat: BoatId, span: Duration) {
+        let signer = self.signers.entry(boat).or_default();
+        signer.banned_until = signer.banned_until.max(now + span);
+        out.event(Event::Banned { boat, seconds: span.as_secs() });
+    }
+}

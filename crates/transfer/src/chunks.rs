@@ -1,0 +1,101 @@
+//! Which chunks this boat holds and wants. A strategy sees their numbers and sizes, and never their bytes.
+
+use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, XorSet};
+
+/// The node's chunk table, read-only.
+pub trait Chunks {
+    fn stream(&self, id: StreamId) -> Option<&Stream>;
+
+    /// The streams to ask for now, most urgent first. Each has a chunk that is wanted.
+    fn wanted(&self) -> &[StreamId];
+
+    /// False until the node has compared records with its neighbours. Nothing may be offered before that.
+    fn is_serving(&self) -> bool;
+
+    /// How many distinct symbols of a wanted chunk have come so far.
+    fn received(&self, chunk: ChunkId) -> u16;
+
+    /// Whether this boat's symbols are being refused, because it has signed for wrong ones.
+    fn is_banned(&self, boat: BoatId) -> bool;
+
+    /// The chunks of a stream that may be advertised and sent.
+    fn offered(&self, id: StreamId) -> Option<&BitSet> {
+        self.stream(id).filter(|_| self.is_serving()).map(|stream| &stream.have)
+    }
+
+    fn offers(&self, chunk: ChunkId) -> bool {
+        self.offered(chunk.stream).is_some_and(|have| have.contains(chunk.number))
+    }
+
+    /// The chunks of a stream to ask for now.
+    fn asked_for(&self, id: StreamId) -> Option<&BitSet> {
+        self.stream(id).filter(|_| self.wanted().contains(&id)).map(|stream| &stream.want)
+    }
+
+    fn code(&self, chunk: ChunkId) -> Option<Code> {
+        self.stream(chunk.stream)?.layout.code(chunk.number)
+    }
+
+    /// How many more symbols of the chunk are of use: none if it is unwanted, or being decoded.
+    fn missing(&self, chunk: ChunkId) -> u16 {
+        let stream = self.stream(chunk.stream).filter(|stream| stream.want.contains(chunk.number));
+        let code = stream.and_then(|stream| stream.layout.code(chunk.number));
+        code.map_or(0, |code| code.needed - self.received(chunk))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Stream {
+    pub layout: Layout,
+    /// A delta goes to every boat. Any other stream goes only to the few that need it.
+    pub is_delta: bool,
+    /// The chunks that are verified and on disk.
+    pub have: BitSet,
+    pub want: BitSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    pub chunks: u16,
+    /// The code of every chunk but the last, which may be shorter.
+    pub usual: Code,
+    pub last: Code,
+}
+
+/// A chunk is sent as numbered symbols, one to a frame. Any `needed` distinct ones decode it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Code {
+    pub needed: u16,
+    /// How many distinct symbols there are.
+    pub length: u16,
+}
+
+impl Layout {
+    pub fn code(&self, chunk: u16) -> Option<Code> {
+        (chunk < self.chunks).then_some(if chunk == self.chunks.wrapping_sub(1) {
+            self.last
+        } else {
+            self.usual
+        })
+    }
+
+    /// Whether both chunks exist and share one code.
+    pub fn can_xor(&self, a: u16, b: u16) -> bool {
+        self.code(a).is_some() && self.code(a) == self.code(b)
+    }
+}
+
+/// Names one symbol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SymbolId {
+    pub chunk: ChunkId,
+    /// The other chunks whose symbols of the same number are XORed into it.
+    pub xor: XorSet,
+    pub number: u16,
+}
+
+impl SymbolId {
+    pub fn plain(chunk: ChunkId, number: u16) -> Self {
+        Self { chunk, xor: XorSet::NONE, number }
+    }
+}

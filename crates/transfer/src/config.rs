@@ -1,0 +1,89 @@
+//! How a strategy is chosen and tuned.
+
+use serde::Serialize;
+use serde_json::Value;
+
+/// A tuned number may be this many times larger or smaller than its default. Anything beyond is a mistake.
+const WIDEST_FACTOR: f64 = 100.0;
+
+/// Declares a strategy's `Config`, with each field's default beside it. Any field can then be set in the table
+/// `[transfer.NAME]`, in a boat's config or in a scenario.
+macro_rules! tuning {
+    ($($(#[$doc:meta])* $field:ident: $type:ty = $default:expr,)*) => {
+        /// This strategy's tuning. A number in brackets is the journal entry that set the field.
+        #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct Config {
+            $($(#[$doc])* pub $field: $type,)*
+        }
+
+        impl Default for Config {
+            fn default() -> Self {
+                Self { $($field: $default,)* }
+            }
+        }
+    };
+}
+
+/// Registers strategies, by the names of their modules.
+macro_rules! strategies {
+    ($($name:ident),*) => {
+        /// The `[transfer]` table. Every station of a fleet must use the same strategy.
+        #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+        #[serde(default, deny_unknown_fields)]
+        pub struct Config {
+            /// By default `tdma` on a shared channel, and `unicast` on links.
+            pub strategy: Option<String>,
+            $(pub $name: $name::Config,)*
+        }
+
+        impl Config {
+            /// The error says what is wrong with the table.
+            pub fn build(&self, radio: driftnet_base::RadioKind) -> Result<Box<dyn Strategy>, String> {
+                $(config::check(stringify!($name), &self.$name)?;)*
+                match self.strategy.as_deref().unwrap_or(config::default_strategy(radio)) {
+                    $(stringify!($name) => Ok($name::new(self)),)*
+                    other => Err(format!("there is no strategy `{other}`, only {}", stringify!($($name),*))),
+                }
+            }
+        }
+    };
+}
+
+pub(crate) fn default_strategy(radio: driftnet_base::RadioKind) -> &'static str {
+    match radio {
+        driftnet_base::RadioKind::Channel => "tdma",
+        driftnet_base::RadioKind::Links => "unicast",
+    }
+}
+
+/// Refuses numbers that are far from their defaults, such as a zero that would be divided by.
+pub(crate) fn check<C: Serialize + Default>(strategy: &str, config: &C) -> Result<(), String> {
+    let [Ok(Value::Object(given)), Ok(defaults)] = [config, &C::default()].map(serde_json::to_value) else {
+        return Ok(());
+    };
+    for (field, value) in given {
+        let Some(default) = defaults[&field].as_f64().filter(|&default| default > 0.0) else { continue };
+        let (least, most) = (default / WIDEST_FACTOR, default * WIDEST_FACTOR);
+        if !value.as_f64().is_some_and(|value| (least..=most).contains(&value)) {
+            return Err(format!("transfer.{strategy}.{field} must be from {least} to {most}"));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::RadioKind;
+
+    fn error(json: &str) -> Option<String> {
+        serde_json::from_str::<crate::Config>(json).unwrap().build(RadioKind::Channel).err()
+    }
+
+    #[test]
+    fn a_wrong_table_is_refused_with_its_reason() {
+        assert_eq!(error(r#"{"strategy": "pull", "pull": {"margin": 1.5}}"#), None);
+        assert!(error(r#"{"strategy": "push"}"#).unwrap().contains("only pull, tdma, unicast"));
+        assert!(error(r#"{"pull": {"margin": 0}}"#).unwrap().starts_with("transfer.pull.margin must be"));
+    }
+}

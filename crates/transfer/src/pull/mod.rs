@@ -1,0 +1,318 @@
+//! Plain pull on a shared channel, after Rateless Deluge: advertise, ask, answer with symbols.
+//!
+//! Chunks move in order. A boat keeps quiet while a neighbour is being sent an earlier chunk, and does not ask while
+//! it hears someone else asking for its own. There is no common clock, so hidden senders collide, and a release takes
+//! about twice as long as with [`tdma`](crate::tdma).
+
+mod adverts;
+pub(crate) mod bursts;
+mod config;
+mod contention;
+mod messages;
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, Progress, ProgressRule, Recent, StreamId, Time, millis, seconds};
+
+use self::{adverts::Adverts, contention::Contention};
+pub use self::{
+    config::Config,
+    messages::{Advert, Ask, Message},
+};
+use crate::{Context, Input, Strategy, SymbolId};
+
+/// Timers fire late, so a frame is queued just before the one ahead of it ends.
+const LEAD: Duration = millis(2);
+const MAX_ASKERS: usize = 64;
+
+pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
+    Box::new(Pull::new(config.pull))
+}
+
+pub(crate) struct Pull {
+    config: Config,
+    adverts: Adverts,
+    contention: Contention,
+    askers: Recent<(BoatId, StreamId, Progress), MAX_ASKERS>,
+    /// How many chunks are held and wanted, and when that last changed.
+    counts: (usize, usize),
+    changed_at: Time,
+    request: Option<Request>,
+    answer: Option<Answer>,
+    /// The last traffic for our next chunk or an earlier one, and the last for an earlier one.
+    busy_at: Time,
+    earlier_at: Time,
+}
+
+/// A chunk that this boat is asking for.
+struct Request {
+    provider: BoatId,
+    chunk: ChunkId,
+    tries: u8,
+    ask_at: Time,
+}
+
+/// A chunk that this boat is sending.
+struct Answer {
+    chunk: ChunkId,
+    next: u16,
+    left: u32,
+    send_at: Time,
+}
+
+/// What pull must know when it shares the air with another strategy. By default it has the air to itself.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shared {
+    /// A stream that the other is moving. Pull neither advertises it nor asks for it.
+    pub stream: Option<StreamId>,
+    /// Whether the other needs silence, so that the same holds for every stream.
+    pub is_paused: bool,
+    /// Whether the other takes most of the air here.
+    pub is_busy: bool,
+}
+
+impl Shared {
+    fn rests(&self, stream: StreamId) -> bool {
+        self.is_paused || self.stream == Some(stream)
+    }
+}
+
+impl Strategy for Pull {
+    fn handle(&mut self, cx: &mut Context, input: Input) {
+        if let Some((_, ask)) = self.observe(cx, input, Shared::default()) {
+            self.answer(cx, ask);
+        }
+    }
+
+    fn poll(&mut self, cx: &mut Context) {
+        self.poll_beside(cx, Shared::default());
+    }
+
+    fn deadline(&self) -> Time {
+        let ask_at = self.request.as_ref().map_or(Time::NEVER, |request| request.ask_at);
+        let send_at = self.answer.as_ref().map_or(Time::NEVER, |answer| answer.send_at);
+        self.adverts.deadline().min(ask_at).min(send_at)
+    }
+
+    fn moves_one_stream_at_a_time(&self) -> bool {
+        true
+    }
+}
+
+impl Pull {
+    pub fn new(config: Config) -> Self {
+        Self {
+            config,
+            adverts: Adverts::new(&config),
+            contention: Contention::new(config),
+            askers: Recent::default(),
+            counts: (0, 0),
+            changed_at: Time::default(),
+            request: None,
+            answer: None,
+            busy_at: Time::default(),
+            earlier_at: Time::default(),
+        }
+    }
+
+    /// Takes note of the input. Returns an ask that deserves an [`answer`](Self::answer) from some boat, and its sender.
+    pub fn observe(&mut self, cx: &mut Context, input: Input, shared: Shared) -> Option<(BoatId, Ask)> {
+        match input {
+            Input::Frame { from, is_symbol: false, .. } if from != cx.id && !cx.neighbours.contains(from) => {
+                self.adverts.meet(cx);
+            }
+            Input::Frame { .. } => {}
+            Input::Symbol { from, symbol, of } => self.hear_symbol(cx, from, symbol, of, shared),
+            Input::Changed => self.review(cx),
+            Input::Message { from, payload } => match payload.decode()? {
+                Message::Adverts(adverts) => {
+                    for advert in
+                        adverts.iter().take(adverts::MAX_ADVERTS).filter(|it| !shared.rests(it.stream))
+                    {
+                        self.hear_advert(cx, from, advert);
+                    }
+                }
+                &Message::Ask(ask) => return self.hear_ask(cx, from, ask).then_some((from, ask)),
+                other => self.contention.hear(cx, from, other),
+            },
+        }
+        None
+    }
+
+    /// Begins to send the chunk, if the ask is for this boat and it is not sending another.
+    pub fn answer(&mut self, cx: &mut Context, ask: Ask) {
+        let Some(code) = cx.chunks.code(ask.chunk).filter(|_| ask.provider == cx.id) else { return };
+        if !cx.chunks.offers(ask.chunk) {
+            return note!(cx, "not_sent", "not_held", chunk = ask.chunk.number);
+        }
+        let start = || Answer { chunk: ask.chunk, next: cx.rng.u16(..code.length), left: 0, send_at: cx.now };
+        let answer = self.answer.get_or_insert_with(start);
+        if answer.chunk != ask.chunk {
+            return note!(cx, "not_sent", "answering_another", chunk = ask.chunk.number);
+        }
+        // A few more, since chance counts for most in a short answer.
+        answer.left =
+            answer.left.max((f64::from(ask.missing.min(code.needed)) * self.config.margin) as u32 + 3);
+        note!(cx, "pull_answer", "", chunk = ask.chunk.number, symbols = answer.left);
+    }
+
+    pub fn ask_for(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId) {
+        if self.request.is_none() {
+            let ask_at = cx.between(Duration::ZERO, millis(self.config.ask_spread_ms));
+            self.request = Some(Request { provider, chunk, tries: 0, ask_at });
+        }
+    }
+
+    pub fn stop(&mut self) {
+        (self.request, self.answer) = (None, None);
+    }
+
+    pub fn is_answering(&self) -> bool {
+        self.answer.is_some()
+    }
+
+    pub fn is_only_demand(&self, stream: StreamId) -> bool {
+        self.adverts.is_only_demand(stream)
+    }
+
+    pub fn poll_beside(&mut self, cx: &mut Context, shared: Shared) {
+        self.adverts.poll(cx, shared, self.answer.is_some());
+        self.ask(cx);
+        self.send_symbols(cx, shared);
+    }
+
+    fn review(&mut self, cx: &mut Context) {
+        let streams = cx.chunks.wanted().iter().filter_map(|&id| cx.chunks.stream(id));
+        let counts = streams.fold((0, 0), |(have, want), it| (have + it.have.len(), want + it.want.len()));
+        if std::mem::replace(&mut self.counts, counts) != counts {
+            self.changed_at = cx.now;
+            self.adverts.hasten(cx);
+        }
+        self.request.take_if(|request| cx.chunks.missing(request.chunk) == 0);
+    }
+
+    fn hear_advert(&mut self, cx: &mut Context, from: BoatId, advert: &Advert) {
+        let Some(own) = cx.chunks.stream(advert.stream) else { return };
+        let mut on_offer = own.want.common(&advert.have).map(|number| advert.stream.chunk(number));
+        let next = on_offer.find(|&chunk| cx.chunks.missing(chunk) > 0);
+        self.adverts.hear(cx, advert, next.is_some());
+        let gives_way =
+            cx.now - self.earlier_at <= millis(self.config.give_way_ms).mul_f64(cx.radio.slowdown());
+        let may_ask = cx.chunks.wanted().contains(&advert.stream) && !cx.chunks.is_banned(from);
+        if let Some(chunk) = next.filter(|_| may_ask && !gives_way && self.answer.is_none()) {
+            self.ask_for(cx, from, chunk);
+        }
+    }
+
+    /// One small frame draws a whole chunk, which keeps the neighbourhood waiting. So every boat that hears an ask
+    /// checks the asker's progress. Returns whether the ask counts.
+    fn hear_ask(&mut self, cx: &mut Context, from: BoatId, ask: Ask) -> bool {
+        let Some(code) = cx.chunks.code(ask.chunk) else { return false };
+        let (stream, needed) = (ask.chunk.stream, f64::from(code.needed));
+        let free = self.config.free_answers;
+        let rule = ProgressRule { free, credit: free * needed, first_rest: millis(500) };
+        let known = self.askers.take(|&(boat, of, _)| (boat, of) == (from, stream));
+        let mut progress = known.map(|(.., progress)| progress).unwrap_or_default();
+        progress.hear(
+            cx.now,
+            f64::from(ask.lacking) + f64::from(ask.missing.min(code.needed)) / needed,
+            rule,
+        );
+        let counts = !(self.config.progress_check && progress.is_passed_over(cx.now));
+        if counts {
+            progress.serve(cx.now, 1.0, rule);
+            self.adverts.note_demand(cx, stream);
+            self.adverts.hasten(cx);
+            self.hear_traffic(cx, ask.chunk);
+        } else if ask.provider == cx.id {
+            note!(cx, "not_sent", "asker_makes_no_progress", chunk = ask.chunk.number, asker = from.0);
+        }
+        self.askers.push((from, stream, progress));
+        counts
+    }
+
+    fn hear_symbol(
+        &mut self,
+        cx: &mut Context,
+        from: BoatId,
+        symbol: SymbolId,
+        of: Option<ChunkId>,
+        shared: Shared,
+    ) {
+        let is_pulled = !shared.rests(symbol.chunk.stream);
+        if cx.radio.is_capped() {
+            self.contention.hear_symbol(cx, from, symbol.number, is_pulled);
+            if let Some(answer) = self.answer.as_mut().filter(|answer| answer.chunk == symbol.chunk) {
+                // Two neighbours who were asked for one chunk share its listeners, and so its symbols.
+                answer.left = answer.left.saturating_sub(1);
+            }
+        }
+        let Some(chunk) = of else { return };
+        if is_pulled {
+            self.adverts.hasten(cx);
+        }
+        // A schedule never falls silent, so a boat that wants another stream cannot wait for that.
+        if is_pulled || cx.chunks.wanted().iter().all(|&stream| stream == chunk.stream) {
+            self.hear_traffic(cx, chunk);
+        }
+        if let Some(request) = self.request.as_mut().filter(|request| request.chunk == chunk) {
+            request.tries = 0;
+        }
+    }
+
+    fn hear_traffic(&mut self, cx: &Context, chunk: ChunkId) {
+        let Some(stream) = cx.chunks.stream(chunk.stream) else { return };
+        let next = stream.want.iter().next().unwrap_or(u16::MAX);
+        if chunk.number == next {
+            self.busy_at = cx.now;
+        } else if chunk.number < next
+            && cx.now - self.changed_at <= cx.radio.patience(seconds(self.config.patience_s))
+        {
+            (self.busy_at, self.earlier_at) = (cx.now, cx.now);
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        let Some(request) = self.request.as_mut().filter(|request| cx.now >= request.ask_at) else { return };
+        let over = millis(self.config.answer_over_ms);
+        request.ask_at = cx.between(over, over + millis(self.config.ask_spread_ms));
+        if cx.now - self.busy_at <= over.mul_f64(cx.radio.slowdown()) || self.answer.is_some() {
+            return;
+        }
+        let (provider, chunk, missing) = (request.provider, request.chunk, cx.chunks.missing(request.chunk));
+        if request.tries >= self.config.tries || missing == 0 {
+            self.request = None;
+            return;
+        }
+        request.tries += 1;
+        let lacking = cx.chunks.stream(chunk.stream).map_or(0, |stream| stream.want.len() as u16);
+        note!(cx, "pull_ask", "", chunk = chunk.number, provider = provider.0, missing = missing);
+        cx.broadcast(&Message::Ask(Ask { provider, chunk, missing, lacking }));
+    }
+
+    fn send_symbols(&mut self, cx: &mut Context, shared: Shared) {
+        while let Some(answer) = &mut self.answer {
+            let goes_on = answer.left > 0 && cx.chunks.offers(answer.chunk);
+            let Some(code) = cx.chunks.code(answer.chunk).filter(|_| goes_on) else {
+                self.answer = None;
+                return;
+            };
+            let queue_is_short_at = cx.now + (cx.air.idle_at() - cx.now).saturating_sub(LEAD);
+            answer.send_at = queue_is_short_at.max(cx.air.clear_at()).max(self.contention.next_burst_at());
+            if answer.send_at > cx.now {
+                return;
+            }
+            // If no symbol is ready, `poll` is called once it is.
+            answer.send_at = Time::NEVER;
+            let numbers =
+                bursts::starting_at(&cx.radio, answer.next).take_while(|&number| number < code.length);
+            let send = |&number: &u16| cx.air.send_symbol(None, SymbolId::plain(answer.chunk, number)) > 0;
+            let Some(last) = numbers.take(answer.left as usize).take_while(send).last() else { return };
+            if cx.radio.is_capped() {
+                self.contention.sent_burst(cx, answer.next..last + 1, shared.is_busy);
+            }
+            (answer.next, answer.left) =
+                ((last + 1) % code.length, answer.left - u32::from(last + 1 - answer.next));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! What a strategy is, what it is told, and all that it can do.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Radio, Rng, Time, crowd};
+
+use crate::{Chunks, Counters, Payload, Protocol, SymbolId};
+
+/// One way to move chunks between neighbours.
+///
+/// The node calls [`handle`](Self::handle) as things happen. It calls [`poll`](Self::poll) at the
+/// [`deadline`](Self::deadline), after [`Input::Changed`], and whenever symbols have become ready to send.
+pub trait Strategy: Send {
+    fn handle(&mut self, cx: &mut Context, input: Input);
+
+    fn poll(&mut self, cx: &mut Context);
+
+    /// When `poll` is next due. After a `poll` it must lie in the future.
+    fn deadline(&self) -> Time;
+
+    /// A small message to go with each regular hello.
+    fn greeting(&self, _neighbours: &Neighbours) -> Option<Payload> {
+        None
+    }
+
+    /// Whether one stream takes all of the air. If so, the node wants no stream while a more urgent one is moving.
+    fn moves_one_stream_at_a_time(&self) -> bool {
+        false
+    }
+
+    /// What a byte of a whole model costs to fetch, in bytes of a delta.
+    fn model_cost(&self) -> u64 {
+        1
+    }
+}
+
+/// Any boat of the fleet can send anything, under any name. So no input may cause a panic, or an unbounded wait.
+#[derive(Clone, Copy)]
+pub enum Input<'a> {
+    /// A frame of so many bytes was heard, whatever it holds. This comes before its contents.
+    Frame {
+        from: BoatId,
+        len: usize,
+        is_symbol: bool,
+    },
+    Message {
+        from: BoatId,
+        payload: &'a Payload,
+    },
+    /// A symbol was heard, and the node has already kept it if it was of use. The symbol is `of` that chunk once the
+    /// chunks that this boat holds are taken out. It is of none if two are left, or if it cannot be trusted yet.
+    Symbol {
+        from: BoatId,
+        symbol: SymbolId,
+        of: Option<ChunkId>,
+    },
+    /// What is held or wanted may have changed. This also comes about once a second.
+    Changed,
+}
+
+/// The world as a strategy sees it.
+pub struct Context<'a> {
+    pub now: Time,
+    pub id: BoatId,
+    pub radio: Radio,
+    /// The only source of randomness, so that a seed replays a run.
+    pub rng: &'a mut Rng,
+    pub neighbours: &'a Neighbours,
+    pub chunks: &'a dyn Chunks,
+    pub air: &'a mut dyn Air,
+    pub counters: &'a mut Counters,
+}
+
+impl Context<'_> {
+    /// Sends one message at once, to every boat in range.
+    pub fn broadcast(&mut self, message: &impl Protocol) {
+        self.air.send(Class::Control, None, vec![Payload::new(message)]);
+    }
+
+    /// A random moment between `least` and `most` from now.
+    pub fn between(&mut self, least: Duration, most: Duration) -> Time {
+        self.now.between(self.rng, least, most)
+    }
+
+    /// Whether this boat is one of about `quota` neighbours that say a thing which they all could.
+    pub fn speaks(&mut self, quota: f64) -> bool {
+        crowd::speaks(self.rng, quota, self.neighbours.count())
+    }
+}
+
+/// A strategy's way onto the air. The node's egress is behind it, and puts rollbacks first.
+pub trait Air {
+    /// Sends messages in one frame, to one neighbour or to all. On a shared channel everyone hears it either way.
+    /// They must fit in a frame, and a receiver heeds only the first message of each kind.
+    fn send(&mut self, class: Class, to: Option<BoatId>, messages: Vec<Payload>);
+
+    /// Whether the symbol is ready to send. If not, it is made ready with those that follow it, and `poll` is called.
+    fn prepare(&mut self, symbol: SymbolId) -> bool;
+
+    /// Sends a symbol at once, if it is ready. Returns the frames that took: none, one, or two with a voucher.
+    /// The radio queues only 64 frames, so pace symbols by [`idle_at`](Self::idle_at).
+    fn send_symbol(&mut self, to: Option<BoatId>, symbol: SymbolId) -> u32;
+
+    /// When the radio's queue, which nobody can see, should be empty.
+    fn idle_at(&self) -> Time;
+
+    /// When a symbol may next be sent without running into a control slot, or into the air left to a rollback.
+    fn clear_at(&self) -> Time;
+
+    /// Whether the air is being left to a rollback. No symbol may be sent meanwhile.
+    fn is_quiet_period(&self) -> bool;
+
+    /// How long each boat should leave between frames of this class and length, for all its neighbours together to
+    /// keep to the class's share of the air.
+    fn period(&self, class: Class, len: usize) -> Duration;
+
+    /// Tells the rest of the node when it can be heard. `None` means at any time.
+    fn set_control_slots(&mut self, slots: Option<ControlSlots>);
+}
+
+/// How urgent a strategy's message is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// Goes at once. The strategy paces these itself.
+    Control,
+    /// Goes at once, and carries along whatever has been waiting for a beacon.
+    Beacon,
+    /// Goes at once, unless there are control slots. It then waits for the next beacon, and replaces any earlier
+    /// message of its kind.
+    Advert,
+    /// Goes as an advert does, but has a far smaller share of the air.
+    Background,
+}

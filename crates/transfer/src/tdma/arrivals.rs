@@ -1,0 +1,111 @@
+//! What a listener can measure of each sender's run of symbols. A sender numbers its symbols in order, so gaps are losses.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, Recent, Time, millis, seconds};
+
+/// More senders than this at once, and none of them is being heard well.
+const MAX_RUNS: usize = 4;
+/// A symbol this far from the last one belongs to another run.
+const MAX_LEAP: i32 = 600;
+const OVER_AFTER: Duration = seconds(4);
+/// A run is steady once this much of it is heard: more than a boat with a tenth of the air can send.
+const STEADY: u32 = 4;
+const STEADY_DELIVERY: f64 = 0.15;
+/// While a steady run is heard this often, a stray symbol in its sender's name does not end it.
+const LIVE: Duration = millis(100);
+/// Enough to time a batch.
+const ARRIVALS_KEPT: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Arrivals(Vec<Run>);
+
+pub(super) struct Run {
+    pub sender: BoatId,
+    pub chunk: ChunkId,
+    pub heard: u32,
+    pub heard_at: Time,
+    /// The number of the furthest symbol, and its place in the run.
+    furthest: (u16, i32),
+    arrivals: Recent<(i32, Time), ARRIVALS_KEPT>,
+}
+
+impl Arrivals {
+    /// Returns whether the symbol leads a run that has been going steadily, as no replayed one does.
+    pub fn heard(
+        &mut self,
+        now: Time,
+        sender: BoatId,
+        chunk: ChunkId,
+        number: u16,
+        code_length: u16,
+    ) -> bool {
+        let length = i32::from(code_length);
+        let leap = |run: &Run| {
+            (i32::from(number) - i32::from(run.furthest.0) + length / 2).rem_euclid(length) - length / 2
+        };
+        let goes_on = |b: &Run| {
+            b.sender == sender && now - b.heard_at < OVER_AFTER && (-64..MAX_LEAP).contains(&leap(b))
+        };
+        if self.of(sender).is_some_and(|b| b.is_steady() && now - b.heard_at < LIVE && !goes_on(b)) {
+            return false;
+        }
+        let at = self.0.iter().position(goes_on).unwrap_or_else(|| {
+            self.0.retain(|run| run.sender != sender);
+            self.0.sort_by_key(|run| std::cmp::Reverse(run.heard_at));
+            self.0.truncate(MAX_RUNS - 1);
+            let arrivals = Recent::default();
+            self.0.push(Run { sender, chunk, heard: 0, heard_at: now, furthest: (number, 0), arrivals });
+            self.0.len() - 1
+        });
+        let run = &mut self.0[at];
+        let place = run.furthest.1 + leap(run);
+        if place > run.furthest.1 {
+            (run.furthest, run.chunk) = ((number, place), chunk);
+        }
+        (run.heard, run.heard_at) = (run.heard + 1, now);
+        run.arrivals.push((place, now));
+        place == run.furthest.1 && run.is_steady()
+    }
+
+    pub fn of(&self, sender: BoatId) -> Option<&Run> {
+        self.0.iter().find(|run| run.sender == sender)
+    }
+
+    pub fn all(&self) -> &[Run] {
+        &self.0
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+}
+
+impl Run {
+    pub fn is_steady(&self) -> bool {
+        self.heard >= STEADY && self.delivery() > STEADY_DELIVERY
+    }
+
+    /// How many symbols were sent while we listened.
+    pub fn span(&self) -> u32 {
+        self.furthest.1 as u32 + 1
+    }
+
+    pub fn delivery(&self) -> f64 {
+        (f64::from(self.heard) / f64::from(self.span())).min(1.0)
+    }
+
+    /// The microseconds from one symbol to the next, fitted by least squares to the `count` that end at `last`.
+    pub fn spacing(&self, last: u16, count: u8) -> Option<f64> {
+        let end = self.furthest.1 + i32::from(last) - i32::from(self.furthest.0);
+        let batch = self.arrivals.iter().filter(|(place, _)| (0..count.into()).contains(&(end - place)));
+        let points: Vec<_> =
+            batch.map(|&(place, at)| (f64::from(place), -(self.heard_at - at).as_secs_f64())).collect();
+        let n = points.len() as f64;
+        let (x, y) = points.iter().fold((0.0, 0.0), |sum, point| (sum.0 + point.0 / n, sum.1 + point.1 / n));
+        let spread: f64 = points.iter().map(|point| (point.0 - x).powi(2)).sum();
+        let slope = points.iter().map(|point| (point.0 - x) * (point.1 - y)).sum::<f64>() / spread;
+        // A quarter of the spread that the whole batch would have.
+        (spread > f64::from(count).powi(3) / 48.0).then_some(slope * 1e6)
+    }
+}

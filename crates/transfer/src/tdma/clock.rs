@@ -1,0 +1,101 @@
+//! A schedule's clock, in microseconds, as one boat has it.
+//!
+//! No beacon is quicker than the radio's latency. So if one seems to be, our clock is behind and is put forward. That
+//! keeps every boat within a millisecond of the fastest clock nearby, with no leader to lose. The clock never goes
+//! back, so one false beacon could move the whole fleet for good, and that is why its slew is limited.
+
+use std::time::Duration;
+
+use driftnet_base::Time;
+
+/// The slew in one round, once a boat has settled in: several times what two clocks drift apart.
+const SETTLED_SLEW: u64 = 3000;
+/// The clock leaps only if, in one round, more than one beacon in this many was too far ahead.
+const OUTVOTED: usize = 3;
+/// And only to where this many of them agree, since each altered one says something else.
+const AGREEING: usize = 3;
+const LEADS_KEPT: usize = 32;
+
+pub(super) struct Clock {
+    /// The schedule's clock, less ours.
+    offset: u64,
+    /// The slew that this round allows, and what is left of it. It halves from round to round until it has settled.
+    slew: u64,
+    slew_left: u64,
+    /// This round's beacons: how many came, how many were too far ahead, and by how much the first few of those were.
+    heard: usize,
+    refused: usize,
+    leads: Vec<u64>,
+}
+
+impl Clock {
+    /// A clock that `reads` so much `now`, and may be behind by as much as a beacon's `delay`.
+    pub fn new(now: Time, reads: u64, delay: u64) -> Self {
+        Self::with_slew(reads.wrapping_sub(now.0), delay)
+    }
+
+    fn with_slew(offset: u64, slew: u64) -> Self {
+        let slew = slew.max(SETTLED_SLEW);
+        Self { offset, slew, slew_left: slew, heard: 0, refused: 0, leads: Vec::new() }
+    }
+
+    pub fn read(&self, now: Time) -> u64 {
+        now.0.wrapping_add(self.offset)
+    }
+
+    /// A moment on this clock, on the boat's own. Never in the past.
+    pub fn local(&self, now: Time, at: u64) -> Time {
+        now + Duration::from_micros(at.saturating_sub(self.read(now)))
+    }
+
+    /// A beacon shows that the clock reads `at_least` so much. Returns whether that is believed.
+    pub fn sync(&mut self, now: Time, at_least: u64, is_limited: bool) -> bool {
+        let lead = at_least.saturating_sub(self.read(now));
+        self.heard += 1;
+        if is_limited && lead > self.slew_left {
+            self.refused += 1;
+            self.leads.extend((self.leads.len() < LEADS_KEPT).then_some(lead));
+            return false;
+        }
+        (self.offset, self.slew_left) = (self.offset.wrapping_add(lead), self.slew_left.saturating_sub(lead));
+        true
+    }
+
+    /// Leaps if the neighbours have outvoted it, as when an island comes back with a clock that ran faster.
+    pub fn end_round(&mut self, delay: u64) {
+        self.leads.sort_unstable();
+        let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1] - leads[0] <= delay);
+        *self = match agreed.filter(|_| self.refused * OUTVOTED > self.heard) {
+            Some(leads) => Self::with_slew(self.offset.wrapping_add(leads[0]), delay),
+            None => Self::with_slew(self.offset, self.slew / 2),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DELAY: u64 = 30_000;
+
+    /// What a clock that reads zero reads after a round with these beacons.
+    fn after(beacons: &[u64]) -> u64 {
+        let mut clock = Clock::new(Time(0), 0, 0);
+        beacons.iter().for_each(|&at_least| _ = clock.sync(Time(0), at_least, true));
+        clock.end_round(DELAY);
+        clock.read(Time(0))
+    }
+
+    #[test]
+    fn it_follows_the_fastest_neighbour_within_its_slew() {
+        assert_eq!(after(&[500, 0, 2000, 1000]), 2000);
+        assert_eq!(after(&[2000, 4000]), 2000);
+    }
+
+    #[test]
+    fn it_leaps_only_for_many_beacons_that_agree() {
+        assert_eq!(after(&[0, 900_000, 910_000, 905_000]), 900_000);
+        assert_eq!(after(&[0, 900_000, 990_000, 1_900_000]), 0);
+        assert_eq!(after(&[0, 0, 0, 0, 0, 0, 900_000, 910_000, 905_000]), 0);
+    }
+}

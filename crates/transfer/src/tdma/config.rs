@@ -1,0 +1,106 @@
+//! TDMA's tuning. Every station of a fleet must have the same values for the round's layout.
+
+tuning! {
+    // The round's layout.
+
+    /// Control slots in an election [14].
+    steps: usize = 12,
+    /// The length of the first of them, of each later one, and of a slot outside the election, in frame times [14].
+    first_step_frames: f64 = 6.8,
+    step_frames: f64 = 1.5,
+    open_slot_frames: f64 = 0.8,
+    /// Slots outside the election are at most this far apart. It is the longest that a rollback waits for one [12].
+    open_slot_every_ms: u64 = 1500,
+    /// At each end of a control slot, for late timers and clocks that disagree [14].
+    guard_us: u64 = 1600,
+
+    // The coordinator.
+
+    /// Standard deviations of loss that a round allows for, from chance alone [14].
+    chance_margin: f64 = 3.0,
+    /// The same for uneven links and fades. It is quicker to top some listeners up than to wait for all [12].
+    uneven_margin: f64 = 1.2,
+    /// Frames to spare even with no loss: a sender may start late, and a listener must decode before its turn [12].
+    spare_frames: f64 = 14.0,
+    /// Whether rounds are lengthened for the worst delivery ratio anywhere in the fleet [40].
+    follow_worst_delivery: bool = true,
+    /// It counts once it is under this share of the coordinator's own, and never as less than the second share [40].
+    worst_delivery_threshold: f64 = 0.92,
+    worst_delivery_floor: f64 = 0.7,
+    /// Whether a link probe starts from the last schedule's estimate, and so need not time symbols in noise [45].
+    cached_estimate: bool = true,
+    /// How long a schedule lasts after its coordinator renews it, unless 16 chunks take longer to send [53].
+    lease_s: u64 = 80,
+
+    // The utility of a plan.
+
+    /// A boat that lacks `n` chunks weighs `e^(lag × n) × (1 + n)`, since the last boat is the one that counts [14].
+    lag: f64 = 0.9,
+    /// Whether a boat weighs more for the boats that are fed through it [39].
+    subtree_weights: bool = true,
+    /// The margin for part of a chunk is this power of the part. Chance alone would make it a half, but a top-up
+    /// that falls short holds the chunk back for three more rounds [53].
+    top_up_margin_power: f64 = 0.2,
+    /// Whether a sender XORs several chunks together, for listeners that lack different ones [13].
+    xor_coding: bool = true,
+    /// A chunk is XORed in if it brings this many times the utility that it spoils [13].
+    xor_gain: f64 = 4.0,
+
+    // The election.
+
+    /// The power to which a score favours a sender that suits all of its neighbours, since it silences them all [39].
+    tidiness: f64 = 2.0,
+    /// A claim must bring this many times the utility that it spoils [39].
+    least_gain: f64 = 2.0,
+    /// And this share of the utility that it would have alone [39].
+    least_share: f64 = 0.2,
+    /// For each step gone, the points by which a new claim must beat an older one. Late changes go unheard [12].
+    stickiness: u16 = 4,
+    /// A boat claims in step `s` once fewer than `impatience^(s - 1)` free neighbours have bid more [12].
+    impatience: f64 = 2.0,
+    /// A late withdrawal frees a whole crowd. So that limit is also at most this, to the power of the steps left [42].
+    sorted_a_step: f64 = 3.0,
+    /// Whether a sender learns which far senders its radio defers to, and keeps out of their rounds [39].
+    learn_interferers: bool = true,
+    /// Whether a boat that has had more than its share of turns waits for a round in which it jams nobody [39].
+    duty_cycle: bool = true,
+    /// That share. A chunk takes about three rounds, so a relay that sends each chunk once has a third [39].
+    share_of_turns: f64 = 0.35,
+
+    // Beacons in one control slot. Most are for a whole neighbourhood together.
+
+    /// The fewest and the most in the election's first step. In between, each boat sends one [12].
+    fewest_first_beacons: f64 = 36.0,
+    most_first_beacons: f64 = 90.0,
+    /// In a later step, from all the boats whose needs have changed [12].
+    changed_needs_beacons: f64 = 22.0,
+    /// From a boat whose own claim has changed [12].
+    own_claim_beacons: f64 = 1.5,
+    /// From all of its neighbours [14].
+    echo_beacons: f64 = 4.0,
+    /// From all the boats that hear two claims which clash [12].
+    clash_beacons: f64 = 3.0,
+
+    // The guard.
+
+    /// Whether a schedule is believed only once two beacons agree on it [27].
+    confirm_schedules: bool = true,
+    /// Whether beacons may put the clock forward only a little in each round [27].
+    limit_clock_slew: bool = true,
+    /// Whether a boat that is sent chunks and gains none weighs less, and is then passed over [27].
+    progress_check: bool = true,
+    /// It weighs less once it has wasted this many chunks, and is passed over after this many [43].
+    slow_after_chunks: f64 = 3.0,
+    greedy_after_chunks: f64 = 4.5,
+    /// It also weighs less once this boat has gained this many chunks without it [43].
+    left_behind_chunks: f64 = 6.0,
+    /// Whether a boat that wins rounds and sends nothing loses its say until it is heard to send [43].
+    promise_check: bool = true,
+
+    // Pulling beside a schedule.
+
+    /// Whether a boat that the schedule leaves hungry pulls as well [12].
+    pull_when_starved: bool = true,
+    /// The most of the air that pulls get where a schedule is at work [27].
+    pull_share: f64 = 0.1,
+}

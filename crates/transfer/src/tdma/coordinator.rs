@@ -1,0 +1,234 @@
+//! Sets a schedule's round parameters from what listeners measure. A round should bring one whole chunk to nearly all
+//! of them. If it is too long its end is wasted, and if it is too short the next hop waits for a few symbols.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, Fraction, Time};
+
+use super::{
+    Config, Params,
+    limits::Limits,
+    samples::{self, Samples, quantile},
+};
+
+/// The delivery ratio until a listener says otherwise, and the worst that is believed.
+const ASSUMED_DELIVERY: f64 = 0.8;
+const LEAST_DELIVERY: f64 = 0.2;
+/// The margin is never more than this share of a round.
+const MOST_MARGIN: f64 = 0.4;
+/// One standard deviation above the median, and the samples that it takes to estimate that.
+const LUCKY: f64 = 0.84;
+const FEWEST_DELIVERIES: usize = 4;
+/// Frames are paced this much slower than measured, so that the radio's queue stays empty.
+const SLACK: f64 = 0.001;
+/// A timing below this share of the nominal, and of the median, has been altered. Too slow a pace only wastes air,
+/// but too quick a one fills every queue, drowns the elections, and leaves no way to take a better timing.
+const TOO_QUICK: f64 = 0.9;
+/// The error of one timing, with 10 ms of jitter.
+const TIMING_ERROR: f64 = 0.006;
+/// A frame time above the nominal by more than this is put down to a longer preamble.
+const NOISE: Duration = Duration::from_micros(100);
+/// The share of beacons that should arrive before the election's next step.
+const IN_TIME: f64 = 0.85;
+/// The share by which an old sample may differ from the recent ones, and be kept.
+const FRAME_TIME_TOLERANCE: f64 = 0.025;
+const TOLERANCE: f64 = 0.1;
+/// Of the timings that were taken before the schedule began.
+const PROBE_TIMINGS_KEPT: usize = 16;
+
+/// Parameters are changed only if one differs by more than its share. For frames that is a share of the margin,
+/// unless they follow a far place, whose figures are rough.
+const FRAME_TIME_STEP: f64 = 0.002;
+const DELAY_STEP: f64 = 0.25;
+const FRAMES_STEP: f64 = 0.17;
+const FAR_FRAMES_STEP: f64 = 0.03;
+
+pub(super) struct Coordinator {
+    config: Config,
+    pub limits: Limits,
+    /// When this round began.
+    round: Time,
+    frame_times: Samples,
+    delays: Samples,
+    deliveries: Samples,
+    /// The worst delivery ratio that has been reported from anywhere.
+    pub worst_delivery: f64,
+    /// The share of the air that others took from our last turn. That stretches the batches that are timed here, but
+    /// is no reason to slow the whole fleet, since each sender makes room for what it hears.
+    pub contention: f64,
+}
+
+impl Coordinator {
+    pub fn new(now: Time, config: Config, limits: Limits) -> Self {
+        let (frame_times, delays, deliveries) = Default::default();
+        Self {
+            config,
+            limits,
+            round: now,
+            frame_times,
+            delays,
+            deliveries,
+            worst_delivery: 1.0,
+            contention: 0.0,
+        }
+    }
+
+    pub fn hear_timing(&mut self, frame_time: u32) {
+        let nominal = self.limits.nominal.as_secs_f64() * 1e6;
+        let measured = f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0);
+        self.frame_times.add(
+            self.round,
+            None,
+            (measured * (1.0 - self.contention)).max(measured.min(nominal)),
+        );
+    }
+
+    /// A listener's figure for this round so far. It replaces its earlier one.
+    pub fn hear_delivery(&mut self, listener: BoatId, delivery: Fraction) {
+        self.deliveries.add(self.round, Some(listener), delivery.midpoint());
+    }
+
+    /// A beacon took so many microseconds to arrive, by the schedule's clock.
+    pub fn hear_delay(&mut self, delay: u64) {
+        self.delays.add(self.round, None, delay as f64);
+    }
+
+    /// What the probe measured was measured in noise, so it soon gives way.
+    pub fn end_probe(&mut self, now: Time) {
+        self.frame_times.keep_newest(PROBE_TIMINGS_KEPT);
+        self.round = now;
+    }
+
+    pub fn begin_round(&mut self, now: Time) {
+        self.frame_times.review(now, self.limits.lease, FRAME_TIME_TOLERANCE);
+        self.deliveries.review(now, self.limits.lease, TOLERANCE);
+        self.delays.review(now, self.limits.lease, TOLERANCE);
+        self.round = now;
+    }
+
+    pub fn frame_time(&self) -> Duration {
+        let times = || self.frame_times.values();
+        let Some(median) = quantile(times(), 0.5) else { return self.limits.nominal };
+        let least = median.min(self.limits.nominal.as_secs_f64() * 1e6) * TOO_QUICK;
+        // Other traffic can only stretch a batch, so those far above the quickest quarter are left out.
+        let quick = quantile(times().filter(|&time| time >= least), 0.25).unwrap_or(median);
+        let clean = times().filter(|&time| (time / quick - 1.0).abs() < 4.0 * TIMING_ERROR);
+        let (sum, count) = clean.fold((quick, 1.0), |(sum, count), time| (sum + time, count + 1.0));
+        Duration::from_secs_f64(sum / count * (1.0 + SLACK + TIMING_ERROR / f64::sqrt(count)) / 1e6)
+    }
+
+    pub fn frames_for_a_chunk(&self) -> u16 {
+        let needed = f64::from(self.limits.symbols) / self.planned_delivery();
+        ((needed / (1.0 - self.margin().min(MOST_MARGIN))) as u16).saturating_add(1)
+    }
+
+    /// `None` until some listener has timed a batch.
+    pub fn params(&self, from: u64, delay: u32) -> Option<Params> {
+        let overhead = self.frame_time().saturating_sub(self.limits.nominal + NOISE);
+        let params = Params {
+            from,
+            frame_time: self.frame_time().as_micros() as u32,
+            delay,
+            delivery: Fraction::nearest(self.planned_delivery()),
+            frames: self.frames_for_a_chunk(),
+            overhead: overhead.as_micros().try_into().unwrap_or(u16::MAX),
+        };
+        (self.frame_times.len() > 0).then(|| self.limits.clamp(params))
+    }
+
+    /// Better parameters to begin at `from`, if there are any worth the change.
+    pub fn revise(&self, old: &Params, from: u64) -> Option<Params> {
+        let differs = |new: f64, old: f64, step: f64| (new / old - 1.0).abs() > step;
+        let delay =
+            quantile(self.delays.values(), IN_TIME).filter(|_| self.delays.len() >= samples::KEPT / 8);
+        let is_far = self.planned_delivery() < self.local_delivery();
+        let frames_step = if is_far { FAR_FRAMES_STEP } else { FRAMES_STEP * self.margin() };
+        self.params(from, delay.map_or(old.delay, |delay| delay as u32)).filter(|new| {
+            differs(new.delay.into(), old.delay.into(), DELAY_STEP)
+                || differs(new.frame_time.into(), old.frame_time.into(), FRAME_TIME_STEP)
+                || differs(new.frames.into(), old.frames.into(), frames_step)
+        })
+    }
+
+    /// The share of a round that is spare.
+    fn margin(&self) -> f64 {
+        let (usual, symbols) = (self.local_delivery(), f64::from(self.limits.symbols));
+        let chance = self.config.chance_margin * ((1.0 - usual) / symbols).sqrt();
+        // Judged from the luckier listeners, since collisions spoil the figures of the rest.
+        let lucky =
+            quantile(self.deliveries.values(), LUCKY).filter(|_| self.deliveries.len() >= FEWEST_DELIVERIES);
+        let uneven = lucky.map_or(0.0, |lucky| self.config.uneven_margin * (lucky / usual - 1.0));
+        chance.max(uneven).max(self.config.spare_frames / symbols)
+    }
+
+    /// The delivery ratio that rounds are fitted to. Any boat can make up a bad one, so it has a floor.
+    fn planned_delivery(&self) -> f64 {
+        let (here, config) = (self.local_delivery(), &self.config);
+        let is_worse =
+            config.follow_worst_delivery && self.worst_delivery < here * config.worst_delivery_threshold;
+        if is_worse { self.worst_delivery.max(here * config.worst_delivery_floor) } else { here }
+    }
+
+    /// The mean of the middle half, which a few deaf or jammed listeners do not move.
+    fn local_delivery(&self) -> f64 {
+        let mut samples: Vec<_> = self.deliveries.values().collect();
+        samples.sort_by(f64::total_cmp);
+        match &samples[samples.len() / 4..samples.len() - samples.len() / 4] {
+            [] => ASSUMED_DELIVERY,
+            middle => (middle.iter().sum::<f64>() / middle.len() as f64).max(LEAST_DELIVERY),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::seconds;
+
+    use super::*;
+    use crate::tdma::testing::RADIO;
+
+    fn coordinator() -> Coordinator {
+        Coordinator::new(Time(0), Config::default(), Limits::new(&RADIO, &Config::default(), 500))
+    }
+
+    /// The frame time that these timings give on a radio that should take 6,250 microseconds, in whole hundreds.
+    fn pace(contention: f64, timings: &[u32]) -> u128 {
+        let mut coordinator = Coordinator { contention, ..coordinator() };
+        timings.iter().for_each(|&timing| coordinator.hear_timing(timing));
+        coordinator.frame_time().as_micros() / 100 * 100
+    }
+
+    #[test]
+    fn a_few_altered_timings_do_not_quicken_the_pace() {
+        assert_eq!(pace(0.0, &[0, 127, 6300, 6310, 6320]), 6300);
+        assert_eq!(pace(0.0, &[4800, 4810, 4820]), 4800);
+    }
+
+    #[test]
+    fn air_that_others_take_from_the_coordinator_does_not_slow_it() {
+        assert_eq!(pace(0.2, &[7400, 7900, 7950]), 6300);
+        assert_eq!(pace(0.0, &[7900, 7910, 7920]), 7900);
+    }
+
+    #[test]
+    fn a_round_brings_a_chunk_with_three_deviations_to_spare() {
+        assert_eq!(coordinator().frames_for_a_chunk(), 665);
+    }
+
+    #[test]
+    fn a_far_place_lengthens_the_rounds_only_so_much() {
+        let frames = |worst_delivery| Coordinator { worst_delivery, ..coordinator() }.frames_for_a_chunk();
+        assert_eq!([frames(0.75), frames(0.7), frames(0.56), frames(0.0)], [665, 760, 950, 950]);
+    }
+
+    #[test]
+    fn false_figures_are_gone_a_lease_after_the_last() {
+        let mut coordinator = coordinator();
+        (0..100).for_each(|liar| coordinator.hear_delivery(BoatId(liar), Fraction::nearest(0.3)));
+        for second in [40, 80] {
+            coordinator.begin_round(Time(0) + seconds(second));
+            coordinator.hear_delivery(BoatId(1), Fraction::floor(0.8));
+        }
+        assert!((660..670).contains(&coordinator.frames_for_a_chunk()));
+    }
+}

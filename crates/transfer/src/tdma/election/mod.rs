@@ -1,0 +1,252 @@
+//! Elects one round's senders. Together the boats run a greedy choice: the best sender first, then the next that
+//! brings more than it spoils, and so on.
+//!
+//! In step 0 each boat bids the utility of its plan. In each later step a boat claims the round if few free
+//! neighbours bid more, and withdraws if stronger claims leave it too little. The rivals that matter are often hidden
+//! from each other, so the listeners between them repeat their claims.
+//!
+//! This is a pure function of bids, claims and topology. It has no clock or randomness, and believes what it is given.
+
+use std::cmp::Reverse;
+
+use driftnet_base::{BitSet, BoatId, crowd};
+
+use super::{
+    Claim, ClaimState, Config,
+    peer::Peer,
+    plan::Plan,
+    reuse::{Interferer, Interferers},
+    topology::Topology,
+    utility::Utility,
+};
+
+/// A score is this many points for each factor of e in utility, above a floor that keeps the smallest over zero.
+const POINTS: f64 = 32.0;
+const FLOOR: f64 = 16.0;
+/// A smaller change of score is not worth telling.
+const SAME_SCORE: u16 = 3;
+/// A change is repeated for this many steps.
+const NEWS_FOR: usize = 3;
+/// The most that an honest claim's revision can rise in one step.
+const REVISIONS_A_STEP: usize = 2;
+const MAX_REPEATED: usize = 8;
+const MAX_KNOWN: usize = 64;
+
+/// All that a boat's decision rests on, besides the claims that it has heard.
+#[derive(Clone, Copy)]
+pub(super) struct Situation<'a> {
+    pub topology: &'a Topology,
+    pub plan: &'a Plan,
+    pub utility: &'a Utility,
+    pub interferers: &'a Interferers,
+    /// From the [duty cycle](super::reuse): the share of the plan's utility that other winners may jam.
+    pub most_jammed: Option<f64>,
+    /// Whether a new claim may be made now.
+    pub may_claim: bool,
+}
+
+pub(super) struct Election {
+    id: BoatId,
+    pub step: usize,
+    pub own: Claim,
+    /// The step in which our own claim last changed, or needed saying again.
+    own_changed: usize,
+    /// Why this boat has no claim.
+    pub obstacle: Option<&'static str>,
+    /// Other boats' claims. Strongest first, once settled.
+    known: Vec<Known>,
+}
+
+struct Known {
+    boat: BoatId,
+    claim: Claim,
+    is_neighbour: bool,
+    changed: usize,
+    /// It is claimed, and not overridden by a stronger claim next to it.
+    stands: bool,
+}
+
+impl Election {
+    pub fn new(id: BoatId) -> Self {
+        Self { id, step: 0, own: Claim::default(), own_changed: 0, obstacle: None, known: Vec::new() }
+    }
+
+    /// Takes a boat's claim, at first or second hand.
+    pub fn hear(&mut self, topology: &Topology, boat: BoatId, claim: Claim) {
+        let revision = claim.state.revision;
+        if usize::from(revision) > REVISIONS_A_STEP * (self.step + 2) {
+            return;
+        }
+        if boat == self.id {
+            let own = self.own.state.revision;
+            let is_forged = revision > own || revision == own && claim.state.is_claimed && claim != self.own;
+            if is_forged {
+                self.own.state.revision = revision + 1;
+            }
+            if revision < self.own.state.revision {
+                self.own_changed = self.step;
+            }
+        } else if let Some(known) = self.known.iter_mut().find(|known| known.boat == boat) {
+            // Whichever of us is behind, it is worth saying again.
+            if revision != known.claim.state.revision {
+                known.changed = self.step;
+            }
+            if revision > known.claim.state.revision {
+                known.claim = claim;
+            }
+        } else if revision > 0 && self.known.len() < MAX_KNOWN {
+            let is_neighbour = topology.get(boat).is_some();
+            self.known.push(Known { boat, claim, is_neighbour, changed: self.step, stands: false });
+        }
+    }
+
+    /// Bids, claims or withdraws, by what is known now.
+    pub fn decide(&mut self, situation: Situation) {
+        self.settle(situation.topology);
+        let (before, plan) = (self.own, situation.plan);
+        let (score, had_claimed) = (score(situation), before.state.is_claimed);
+        if !had_claimed || plan.main.chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
+            self.own = Claim { score, chunk: plan.main.chunk, xor: plan.xor, state: before.state };
+        }
+        self.obstacle = self.obstacle_to_claiming(situation);
+        let is_claimed = self.obstacle.is_none();
+        if is_claimed != had_claimed || is_claimed && self.own != before {
+            self.own.state = ClaimState { revision: before.state.revision + 1, is_claimed };
+            self.own_changed = self.step;
+        }
+    }
+
+    /// The other boats that will send, as far as we know.
+    pub fn winners(&self) -> impl Iterator<Item = (BoatId, Claim)> {
+        self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
+    }
+
+    /// The winner that is likeliest to slow us: the nearest that has not been cleared, even if we share no neighbour.
+    pub fn likeliest_interferer(&self, topology: &Topology, interferers: &Interferers) -> Option<Interferer> {
+        let far = self.known.iter().filter(|known| known.stands && !known.is_neighbour);
+        let suspects = far.map(|known| Interferer {
+            boat: known.boat,
+            overlap: topology.overlap(known.boat),
+            is_stronger: (known.claim.score, known.boat) > self.rank(),
+        });
+        let suspicion = |it: &Interferer| it.overlap + f64::from(!interferers.is_clear_of(it.boat));
+        suspects.filter(|it| suspicion(it) > 0.0).max_by(|a, b| suspicion(a).total_cmp(&suspicion(b)))
+    }
+
+    /// How many beacons this boat should send in this step, on average. `needs` are the chunks that it lacks.
+    pub fn beacons(&self, config: &Config, topology: &Topology, needs: &BitSet) -> f64 {
+        let has_news = self.own.state.revision > 0 && self.is_news(self.own_changed);
+        let own = if has_news { config.own_claim_beacons } else { f64::from(self.own.state.is_claimed) };
+        let near = || self.known.iter().filter(|known| known.is_neighbour);
+        let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
+        let echo = if echoes { crowd::share(config.echo_beacons, topology.peers.len()) } else { 0.0 };
+        let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
+        let mut in_range = near().filter(|known| known.stands);
+        let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
+        let witnesses = clash
+            .and_then(|(a, b)| Some(topology.get(a.boat)?.hears.count_common(&topology.get(b.boat)?.hears)));
+        own.max(echo).max(witnesses.map_or(0.0, |witnesses| crowd::share(config.clash_beacons, witnesses)))
+    }
+
+    /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears.
+    pub fn claims_to_repeat(&self, topology: &Topology) -> [Vec<(BoatId, Claim)>; 2] {
+        let matters = |it: &&Known| it.is_neighbour || topology.peers.iter().any(|peer| peer.hears(it.boat));
+        let mut known: Vec<_> = self.known.iter().filter(matters).collect();
+        known.sort_by_key(|it| {
+            Reverse((it.is_neighbour && it.stands, it.is_neighbour && self.is_news(it.changed), it.changed))
+        });
+        known.truncate(MAX_REPEATED);
+        let claims =
+            |near| known.iter().filter(|it| it.is_neighbour == near).map(|it| (it.boat, it.claim)).collect();
+        [claims(true), claims(false)]
+    }
+
+    /// Works out which claims stand.
+    fn settle(&mut self, topology: &Topology) {
+        self.known.sort_by_key(|known| Reverse((known.claim.score, known.boat)));
+        for at in 0..self.known.len() {
+            let (stronger, [known, ..]) = self.known.split_at_mut(at) else { break };
+            let is_overridden =
+                stronger.iter().any(|it| it.stands && topology.are_adjacent(it.boat, known.boat));
+            known.stands = known.claim.state.is_claimed && !is_overridden;
+        }
+    }
+
+    fn obstacle_to_claiming(&self, situation: Situation) -> Option<&'static str> {
+        let Situation { topology, plan, utility, interferers, .. } = situation;
+        let had_claimed = self.own.state.is_claimed;
+        let handicap =
+            if had_claimed { 0 } else { utility.config.stickiness.saturating_mul(self.step as u16) };
+        let is_stronger = |it: &&Known| (it.claim.score.saturating_add(handicap), it.boat) > self.rank();
+        let stronger: Vec<_> = self.known.iter().filter(|known| known.stands).filter(is_stronger).collect();
+        if self.own.score == 0 {
+            Some("nothing_to_give")
+        } else if stronger.iter().any(|known| known.is_neighbour) {
+            Some("a_neighbour_won")
+        } else if stronger.iter().any(|known| interferers.contains(known.boat, topology)) {
+            Some("an_interferer_won")
+        } else if !is_worth_it(situation, &stronger) {
+            Some("it_would_collide")
+        } else if situation.most_jammed.is_some_and(|most| self.jammed(topology, plan) > most) {
+            Some("duty_cycle")
+        } else if !(had_claimed
+            || situation.may_claim && self.is_our_turn(topology, &utility.config, &stronger))
+        {
+            Some("outbid")
+        } else {
+            None
+        }
+    }
+
+    /// Whether few enough neighbours have bid more, and are still free to claim.
+    fn is_our_turn(&self, topology: &Topology, config: &Config, stronger: &[&Known]) -> bool {
+        let is_free = |peer: &&Peer| {
+            !stronger.iter().any(|known| peer.hears(known.boat))
+                && self.known.iter().all(|it| it.boat != peer.id)
+        };
+        let rivals = topology.peers.iter().filter(|peer| (peer.bid, peer.id) > self.rank()).filter(is_free);
+        let (gone, left) = (self.step as i32 - 1, config.steps as i32 - 1 - self.step as i32);
+        (rivals.count() as f64) < config.impatience.powi(gone).min(config.sorted_a_step.powi(left))
+    }
+
+    /// The share of the plan's utility that the other winners would jam.
+    fn jammed(&self, topology: &Topology, plan: &Plan) -> f64 {
+        let is_jammed = |peer: &Peer| self.winners().any(|(winner, _)| peer.hears(winner));
+        let jammed = topology.peers.iter().zip(&plan.gains).filter(|(peer, _)| is_jammed(peer));
+        jammed.map(|(_, gain)| gain).sum::<f64>() / plan.total()
+    }
+
+    fn rank(&self) -> (u16, BoatId) {
+        (self.own.score, self.id)
+    }
+
+    fn is_news(&self, changed: usize) -> bool {
+        self.step <= changed + NEWS_FOR
+    }
+}
+
+fn score(Situation { topology, plan, utility, .. }: Situation) -> u16 {
+    let (total, weight) = (plan.total(), topology.peers.iter().map(|peer| peer.weight).sum::<f64>());
+    let logarithm = FLOOR + total.ln() + utility.config.tidiness * (total / weight).ln();
+    if total > 0.0 { (POINTS * logarithm).max(1.0) as u16 } else { 0 }
+}
+
+/// We would serve the neighbours that hear no stronger sender, and jam those that hear exactly one.
+fn is_worth_it(Situation { topology, plan, utility, .. }: Situation, stronger: &[&Known]) -> bool {
+    let (mut served, mut spoilt) = (0.0, 0.0);
+    for (peer, gain) in topology.peers.iter().zip(&plan.gains) {
+        let mut heard = stronger.iter().filter(|known| peer.hears(known.boat));
+        match (heard.next(), heard.next()) {
+            (None, _) => served += gain,
+            (Some(Known { claim, .. }), None) => {
+                spoilt +=
+                    peer.decodes(claim.chunk, claim.xor).map_or(0.0, |it| peer.gain(it, u32::MAX, utility));
+            }
+            (Some(_), Some(_)) => {}
+        }
+    }
+    served > utility.config.least_gain * spoilt && served > utility.config.least_share * plan.total()
+}
+
+#[cfg(test)]
+mod tests;

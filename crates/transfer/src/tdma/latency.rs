@@ -1,0 +1,106 @@
+//! Measures how long a small frame takes to reach a neighbour, by round trips. The clocks' offset cancels out.
+
+use std::collections::BTreeSet;
+
+use driftnet_base::{BoatId, Recent, Time};
+
+use super::{Message, limits::LONGEST_LATENCY};
+
+/// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
+const PONGS: usize = 30;
+const MAX_PINGS: u32 = 300;
+/// Those, and the ones that were still on their way.
+const TRIPS_KEPT: usize = 48;
+/// An answer that a third boat has copied takes half as long again as the true one, and a usual trip less than this.
+const SLOWEST: f64 = 1.25;
+
+pub(super) struct Pings {
+    to: BoatId,
+    sent: u32,
+    /// When each was sent.
+    unanswered: BTreeSet<u32>,
+    /// Each one's way out and back, as the two clocks show them.
+    trips: Recent<(i32, i32), TRIPS_KEPT>,
+}
+
+impl Pings {
+    pub fn new(to: BoatId) -> Self {
+        Self { to, sent: 0, unanswered: BTreeSet::new(), trips: Recent::default() }
+    }
+
+    /// Trips that keep getting quicker were waiting behind our own symbols, as when other traffic has slowed those.
+    pub fn are_enough(&self) -> bool {
+        let times = || self.trips.iter().map(round_trip);
+        let newer = times().take(PONGS / 2).sum::<i32>() / (PONGS / 2) as i32;
+        let have_settled = times().take(PONGS).skip(PONGS / 2).any(|older| older <= newer);
+        self.trips.len() >= PONGS && have_settled || self.sent >= MAX_PINGS
+    }
+
+    pub fn ping(&mut self, now: Time) -> Message {
+        let now = now.0 as u32;
+        self.sent += 1;
+        self.unanswered.insert(now);
+        Message::Ping { to: self.to, sent: now }
+    }
+
+    /// Only the first answer to a ping counts. Any other is a copy, and may have been altered.
+    pub fn handle_pong(&mut self, now: Time, sender: BoatId, sent: u32, heard: u32) {
+        let now = now.0 as u32;
+        // A longer trip has waited in a queue. A schedule on that figure would find every beacon early.
+        if sender == self.to && self.unanswered.remove(&sent) && now.wrapping_sub(sent) <= 2 * LONGEST_LATENCY
+        {
+            self.trips.push((heard.wrapping_sub(sent) as i32, now.wrapping_sub(heard) as i32));
+        }
+    }
+
+    /// The least time that a small frame takes, and the most.
+    pub fn latency(&self) -> Option<(u32, u32)> {
+        let trips = self.usual_trips()?;
+        let &(out, back) = trips.first().filter(|_| trips.len() >= 4)?;
+        let way = |pick: &dyn Fn(&(i32, i32)) -> i32| {
+            let mut times: Vec<_> = trips.iter().map(|trip| i64::from(pick(trip))).collect();
+            times.sort_unstable();
+            (times[0], 3 * (times[times.len() / 3] - times[0]))
+        };
+        let (least_out, jitter_out) = way(&|trip| trip.0.wrapping_sub(out));
+        let (least_back, jitter_back) = way(&|trip| trip.1.wrapping_sub(back));
+        let jitter = (jitter_out + jitter_back) / 2;
+        // The least of n samples lies about 1/n of the jitter above the floor.
+        let least = (i64::from(out.wrapping_add(back)) + least_out + least_back) / 2
+            - (jitter / trips.len() as i64).min(700);
+        Some((u32::try_from(least.max(0)).ok()?, u32::try_from(least.max(0) + jitter).ok()?))
+    }
+
+    /// Quickest first. One altered figure among them would pass for the least.
+    fn usual_trips(&self) -> Option<Vec<(i32, i32)>> {
+        let mut trips: Vec<_> = self.trips.iter().copied().collect();
+        trips.sort_by_key(round_trip);
+        let longest = f64::from(round_trip(trips.get(trips.len() / 2)?)) * SLOWEST;
+        trips.retain(|trip| f64::from(round_trip(trip)) <= longest);
+        Some(trips)
+    }
+}
+
+fn round_trip(&(out, back): &(i32, i32)) -> i32 {
+    out.wrapping_add(back)
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::Rng;
+
+    use super::*;
+
+    #[test]
+    fn the_least_latency_and_the_jitter_are_found_whatever_the_other_clock_reads() {
+        let (mut pings, mut rng) = (Pings::new(BoatId(2)), Rng::with_seed(1));
+        for sent in (0..PONGS as u64).map(|count| count * 6000) {
+            let heard = sent + 20_000 + rng.u64(..10_000);
+            pings.ping(Time(sent));
+            let other_clock = (heard as u32).wrapping_add(u32::MAX - 50_000);
+            pings.handle_pong(Time(heard + 20_000 + rng.u64(..10_000)), BoatId(2), sent as u32, other_clock);
+        }
+        let (least, most) = pings.latency().unwrap();
+        assert!((19_500..20_700).contains(&least) && (26_000..34_000).contains(&most), "{least} to {most}");
+    }
+}

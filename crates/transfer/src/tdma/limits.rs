@@ -1,0 +1,117 @@
+//! What a schedule may ask of a boat. Nothing in a beacon is signed, so a boat keeps no schedule that is outside
+//! these limits. It works them out alone, from its radio's settings and the size of the release's chunks.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use driftnet_base::{Fraction, MAX_DATAGRAM, Radio, StreamId, seconds};
+
+use super::{Config, Params, Schedule};
+use crate::Context;
+
+/// A radio may be this many times quicker or slower than its nominal rate.
+const RATE_ERROR: u32 = 2;
+/// A round has at most this many frames for each source symbol of a chunk, or this many in all if that is more.
+const MOST_FRAMES_A_SYMBOL: u16 = 4;
+const SHORT_ROUND: u16 = 400;
+const WORST_DELIVERY: Fraction = Fraction(32);
+/// In microseconds: twice the latency of the slowest radio that was tried, and a preamble as long as 802.11b's.
+pub(super) const LONGEST_LATENCY: u32 = 200_000;
+const LONGEST_DELAY: u32 = 2 * LONGEST_LATENCY;
+const MOST_OVERHEAD: u16 = 400;
+/// In microseconds. A schedule ends at this age, long before its clock could overflow.
+const OLDEST: u64 = 1 << 40;
+/// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow, as under a
+/// cap, it lasts as long as this many take to send.
+const LEASE_IN_CHUNKS: u32 = 16;
+
+#[derive(Clone)]
+pub(super) struct Limits {
+    /// Source symbols in a chunk.
+    pub symbols: u16,
+    /// How long a symbol should hold the air, by the radio's settings.
+    pub nominal: Duration,
+    /// How long a schedule goes on after its coordinator last renewed it, and so how long any lie about it can last.
+    pub lease: Duration,
+    frame_time: RangeInclusive<u32>,
+}
+
+impl Limits {
+    /// `None` unless the stream is a delta that this boat knows.
+    pub fn of_stream(cx: &Context, config: &Config, stream: StreamId) -> Option<Self> {
+        let stream = cx.chunks.stream(stream).filter(|stream| stream.is_delta)?;
+        Some(Self::new(&cx.radio, config, stream.layout.usual.needed))
+    }
+
+    pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
+        let nominal = radio.airtime(MAX_DATAGRAM);
+        let micros = nominal.as_micros() as u32;
+        // Under a cap the nominal pace is what keeps the cap.
+        let error = if radio.is_capped() { 1 } else { RATE_ERROR };
+        let lease = seconds(config.lease_s).max(nominal * u32::from(symbols) * LEASE_IN_CHUNKS);
+        Self { symbols, nominal, lease, frame_time: micros / error..=micros * error }
+    }
+
+    /// The nearest parameters that are within the limits.
+    pub fn clamp(&self, params: Params) -> Params {
+        let most_frames = self.symbols.saturating_mul(MOST_FRAMES_A_SYMBOL).max(SHORT_ROUND);
+        Params {
+            from: params.from,
+            frame_time: params.frame_time.clamp(*self.frame_time.start(), *self.frame_time.end()),
+            delay: params.delay.min(LONGEST_DELAY),
+            delivery: params.delivery.max(WORST_DELIVERY),
+            frames: params.frames.clamp(self.symbols, most_frames),
+            overhead: params.overhead.min(MOST_OVERHEAD),
+        }
+    }
+
+    /// When a lease that is granted `now` runs out, on the schedule's clock.
+    pub fn expiry(&self, now: u64) -> u64 {
+        (now + self.lease.as_micros() as u64).min(OLDEST)
+    }
+
+    /// Whether to keep this schedule, when its clock reads `now`.
+    pub fn allow(&self, schedule: &Schedule, now: u64) -> bool {
+        // The coordinator's clock may be ahead of ours by as much as a beacon's delay.
+        let latest = self.expiry(now + u64::from(LONGEST_DELAY));
+        now < schedule.expires
+            && schedule.expires <= latest
+            && schedule.latency <= LONGEST_LATENCY
+            && schedule.next.iter().chain([&schedule.params]).all(|&params| self.clamp(params) == params)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tdma::testing::{PARAMS, RADIO, SCHEDULE, SYMBOLS};
+
+    fn allows(radio: Radio, schedule: Schedule) -> bool {
+        Limits::new(&radio, &Config::default(), SYMBOLS).allow(&schedule, 0)
+    }
+
+    #[test]
+    fn any_one_field_out_of_bounds_is_enough_to_refuse_a_schedule() {
+        assert!(allows(RADIO, SCHEDULE));
+        let wild = [
+            Params { frame_time: 999_999, ..PARAMS },
+            Params { frame_time: 3000, ..PARAMS },
+            Params { frames: u16::MAX, ..PARAMS },
+            Params { frames: 1, ..PARAMS },
+            Params { delay: 2_000_000, ..PARAMS },
+            Params { delivery: Fraction::ZERO, ..PARAMS },
+            Params { overhead: 20_000, ..PARAMS },
+        ];
+        for params in wild {
+            assert!(!allows(RADIO, Schedule { params, ..SCHEDULE }), "{params:?}");
+            assert!(!allows(RADIO, Schedule { next: Some(params), ..SCHEDULE }), "{params:?}");
+        }
+        assert!(!allows(RADIO, Schedule { latency: 5_000_000, ..SCHEDULE }));
+        assert!(!allows(RADIO, Schedule { expires: 0, ..SCHEDULE }));
+        assert!(!allows(RADIO, Schedule { expires: 90_000_000, ..SCHEDULE }));
+    }
+
+    #[test]
+    fn no_schedule_may_outrun_a_cap() {
+        assert!(!allows(Radio { share: 0.8, ..RADIO }, SCHEDULE));
+    }
+}

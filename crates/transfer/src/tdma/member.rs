@@ -1,0 +1,483 @@
+//! One boat's way through a schedule's rounds: its turn to send, if it won one, and the election of the next.
+
+use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, crowd};
+
+use super::{
+    Beacon, Config, Message,
+    arrivals::Arrivals,
+    beacons::BeaconTimer,
+    delivery::WorstDelivery,
+    election::{Election, Situation},
+    guard::{self, PromiseCheck},
+    peer::GONE_AFTER,
+    plan::Plan,
+    prediction::{Prediction, predict_peers},
+    reuse::{DutyCycle, Interferer, Interferers},
+    timing::{Heard, Timing},
+    topology::Topology,
+    transmit::{self, Turn},
+    utility::Utility,
+};
+use crate::{Class, Context, Payload};
+
+/// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
+const DESCRIPTIONS: f64 = 8.0;
+const NEWS_BEACONS: f64 = 2.0;
+/// A new schedule is announced this many times.
+const ANNOUNCEMENTS: u64 = 4;
+/// Boats that have finished stay in the schedule, to pass on its lease, until it has been idle everywhere for this
+/// many rounds. That news travels at least a hop a round.
+pub(super) const IDLE_AFTER: u8 = 20;
+/// Step 0 has failed if fewer than one in this many neighbours were heard, of at most as many as it has room for.
+/// Only a few boats then claim the round, or their symbols would jam the next election too.
+const FEW_HEARD: usize = 8;
+const ROOM: usize = 64;
+const BLIND_CLAIMS: f64 = 2.0;
+/// A boat is starved after this many rounds without any symbol, or this many leases without a useful one. The second
+/// is long, since a schedule that is busy with needier boats is doing right.
+const DESERTED_AFTER: u8 = 12;
+const HUNGRY_AFTER: f64 = 4.0;
+/// After this many turns in a row in which no symbol was ready, the disk is too slow for the schedule. The boat then
+/// takes only one turn in so many, since a boat that has a turn answers no pull.
+const EMPTY_TURNS: u8 = 3;
+const TURNS_LET_PASS: u8 = 8;
+/// From this step on few claims change, so a boat that has one gets its symbols ready.
+const PREPARE_FROM: usize = 4;
+/// A round that we reach this late, in microseconds, was slept through.
+const OVERSLEPT: u64 = 200_000;
+
+pub(super) struct Member {
+    config: Config,
+    pub timing: Timing,
+    utility: Utility,
+    promises: PromiseCheck,
+    worst_delivery: WorstDelivery,
+    interferers: Interferers,
+    duty_cycle: DutyCycle,
+    since: Since,
+    pub deadline: Time,
+
+    // The election of the next round.
+    timer: BeaconTimer,
+    prediction: Prediction,
+    needs_changed: bool,
+    plan: Plan,
+    election: Election,
+
+    // This round.
+    has_won: bool,
+    pub turn: Option<Turn>,
+    empty_turns: u8,
+    /// The sender that this round's turn might be slowed by, until it is.
+    suspect: Option<Interferer>,
+}
+
+/// Rounds since each thing last happened.
+struct Since {
+    /// This boat had something to give; a neighbour had; any boat had, as far as we have heard.
+    gave: u8,
+    neighbour_gave: u8,
+    anyone_gave: u8,
+    /// This boat had something to give to a neighbour that is not deaf.
+    served: u8,
+    /// A symbol came; a useful one did.
+    heard: u8,
+    fed: u8,
+}
+
+impl Member {
+    pub fn new(cx: &mut Context, config: Config, timing: Timing) -> Option<Self> {
+        let (stream, is_coordinator) =
+            (cx.chunks.stream(timing.schedule.stream)?, timing.coordinator.is_some());
+        let (gave, anyone_gave) = if is_coordinator { (0, 0) } else { (u8::MAX, IDLE_AFTER) };
+        let mut timer = BeaconTimer::default();
+        if is_coordinator {
+            let (now, frame) = (timing.clock.read(cx.now), u64::from(timing.round.params.frame_time));
+            timer.send_at((0..ANNOUNCEMENTS).map(|count| now + count * frame));
+        }
+        let mut member = Self {
+            config,
+            utility: Utility::new(cx.now, config, stream, timing.round.params),
+            timing,
+            promises: PromiseCheck::default(),
+            worst_delivery: WorstDelivery::default(),
+            interferers: Interferers::default(),
+            duty_cycle: DutyCycle::new(config.share_of_turns, is_coordinator),
+            since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
+            deadline: cx.now,
+            timer,
+            prediction: Prediction::default(),
+            needs_changed: true,
+            plan: Plan::default(),
+            election: Election::new(cx.id),
+            has_won: false,
+            turn: None,
+            empty_turns: 0,
+            suspect: None,
+        };
+        member.open_election(cx);
+        Some(member)
+    }
+
+    /// A boat that is only starting takes its neighbours to be starting too, so it can bid before they speak.
+    pub fn presume(&self, cx: &Context, topology: &mut Topology) {
+        let is_starting = cx.chunks.stream(self.stream()).is_some_and(|stream| stream.have.len() < 2);
+        let lacks = BitSet::full(if is_starting { self.utility.layout.chunks } else { 0 });
+        topology.peers.iter_mut().for_each(|peer| peer.presume(&lacks, &self.utility));
+    }
+
+    pub fn stream(&self) -> StreamId {
+        self.timing.schedule.stream
+    }
+
+    /// Whether this boat, or a neighbour that it can serve, still gains by the schedule.
+    pub fn is_engaged(&self) -> bool {
+        self.since.served <= 1 || !self.prediction.needs.chunks.is_empty() && !self.is_starved()
+    }
+
+    fn is_starved(&self) -> bool {
+        self.since.heard > DESERTED_AFTER
+            || f64::from(self.since.fed) > HUNGRY_AFTER * self.timing.rounds_in_a_lease()
+    }
+
+    /// If the schedule is not feeding us: a neighbour, and a chunk that it seems to have, to pull from it.
+    pub fn chunk_to_pull(&self, cx: &mut Context, topology: &Topology) -> Option<(BoatId, ChunkId)> {
+        // One pull at a time in a neighbourhood is all that the air can bear on top of a schedule.
+        let asks = self.config.pull_when_starved && self.is_starved() && cx.speaks(1.0);
+        let givers = topology.peers.iter().filter(|peer| asks && peer.bid > 0);
+        let offers = givers.filter_map(|peer| {
+            Some((peer.id, self.prediction.needs.chunks.without(&peer.needs.chunks).next()?))
+        });
+        offers
+            .min_by_key(|_| cx.rng.u32(..))
+            .map(|(provider, number)| (provider, self.stream().chunk(number)))
+    }
+
+    pub fn hear(&mut self, cx: &mut Context, topology: &mut Topology, from: BoatId, message: &Message) {
+        match *message {
+            Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, beacon),
+            Message::Timing { to, frame_time, .. } if to == cx.id => {
+                self.timing
+                    .coordinator
+                    .iter_mut()
+                    .for_each(|coordinator| coordinator.hear_timing(frame_time));
+            }
+            Message::Backlog { sender, slot, late } if sender == cx.id => {
+                topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
+                self.hear_backlog(cx, slot.into(), late.into());
+            }
+            _ => {}
+        }
+    }
+
+    /// Any frame that was in the way of our turn took its air.
+    pub fn overhear(&mut self, cx: &Context, len: usize, is_symbol: bool) {
+        if let Some(turn) = self.turn.as_mut().filter(|_| !self.timing.was_out_of_the_way(cx.now, is_symbol))
+        {
+            let airtime = cx.radio.bare_airtime(len).as_micros() as f64;
+            turn.give_way(airtime / f64::from(self.timing.round.params.frame_time));
+        }
+    }
+
+    /// `steady` is the symbol's number and its code's length, if it is the newest of a steady run.
+    pub fn hear_symbol(&mut self, cx: &mut Context, from: BoatId, chunk: u16, steady: Option<(u16, u16)>) {
+        self.since.heard = 0;
+        if self.prediction.needs.chunks.contains(chunk) {
+            self.since.fed = 0;
+        }
+        if let Some((number, code_length)) = steady
+            && self.promises.has_a_say(from, &self.utility)
+            && transmit::check_pace(cx, &self.timing, from, number, code_length)
+            && self.turn.is_some()
+        {
+            // Two neighbours both won. Any rule will do that they agree on, and that varies.
+            let lot = |boat: BoatId| boat.0 ^ self.timing.round.span.start as u16;
+            if lot(from) > lot(cx.id) {
+                note!(cx, "collision", "two_neighbours_won", other = from.0);
+                (self.turn, self.promises.expected) = (None, vec![from]);
+            }
+            // That explains any backlog. If the one that goes on gave way to an interferer too, nobody would send.
+            self.suspect = None;
+        }
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals) {
+        let now = self.timing.clock.read(cx.now);
+        if let Some(step) = self.timer.step_due(now) {
+            self.take_step(cx, topology, arrivals, step);
+        }
+        if self.timer.beacon_due(now) {
+            self.send_beacon(cx, topology);
+        }
+        // A relay's chunk is decoded about now, and any delay in its first symbols comes out of the next hop's margin.
+        if self.election.step >= PREPARE_FROM
+            && self.election.own.state.is_claimed
+            && let Some(next) = self.timing.next_round()
+        {
+            Turn::new(self.stream(), &self.plan, false).prepare(cx, &next, 0);
+        }
+        if let Some(turn) = &mut self.turn {
+            let goes_on = turn.poll(cx, &self.timing.round, now);
+            if turn.has_sent || cx.air.is_quiet_period() {
+                self.empty_turns = 0;
+            }
+            if let Some((coordinator, share)) = self.timing.coordinator.as_mut().zip(turn.contention()) {
+                coordinator.contention = share;
+            }
+            self.turn.take_if(|_| !goes_on);
+        }
+        self.set_deadline(cx);
+    }
+
+    pub fn is_round_over(&self, cx: &Context) -> bool {
+        self.timing.clock.read(cx.now) >= self.timing.round_ends()
+    }
+
+    /// Closes the election and begins the next round. Returns whether the schedule goes on here.
+    pub fn begin_round(
+        &mut self,
+        cx: &mut Context,
+        topology: &mut Topology,
+        arrivals: &mut Arrivals,
+        is_free: bool,
+    ) -> bool {
+        self.deliberate(cx, topology, arrivals, false);
+        self.end_round(cx, topology, arrivals);
+        self.has_won = self.takes_turn(cx, is_free);
+        let winners: Vec<_> = self.election.winners().collect();
+        self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
+        predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
+        self.duty_cycle.begin_round(self.has_won);
+        self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
+        self.suspect =
+            self.has_won.then(|| self.election.likeliest_interferer(topology, &self.interferers)).flatten();
+        // A cap holds because all senders fire their bursts together, and a timed batch would not.
+        let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
+        self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
+
+        let Some(stream) = cx.chunks.stream(self.stream()).filter(|_| self.timing.advance(cx.now)) else {
+            return false;
+        };
+        self.utility.begin_round(cx.now, stream, &self.timing);
+        self.open_election(cx);
+        self.since.anyone_gave <= IDLE_AFTER
+    }
+
+    /// Judges the round that is ending.
+    fn end_round(&mut self, cx: &mut Context, topology: &mut Topology, arrivals: &mut Arrivals) {
+        note!(cx, "round", self.outcome(topology), micros = self.timing.round.length());
+        self.promises.end_round(cx.now, topology, arrivals, self.timing.round.slots);
+        self.utility.now = cx.now;
+        topology
+            .peers
+            .iter_mut()
+            .for_each(|peer| peer.end_round(|boat| guard::showed(arrivals, boat), &self.utility));
+        let waiting = topology.peers.iter().filter(|peer| peer.is_waiting(&self.utility));
+        self.worst_delivery.end_round(waiting.map(|peer| peer.delivery.best()).collect());
+        if let Some(coordinator) = &mut self.timing.coordinator {
+            coordinator.worst_delivery = self.worst_delivery.get().get();
+        }
+        self.interferers.end_round(self.suspect, self.timing.rounds_in_a_lease());
+        arrivals.clear();
+        let Since { gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
+        for rounds in [gave, neighbour_gave, anyone_gave, served, heard, fed] {
+            *rounds = rounds.saturating_add(1);
+        }
+    }
+
+    /// What the round that is ending was to this boat.
+    fn outcome(&self, topology: &Topology) -> &'static str {
+        let senders_in_range = self.promises.expected.iter().filter(|&&boat| topology.get(boat).is_some());
+        match self.since {
+            _ if self.has_won => "sent",
+            _ if self.utility.own_lack == 0.0 => "done",
+            Since { fed: 0, .. } => "received",
+            _ if senders_in_range.count() > 1 => "collision",
+            Since { heard: 0, .. } => "not_needed",
+            _ => "no_sender",
+        }
+    }
+
+    /// `is_free` is false while this boat is answering a pull.
+    fn takes_turn(&self, cx: &mut Context, is_free: bool) -> bool {
+        let obstacle = match self.election.obstacle {
+            Some(obstacle) => obstacle,
+            None if !is_free => "answering_a_pull",
+            None if self.timing.clock.read(cx.now) >= self.timing.round.span.end + OVERSLEPT => "overslept",
+            None if self.empty_turns >= EMPTY_TURNS && cx.rng.u8(..TURNS_LET_PASS) > 0 => "slow_disk",
+            None => {
+                let Plan { main, top_ups, xor, .. } = &self.plan;
+                note!(
+                    cx,
+                    "win",
+                    "",
+                    chunk = main.chunk,
+                    frames = main.frames,
+                    top_ups = top_ups.len(),
+                    xor = xor.chunks().len()
+                );
+                return true;
+            }
+        };
+        if self.election.own.score > 0 {
+            note!(cx, "not_sent", obstacle, chunk = self.plan.main.chunk);
+        }
+        false
+    }
+
+    fn open_election(&mut self, cx: &mut Context) {
+        self.election = Election::new(cx.id);
+        self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
+        cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
+    }
+
+    fn take_step(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals, step: usize) {
+        self.election.step = step;
+        let heard_within = |rounds| topology.peers.iter().filter(|peer| peer.silent <= rounds).count();
+        let bids_were_heard = heard_within(0) * FEW_HEARD >= heard_within(GONE_AFTER).min(ROOM);
+        let may_claim = step > 0 && (bids_were_heard || cx.speaks(BLIND_CLAIMS / self.config.steps as f64));
+        self.deliberate(cx, topology, arrivals, may_claim);
+        let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(topology));
+        self.timer.take_step(cx.rng, &self.timing.round, now, step, beacons);
+        if step > 0 {
+            self.timing.age_news();
+        }
+        cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
+    }
+
+    /// How many beacons to send in this step, on average.
+    fn beacons(&self, topology: &Topology) -> f64 {
+        let (config, crowd) = (&self.config, topology.peers.len());
+        if self.election.step == 0 {
+            return crowd::share(
+                (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons),
+                crowd,
+            );
+        }
+        let at_most_one =
+            |has_reason, quota| if has_reason { crowd::share(quota, crowd).min(1.0) } else { 0.0 };
+        let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS };
+        (self.election.beacons(config, topology, &self.prediction.needs.chunks))
+            .max(at_most_one(self.needs_changed, config.changed_needs_beacons))
+            .max(at_most_one(self.timing.is_news(), news))
+    }
+
+    /// Brings the prediction, the plan and the claim up to date.
+    fn deliberate(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals, may_claim: bool) {
+        let prediction = Prediction::new(cx, arrivals, &self.timing, self.utility.symbols);
+        self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
+        self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
+        self.prediction = prediction;
+        let (plan, utility, interferers) = (&self.plan, &self.utility, &self.interferers);
+        let most_jammed = self.duty_cycle.most_jammed().filter(|_| self.config.duty_cycle);
+        let had_claimed = self.election.own.state.is_claimed;
+        self.election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim });
+        match (had_claimed, self.election.obstacle) {
+            (false, None) => {
+                note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
+            }
+            (true, Some(obstacle)) => note!(cx, "withdrawal", obstacle, step = self.election.step),
+            _ => {}
+        }
+        for (peer, _) in topology.peers.iter().zip(&plan.gains).filter(|&(_, &gain)| gain > 0.0) {
+            (self.since.gave, self.since.anyone_gave) = (0, 0);
+            if !peer.is_deaf(utility) {
+                self.since.served = 0;
+            }
+        }
+    }
+
+    fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
+        let (is_first_step, own) = (self.election.step == 0, self.election.own);
+        // One strait that misses a change of parameters cuts off all that is behind it.
+        let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
+        let describes = self.timing.is_news() || warns || is_first_step && cx.speaks(DESCRIPTIONS);
+        let [one_hop, two_hop] = self.election.claims_to_repeat(topology);
+        let beacon = Beacon {
+            tag: self.timing.schedule.tag(),
+            clock: self.timing.clock.read(cx.now) / Beacon::TICK,
+            ttl: if self.since.gave <= 1 { 2 } else { u8::from(self.since.neighbour_gave <= 1) },
+            idle: self.since.anyone_gave,
+            delivery: self.prediction.delivery,
+            worst_delivery: self.worst_delivery.get(),
+            needs: self.prediction.needs.clone(),
+            own,
+            one_hop,
+            two_hop,
+            overlap_limit: self.interferers.limit(),
+            schedule: describes.then_some(self.timing.schedule),
+        };
+        self.needs_changed = false;
+        let class = if is_first_step { Class::Beacon } else { Class::Control };
+        cx.air.send(class, None, vec![Payload::new(&Message::Beacon(Box::new(beacon)))]);
+    }
+
+    fn hear_beacon(&mut self, cx: &mut Context, topology: &mut Topology, from: BoatId, beacon: &Beacon) {
+        match self.timing.hear(cx.now, beacon) {
+            Heard::Foreign => return,
+            Heard::InStep => {}
+            Heard::Realigned => {
+                note!(cx, "schedule", "realigned");
+                self.turn = None;
+                self.open_election(cx);
+            }
+        }
+        self.set_deadline(cx);
+        self.hear_fleet_news(cx, from, beacon);
+        let Some(peer) = topology.entry(cx.neighbours, from) else { return };
+        if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
+            self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
+        }
+        peer.hear(beacon, &self.utility);
+        let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
+        if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {
+            peer.bid = beacon.own.score;
+            let claims =
+                [(from, beacon.own)].into_iter().chain(beacon.one_hop.iter().chain(&beacon.two_hop).copied());
+            claims
+                .filter(|&(boat, _)| has_a_say(boat))
+                .for_each(|(boat, claim)| self.election.hear(topology, boat, claim));
+        }
+    }
+
+    /// What a beacon says beyond its sender's own needs and claims.
+    fn hear_fleet_news(&mut self, cx: &Context, from: BoatId, beacon: &Beacon) {
+        if beacon.ttl > 1 {
+            self.since.neighbour_gave = 0;
+        }
+        self.since.anyone_gave = self.since.anyone_gave.min(beacon.idle);
+        if let Some(coordinator) = &mut self.timing.coordinator {
+            coordinator.hear_delay(self.timing.clock.read(cx.now).saturating_sub(beacon.sent_at()));
+            beacon
+                .known_delivery()
+                .into_iter()
+                .for_each(|delivery| coordinator.hear_delivery(from, delivery));
+        }
+        if let Some(limit) = beacon.overlap_limit.filter(|_| self.config.learn_interferers) {
+            self.interferers.hear(limit);
+        }
+        if cx.neighbours.is_further_out(from) {
+            self.worst_delivery.hear(beacon.worst_delivery);
+        }
+    }
+
+    /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole chunk is
+    /// better than two halves, so the weaker stops. If neither knows which that is, they share the round.
+    fn hear_backlog(&mut self, cx: &mut Context, slot: u32, late: u32) {
+        if !self.turn.as_mut().is_some_and(|turn| turn.back_off(slot, late)) {
+            return;
+        }
+        note!(cx, "collision", "slowed_by_an_interferer", late = late);
+        if let Some(interferer) = self.suspect.take() {
+            if self.config.learn_interferers {
+                self.interferers.slowed_by(interferer);
+            }
+            self.turn.take_if(|_| interferer.is_stronger);
+        }
+    }
+
+    fn set_deadline(&mut self, cx: &Context) {
+        let others = self.timer.deadline().into_iter().chain(self.turn.as_ref().map(|turn| turn.wake_at));
+        self.deadline = self.timing.clock.local(cx.now, others.fold(self.timing.round_ends(), u64::min));
+    }
+}

@@ -1,0 +1,185 @@
+//! What boats say to keep a schedule and elect its senders. Times are in microseconds. New kinds go at the end.
+
+use driftnet_base::{BitSet, BoatId, Fraction, StreamId, XorSet};
+use serde::{Deserialize, Serialize};
+
+use crate::Protocol;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    Beacon(Box<Beacon>),
+    /// The boats that I hear, as the gaps between their rising numbers.
+    Neighbours(Vec<u16>),
+    /// With every hello.
+    Subtree(Subtree),
+    /// Answer at once. The times are on each boat's own clock.
+    Ping {
+        to: BoatId,
+        sent: u32,
+    },
+    Pong {
+        to: BoatId,
+        sent: u32,
+        heard: u32,
+    },
+    /// I queued a batch that ends with symbol `last`. A few of you, time it.
+    TimeBatch {
+        last: u16,
+    },
+    /// The batch's time for each symbol, and the share of the sender's symbols that arrived.
+    Timing {
+        to: BoatId,
+        frame_time: u32,
+        delivery: Fraction,
+    },
+    /// `sender`'s symbol for this slot came so many slots late.
+    Backlog {
+        sender: BoatId,
+        slot: u16,
+        late: u8,
+    },
+}
+
+impl Protocol for Message {
+    const ID: u8 = 2;
+}
+
+/// Sent in a control slot: what the sender needs, and who it believes will send in the next round.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Beacon {
+    /// The [`Schedule::tag`] of the schedule that the sender keeps.
+    pub tag: u8,
+    /// The schedule's clock as this was sent, in [`Beacon::TICK`]s.
+    pub clock: u64,
+    /// 2 from a boat with something to give, 1 from its neighbours, and 0 from any other.
+    pub ttl: u8,
+    /// Rounds since any boat is known to have had something to give.
+    pub idle: u8,
+    /// The share of this round's symbols that has arrived. Zero if there is no clear figure.
+    pub delivery: Fraction,
+    /// The same in the worst place that the sender knows of, there or further from shore.
+    pub worst_delivery: Fraction,
+    /// What the sender expects to lack when this round ends.
+    pub needs: Needs,
+    pub own: Claim,
+    /// The claims of the sender's neighbours, and of boats that its neighbours hear.
+    pub one_hop: Vec<(BoatId, Claim)>,
+    pub two_hop: Vec<(BoatId, Claim)>,
+    pub overlap_limit: Option<OverlapLimit>,
+    /// Now and then, for boats that do not know it.
+    pub schedule: Option<Schedule>,
+}
+
+impl Beacon {
+    pub const TICK: u64 = 32;
+
+    pub fn sent_at(&self) -> u64 {
+        // Far beyond any real schedule, and far from overflow.
+        self.clock.min(1 << 48) * Self::TICK
+    }
+
+    pub fn known_delivery(&self) -> Option<Fraction> {
+        (self.delivery > Fraction::ZERO).then_some(self.delivery)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Needs {
+    pub chunks: BitSet,
+    /// The chunks among them that are nearest to whole, each with the symbols that are missing.
+    pub partial: Vec<(u16, u16)>,
+}
+
+impl Needs {
+    pub const MOST_PARTIAL: usize = 6;
+}
+
+/// A bid for the next round.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The logarithm of the plan's utility. Zero for none.
+    pub score: u16,
+    /// The chunk that most of the round would go to, and those XORed with it.
+    pub chunk: u16,
+    pub xor: XorSet,
+    pub state: ClaimState,
+}
+
+/// It takes one byte on the air.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "u8", into = "u8")]
+pub struct ClaimState {
+    /// Rises with each change, so that the latest word counts. Zero is a mere bid, which was never claimed.
+    pub revision: u8,
+    pub is_claimed: bool,
+}
+
+impl From<u8> for ClaimState {
+    fn from(byte: u8) -> Self {
+        Self { revision: byte >> 1, is_claimed: byte & 1 == 1 }
+    }
+}
+
+impl From<ClaimState> for u8 {
+    fn from(state: ClaimState) -> Self {
+        state.revision << 1 | u8::from(state.is_claimed)
+    }
+}
+
+/// The boats that are fed through the sender, itself included. Both figures are in sixteenths.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subtree {
+    /// How many of them fall to each of its neighbours that is nearer to shore.
+    pub share: u16,
+    /// How much its needs count for their sake.
+    pub importance: u8,
+}
+
+/// The largest share of its neighbours that a sender may have in common with another, and how many rounds ago a
+/// sender found that out.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OverlapLimit {
+    pub limit: Fraction,
+    pub age: u8,
+}
+
+/// All that a boat must know to keep a schedule, besides its clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// What its rounds carry.
+    pub stream: StreamId,
+    /// The boat that began it, and alone sets its parameters.
+    pub coordinator: BoatId,
+    /// The least time that a beacon takes to arrive.
+    pub latency: u32,
+    /// When its lease ends, on its own clock. Of two descriptions, the one that ends later counts.
+    pub expires: u64,
+    pub params: Params,
+    /// A change, announced some rounds ahead.
+    pub next: Option<Params>,
+}
+
+impl Schedule {
+    /// Tells most schedules apart in one byte.
+    pub fn tag(&self) -> u8 {
+        let bytes = self.stream.0.to_le_bytes().into_iter().chain(self.coordinator.0.to_le_bytes());
+        bytes.fold(0, |tag: u8, byte| tag.wrapping_mul(31).wrapping_add(byte))
+    }
+}
+
+/// The shape of every round from a moment on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Params {
+    /// On the schedule's clock.
+    pub from: u64,
+    /// How long a symbol holds the air.
+    pub frame_time: u32,
+    /// The longest that a beacon takes to arrive.
+    pub delay: u32,
+    /// The share of symbols that reach a usual listener.
+    pub delivery: Fraction,
+    /// How many symbols bring a whole chunk to nearly every listener.
+    pub frames: u16,
+    /// How much longer than expected any frame holds the air, however small it is.
+    pub overhead: u16,
+}

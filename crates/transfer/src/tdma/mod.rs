@@ -1,0 +1,338 @@
+//! While a release moves, neighbours keep a common TDMA schedule, and elect a few senders for each round of one chunk.
+//! docs/transfer.md describes it with a picture.
+//!
+//! - **Starting.** A holder that is asked for a lot runs a `probe` of the radio and its `latency`, and starts a
+//!   schedule. It is then the `coordinator`, and sets the parameters that lay out each `round`.
+//! - **Keeping time.** Other boats join by ear, if the schedule is within their `limits`. `timing` and `clock` keep them
+//!   in step, and `member` takes each boat through its rounds.
+//! - **Electing.** Each boat makes a `prediction` of its needs from the `arrivals` so far, and sends it in `beacons`. From
+//!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
+//! - **Sending.** The winners `transmit`. `reuse` keeps them apart, and `delivery` fits rounds to the worst place.
+//! - **Distrust.** Nothing in a beacon is signed. `guard` stands in front of the election.
+//!
+//! This file starts, joins and leaves schedules. [`pull`](crate::pull) moves whatever no schedule does.
+
+mod arrivals;
+mod beacons;
+mod clock;
+mod config;
+mod coordinator;
+mod delivery;
+mod election;
+mod guard;
+mod latency;
+mod limits;
+mod member;
+mod messages;
+mod peer;
+mod plan;
+mod prediction;
+mod probe;
+mod reuse;
+mod round;
+mod samples;
+mod subtree;
+#[cfg(test)]
+pub(crate) mod testing;
+mod timing;
+mod topology;
+mod transmit;
+mod utility;
+
+use std::{ops::Range, time::Duration};
+
+use driftnet_base::{BoatId, MAX_DATAGRAM, Neighbours, StreamId, Time, TokenBucket, millis, seconds};
+
+use self::{
+    arrivals::Arrivals,
+    guard::Confirmations,
+    limits::Limits,
+    member::Member,
+    probe::{CachedEstimate, Probe},
+    timing::Timing,
+    topology::Topology,
+};
+pub use self::{
+    config::Config,
+    messages::{Beacon, Claim, ClaimState, Message, Needs, OverlapLimit, Params, Schedule, Subtree},
+};
+use crate::{
+    Context, Input, Payload, Strategy, SymbolId,
+    pull::{Ask, Pull, Shared},
+};
+
+/// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
+const FEWEST_CHUNKS: usize = 3;
+const FEWEST_SYMBOLS: u16 = 50;
+/// A schedule keeps to a cap only while it has the air to itself. So under a cap, a delta with fewer chunks to go than
+/// this is pulled if other streams are wanted too.
+const FEWEST_CHUNKS_UNDER_A_CAP: u16 = 7;
+/// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
+const PROBE_LASTS: Duration = millis(600);
+/// Neighbours' probes get at most half of the time, once they have used up this much.
+const PROBES_SAVED: Duration = seconds(60);
+/// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
+const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
+/// However many pulled symbols are heard, pulls wait no longer than this for them.
+const LONGEST_DEBT: Duration = seconds(60);
+
+pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
+    Box::new(Tdma {
+        config: config.tdma,
+        pull: Pull::new(config.pull),
+        topology: Topology::default(),
+        arrivals: Arrivals::default(),
+        member: None,
+        probe: None,
+        probe_at: Time::default(),
+        quiet_until: Time::default(),
+        cached: CachedEstimate::default(),
+        confirmations: Confirmations::default(),
+        air_for_probes: TokenBucket::new(PROBES_SAVED),
+        air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
+        air_for_pulls: TokenBucket::default(),
+    })
+}
+
+struct Tdma {
+    config: Config,
+    pull: Pull,
+    topology: Topology,
+    arrivals: Arrivals,
+    /// A boat keeps one schedule at a time.
+    member: Option<Member>,
+    probe: Option<Probe>,
+    /// No probe of our own begins before this.
+    probe_at: Time,
+    /// Until when the air is left to a neighbour's probe.
+    quiet_until: Time,
+    cached: CachedEstimate,
+    confirmations: Confirmations,
+    air_for_probes: TokenBucket,
+    air_for_answers: TokenBucket,
+    air_for_pulls: TokenBucket,
+}
+
+impl Strategy for Tdma {
+    fn handle(&mut self, cx: &mut Context, input: Input) {
+        match input {
+            Input::Frame { len, is_symbol, .. } => {
+                self.member.iter_mut().for_each(|it| it.overhear(cx, len, is_symbol))
+            }
+            Input::Message { from, payload } => {
+                payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
+            }
+            Input::Symbol { from, symbol, of } => {
+                self.hear_symbol(cx, from, symbol, of.map(|chunk| chunk.number))
+            }
+            Input::Changed => self.topology.poll(cx, self.member.is_some()),
+        }
+        if let Some((asker, ask)) = self.pull.observe(cx, input, self.shared(cx.now)) {
+            self.hear_ask(cx, asker, ask);
+        }
+    }
+
+    fn poll(&mut self, cx: &mut Context) {
+        if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
+            match probe.finish(cx, self.config) {
+                Some(timing) => self.keep(cx, timing),
+                None => {
+                    note!(cx, "schedule", "probe_failed");
+                    self.probe_at = cx.between(PROBE_AGAIN.start, PROBE_AGAIN.end);
+                }
+            }
+        }
+        if self.member.as_ref().is_some_and(|member| member.is_round_over(cx)) {
+            self.begin_round(cx);
+        }
+        self.member.iter_mut().for_each(|member| member.poll(cx, &self.topology, &self.arrivals));
+        self.pull.poll_beside(cx, self.shared(cx.now));
+    }
+
+    fn deadline(&self) -> Time {
+        let probe = self.probe.as_ref().map_or(Time::NEVER, |probe| probe.wake_at);
+        self.pull
+            .deadline()
+            .min(probe)
+            .min(self.member.as_ref().map_or(Time::NEVER, |member| member.deadline))
+    }
+
+    fn greeting(&self, neighbours: &Neighbours) -> Option<Payload> {
+        Some(Payload::new(&Message::Subtree(Subtree::count(neighbours, &self.topology.peers))))
+    }
+
+    fn moves_one_stream_at_a_time(&self) -> bool {
+        true
+    }
+
+    /// A model's blocks come by pull.
+    fn model_cost(&self) -> u64 {
+        2
+    }
+}
+
+impl Tdma {
+    fn shared(&self, now: Time) -> Shared {
+        Shared {
+            stream: self.member.as_ref().map(Member::stream),
+            is_paused: self.probe.is_some() || now < self.quiet_until,
+            is_busy: self.is_engaged(),
+        }
+    }
+
+    fn is_engaged(&self) -> bool {
+        self.member.as_ref().is_some_and(Member::is_engaged)
+    }
+
+    fn carries(&self, stream: StreamId) -> bool {
+        self.member.as_ref().is_some_and(|member| member.stream() == stream)
+    }
+
+    fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
+        self.topology.hear(cx.neighbours, from, message);
+        probe::assist(cx, &self.arrivals, &mut self.air_for_answers, from, message);
+        self.probe.iter_mut().for_each(|probe| probe.hear(cx, from, message));
+        match message {
+            Message::Beacon(beacon) if !self.believes_schedule_of(cx, beacon) => {
+                return self.hear(
+                    cx,
+                    from,
+                    &Message::Beacon(Box::new(Beacon { schedule: None, ..(**beacon).clone() })),
+                );
+            }
+            Message::Beacon(beacon) => self.consider_joining(cx, beacon),
+            Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() => {
+                self.give_way_to_probe(cx, from)
+            }
+            _ => {}
+        }
+        self.member.iter_mut().for_each(|member| member.hear(cx, &mut self.topology, from, message));
+    }
+
+    fn believes_schedule_of(&mut self, cx: &Context, beacon: &Beacon) -> bool {
+        let is_new =
+            |other: &Schedule| self.member.as_ref().is_none_or(|member| member.timing.schedule != *other);
+        let new = beacon.schedule.filter(|other| self.config.confirm_schedules && is_new(other));
+        new.is_none_or(|schedule| self.confirmations.confirm(cx.now, schedule, beacon))
+    }
+
+    fn consider_joining(&mut self, cx: &mut Context, beacon: &Beacon) {
+        let Some(schedule) = beacon.schedule.filter(|_| beacon.idle < member::IDLE_AFTER) else { return };
+        let is_better = self.member.as_ref().is_none_or(|member| match member.stream() == schedule.stream {
+            true => member.timing.is_younger_than(cx.now, &schedule, beacon),
+            false => beacon.ttl > 0 && !member.is_engaged(),
+        });
+        if is_better
+            && let Some(limits) = Limits::of_stream(cx, &self.config, schedule.stream)
+            && let Some(timing) = Timing::join(cx.now, self.config, schedule, limits, beacon)
+        {
+            self.keep(cx, timing);
+            self.pull.stop();
+        }
+    }
+
+    fn keep(&mut self, cx: &mut Context, timing: Timing) {
+        let (Schedule { coordinator, stream, .. }, params) = (timing.schedule, timing.round.params);
+        let how = if timing.coordinator.is_some() { "started" } else { "joined" };
+        note!(
+            cx,
+            "schedule",
+            how,
+            coordinator = coordinator.0,
+            frames = params.frames,
+            frame_time = params.frame_time
+        );
+        let is_new_stream = !self.carries(stream);
+        (self.member, self.probe, self.quiet_until) = (Member::new(cx, self.config, timing), None, cx.now);
+        self.member
+            .iter()
+            .filter(|_| is_new_stream)
+            .for_each(|member| member.presume(cx, &mut self.topology));
+    }
+
+    fn begin_round(&mut self, cx: &mut Context) {
+        let Some(member) = &mut self.member else { return };
+        if member.is_engaged() {
+            self.cached.note(cx.now, member.timing.schedule);
+        }
+        if let Some((provider, chunk)) = member.chunk_to_pull(cx, &self.topology) {
+            self.pull.ask_for(cx, provider, chunk);
+        }
+        if !member.begin_round(cx, &mut self.topology, &mut self.arrivals, !self.pull.is_answering()) {
+            note!(cx, "schedule", "left");
+            self.member = None;
+            cx.air.set_control_slots(None);
+        }
+    }
+
+    fn give_way_to_probe(&mut self, cx: &Context, prober: BoatId) {
+        let lasts = cx.radio.patience(PROBE_LASTS);
+        let more = cx.now + lasts - self.quiet_until.max(cx.now);
+        if self.air_for_probes.take(cx.now, PROBE_LASTS.mul_f64(2.0 * more.div_duration_f64(lasts))) {
+            self.quiet_until = cx.now + lasts;
+            // Two probes would measure each other.
+            self.probe.take_if(|_| prober < cx.id);
+        }
+    }
+
+    /// The symbol is `of` that chunk to this boat, if of any.
+    fn hear_symbol(&mut self, cx: &mut Context, from: BoatId, symbol: SymbolId, of: Option<u16>) {
+        let stream = symbol.chunk.stream;
+        if !self.carries(stream) && self.is_engaged() && self.air_for_pulls.ready_at() < cx.now + LONGEST_DEBT
+        {
+            self.air_for_pulls.overdraw(cx.now, self.pull_cost(cx, 1));
+        }
+        let Some((chunk, code)) =
+            of.and_then(|it| Some((stream.chunk(it), cx.chunks.code(stream.chunk(it))?)))
+        else {
+            return;
+        };
+        let is_steady = self.arrivals.heard(cx.now, from, chunk, symbol.number, code.length);
+        if let Some(member) = self.member.as_mut().filter(|member| member.stream() == stream) {
+            member.hear_symbol(cx, from, chunk.number, is_steady.then_some((symbol.number, code.length)));
+        }
+    }
+
+    /// Answers an ask by starting a schedule if that is worth it, and otherwise by pull if the air can bear it.
+    fn hear_ask(&mut self, cx: &mut Context, asker: BoatId, ask: Ask) {
+        let (is_for_us, is_carried) = (ask.provider == cx.id, self.carries(ask.chunk.stream));
+        // Another boat's answer is charged as it is heard, unless it cannot be told from the schedule's symbols.
+        let symbols = cx.chunks.code(ask.chunk).map_or(0, |code| ask.missing.min(code.needed));
+        let is_charged = self.is_engaged() && (is_for_us || is_carried);
+        let has_room = !is_charged || self.air_for_pulls.take(cx.now, self.pull_cost(cx, symbols));
+        let has_turn = is_carried && self.member.as_ref().is_some_and(|member| member.turn.is_some());
+        if !is_for_us {
+            return;
+        }
+        if !has_room || has_turn || self.shared(cx.now).is_paused {
+            return note!(cx, "not_sent", "no_air_for_a_pull", chunk = ask.chunk.number);
+        }
+        if self.is_worth_a_schedule(cx, ask) {
+            let cached = self.cached.get(cx.now).filter(|_| self.config.cached_estimate);
+            self.probe =
+                Probe::new(cx, self.config, asker, ask.chunk, cached.map(|schedule| schedule.params));
+        } else {
+            self.pull.answer(cx, ask);
+        }
+    }
+
+    fn pull_cost(&self, cx: &Context, symbols: u16) -> Duration {
+        (cx.radio.airtime(MAX_DATAGRAM) * symbols.into()).div_f64(self.config.pull_share)
+    }
+
+    fn is_worth_a_schedule(&self, cx: &Context, Ask { chunk, lacking, .. }: Ask) -> bool {
+        let Some(stream) = cx.chunks.stream(chunk.stream).filter(|stream| stream.is_delta) else {
+            return false;
+        };
+        let is_free = !self.carries(chunk.stream) && !self.is_engaged() && !self.pull.is_answering();
+        let would_break_a_cap = cx.radio.is_capped()
+            && lacking < FEWEST_CHUNKS_UNDER_A_CAP
+            && !self.pull.is_only_demand(chunk.stream);
+        is_free
+            && !would_break_a_cap
+            && cx.now >= self.probe_at
+            && cx.chunks.offers(chunk)
+            && stream.have.len().min(lacking.into()) >= FEWEST_CHUNKS.min(stream.layout.chunks.into())
+            && stream.layout.usual.needed >= FEWEST_SYMBOLS
+    }
+}

@@ -1,0 +1,162 @@
+//! What the election knows of one neighbour: whom it hears, what it needs, and how much that matters.
+
+use driftnet_base::{BitSet, BoatId, XorSet};
+
+use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, utility::Utility};
+
+/// A boat is deaf if it hears less than this share of the usual, or gains too little. It may be lying. Either way its
+/// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
+const DEAF_BELOW: f64 = 0.45;
+const DEAF_WEIGHT: f64 = 0.3;
+/// After this many rounds without a beacon, a boat is taken to need nothing.
+pub(super) const GONE_AFTER: u8 = 6;
+/// A list of neighbours that drops more than this share of the last may have been altered.
+const MOST_DROPPED: f64 = 0.15;
+
+pub(super) struct Peer {
+    pub id: BoatId,
+    pub hears: BitSet,
+    /// The length of a list of neighbours that was not believed.
+    doubted_list: Option<usize>,
+    pub subtree: Subtree,
+    /// At the end of this round: as it last said, less what it has been sent since.
+    pub needs: Needs,
+    pub weight: f64,
+    /// Its score in this election.
+    pub bid: u16,
+    /// Rounds since its last beacon.
+    pub silent: u8,
+    pub delivery: Delivery,
+    pub progress: ProgressCheck,
+    /// Who should be sending it how many chunks in this round. `None` is this boat.
+    due: Option<(Option<BoatId>, f64)>,
+}
+
+impl Peer {
+    pub fn new(id: BoatId) -> Self {
+        Self {
+            id,
+            hears: BitSet::default(),
+            doubted_list: None,
+            subtree: Subtree::LEAF,
+            needs: Needs::default(),
+            weight: 0.0,
+            bid: 0,
+            silent: 0,
+            delivery: Delivery::default(),
+            progress: ProgressCheck::default(),
+            due: None,
+        }
+    }
+
+    pub fn hears(&self, boat: BoatId) -> bool {
+        self.hears.contains(boat.0)
+    }
+
+    /// A doubtful list must come twice.
+    pub fn hear_list(&mut self, list: BitSet) {
+        let is_plausible = self.hears.without(&list).count() as f64 <= MOST_DROPPED * self.hears.len() as f64;
+        if is_plausible || self.doubted_list.replace(list.len()) == Some(list.len()) {
+            (self.hears, self.doubted_list) = (list, None);
+        }
+    }
+
+    /// Symbols of the chunk that it lacks.
+    pub fn missing(&self, chunk: u16, utility: &Utility) -> u16 {
+        if !self.needs.chunks.contains(chunk) {
+            return 0;
+        }
+        let partial = self.needs.partial.iter().find(|partial| partial.0 == chunk);
+        partial.map_or(utility.symbols, |partial| partial.1.min(utility.symbols))
+    }
+
+    /// Frames of the chunk that it could use.
+    pub fn frames(&self, chunk: u16, utility: &Utility) -> f64 {
+        utility.frames(self.missing(chunk, utility), self.delivery.median())
+    }
+
+    /// The utility to it of so many frames of the chunk.
+    pub fn gain(&self, chunk: u16, frames: u32, utility: &Utility) -> f64 {
+        self.weight * self.frames(chunk, utility).min(frames.into())
+    }
+
+    /// The chunk that it would get from symbols of `main` XORed with others: the only one of them that it lacks.
+    pub fn decodes(&self, main: u16, xor: XorSet) -> Option<u16> {
+        let mut lacked = xor.with(main).filter(|&chunk| self.needs.chunks.contains(chunk));
+        lacked.next().filter(|_| lacked.next().is_none())
+    }
+
+    pub fn is_waiting(&self, utility: &Utility) -> bool {
+        !self.needs.chunks.is_empty() && !self.progress.is_greedy(utility)
+    }
+
+    pub fn is_deaf(&self, utility: &Utility) -> bool {
+        let hears_little = |latest| latest < DEAF_BELOW * utility.params.delivery.get();
+        self.delivery.latest().is_some_and(hears_little) || self.progress.is_slow(utility)
+    }
+
+    /// Forgets any earlier schedule. Until it speaks, and not for long, it is taken to lack these chunks.
+    pub fn presume(&mut self, lacks: &BitSet, utility: &Utility) {
+        *self = Self { hears: std::mem::take(&mut self.hears), subtree: self.subtree, ..Self::new(self.id) };
+        (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
+        self.weigh(utility);
+    }
+
+    pub fn hear(&mut self, beacon: &Beacon, utility: &Utility) {
+        self.hears.extend(beacon.one_hop.iter().map(|(boat, _)| boat.0));
+        self.delivery.hear(beacon.known_delivery());
+        if self.needs != beacon.needs {
+            self.needs.chunks =
+                beacon.needs.chunks.iter().take_while(|&n| n < utility.layout.chunks).collect();
+            self.needs.partial = beacon.needs.partial.iter().take(Needs::MOST_PARTIAL).copied().collect();
+        }
+        self.progress.hear(self.needs.chunks.len(), utility);
+        self.silent = 0;
+        self.weigh(utility);
+    }
+
+    /// It is being sent so many frames of the chunk, with nobody else in its range sending. `None` is by this boat.
+    pub fn is_sent(&mut self, by: Option<BoatId>, chunk: u16, frames: u32, utility: &Utility) {
+        let missing = self.missing(chunk, utility);
+        let brought = missing.min((f64::from(frames) * self.delivery.median().unwrap_or(1.0)) as u16);
+        self.delivery.is_clear = by.is_none();
+        self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(utility.symbols);
+        self.needs.partial.retain(|partial| partial.0 != chunk);
+        match missing - brought {
+            0 => self.needs.chunks.remove(chunk),
+            left => self.needs.partial.push((chunk, left)),
+        }
+        self.weigh(utility);
+    }
+
+    /// It is held to what it was due only if the sender `showed`, or a liar's claims would make others seem greedy.
+    pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool, utility: &Utility) {
+        if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
+            self.progress.serve(chunks, utility);
+        }
+        self.delivery.end_round();
+        (self.bid, self.silent) = (0, self.silent.saturating_add(1));
+        if self.silent > GONE_AFTER {
+            (self.needs, self.weight) = (Needs::default(), 0.0);
+        }
+    }
+
+    /// In chunks, with parts of those that it has begun.
+    fn lack(&self, utility: &Utility) -> f64 {
+        let partial = self.needs.partial.iter().filter(|partial| self.needs.chunks.contains(partial.0));
+        let held: f64 = partial.map(|partial| f64::from(utility.symbols.saturating_sub(partial.1))).sum();
+        (self.needs.chunks.len() as f64 - held / f64::from(utility.symbols)).max(0.0)
+    }
+
+    fn weigh(&mut self, utility: &Utility) {
+        let lack = self.lack(utility).min(self.progress.most_lacked());
+        let importance = if utility.config.subtree_weights { self.subtree.importance() } else { 1.0 };
+        self.weight = if self.progress.is_greedy(utility) {
+            0.0
+        } else if self.is_deaf(utility) {
+            importance * DEAF_WEIGHT * utility.weight(lack.min(utility.own_lack + 1.0))
+        } else {
+            importance * utility.weight(lack)
+        };
+    }
+}

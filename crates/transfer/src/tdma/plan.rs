@@ -1,0 +1,168 @@
+//! What this boat would send if it won the next round, and the utility of that to each neighbour.
+//!
+//! Boats that sat between two senders missed different chunks, and one at a time each would cost a whole round. So
+//! several chunks can be XORed together. That serves everyone who lacks exactly one of them, and nobody who lacks two.
+
+use std::cmp::Reverse;
+
+use driftnet_base::{BitSet, XorSet};
+
+use super::{peer::Peer, utility::Utility};
+
+/// So many frames of one chunk.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Share {
+    pub chunk: u16,
+    pub frames: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Plan {
+    /// These go first, and so free their chunks sooner.
+    pub top_ups: Vec<Share>,
+    pub main: Share,
+    /// The chunks that are XORed into the main one.
+    pub xor: XorSet,
+    /// The utility to each peer, in the order of the peers.
+    pub gains: Vec<f64>,
+}
+
+impl Plan {
+    /// Gives each of the round's `slots` to the chunk that the most weight of listeners could still use.
+    pub fn new(peers: &[Peer], have: &BitSet, slots: u32, utility: &Utility) -> Self {
+        let mut top_ups = share_out(demands(peers, have, utility), slots);
+        let Some(mut main) = top_ups.pop() else {
+            return Self { gains: vec![0.0; peers.len()], ..Self::default() };
+        };
+        let xor = choose_xor(peers, have, Share { frames: slots, ..main }, utility);
+        let covered = top_ups.extract_if(.., |share| xor.chunks().contains(&share.chunk));
+        main.frames += covered.map(|share| share.frames).sum::<u32>();
+        let gain = |peer: &Peer| {
+            let decoded = peer.decodes(main.chunk, xor).map(|chunk| Share { chunk, ..main });
+            top_ups.iter().chain(&decoded).map(|share| peer.gain(share.chunk, share.frames, utility)).sum()
+        };
+        Self { gains: peers.iter().map(gain).collect(), top_ups, main, xor }
+    }
+
+    pub fn total(&self) -> f64 {
+        self.gains.iter().sum()
+    }
+}
+
+/// The frames that listeners could use of each chunk that we `have`, with their weight. All who lack the whole of a
+/// chunk count as one listener.
+fn demands(peers: &[Peer], have: &BitSet, utility: &Utility) -> Vec<(Share, f64)> {
+    let mut whole = vec![(0.0, 0.0); utility.layout.chunks.into()];
+    let mut demands = Vec::new();
+    for peer in peers {
+        for chunk in peer.needs.chunks.common(have) {
+            let frames = peer.frames(chunk, utility);
+            if peer.missing(chunk, utility) == utility.symbols {
+                let (weighted_frames, weight) = &mut whole[usize::from(chunk)];
+                (*weighted_frames, *weight) =
+                    (*weighted_frames + peer.weight * frames, *weight + peer.weight);
+            } else {
+                demands.push((Share { chunk, frames: frames.round() as u32 }, peer.weight));
+            }
+        }
+    }
+    for (chunk, (weighted_frames, weight)) in (0..).zip(whole).filter(|(_, (_, weight))| *weight > 0.0) {
+        demands.push((Share { chunk, frames: (weighted_frames / weight).round() as u32 }, weight));
+    }
+    demands
+}
+
+/// A chunk's first frames serve all who want it, and its last only those who lack the most. So each chunk is cut into
+/// slices of falling worth, and the best slices fill the round. Returns the smallest share first.
+fn share_out(mut demands: Vec<(Share, f64)>, mut slots: u32) -> Vec<Share> {
+    demands.sort_by_key(|(share, _)| (share.chunk, Reverse(share.frames)));
+    let mut slices = Vec::new();
+    for of_chunk in demands.chunk_by(|a, b| a.0.chunk == b.0.chunk) {
+        let mut worth = 0.0;
+        for (at, &(share, weight)) in of_chunk.iter().enumerate() {
+            worth += weight;
+            let shared_with_next = of_chunk.get(at + 1).map_or(0, |next| next.0.frames);
+            slices.push((worth, Share { frames: share.frames - shared_with_next, ..share }));
+        }
+    }
+    slices.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let mut shares: Vec<Share> = Vec::new();
+    for (_, slice) in slices {
+        let frames = slice.frames.min(slots);
+        slots -= frames;
+        match shares.iter_mut().find(|share| share.chunk == slice.chunk) {
+            Some(share) => share.frames += frames,
+            None if frames > 0 => shares.push(Share { frames, ..slice }),
+            None => {}
+        }
+    }
+    shares.sort_by_key(|share| share.frames);
+    shares
+}
+
+/// Adds chunks that we `have`, best first, for as long as one brings much more than it spoils.
+fn choose_xor(peers: &[Peer], have: &BitSet, main: Share, utility: &Utility) -> XorSet {
+    let fits =
+        |chunk: u16| chunk.abs_diff(main.chunk) <= XorSet::REACH && utility.layout.can_xor(main.chunk, chunk);
+    let mut candidates: BitSet = have.iter().filter(|&chunk| chunk != main.chunk && fits(chunk)).collect();
+    let mut xor = XorSet::NONE;
+    while utility.config.xor_coding && xor.chunks().len() < XorSet::MAX {
+        let mut worth = vec![0.0; utility.layout.chunks.into()];
+        for peer in peers {
+            let served = peer.decodes(main.chunk, xor).map(|chunk| peer.gain(chunk, main.frames, utility));
+            let is_idle = !xor.with(main.chunk).any(|chunk| peer.needs.chunks.contains(chunk));
+            for chunk in peer.needs.chunks.common(&candidates) {
+                worth[usize::from(chunk)] += match served {
+                    Some(gain) => -utility.config.xor_gain * gain,
+                    None if is_idle => peer.gain(chunk, main.frames, utility),
+                    None => 0.0,
+                };
+            }
+        }
+        let best = (0..).zip(worth).filter(|&(_, worth)| worth > 0.0).max_by(|a, b| a.1.total_cmp(&b.1));
+        let Some((best, _)) = best else { break };
+        xor = xor.chunks().iter().copied().chain([best]).collect();
+        candidates.remove(best);
+    }
+    xor
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tdma::testing::{PARAMS, peer, utility};
+
+    const SLOTS: u32 = PARAMS.frames as u32;
+
+    fn plan(peers: &[Peer], have: &[u16]) -> Plan {
+        Plan::new(peers, &have.iter().copied().collect(), SLOTS, &utility())
+    }
+
+    #[test]
+    fn the_round_goes_to_the_chunk_that_most_weight_lacks() {
+        let plan = plan(&[peer(1, &[], &[0, 1]), peer(2, &[], &[1, 2]), peer(3, &[], &[5])], &[0, 1, 2]);
+        assert_eq!((plan.main, plan.xor), (Share { chunk: 1, frames: SLOTS }, XorSet::NONE));
+        assert!(plan.gains[0] > 0.0 && plan.gains[0] == plan.gains[1] && plan.gains[2] == 0.0);
+    }
+
+    #[test]
+    fn boats_that_lack_different_chunks_are_served_at_once() {
+        let plan = plan(&[peer(1, &[], &[0]), peer(2, &[], &[1]), peer(3, &[], &[2])], &[0, 1, 2]);
+        assert_eq!(plan.xor.with(plan.main.chunk).collect::<BitSet>(), BitSet::full(3));
+        assert!(plan.gains.iter().all(|&gain| gain > 0.0));
+    }
+
+    #[test]
+    fn a_top_up_goes_first_and_the_rest_of_the_round_to_the_next_chunk() {
+        let mut peers = [peer(1, &[], &[0, 1]), peer(2, &[], &[0, 1])];
+        peers.iter_mut().for_each(|peer| peer.needs.partial = vec![(0, 8)]);
+        let plan = plan(&peers, &[0, 1]);
+        assert_eq!(plan.top_ups, [Share { chunk: 0, frames: 22 }]);
+        assert_eq!(plan.main, Share { chunk: 1, frames: SLOTS - 22 });
+    }
+
+    #[test]
+    fn with_nothing_to_give_there_is_no_gain() {
+        assert_eq!(plan(&[peer(1, &[], &[3])], &[0]).total(), 0.0);
+    }
+}

@@ -1,0 +1,89 @@
+//! Where boats will stand when this round ends. The election runs on that, before it is so.
+
+use std::time::Duration;
+
+use driftnet_base::{BitSet, BoatId, Fraction, millis};
+
+use super::{
+    Claim, Needs, arrivals::Arrivals, plan::Plan, timing::Timing, topology::Topology, utility::Utility,
+};
+use crate::Context;
+
+/// A run of symbols is counted on once this much of it is heard, unless it has been silent for this long.
+const FEWEST_HEARD: u32 = 8;
+const RUN_LOST: Duration = millis(300);
+/// With less than this share arriving, a run is being jammed, and says nothing about the link.
+const JAMMED: f64 = 0.15;
+
+/// This boat's own prospects.
+#[derive(Default)]
+pub(super) struct Prediction {
+    pub needs: Needs,
+    /// What it will have to give.
+    pub have: BitSet,
+    /// As in a beacon.
+    pub delivery: Fraction,
+}
+
+impl Prediction {
+    pub fn new(cx: &Context, arrivals: &Arrivals, timing: &Timing, symbols: u16) -> Self {
+        let (stream, round) = (timing.schedule.stream, &timing.round);
+        let arriving =
+            round.slot_at(timing.clock.read(cx.now).saturating_sub(timing.schedule.latency.into()));
+        let lost = RUN_LOST.mul_f64(cx.radio.slowdown());
+        let live =
+            || arrivals.all().iter().filter(|run| run.heard > FEWEST_HEARD && cx.now - run.heard_at < lost);
+        let (mut needs, mut have) = (Needs::default(), cx.chunks.offered(stream).cloned());
+        for chunk in cx.chunks.asked_for(stream).into_iter().flat_map(BitSet::iter).map(|n| stream.chunk(n)) {
+            let pace = live().filter(|run| run.chunk == chunk).map(|run| run.delivery()).fold(0.0, f64::max);
+            match cx.chunks.missing(chunk).saturating_sub((pace * f64::from(round.slots - arriving)) as u16) {
+                0 => have.iter_mut().for_each(|have| have.extend([chunk.number])),
+                missing => {
+                    needs.chunks.insert(chunk.number);
+                    needs.partial.extend((missing < symbols / 10 * 9).then_some((chunk.number, missing)));
+                }
+            }
+        }
+        needs.partial.sort_by_key(|&(_, missing)| missing);
+        needs.partial.truncate(Needs::MOST_PARTIAL);
+        let long = arrivals.all().iter().filter(|run| run.span() > round.slots / 2);
+        let delivery =
+            long.map(|run| run.delivery()).filter(|&delivery| delivery > JAMMED).fold(0.0, f64::max);
+        Self { needs, have: have.unwrap_or_default(), delivery: Fraction::floor(delivery) }
+    }
+}
+
+/// A round begins, with `others` sending what they claimed, and perhaps this boat its `own` plan. A neighbour in range
+/// of exactly one sender will get what that sends. Counting on it saves waiting to be told.
+pub(super) fn predict_peers(
+    topology: &mut Topology,
+    others: &[(BoatId, Claim)],
+    own: Option<&Plan>,
+    utility: &Utility,
+) {
+    let total = own.map_or(0.0, Plan::total);
+    for at in 0..topology.peers.len() {
+        let id = topology.peers[at].id;
+        let mut heard =
+            others.iter().filter(|&&(sender, _)| sender == id || topology.are_adjacent(id, sender));
+        let (first, second, peer) = (heard.next(), heard.next(), &mut topology.peers[at]);
+        let (by, main, xor, frames) = match (own, first, second) {
+            (None, Some(&(sender, claim)), None) => {
+                (Some(sender), claim.chunk, claim.xor, utility.params.frames.into())
+            }
+            (Some(plan), None, _) => {
+                plan.top_ups.iter().for_each(|share| peer.is_sent(None, share.chunk, share.frames, utility));
+                (None, plan.main.chunk, plan.xor, plan.main.frames)
+            }
+            (Some(plan), Some(_), _) => {
+                // It will be jammed, but the round was for its sake.
+                peer.progress.serve(plan.gains[at] / total, utility);
+                continue;
+            }
+            _ => continue,
+        };
+        if let Some(chunk) = peer.decodes(main, xor) {
+            peer.is_sent(by, chunk, frames, utility);
+        }
+    }
+}

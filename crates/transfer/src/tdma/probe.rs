@@ -1,0 +1,172 @@
+//! The link probe: measures the radio before a schedule is started on it. Nothing is assumed from a data sheet.
+//!
+//! The chunk that was asked for goes out in batches that fill the radio's queue, so the pace at which listeners hear
+//! them is the radio's own. Near its end, [`Pings`] to the boat that asked give the latency.
+//!
+//! With several releases on their way the air is never quiet, and batches find the radio half as fast as it is. So
+//! soon after another schedule, a probe starts from that one's parameters and measures only latency.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, Fraction, Time, TokenBucket, millis, seconds};
+
+use super::{
+    Config, Message, Params, Schedule, arrivals::Arrivals, coordinator::Coordinator, latency::Pings,
+    limits::Limits, timing::Timing,
+};
+use crate::{Class, Code, Context, Payload, SymbolId};
+
+/// Symbols in a batch: well inside the radio's queue of 64, even if it drains a third slower than we think.
+pub(super) const BATCH: u8 = 40;
+/// About this many listeners time each batch.
+const TIMERS: f64 = 3.0;
+const PING_EVERY: Duration = millis(6);
+/// A boat answers pings and batches only this often, once it has used up what it can save.
+const ANSWER_EVERY: Duration = millis(50);
+pub(super) const ANSWERS_SAVED: Duration = seconds(60);
+/// A guess. After this long without a schedule the air is quiet enough to time batches.
+const CACHED_FOR: Duration = seconds(600);
+/// A cached estimate counts as this many timings, so that a few fresh ones can put it right.
+const CACHED_TIMINGS: usize = 8;
+
+/// A neighbour's side of a probe.
+pub(super) fn assist(
+    cx: &mut Context,
+    arrivals: &Arrivals,
+    answers: &mut TokenBucket,
+    from: BoatId,
+    message: &Message,
+) {
+    let mut may_answer = |cx: &Context| answers.take(cx.now, ANSWER_EVERY.mul_f64(cx.radio.slowdown()));
+    match *message {
+        Message::Ping { to, sent } if to == cx.id && may_answer(cx) => {
+            cx.broadcast(&Message::Pong { to: from, sent, heard: cx.now.0 as u32 });
+        }
+        Message::TimeBatch { last } if cx.speaks(TIMERS) && may_answer(cx) => {
+            let Some((run, spacing)) =
+                arrivals.of(from).and_then(|run| Some((run, run.spacing(last, BATCH)?)))
+            else {
+                return;
+            };
+            let (frame_time, delivery) = (spacing as u32, Fraction::floor(run.delivery()));
+            cx.air.send(
+                Class::Advert,
+                None,
+                vec![Payload::new(&Message::Timing { to: from, frame_time, delivery })],
+            );
+        }
+        _ => {}
+    }
+}
+
+/// The quickest of the last schedules, and until when it holds. Noise only ever adds time.
+#[derive(Default)]
+pub(super) struct CachedEstimate(Option<(Schedule, Time)>);
+
+impl CachedEstimate {
+    /// For a schedule that is doing some good here.
+    pub fn note(&mut self, now: Time, schedule: Schedule) {
+        let symbol_time = |it: &Schedule| f64::from(it.params.frame_time) / it.params.delivery.get();
+        let is_quicker =
+            |old: &Schedule| symbol_time(old) < symbol_time(&schedule) && old.tag() != schedule.tag();
+        self.0 = Some((self.get(now).filter(is_quicker).unwrap_or(schedule), now + CACHED_FOR));
+    }
+
+    pub fn get(&self, now: Time) -> Option<Schedule> {
+        self.0.filter(|&(_, until)| now < until).map(|(schedule, _)| schedule)
+    }
+}
+
+pub(super) struct Probe {
+    chunk: ChunkId,
+    code: Code,
+    coordinator: Coordinator,
+    pings: Pings,
+    only_pings: bool,
+    /// When the first batch went, and how many symbols have.
+    began: Time,
+    sent: u16,
+    pub wake_at: Time,
+}
+
+impl Probe {
+    pub fn new(
+        cx: &Context,
+        config: Config,
+        asker: BoatId,
+        chunk: ChunkId,
+        cached: Option<Params>,
+    ) -> Option<Self> {
+        let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, chunk.stream)?);
+        if let Some(params) = cached {
+            // It may be false, and a schedule that is too quick cannot find that out.
+            let frame_time = params.frame_time.max(coordinator.limits.nominal.as_micros() as u32);
+            (0..CACHED_TIMINGS).for_each(|_| coordinator.hear_timing(frame_time));
+            coordinator.hear_delivery(cx.id, params.delivery);
+        }
+        let (code, pings, only_pings) = (cx.chunks.code(chunk)?, Pings::new(asker), cached.is_some());
+        Some(Self { chunk, code, coordinator, pings, only_pings, began: cx.now, sent: 0, wake_at: cx.now })
+    }
+
+    pub fn hear(&mut self, cx: &Context, from: BoatId, message: &Message) {
+        match *message {
+            Message::Pong { to, sent, heard } if to == cx.id => {
+                self.pings.handle_pong(cx.now, from, sent, heard)
+            }
+            Message::Timing { to, frame_time, delivery } if to == cx.id => {
+                self.coordinator.hear_timing(frame_time);
+                self.coordinator.hear_delivery(from, delivery);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns whether the probe goes on.
+    pub fn poll(&mut self, cx: &mut Context) -> bool {
+        let batch_ends = [(self.sent + u16::from(BATCH)) % self.code.length, self.sent];
+        let is_ready =
+            batch_ends.map(|number| cx.air.prepare(SymbolId::plain(self.chunk, number))) == [true; 2];
+        if cx.now < self.wake_at {
+            return true;
+        }
+        self.wake_at = cx.now + PING_EVERY;
+        // By now the gossip about the release has died down, and nobody has a chunk to send yet.
+        let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.code.needed;
+        if is_late && self.sent.is_multiple_of(BATCH.into()) && !self.pings.are_enough() {
+            self.began += PING_EVERY;
+            cx.broadcast(&self.pings.ping(cx.now));
+            return true;
+        }
+        let whole = self.coordinator.frames_for_a_chunk().min(self.code.length);
+        let goes_on = !self.only_pings && self.sent < whole && cx.chunks.offers(self.chunk);
+        if goes_on && is_ready {
+            self.send_batch(cx, whole);
+        }
+        goes_on
+    }
+
+    /// The schedule to start, if the neighbours answered, and promptly.
+    pub fn finish(mut self, cx: &Context, config: Config) -> Option<Timing> {
+        self.coordinator.end_probe(cx.now);
+        let (latency, delay) = self.pings.latency()?;
+        let (stream, params) = (self.chunk.stream, self.coordinator.params(0, delay)?);
+        let schedule = Schedule { stream, coordinator: cx.id, latency, expires: 0, params, next: None };
+        Timing::coordinate(cx.now, config, schedule, self.coordinator)
+    }
+
+    fn send_batch(&mut self, cx: &mut Context, whole: u16) {
+        if self.sent == 0 {
+            self.began = cx.now;
+        }
+        // On a slow radio one batch would break a cap, so there the listeners time the cap's own pace.
+        let batch = self.sent..whole.min(self.sent + if cx.radio.is_capped() { 1 } else { BATCH.into() });
+        batch.clone().for_each(|number| _ = cx.air.send_symbol(None, SymbolId::plain(self.chunk, number)));
+        if batch.end.is_multiple_of(BATCH.into()) || batch.end == whole {
+            cx.broadcast(&Message::TimeBatch { last: batch.end - 1 });
+        }
+        // If the radio is slower than we thought, earlier batches are still in its queue.
+        let time_for = |frames: usize| self.coordinator.frame_time().mul_f64(frames as f64 * 1.01);
+        self.wake_at = (cx.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
+        self.sent = batch.end;
+    }
+}

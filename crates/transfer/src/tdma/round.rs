@@ -1,0 +1,147 @@
+//! The layout of one round, in microseconds on the schedule's clock.
+//!
+//! ```text
+//! symbols | open | symbols | open | symbols | STEP 0 | few | step 1 | few | step 2 | ... | few
+//! ```
+//!
+//! A boat that is receiving symbols hears no hidden neighbour, so all talk happens in control slots that everyone
+//! keeps. The open slots let records and reports through. The steps elect the next round's senders. A beacon takes a
+//! latency to arrive, so a few symbols fill the time between one step and the next.
+
+use std::ops::Range;
+
+use super::{Config, Params, Schedule};
+
+/// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
+/// than symbols do.
+const BEACONS_A_FRAME: f64 = 9.0;
+
+pub(super) struct Round {
+    pub span: Range<u64>,
+    pub params: Params,
+    /// Symbols in the round, one to a slot.
+    pub slots: u32,
+    control: Vec<ControlSlot>,
+    /// The place of step 0 among them.
+    first_step: usize,
+    guard: u64,
+}
+
+struct ControlSlot {
+    span: Range<u64>,
+    slots_before: u32,
+}
+
+impl Round {
+    /// The round that `now` falls in, of a schedule that is within its [limits](super::limits).
+    pub fn at(config: &Config, schedule: &Schedule, now: u64) -> Option<Self> {
+        let params = schedule.next.filter(|next| now >= next.from).unwrap_or(schedule.params);
+        let length = Self::new(config, params, 0).length();
+        Some(Self::new(config, params, now - now.checked_sub(params.from)? % length))
+    }
+
+    fn new(config: &Config, params: Params, start: u64) -> Self {
+        let (frame, steps) = (u64::from(params.frame_time), config.steps as u32);
+        let few = u64::from(params.delay).div_ceil(frame) as u32;
+        let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
+        let parts = (u64::from(body) * frame).div_ceil(config.open_slot_every_ms * 1000) as u32;
+        let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
+        let frames_of = |step| if step == 0 { config.first_step_frames } else { config.step_frames };
+        let election = (0..steps).map(|step| (body + step * few, frames_of(step)));
+        let (mut control, mut silent) = (Vec::new(), 0);
+        for (slots_before, frames) in open.chain(election) {
+            let begins = start + u64::from(slots_before) * frame + silent;
+            let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
+            let length = air as u64 + 2 * config.guard_us;
+            silent += length;
+            control.push(ControlSlot { span: begins..begins + length, slots_before });
+        }
+        let (slots, first_step) = (body + few * steps, parts as usize - 1);
+        let span = start..start + u64::from(slots) * frame + silent;
+        Self { span, params, slots, control, first_step, guard: config.guard_us }
+    }
+
+    pub fn length(&self) -> u64 {
+        self.span.end - self.span.start
+    }
+
+    /// When it is safe to speak in each control slot.
+    pub fn control_slots(&self) -> impl Iterator<Item = Range<u64>> {
+        self.control.iter().map(|slot| slot.span.start + self.guard..slot.span.end - self.guard)
+    }
+
+    /// The same for the steps of the election.
+    pub fn steps(&self) -> impl Iterator<Item = Range<u64>> {
+        self.control_slots().skip(self.first_step)
+    }
+
+    /// When a slot's symbol should go on the air, and when the run of symbols that it is in begins.
+    pub fn slot(&self, slot: u32) -> (u64, u64) {
+        let (begins, first) = self.run_after(|control| control.slots_before <= slot);
+        (begins + u64::from(slot - first) * u64::from(self.params.frame_time), begins)
+    }
+
+    /// The slot that is on the air at `now`, or the next one if none is.
+    pub fn slot_at(&self, now: u64) -> u32 {
+        let (begins, first) = self.run_after(|control| control.span.start <= now);
+        let since = now.saturating_sub(begins) / u64::from(self.params.frame_time);
+        (u64::from(first) + since).min(self.slots.into()) as u32
+    }
+
+    /// The number of the symbol that a slot carries. It counts on from round to round, so no listener is sent the same
+    /// symbol twice, and a symbol's number tells when it should have been sent.
+    pub fn symbol(&self, slot: u32, code_length: u16) -> u16 {
+        ((self.span.start / u64::from(self.params.frame_time) + u64::from(slot)) % u64::from(code_length))
+            as u16
+    }
+
+    pub fn slot_of(&self, symbol: u16, code_length: u16) -> u32 {
+        let length = u32::from(code_length);
+        (u32::from(symbol) + length - u32::from(self.symbol(0, code_length))) % length
+    }
+
+    /// The start and the first slot of the run of symbols that follows the last control slot which `has_passed`.
+    fn run_after(&self, has_passed: impl FnMut(&&ControlSlot) -> bool) -> (u64, u32) {
+        let before = self.control.iter().rfind(has_passed);
+        before.map_or((self.span.start, 0), |control| (control.span.end, control.slots_before))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tdma::testing::{PARAMS, SCHEDULE};
+
+    fn round(now: u64) -> Round {
+        Round::at(&Config::default(), &SCHEDULE, now).unwrap()
+    }
+
+    #[test]
+    fn no_symbol_is_on_the_air_in_a_control_slot() {
+        let round = round(20_000_000);
+        assert_eq!((round.slots, round.steps().count()), (PARAMS.frames.into(), Config::default().steps));
+        for slot in 0..round.slots {
+            let (start, end) = (round.slot(slot).0, round.slot(slot).0 + u64::from(PARAMS.frame_time));
+            assert!(round.control_slots().all(|control| end < control.start || control.end < start));
+            assert!(round.span.start <= start && end <= round.span.end);
+            assert_eq!((round.slot_at(start), round.slot_at(end - 1)), (slot, slot));
+            assert_eq!(round.slot_of(round.symbol(slot, 1000), 1000), slot);
+        }
+    }
+
+    #[test]
+    fn a_beacon_arrives_before_the_next_step() {
+        let steps: Vec<_> = round(0).steps().collect();
+        assert!(steps.windows(2).all(|pair| pair[0].end + u64::from(PARAMS.delay) <= pair[1].start));
+    }
+
+    #[test]
+    fn rounds_follow_each_other_through_a_change_of_parameters() {
+        let first = round(0);
+        let next = Params { from: first.span.end, frames: 2 * PARAMS.frames, ..PARAMS };
+        let at =
+            |now| Round::at(&Config::default(), &Schedule { next: Some(next), ..SCHEDULE }, now).unwrap();
+        assert_eq!(at(next.from - 1).span, first.span);
+        assert_eq!((at(next.from).span.start, at(next.from).params), (first.span.end, next));
+    }
+}

@@ -1,0 +1,56 @@
+//! How many boats are fed through each one. A strait's one relay must outweigh an island's crowd of listeners. By lag
+//! alone it does so only after standing idle for four chunks, which the boats behind it never win back.
+//!
+//! Releases come from shore, so the count runs towards shore. A boat adds itself to what it is handed from further
+//! out, and divides the sum among its neighbours that are nearer. It is only a hint: if it is stale, or the release
+//! comes from elsewhere, lag still puts things right.
+
+use driftnet_base::Neighbours;
+
+use super::{Subtree, peer::Peer};
+
+/// A boat counts for the root of its subtree, and for less in a crowd, where many others count too. A leaf with this
+/// many neighbours counts for one.
+const USUAL_CROWD: f64 = 10.0;
+const SIXTEENTHS: f64 = 16.0;
+
+impl Subtree {
+    /// For a neighbour that has not said.
+    pub(super) const LEAF: Self = Self { share: 0, importance: SIXTEENTHS as u8 };
+
+    /// This boat's own.
+    pub(super) fn count(neighbours: &Neighbours, peers: &[Peer]) -> Self {
+        let further_out = peers.iter().filter(|peer| neighbours.is_further_out(peer.id));
+        let boats = 1.0 + further_out.map(|peer| f64::from(peer.subtree.share)).sum::<f64>() / SIXTEENTHS;
+        let share = boats / neighbours.nearer().count().max(1) as f64;
+        let importance = (boats * USUAL_CROWD / neighbours.count().max(1) as f64).sqrt();
+        Self {
+            share: (share * SIXTEENTHS).round() as u16,
+            importance: (importance * SIXTEENTHS).round() as u8,
+        }
+    }
+
+    pub(super) fn importance(self) -> f64 {
+        f64::from(self.importance.max(1)) / SIXTEENTHS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::{BoatId, Time};
+
+    use super::*;
+
+    #[test]
+    fn a_boat_hands_on_what_is_behind_it_in_equal_shares() {
+        let (mut neighbours, mut peers) = (Neighbours::new(BoatId(9)), Vec::new());
+        for (boat, hops) in [(1, 1), (2, 1), (3, 2), (4, 3)] {
+            neighbours.greeted(Time(0), BoatId(boat), 0);
+            neighbours.set_hops(BoatId(boat), hops);
+            peers.push(Peer::new(BoatId(boat)));
+        }
+        peers.iter_mut().for_each(|peer| peer.subtree.share = 39 * 16);
+        let subtree = Subtree::count(&neighbours, &peers);
+        assert_eq!((subtree.share, subtree.importance()), (20 * 16, 10.0));
+    }
+}

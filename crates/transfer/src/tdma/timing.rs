@@ -1,0 +1,193 @@
+//! The schedule that a boat keeps: its clock, its present round, and its lease.
+//!
+//! The coordinator renews the lease with its own figures, whatever others have said in its name, and a schedule that
+//! nobody renews ends. So neither false parameters nor a false coordinator outlast their liar by long.
+
+use std::ops::Range;
+
+use driftnet_base::Time;
+
+use super::{Beacon, Config, Schedule, clock::Clock, coordinator::Coordinator, limits::Limits, round::Round};
+use crate::ControlSlots;
+
+/// For this many steps of the election, a renewal or a newcomer makes the schedule worth describing.
+const NEWS_FOR: u8 = 4;
+/// A change of parameters is announced this many rounds ahead, and one more for every few rounds of the schedule's
+/// age. The schedule spreads by a hop a round, while news goes some four.
+const SHORTEST_NOTICE: u64 = 3;
+const LONGEST_NOTICE: u64 = 10;
+const ROUNDS_FOR_MORE_NOTICE: u64 = 4;
+/// But the notice is no more than this part of a lease, and a lease is renewed once this part of it has gone.
+const LEASE_PARTS: u64 = 3;
+/// One change is under way at a time, so the first waits this many rounds for news from the second hop.
+const FIRST_CHANGE: u64 = 3;
+/// A beacon this much later than usual, in microseconds, is taken for a replay.
+const STALE: u64 = 100_000;
+
+pub(super) struct Timing {
+    config: Config,
+    pub schedule: Schedule,
+    pub round: Round,
+    pub clock: Clock,
+    /// If this boat began the schedule.
+    pub coordinator: Option<Coordinator>,
+    limits: Limits,
+    /// Steps for which the schedule is still worth describing.
+    news: u8,
+}
+
+/// What a beacon turned out to be.
+#[derive(PartialEq, Eq)]
+pub(super) enum Heard {
+    /// It is from another schedule, or from another time.
+    Foreign,
+    InStep,
+    /// We had missed a change of parameters, and are now in a different round.
+    Realigned,
+}
+
+impl Timing {
+    /// Begins just ahead of an election, with time for the neighbours to hear of it.
+    pub fn coordinate(
+        now: Time,
+        config: Config,
+        schedule: Schedule,
+        coordinator: Coordinator,
+    ) -> Option<Self> {
+        let election = Round::at(&config, &schedule, 0)?.steps().next()?.start;
+        let reads = election.saturating_sub(3 * u64::from(schedule.params.delay));
+        let limits = coordinator.limits.clone();
+        let timing =
+            Self::new(now, config, Schedule { expires: limits.expiry(reads), ..schedule }, limits, reads)?;
+        Some(Self { coordinator: Some(coordinator), ..timing })
+    }
+
+    pub fn join(
+        now: Time,
+        config: Config,
+        schedule: Schedule,
+        limits: Limits,
+        beacon: &Beacon,
+    ) -> Option<Self> {
+        Self::new(now, config, schedule, limits, earliest_arrival(beacon, &schedule))
+    }
+
+    fn new(now: Time, config: Config, schedule: Schedule, limits: Limits, reads: u64) -> Option<Self> {
+        let round = limits.allow(&schedule, reads).then(|| Round::at(&config, &schedule, reads))??;
+        let clock = Clock::new(now, reads, schedule.params.delay.into());
+        Some(Self { config, schedule, round, clock, coordinator: None, limits, news: NEWS_FOR })
+    }
+
+    /// Of two schedules that meet, the older goes on.
+    pub fn is_younger_than(&self, now: Time, other: &Schedule, beacon: &Beacon) -> bool {
+        other.coordinator != self.schedule.coordinator
+            && earliest_arrival(beacon, other) > self.clock.read(now)
+    }
+
+    pub fn hear(&mut self, now: Time, beacon: &Beacon) -> Heard {
+        let name = |schedule: &Schedule| (schedule.stream, schedule.coordinator);
+        let arrival = earliest_arrival(beacon, &self.schedule);
+        let is_ours = beacon.tag == self.schedule.tag()
+            && beacon.schedule.is_none_or(|other| name(&other) == name(&self.schedule))
+            && self.clock.read(now) <= arrival + STALE + u64::from(self.schedule.params.delay);
+        if !(is_ours && self.clock.sync(now, arrival, self.config.limit_clock_slew)) {
+            self.news = self.news.max(1);
+            return Heard::Foreign;
+        }
+        let Some(other) = beacon.schedule.filter(|other| other.expires != self.schedule.expires) else {
+            return Heard::InStep;
+        };
+        self.news = NEWS_FOR;
+        let reads = self.clock.read(now);
+        let is_renewal = self.coordinator.is_none()
+            && other.expires > self.schedule.expires
+            && self.limits.allow(&other, reads);
+        let Some(round) = is_renewal.then(|| Round::at(&self.config, &other, reads)).flatten() else {
+            return Heard::InStep;
+        };
+        self.schedule = other;
+        if round.params == self.round.params {
+            return Heard::InStep;
+        }
+        self.round = round;
+        Heard::Realigned
+    }
+
+    /// When this round ends, or the lease if that is sooner.
+    pub fn round_ends(&self) -> u64 {
+        self.round.span.end.min(self.schedule.expires)
+    }
+
+    pub fn rounds_in_a_lease(&self) -> f64 {
+        self.limits.lease.as_micros() as f64 / self.round.length() as f64
+    }
+
+    /// Moves on to the round that the clock is now in. Returns whether the schedule goes on.
+    pub fn advance(&mut self, now: Time) -> bool {
+        self.clock.end_round(self.schedule.params.delay.into());
+        let reads = self.clock.read(now);
+        if let Some(next) = self.schedule.next.take_if(|next| reads >= next.from) {
+            self.schedule.params = next;
+        }
+        let round = Round::at(&self.config, &self.schedule, reads).filter(|_| reads < self.schedule.expires);
+        round.map(|round| self.round = round).inspect(|()| self.renew(now)).is_some()
+    }
+
+    /// At the coordinator: announces better parameters if there are any, and extends the lease if that is due.
+    fn renew(&mut self, now: Time) {
+        let Some(coordinator) = &mut self.coordinator else { return };
+        coordinator.begin_round(now);
+        let (length, end) = (self.round.length(), self.round.span.end);
+        let (age, part) =
+            (self.round.span.start / length, self.limits.lease.as_micros() as u64 / LEASE_PARTS);
+        let notice =
+            (SHORTEST_NOTICE + age / ROUNDS_FOR_MORE_NOTICE).min(LONGEST_NOTICE).min(part.div_ceil(length));
+        let may_change = self.schedule.next.is_none() && age >= FIRST_CHANGE;
+        let change = coordinator.revise(&self.schedule.params, end + notice * length).filter(|_| may_change);
+        if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
+            self.schedule.next = self.schedule.next.or(change);
+            (self.schedule.expires, self.news) = (self.limits.expiry(self.clock.read(now)), NEWS_FOR);
+        }
+    }
+
+    pub fn next_round(&self) -> Option<Round> {
+        Round::at(&self.config, &self.schedule, self.round.span.end)
+    }
+
+    /// Whether neighbours may not know the schedule as we do.
+    pub fn is_news(&self) -> bool {
+        self.news > 0
+    }
+
+    pub fn age_news(&mut self) {
+        self.news = self.news.saturating_sub(1);
+    }
+
+    /// Whether a frame that arrives now can have taken no air from this round's symbols. It was then sent in the
+    /// last round, or is talk from a control slot.
+    pub fn was_out_of_the_way(&self, now: Time, is_symbol: bool) -> bool {
+        let (reads, delay) = (self.clock.read(now), u64::from(self.round.params.delay));
+        let arrivals =
+            |slot: Range<u64>| slot.start + u64::from(self.schedule.latency)..slot.end + delay * 5 / 4;
+        reads < self.round.span.start + delay
+            || !is_symbol && self.round.control_slots().any(|slot| arrivals(slot).contains(&reads))
+    }
+
+    /// This round's control slots that are still to come, and the first of the next round's.
+    pub fn control_slots(&self, now: Time) -> ControlSlots {
+        let (next, local) = (self.next_round(), |at| self.clock.local(now, at));
+        let all = self.round.control_slots().chain(next.iter().flat_map(|next| next.control_slots().take(1)));
+        let to_come = all.filter(|slot| slot.end > self.clock.read(now));
+        // The last step is left open. It is the least missed, and a short round has no other open slot.
+        let start = |step: Option<Range<u64>>| step.map_or(now, |step| local(step.start));
+        ControlSlots {
+            slots: to_come.map(|slot| local(slot.start)..local(slot.end)).collect(),
+            reserved: start(self.round.steps().next())..start(self.round.steps().last()),
+        }
+    }
+}
+
+/// The least that the schedule's clock can read as this beacon arrives.
+fn earliest_arrival(beacon: &Beacon, schedule: &Schedule) -> u64 {
+    beacon.sent_at() + u64::from(schedule.latency)
+}

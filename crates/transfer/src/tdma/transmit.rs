@@ -1,0 +1,191 @@
+//! An elected sender's turn: one symbol in each slot, on time or not at all. A late symbol would spill into a control
+//! slot, and deafen the election that is held there.
+//!
+//! Under a cap a slot is many frames long, and a sender fires several slots' symbols in one burst. All senders fire
+//! together, so a station that senses many is busy no longer than for one. That fails where their radios take turns.
+//! Listeners see such a burst end late, and have its sender sit out a while.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, MAX_DATAGRAM, Radio, StreamId, XorSet};
+
+use super::{Message, plan::Plan, probe::BATCH, round::Round, timing::Timing};
+use crate::{Context, SymbolId, pull::bursts};
+
+/// Symbols are prepared this many slots before they are due.
+const PREPARE_AHEAD: u32 = 48;
+/// All turns begin together, so one of a few slots can be drowned in every round. Nor would it show that this boat
+/// keeps its word. A plan for fewer slots than this is repeated.
+const SHORTEST: u32 = 40;
+/// The coordinator leaves this many slots between the batches that it has timed.
+const TIME_EVERY: u32 = 80;
+/// A backlog that grows by more than this for each slot means that the radio is sharing the air with another turn. A
+/// few captured boats, with a tenth each, stay under it.
+const SHARING: f64 = 0.4;
+/// Frames that take the air from a sender, for each one that it hears.
+const UNHEARD: f64 = 1.3;
+/// A sender is told when its symbols come this many slots later than any latency explains. A radio's queue cannot
+/// explain the second figure. About this many listeners tell it, for each late symbol.
+const BACKLOG: u32 = 4;
+const MAX_BACKLOG: u32 = 128;
+const COMPLAINERS: f64 = 0.5;
+/// Under a cap, the most slots that a sender sits out for one late burst.
+const MOST_PENALTY: u32 = 32;
+
+pub(super) struct Turn {
+    stream: StreamId,
+    parts: Vec<Part>,
+    /// The next slot to fill.
+    slot: u32,
+    /// Whether to queue a batch all at once now and then, for listeners to time. And the slot at which the last ends.
+    is_timed: bool,
+    batch_end: u32,
+    /// The slot since which the radio's queue should have been empty.
+    resumed: u32,
+    /// The slots that others' frames have taken, and the part of one that is still to be left empty for them.
+    taken: f64,
+    owed: f64,
+    pub has_sent: bool,
+    /// On the schedule's clock.
+    pub wake_at: u64,
+}
+
+/// The slots up to `ends` that no earlier part has.
+struct Part {
+    chunk: u16,
+    xor: XorSet,
+    ends: u32,
+}
+
+impl Turn {
+    pub fn new(stream: StreamId, plan: &Plan, is_timed: bool) -> Self {
+        let shares = plan.top_ups.iter().map(|&share| (share, XorSet::NONE)).chain([(plan.main, plan.xor)]);
+        let stretch = SHORTEST.div_ceil(shares.clone().map(|(share, _)| share.frames).sum::<u32>().max(1));
+        let parts = shares.scan(0, |ends, (share, xor)| {
+            *ends += share.frames * stretch;
+            Some(Part { chunk: share.chunk, xor, ends: *ends })
+        });
+        let (parts, (slot, batch_end, resumed, taken, owed, has_sent, wake_at)) =
+            (parts.collect(), Default::default());
+        Self { stream, parts, slot, is_timed, batch_end, resumed, taken, owed, has_sent, wake_at }
+    }
+
+    /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
+    pub fn back_off(&mut self, slot: u32, late: u32) -> bool {
+        let Some(since) = slot.checked_sub(self.resumed) else { return false };
+        // Anything else is a replay or a lie: we have sent at most a batch since.
+        if late > MAX_BACKLOG || self.slot.abs_diff(slot + late) > 2 * u32::from(BATCH) {
+            return false;
+        }
+        self.slot += late;
+        self.resumed = self.slot;
+        f64::from(late) > SHARING * f64::from(since)
+    }
+
+    /// A neighbour's frame took so many slots of the air. Leaving as many empty keeps the radio's queue short.
+    pub fn give_way(&mut self, slots: f64) {
+        self.owed += slots * UNHEARD;
+        self.taken += slots * UNHEARD;
+        self.skip_to(self.slot + self.owed as u32);
+        self.owed = self.owed.fract();
+    }
+
+    /// The share of the round so far that others have taken, once there is enough of it to tell.
+    pub fn contention(&self) -> Option<f64> {
+        (self.slot > TIME_EVERY).then(|| self.taken / f64::from(self.slot))
+    }
+
+    /// The symbol for `slot`, if it is ready. If not, it is made ready.
+    pub fn prepare(&self, cx: &mut Context, round: &Round, slot: u32) -> Option<SymbolId> {
+        let part = self.parts.iter().find(|part| slot < part.ends.min(round.slots))?;
+        let chunk = self.stream.chunk(part.chunk);
+        let symbol =
+            SymbolId { chunk, xor: part.xor, number: round.symbol(slot, cx.chunks.code(chunk)?.length) };
+        cx.air.prepare(symbol).then_some(symbol)
+    }
+
+    /// Sends what is due `now`. Returns whether the turn goes on.
+    pub fn poll(&mut self, cx: &mut Context, round: &Round, now: u64) -> bool {
+        let frame = u64::from(round.params.frame_time);
+        self.skip_to(round.slot_at(now));
+        while self.slot < self.parts.last().map_or(0, |part| part.ends).min(round.slots) {
+            let (due, run_begins) = round.slot(self.slot);
+            self.wake_at = if self.slot < self.batch_end {
+                now
+            } else if cx.radio.is_capped() {
+                burst_start(&cx.radio, round, self.slot).0
+            } else {
+                // One frame ahead, so that a late timer leaves no gap.
+                run_begins.max(due.saturating_sub(frame))
+            };
+            if now < self.wake_at {
+                return true;
+            }
+            let Some(symbol) = self.prepare(cx, round, self.slot).filter(|_| !cx.air.is_quiet_period())
+            else {
+                (self.batch_end, self.wake_at) = (self.slot, now.max(due) + frame);
+                return true;
+            };
+            self.send(cx, round, symbol, run_begins);
+        }
+        false
+    }
+
+    fn send(&mut self, cx: &mut Context, round: &Round, symbol: SymbolId, run_begins: u64) {
+        let batch_end = self.slot + u32::from(BATCH);
+        if self.is_timed && self.slot > self.batch_end + TIME_EVERY && round.slot(batch_end).1 == run_begins {
+            self.batch_end = batch_end;
+        }
+        let vouchers = cx.air.send_symbol(None, symbol).saturating_sub(1);
+        self.prepare(cx, round, self.slot + PREPARE_AHEAD);
+        self.skip_to(self.slot + vouchers);
+        (self.slot, self.has_sent) = (self.slot + 1, true);
+        if self.slot == self.batch_end {
+            cx.broadcast(&Message::TimeBatch { last: symbol.number });
+        }
+    }
+
+    /// Slots that were missed put off all that is left, and the round's end may cut that short. Otherwise a disk that
+    /// is a little late would miss a short part altogether, in every round.
+    fn skip_to(&mut self, slot: u32) {
+        let missed = slot.saturating_sub(self.slot);
+        self.parts.iter_mut().filter(|part| part.ends > self.slot).for_each(|part| part.ends += missed);
+        self.slot += missed;
+    }
+}
+
+/// A listener's check on a symbol, whose number tells its slot. Tells a sender that is falling behind, and returns
+/// whether the symbol is from a turn in this round.
+pub(super) fn check_pace(
+    cx: &mut Context,
+    timing: &Timing,
+    sender: BoatId,
+    number: u16,
+    code_length: u16,
+) -> bool {
+    let round = &timing.round;
+    let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
+    let (due, slot) = (round.slot_at(left_the_air), round.slot_of(number, code_length));
+    let late = if cx.radio.is_capped() {
+        let (fired_at, place) = burst_start(&cx.radio, round, slot);
+        let alone = cx.radio.bare_airtime(MAX_DATAGRAM) * (place + 1);
+        let is_late = Duration::from_micros(left_the_air.saturating_sub(fired_at)) > alone + bursts::LATE;
+        // At random, or senders that were late together would come back together.
+        if is_late { cx.rng.u32(1..=MOST_PENALTY) } else { 0 }
+    } else {
+        due.saturating_sub(slot + 1)
+    };
+    if (BACKLOG..MAX_BACKLOG).contains(&late) && cx.speaks(COMPLAINERS) {
+        cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late: late as u8 + 1 });
+    }
+    slot <= due + u32::from(BATCH) + 4 * BACKLOG
+}
+
+/// Under a cap: when the burst that has this slot is fired, and how many symbols go before the slot's in it. No burst
+/// spans a control slot.
+fn burst_start(radio: &Radio, round: &Round, slot: u32) -> (u64, u32) {
+    let (due, run_begins) = round.slot(slot);
+    let place =
+        ((due - run_begins) / u64::from(round.params.frame_time)) as u32 % u32::from(bursts::size(radio));
+    (round.slot(slot - place).0, place)
+}

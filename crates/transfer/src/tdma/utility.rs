@@ -1,0 +1,77 @@
+//! What a round's frames are worth to a listener: its weight, times the frames that it could use.
+
+use driftnet_base::Time;
+
+use super::{Config, Params, timing::Timing};
+use crate::{Layout, Stream};
+
+/// The largest exponent in a weight. The largest deltas would overflow without it.
+const LARGEST_EXPONENT: f64 = 600.0;
+/// A boat that hears worse than usual is planned for as it is, down to this share of the usual, but not for a
+/// difference that chance explains.
+const WORST_PLANNED: f64 = 0.6;
+const CHANCE: f64 = 1.03;
+
+/// The terms on which needs are weighed in one round.
+pub(super) struct Utility {
+    pub config: Config,
+    pub now: Time,
+    pub layout: Layout,
+    /// Source symbols in a chunk.
+    pub symbols: u16,
+    pub params: Params,
+    /// The chunks that this boat lacks, and those that it lacked when it joined the schedule.
+    pub own_lack: f64,
+    pub first_lack: f64,
+}
+
+impl Utility {
+    pub fn new(now: Time, config: Config, stream: &Stream, params: Params) -> Self {
+        let (layout, lack) = (stream.layout, stream.want.len() as f64);
+        Self { config, now, layout, symbols: layout.usual.needed, params, own_lack: lack, first_lack: lack }
+    }
+
+    pub fn begin_round(&mut self, now: Time, stream: &Stream, timing: &Timing) {
+        (self.now, self.params, self.own_lack) = (now, timing.round.params, stream.want.len() as f64);
+    }
+
+    /// The weight of a boat that lacks so many chunks.
+    pub fn weight(&self, lack: f64) -> f64 {
+        let lag = self.config.lag.min(LARGEST_EXPONENT / f64::from(self.layout.chunks));
+        (lag * lack).exp() * (1.0 + lack)
+    }
+
+    /// How many frames bring the `missing` symbols to a boat that usually gets this share of them.
+    pub fn frames(&self, missing: u16, delivery: Option<f64>) -> f64 {
+        let (usual, symbols, missing) =
+            (self.params.delivery.get(), f64::from(self.symbols), f64::from(missing));
+        let delivery = delivery.map_or(usual, |own| (own * CHANCE).clamp(usual * WORST_PLANNED, usual));
+        let margin = (f64::from(self.params.frames) - symbols / usual).max(0.0);
+        let part =
+            if missing == symbols { 1.0 } else { (missing / symbols).powf(self.config.top_up_margin_power) };
+        missing / delivery + margin * part
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::tdma::testing::{PARAMS, SYMBOLS, utility};
+
+    #[test]
+    fn a_whole_chunk_takes_a_round_and_a_top_up_keeps_much_of_the_margin() {
+        assert_eq!(utility().frames(SYMBOLS, None).round(), f64::from(PARAMS.frames));
+        assert_eq!(utility().frames(0, None), 0.0);
+        assert_eq!(utility().frames(8, None).round(), 22.0);
+    }
+
+    #[test]
+    fn a_poor_listener_is_planned_for_only_so_far() {
+        let frames = |delivery| utility().frames(SYMBOLS, Some(delivery)).round();
+        assert_eq!([frames(0.95), frames(0.78), frames(0.6), frames(0.1)], [400.0, 400.0, 510.0, 650.0]);
+    }
+
+    #[test]
+    fn one_boat_that_lags_by_three_chunks_outweighs_a_dozen() {
+        assert!(utility().weight(5.0) > 12.0 * utility().weight(2.0));
+    }
+}

@@ -1,0 +1,190 @@
+//! The receiving end of a link: which offers to take, and the receipts that keep their symbols coming.
+//!
+//! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
+//! never refused for long. Wrong symbols are the node's business.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, Promises, StreamId, Time, millis};
+
+use super::{Config, Message, Offer, Receipt, latest_end, needs::Needs, send, to_read};
+use crate::Context;
+
+/// With those in their tail.
+const MAX_DOWNLOADS: usize = 12;
+/// Offers taken from one provider that have yet to bring a symbol.
+const ON_TRUST: usize = 3;
+
+#[derive(Default)]
+pub(super) struct Downloads {
+    config: Config,
+    active: Vec<Download>,
+    /// Complete, but not yet verified.
+    decoding: Vec<ChunkId>,
+    promises: Promises,
+    /// A download has failed, and the neighbours still believe that its chunk is on the way.
+    let_down: bool,
+}
+
+struct Download {
+    provider: BoatId,
+    chunk: ChunkId,
+    next: u16,
+    /// Symbols arrived or lost since the last receipt.
+    untold: u16,
+    /// Symbols still to come before the provider has done its part, whether or not they turn out to be of use.
+    owed: u16,
+    receipt_at: Time,
+    /// The offer that we took, until its first symbol comes.
+    offer: Option<u8>,
+    heard_at: Time,
+    ends_at: Time,
+}
+
+impl Downloads {
+    pub fn new(config: Config) -> Self {
+        Self { config, ..Self::default() }
+    }
+
+    pub fn needs(&self, cx: &Context, stream: StreamId) -> Message {
+        let mut chunks = cx.chunks.asked_for(stream).cloned().unwrap_or_default();
+        let coming = self.active.iter().map(|d| d.chunk).chain(self.decoding.iter().copied());
+        coming.filter(|chunk| chunk.stream == stream).for_each(|chunk| chunks.remove(chunk.number));
+        Message::Needs { stream, chunks }
+    }
+
+    /// Takes the offer's scarcest chunk, if we want one and have room.
+    pub fn consider(
+        &mut self,
+        cx: &mut Context,
+        needs: &Needs,
+        provider: BoatId,
+        offer: &Offer,
+    ) -> Option<Receipt> {
+        let stream = offer.stream;
+        if !(cx.chunks.wanted().contains(&stream)
+            && self.has_room(cx)
+            && self.trusts(cx.now, provider)
+            && !cx.chunks.is_banned(provider))
+        {
+            return None;
+        }
+        let scarcity = needs.scarcity(stream);
+        // Backwards, so that a tie goes to the provider's first choice.
+        let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
+            .filter(|&chunk| cx.chunks.missing(chunk) > 0 && self.active.iter().all(|d| d.chunk != chunk))
+            .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
+
+        // A chunk begun with another provider goes on elsewhere in the code.
+        let (code, missing) = (cx.chunks.code(chunk)?, cx.chunks.missing(chunk));
+        let next = if missing == code.needed { 0 } else { cx.rng.u16(code.needed..code.length) };
+        self.active.push(Download {
+            provider,
+            chunk,
+            next,
+            untold: 0,
+            owed: missing,
+            receipt_at: cx.now + millis(self.config.repeat_ms),
+            offer: Some(offer.serial),
+            heard_at: cx.now,
+            ends_at: latest_end(cx, missing),
+        });
+        Some(Receipt { chunk, next, missing })
+    }
+
+    pub fn handle_symbol(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, number: u16) {
+        let Some(length) = cx.chunks.code(chunk).map(|code| code.length) else { return };
+        let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
+        else {
+            // It has not heard that we are done.
+            return send(cx, provider, &[Message::Receipt(Receipt { chunk, next: 0, missing: 0 })]);
+        };
+        let skipped = (number % length + length - download.next) % length;
+        if skipped < length / 2 {
+            download.next = (download.next + skipped + 1) % length;
+            download.untold += skipped + 1;
+        }
+        if cx.now >= download.receipt_at + millis(self.config.download_timeout_ms) {
+            // Our own timer is long overdue, so it is we who were held up.
+            download.ends_at = latest_end(cx, cx.chunks.missing(chunk));
+        }
+        let due = download.untold >= self.config.receipt_symbols || cx.chunks.missing(chunk) == 0;
+        (download.offer, download.heard_at) = (None, cx.now);
+        download.owed = download.owed.saturating_sub(1);
+        download.receipt_at = if due { cx.now } else { cx.now + millis(self.config.receipt_pause_ms) };
+    }
+
+    pub fn handle_change(&mut self, cx: &Context) {
+        for chunk in std::mem::take(&mut self.decoding) {
+            if cx.chunks.missing(chunk) > 0 {
+                self.let_down = true;
+            } else if cx.chunks.stream(chunk.stream).is_some_and(|stream| stream.want.contains(chunk.number))
+            {
+                self.decoding.push(chunk);
+            }
+        }
+    }
+
+    /// True once, when a failure has left nothing coming.
+    pub fn stranded(&mut self) -> bool {
+        self.active.is_empty() && std::mem::take(&mut self.let_down)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.active.iter().map(|download| download.receipt_at).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        while let Some(at) = self.active.iter().position(|download| cx.now >= download.receipt_at) {
+            let download = &mut self.active[at];
+            let Download { provider, chunk, next, offer, heard_at, ends_at, owed, .. } = *download;
+            let timeout = millis(self.config.download_timeout_ms);
+            let patience = cx.chunks.code(chunk).map_or(timeout, |code| to_read(timeout, code));
+            let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
+            let missing = if silent || slow { 0 } else { cx.chunks.missing(chunk) };
+            let receipt = Receipt { chunk, next, missing };
+            let answer = |offer| Message::Answer { offer, receipt: Some(receipt) };
+            send(cx, provider, &[offer.map_or(Message::Receipt(receipt), answer)]);
+            (download.untold, download.receipt_at) = (0, cx.now + millis(self.config.repeat_ms));
+            if missing == 0 {
+                self.active.remove(at);
+                // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
+                let refuse_ms = match slow && !silent {
+                    true if owed > 0 => Some(self.config.refuse_slow_ms),
+                    true => Some(self.config.refuse_silent_ms),
+                    false => offer.map(|_| self.config.refuse_silent_ms),
+                };
+                self.end(cx, provider, chunk, refuse_ms.map(millis));
+            }
+        }
+    }
+
+    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, refuse_for: Option<Duration>) {
+        if cx.chunks.missing(chunk) == 0 {
+            return self.decoding.push(chunk);
+        }
+        note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
+        self.let_down = true;
+        if let Some(span) = refuse_for.filter(|_| self.config.promise_check) {
+            self.promises.broken(cx.now, provider, 1.0, span);
+        }
+    }
+
+    fn has_room(&self, cx: &Context) -> bool {
+        if cx.radio.is_capped() {
+            // Each provider may use the whole cap, so two at once would break it here.
+            return self.active.is_empty();
+        }
+        let load = self
+            .active
+            .iter()
+            .filter(|download| cx.chunks.missing(download.chunk) > self.config.tail_symbols)
+            .count();
+        load < self.config.downloads && self.active.len() < MAX_DOWNLOADS
+    }
+
+    fn trusts(&self, now: Time, provider: BoatId) -> bool {
+        self.active.iter().filter(|d| d.provider == provider && d.offer.is_some()).count() < ON_TRUST
+            && self.promises.is_clean(now, provider)
+    }
+}

@@ -1,0 +1,145 @@
+//! When to make an offer, to whom, and of what.
+//!
+//! Offers go to the neighbour that we could give most, so a boat in a strait spends its radio on the island
+//! beyond and not on the one behind it.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, Recent, StreamId, Time, millis, seconds};
+
+use super::{Config, Offer, needs::Needs, uploads::Uploads};
+use crate::{Class, Context};
+
+/// How long an offer can be taken up: several tries on a slow radio.
+const OPEN_FOR: Duration = seconds(1);
+/// Of the frame that carries an offer.
+const USUAL_SIZE: usize = 64;
+/// The round trip is the least of this many.
+const TRIPS_KEPT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Offers {
+    config: Config,
+    open: Vec<Open>,
+    serial: u8,
+    round_trips: Recent<Duration, TRIPS_KEPT>,
+    round_trip: Duration,
+    offer_at: Time,
+    rested_at: Time,
+}
+
+/// An offer that has not been taken up.
+struct Open {
+    to: BoatId,
+    serial: u8,
+    made_at: Time,
+    declined: bool,
+}
+
+impl Offers {
+    pub fn new(config: Config) -> Self {
+        Self { config, ..Self::default() }
+    }
+
+    /// From an offer to its answer, at best: the radio's latency without its queues.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// There may be something new to offer.
+    pub fn wake(&mut self, now: Time) {
+        self.offer_at = self.offer_at.min(now + millis(self.config.offer_gap_ms));
+    }
+
+    /// Returns whether the offer was open. Each is good for one chunk, so nobody is served unbidden.
+    pub fn answered(&mut self, now: Time, boat: BoatId, serial: u8, taken: bool) -> bool {
+        let is_it = |open: &Open| (open.to, open.serial, open.declined) == (boat, serial, false);
+        let Some(at) = self.open.iter().position(is_it) else {
+            return false;
+        };
+        self.round_trips.push(now - self.open[at].made_at);
+        self.round_trip = self.round_trips.iter().copied().min().unwrap_or_default();
+        if taken {
+            self.open.swap_remove(at);
+        } else {
+            self.open[at].declined = true;
+        }
+        true
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.offer_at
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        needs: &mut Needs,
+        uploads: &Uploads,
+    ) -> Option<(BoatId, Offer)> {
+        if cx.now < self.offer_at {
+            return None;
+        }
+        self.open.retain(|open| cx.now - open.made_at < OPEN_FOR);
+        let patience = self.round_trip + millis(self.config.offer_slack_ms);
+        let awaited =
+            self.open.iter().filter(|open| !open.declined && cx.now - open.made_at < patience).count();
+        let has_time = match cx.radio.is_capped() {
+            true => uploads.load(cx.now) == 0 && cx.now >= self.rested_at.max(cx.air.idle_at()),
+            false => {
+                uploads.load(cx.now) as f64 + awaited as f64 * self.config.offer_weight < self.config.uploads
+            }
+        };
+        let chosen = if has_time { self.choose(cx, needs, uploads) } else { None };
+        let idle = has_time && chosen.is_none() && self.open.is_empty() && uploads.is_empty();
+        self.offer_at = if idle { Time::NEVER } else { cx.now + millis(self.config.offer_gap_ms) };
+
+        let (to, stream, useful) = chosen?;
+        self.rested_at = cx.now + cx.air.period(Class::Advert, USUAL_SIZE);
+        let serial = self.serial;
+        self.serial = serial.wrapping_add(1);
+        self.open.push(Open { to, serial, made_at: cx.now, declined: false });
+        needs.offered(to, stream);
+        Some((
+            to,
+            Offer { serial, stream, chunks: scarcest(cx, &self.config, useful, needs.scarcity(stream)) },
+        ))
+    }
+
+    /// A needy neighbour, and the chunks that we could give it.
+    fn choose(
+        &self,
+        cx: &mut Context,
+        needs: &Needs,
+        uploads: &Uploads,
+    ) -> Option<(BoatId, StreamId, Vec<u16>)> {
+        let (now, chunks) = (cx.now, cx.chunks);
+        let rests = |open: &Open| {
+            now - open.made_at
+                < if open.declined {
+                    millis(self.config.offer_declined_ms)
+                } else {
+                    millis(self.config.offer_again_ms)
+                }
+        };
+        let mut needy: Vec<_> = needs.needy().collect();
+        let draw = || (!needy.is_empty()).then(|| needy.swap_remove(cx.rng.usize(..needy.len())));
+        let (boat, stream, needed, have, _) = std::iter::from_fn(draw)
+            .filter_map(|(boat, stream, needed)| {
+                let have = chunks.offered(stream)?;
+                Some((boat, stream, needed, have, have.count_common(needed)))
+            })
+            .filter(|&(boat, .., useful)| useful > 0 && uploads.has_room_for(boat))
+            .filter(|&(boat, ..)| !self.open.iter().any(|open| open.to == boat && rests(open)))
+            .take(self.config.boats_compared)
+            .max_by_key(|&(.., useful)| useful)?;
+        Some((boat, stream, have.common(needed).collect()))
+    }
+}
+
+fn scarcest(cx: &mut Context, config: &Config, chunks: Vec<u16>, scarcity: impl Fn(u16) -> f64) -> Vec<u16> {
+    let mut ranked: Vec<_> =
+        chunks.into_iter().map(|n| (scarcity(n) + cx.rng.f64() * config.scarcity_noise, n)).collect();
+    ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+    ranked.into_iter().take(config.chunks_offered).map(|(_, number)| number).collect()
+}
