@@ -9,16 +9,9 @@ use std::{
 
 type Graph = BTreeMap<String, BTreeSet<String>>;
 
-/// These still take `Settings` from `node`. The test fails once an entry is no longer needed.
-const EXCEPTIONS: [(&str, &str); 2] = [("chunks", "node"), ("link", "node")];
-
 #[test]
 fn modules_form_no_cycle() {
-    let mut graph = graph();
-    for (user, used) in EXCEPTIONS {
-        assert!(graph.get_mut(user).unwrap().remove(used), "{user} no longer uses {used}");
-    }
-    assert_eq!(without_leaves(graph), Graph::new(), "these modules are in a cycle, or use one that is");
+    assert_eq!(without_leaves(graph()), Graph::new(), "these modules are in a cycle, or use one that is");
 }
 
 #[test]
