@@ -21,6 +21,7 @@ pub struct Neighbours {
     own: BoatId,
     table: BTreeMap<BoatId, Neighbour>,
     hops: u8,
+    crowd: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,13 +37,18 @@ pub struct Neighbour {
 
 impl Neighbours {
     pub fn new(own: BoatId) -> Self {
-        let mut neighbours = Self { own, table: BTreeMap::new(), hops: UNREACHABLE };
+        let mut neighbours = Self { own, table: BTreeMap::new(), hops: UNREACHABLE, crowd: 0 };
         neighbours.count_hops();
         neighbours
     }
 
     pub fn count(&self) -> usize {
         self.table.len()
+    }
+
+    /// How many boats share the air, including any that have been forgotten while they had to keep quiet.
+    pub fn crowd(&self) -> usize {
+        self.crowd.max(self.count())
     }
 
     pub fn get(&self, boat: BoatId) -> Option<&Neighbour> {
@@ -66,6 +72,10 @@ impl Neighbours {
     /// The neighbours that are nearer to shore than this station.
     pub fn nearer(&self) -> impl Iterator<Item = BoatId> {
         self.iter().filter(|(_, neighbour)| neighbour.hops < self.hops).map(|(boat, _)| boat)
+    }
+
+    pub fn is_nearer(&self, boat: BoatId) -> bool {
+        self.get(boat).is_some_and(|neighbour| neighbour.hops < self.hops)
     }
 
     pub fn is_further_out(&self, boat: BoatId) -> bool {
@@ -107,7 +117,9 @@ impl Neighbours {
         }
     }
 
-    pub fn forget_the_silent(&mut self, now: Time) {
+    /// `may_be_quiet` says that hellos are being held back, as they are in a crowd during a TDMA schedule.
+    pub fn forget_the_silent(&mut self, now: Time, may_be_quiet: bool) {
+        self.crowd = if may_be_quiet { self.crowd().saturating_sub(1) } else { 0 };
         self.table.retain(|_, neighbour| now - neighbour.heard_at < FORGET_AFTER);
         self.count_hops();
     }
@@ -149,7 +161,7 @@ mod tests {
     fn the_silent_are_forgotten_with_their_way_to_shore() {
         let mut neighbours = among(&[(1, 1), (2, 5)]);
         neighbours.heard(Time(0) + FORGET_AFTER / 2, BoatId(2));
-        neighbours.forget_the_silent(Time(0) + FORGET_AFTER);
+        neighbours.forget_the_silent(Time(0) + FORGET_AFTER, false);
         assert_eq!((neighbours.count(), neighbours.hops()), (1, 6));
     }
 }

@@ -84,7 +84,7 @@ impl Context<'_> {
 
     /// Whether this boat is one of about `quota` neighbours that say a thing which they all could.
     pub fn speaks(&mut self, quota: f64) -> bool {
-        crowd::speaks(self.rng, quota, self.neighbours.count())
+        crowd::speaks(self.rng, quota, self.neighbours.crowd())
     }
 }
 

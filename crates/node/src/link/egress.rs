@@ -280,6 +280,10 @@ impl Egress {
         self.slots = slots;
     }
 
+    pub(super) fn has_control_slots(&self) -> bool {
+        self.slots.is_some()
+    }
+
     /// A moment in the next control slot, or `now` if there is none.
     pub fn next_slot(&mut self, now: Time, may_be_reserved: bool) -> Time {
         self.slots.as_ref().and_then(|slots| slots.next(now, &mut self.rng, may_be_reserved)).unwrap_or(now)

@@ -63,15 +63,15 @@ impl Link {
     pub fn poll(&mut self) {
         if self.now >= self.sweep_at {
             self.sweep_at = self.now + SWEEP;
-            self.neighbours.forget_the_silent(self.now);
-            self.egress.crowd = self.neighbours.count();
+            self.neighbours.forget_the_silent(self.now, self.egress.has_control_slots());
+            self.egress.crowd = self.neighbours.crowd();
         }
         self.egress.poll(self.now, &self.neighbours);
     }
 
     pub fn greeted(&mut self, boat: BoatId, digest: u64) {
         self.neighbours.greeted(self.now, boat, digest);
-        self.egress.crowd = self.neighbours.count();
+        self.egress.crowd = self.neighbours.crowd();
     }
 
     pub fn send(&mut self, class: Class, to: Option<BoatId>, messages: &[Message]) {

@@ -32,6 +32,17 @@ tuning! {
     /// How long a schedule lasts after its coordinator renews it, unless 16 chunks take longer to send [53].
     lease_s: u64 = 80,
 
+    // Who takes part.
+
+    /// A boat is a delegate while fewer than this many delegates around it have a lower rank [58].
+    delegates: usize = 40,
+    /// A delegate names this many neighbours that are nearer to shore, which makes them delegates too [58].
+    parents: usize = 4,
+    /// Any other boat volunteers only while fewer than this many of those who speak need more [58].
+    volunteers: usize = 12,
+    /// And about this many of them send a beacon in each round for no reason, to carry their hellos [58].
+    idle_beacons: f64 = 6.0,
+
     // The utility of a plan.
 
     /// A boat that lacks `n` chunks weighs `e^(lag × n) × (1 + n)`, since the last boat is the one that counts [14].

@@ -9,7 +9,8 @@ use super::{
     delivery::WorstDelivery,
     election::{Election, Situation},
     guard::{self, PromiseCheck},
-    peer::GONE_AFTER,
+    delegates,
+    peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
     reuse::{DutyCycle, Interferer, Interferers},
@@ -41,6 +42,10 @@ const HUNGRY_AFTER: f64 = 4.0;
 /// takes only one turn in so many, since a boat that has a turn answers no pull.
 const EMPTY_TURNS: u8 = 3;
 const TURNS_LET_PASS: u8 = 8;
+/// A volunteer speaks once more after its reason has gone, so that no sender goes on serving it.
+const VOLUNTEER_FOR: u8 = 2;
+/// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
+const STALLED_AFTER: u8 = 3;
 /// From this step on few claims change, so a boat that has one gets its symbols ready.
 const PREPARE_FROM: usize = 4;
 /// A round that we reach this late, in microseconds, was slept through.
@@ -57,7 +62,11 @@ pub(super) struct Member {
     since: Since,
     pub deadline: Time,
 
+    /// Elections in which this boat is still to volunteer.
+    volunteers_for: u8,
+
     // The election of the next round.
+    speaks: bool,
     timer: BeaconTimer,
     prediction: Prediction,
     needs_changed: bool,
@@ -105,6 +114,8 @@ impl Member {
             duty_cycle: DutyCycle::new(config.share_of_turns, is_coordinator),
             since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
             deadline: cx.now,
+            volunteers_for: 0,
+            speaks: is_coordinator,
             timer,
             prediction: Prediction::default(),
             needs_changed: true,
@@ -242,6 +253,7 @@ impl Member {
         is_free: bool,
     ) -> bool {
         self.deliberate(cx, topology, arrivals, false);
+        self.consider_volunteering(cx, topology);
         self.end_round(cx, topology, arrivals);
         self.has_won = self.takes_turn(cx, is_free);
         let winners: Vec<_> = self.election.winners().collect();
@@ -261,6 +273,20 @@ impl Member {
         self.utility.begin_round(cx.now, stream, &self.timing);
         self.open_election(cx);
         self.since.anyone_gave <= IDLE_AFTER
+    }
+
+    /// Call as an election closes, when the others' needs are fresh.
+    fn consider_volunteering(&mut self, cx: &mut Context, topology: &Topology) {
+        // Boats further out are often needier, and are served by other senders.
+        let is_beside_us = |peer: &&Peer| !cx.neighbours.is_further_out(peer.id) && !peer.is_deaf(&self.utility);
+        let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
+        let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
+        let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
+        self.volunteers_for = self.volunteers_for.saturating_sub(1);
+        if !topology.role.is_delegate && chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance) {
+            note!(cx, "volunteer", "");
+            self.volunteers_for = VOLUNTEER_FOR;
+        }
     }
 
     /// Judges the round that is ending.
@@ -333,11 +359,15 @@ impl Member {
 
     fn take_step(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals, step: usize) {
         self.election.step = step;
-        let heard_within = |rounds| topology.peers.iter().filter(|peer| peer.silent <= rounds).count();
-        let bids_were_heard = heard_within(0) * FEW_HEARD >= heard_within(GONE_AFTER).min(ROOM);
-        let may_claim = step > 0 && (bids_were_heard || cx.speaks(BLIND_CLAIMS / self.config.steps as f64));
+        let is_delegate = topology.role.is_delegate || self.timing.coordinator.is_some();
+        self.speaks = is_delegate || self.volunteers_for > 0;
+        let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
+        let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
+        let may_claim = step > 0
+            && (is_delegate || self.speaks && self.since.heard > STALLED_AFTER)
+            && (bids_were_heard || cx.speaks(BLIND_CLAIMS / self.config.steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
-        let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(topology));
+        let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology));
         self.timer.take_step(cx.rng, &self.timing.round, now, step, beacons);
         if step > 0 {
             self.timing.age_news();
@@ -346,8 +376,12 @@ impl Member {
     }
 
     /// How many beacons to send in this step, on average.
-    fn beacons(&self, topology: &Topology) -> f64 {
-        let (config, crowd) = (&self.config, topology.peers.len());
+    fn beacons(&self, cx: &Context, topology: &Topology) -> f64 {
+        let (config, crowd) = (&self.config, topology.speakers().count());
+        if !self.speaks {
+            let quota = if self.election.step == 0 { config.idle_beacons } else { 0.0 };
+            return crowd::share(quota, cx.neighbours.crowd()).min(1.0);
+        }
         if self.election.step == 0 {
             return crowd::share(
                 (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons),
@@ -391,11 +425,12 @@ impl Member {
         let (is_first_step, own) = (self.election.step == 0, self.election.own);
         // One strait that misses a change of parameters cuts off all that is behind it.
         let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
-        let describes = self.timing.is_news() || warns || is_first_step && cx.speaks(DESCRIPTIONS);
+        let describes = self.timing.is_news() || warns || is_first_step && topology.speaks(cx, DESCRIPTIONS);
         let [one_hop, two_hop] = self.election.claims_to_repeat(topology);
         let beacon = Beacon {
             tag: self.timing.schedule.tag(),
             clock: self.timing.clock.read(cx.now) / Beacon::TICK,
+            is_delegate: topology.role.is_delegate,
             ttl: if self.since.gave <= 1 { 2 } else { u8::from(self.since.neighbour_gave <= 1) },
             idle: self.since.anyone_gave,
             delivery: self.prediction.delivery,
@@ -424,14 +459,14 @@ impl Member {
         }
         self.set_deadline(cx);
         self.hear_fleet_news(cx, from, beacon);
-        let Some(peer) = topology.entry(cx.neighbours, from) else { return };
+        let peer = topology.entry(from);
         if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
         }
         peer.hear(beacon, &self.utility);
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
         if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {
-            peer.bid = beacon.own.score;
+            peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };
             let claims =
                 [(from, beacon.own)].into_iter().chain(beacon.one_hop.iter().chain(&beacon.two_hop).copied());
             claims

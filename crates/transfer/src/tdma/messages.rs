@@ -8,10 +8,10 @@ use crate::Protocol;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
     Beacon(Box<Beacon>),
-    /// The boats that I hear, as the gaps between their rising numbers.
+    /// The delegates that I hear, as the gaps between their rising numbers.
     Neighbours(Vec<u16>),
-    /// With every hello.
-    Subtree(Subtree),
+    /// With every hello. `None` from a boat that is no delegate.
+    Delegate(Option<Delegate>),
     /// Answer at once. The times are on each boat's own clock.
     Ping {
         to: BoatId,
@@ -51,6 +51,7 @@ pub struct Beacon {
     pub tag: u8,
     /// The schedule's clock as this was sent, in [`Beacon::TICK`]s.
     pub clock: u64,
+    pub is_delegate: bool,
     /// 2 from a boat with something to give, 1 from its neighbours, and 0 from any other.
     pub ttl: u8,
     /// Rounds since any boat is known to have had something to give.
@@ -126,7 +127,14 @@ impl From<ClaimState> for u8 {
     }
 }
 
-/// The boats that are fed through the sender, itself included. Both figures are in sixteenths.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delegate {
+    pub subtree: Subtree,
+    /// Neighbours nearer to shore, which are to be delegates too.
+    pub parents: Vec<BoatId>,
+}
+
+/// The delegates that are fed through the sender, itself included. Both figures are in sixteenths.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Subtree {
     /// How many of them fall to each of its neighbours that is nearer to shore.

@@ -17,6 +17,7 @@ mod beacons;
 mod clock;
 mod config;
 mod coordinator;
+mod delegates;
 mod delivery;
 mod election;
 mod guard;
@@ -54,7 +55,7 @@ use self::{
 };
 pub use self::{
     config::Config,
-    messages::{Beacon, Claim, ClaimState, Message, Needs, OverlapLimit, Params, Schedule, Subtree},
+    messages::{Beacon, Claim, ClaimState, Delegate, Message, Needs, OverlapLimit, Params, Schedule, Subtree},
 };
 use crate::{
     Context, Input, Payload, Strategy, SymbolId,
@@ -125,7 +126,7 @@ impl Strategy for Tdma {
             Input::Symbol { from, symbol, of } => {
                 self.hear_symbol(cx, from, symbol, of.map(|chunk| chunk.number))
             }
-            Input::Changed => self.topology.poll(cx, self.member.is_some()),
+            Input::Changed => self.topology.poll(cx, &self.config, self.member.is_some()),
         }
         if let Some((asker, ask)) = self.pull.observe(cx, input, self.shared(cx.now)) {
             self.hear_ask(cx, asker, ask);
@@ -158,7 +159,7 @@ impl Strategy for Tdma {
     }
 
     fn greeting(&self, neighbours: &Neighbours) -> Option<Payload> {
-        Some(Payload::new(&Message::Subtree(Subtree::count(neighbours, &self.topology.peers))))
+        Some(Payload::new(&self.topology.greeting(&self.config, neighbours)))
     }
 
     fn moves_one_stream_at_a_time(&self) -> bool {
@@ -189,8 +190,8 @@ impl Tdma {
     }
 
     fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
-        self.topology.hear(cx.neighbours, from, message);
-        probe::assist(cx, &self.arrivals, &mut self.air_for_answers, from, message);
+        self.topology.hear(cx, &self.config, from, message);
+        probe::assist(cx, &self.topology, &self.arrivals, &mut self.air_for_answers, from, message);
         self.probe.iter_mut().for_each(|probe| probe.hear(cx, from, message));
         match message {
             Message::Beacon(beacon) if !self.believes_schedule_of(cx, beacon) => {

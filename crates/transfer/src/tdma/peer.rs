@@ -8,13 +8,15 @@ use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, ut
 /// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
 const DEAF_BELOW: f64 = 0.45;
 const DEAF_WEIGHT: f64 = 0.3;
-/// After this many rounds without a beacon, a boat is taken to need nothing.
-pub(super) const GONE_AFTER: u8 = 6;
+/// After this many rounds without a beacon, a delegate is taken to need nothing. A volunteer is sooner.
+const GONE_AFTER: u8 = 6;
+const VOLUNTEER_GONE_AFTER: u8 = 2;
 /// A list of neighbours that drops more than this share of the last may have been altered.
 const MOST_DROPPED: f64 = 0.15;
 
 pub(super) struct Peer {
     pub id: BoatId,
+    pub is_delegate: bool,
     pub hears: BitSet,
     /// The length of a list of neighbours that was not believed.
     doubted_list: Option<usize>,
@@ -36,6 +38,7 @@ impl Peer {
     pub fn new(id: BoatId) -> Self {
         Self {
             id,
+            is_delegate: false,
             hears: BitSet::default(),
             doubted_list: None,
             subtree: Subtree::LEAF,
@@ -86,8 +89,12 @@ impl Peer {
         lacked.next().filter(|_| lacked.next().is_none())
     }
 
+    pub fn is_gone(&self) -> bool {
+        self.silent > if self.is_delegate { GONE_AFTER } else { VOLUNTEER_GONE_AFTER }
+    }
+
     pub fn is_waiting(&self, utility: &Utility) -> bool {
-        !self.needs.chunks.is_empty() && !self.progress.is_greedy(utility)
+        self.is_delegate && !self.needs.chunks.is_empty() && !self.progress.is_greedy(utility)
     }
 
     pub fn is_deaf(&self, utility: &Utility) -> bool {
@@ -97,13 +104,14 @@ impl Peer {
 
     /// Forgets any earlier schedule. Until it speaks, and not for long, it is taken to lack these chunks.
     pub fn presume(&mut self, lacks: &BitSet, utility: &Utility) {
-        *self = Self { hears: std::mem::take(&mut self.hears), subtree: self.subtree, ..Self::new(self.id) };
+        *self = Self { is_delegate: self.is_delegate, hears: std::mem::take(&mut self.hears), subtree: self.subtree, ..Self::new(self.id) };
         (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
         self.weigh(utility);
     }
 
     pub fn hear(&mut self, beacon: &Beacon, utility: &Utility) {
         self.hears.extend(beacon.one_hop.iter().map(|(boat, _)| boat.0));
+        self.is_delegate = beacon.is_delegate;
         self.delivery.hear(beacon.known_delivery());
         if self.needs != beacon.needs {
             self.needs.chunks =
@@ -136,7 +144,7 @@ impl Peer {
         }
         self.delivery.end_round();
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
-        if self.silent > GONE_AFTER {
+        if self.is_gone() {
             (self.needs, self.weight) = (Needs::default(), 0.0);
         }
     }

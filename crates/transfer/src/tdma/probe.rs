@@ -12,7 +12,7 @@ use driftnet_base::{BoatId, ChunkId, Fraction, Time, TokenBucket, millis, second
 
 use super::{
     Config, Message, Params, Schedule, arrivals::Arrivals, coordinator::Coordinator, latency::Pings,
-    limits::Limits, timing::Timing,
+    limits::Limits, timing::Timing, topology::Topology,
 };
 use crate::{Class, Code, Context, Payload, SymbolId};
 
@@ -32,6 +32,7 @@ const CACHED_TIMINGS: usize = 8;
 /// A neighbour's side of a probe.
 pub(super) fn assist(
     cx: &mut Context,
+    topology: &Topology,
     arrivals: &Arrivals,
     answers: &mut TokenBucket,
     from: BoatId,
@@ -42,7 +43,7 @@ pub(super) fn assist(
         Message::Ping { to, sent } if to == cx.id && may_answer(cx) => {
             cx.broadcast(&Message::Pong { to: from, sent, heard: cx.now.0 as u32 });
         }
-        Message::TimeBatch { last } if cx.speaks(TIMERS) && may_answer(cx) => {
+        Message::TimeBatch { last } if topology.speaks(cx, TIMERS) && may_answer(cx) => {
             let Some((run, spacing)) =
                 arrivals.of(from).and_then(|run| Some((run, run.spacing(last, BATCH)?)))
             else {

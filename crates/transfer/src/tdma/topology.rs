@@ -3,13 +3,16 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId, Neighbours, Time, seconds};
+use driftnet_base::{BitSet, BoatId, Neighbours, Time, crowd, seconds};
 
-use super::{Message, peer::Peer};
+use super::{Config, Delegate, Message, Subtree, delegates::{self, Role}, peer::Peer};
 use crate::{Class, Context, Payload};
 
-/// As many as one frame can list.
-const MOST_LISTED: usize = 600;
+/// Several times the boats that should be speaking. It bounds a list's length, and memory under a flood of names.
+const MOST_PEERS: usize = 400;
+/// A boat that is no delegate is remembered for this many rounds, with whatever it has wasted.
+const FORGET_AFTER: u8 = 8;
+const REVIEW: Duration = seconds(1);
 /// Once one part in this many of a list has changed, it is told a few times.
 const CHANGE: usize = 20;
 const REPEATS: u8 = 4;
@@ -22,15 +25,17 @@ const ADVERT_GAPS: u32 = 6;
 /// other period, which puts right one that was forged.
 const REFRESH_AFTER: u8 = 16;
 
-/// What the election knows of each boat in the node's table of neighbours.
+/// What the election knows of each neighbour that takes part in it.
 #[derive(Default)]
 pub(super) struct Topology {
+    pub role: Role,
     /// By rising number.
     pub peers: Vec<Peer>,
     /// Our own list when it last changed, and the periods since.
     listed: BitSet,
     age: u8,
     list_at: Time,
+    review_at: Time,
 }
 
 impl Topology {
@@ -38,15 +43,39 @@ impl Topology {
         self.find(boat).ok().map(|at| &self.peers[at])
     }
 
-    /// `None` unless the boat is a neighbour.
-    pub fn entry(&mut self, neighbours: &Neighbours, boat: BoatId) -> Option<&mut Peer> {
-        let at = match self.find(boat) {
-            Ok(at) => at,
-            Err(at) => {
-                neighbours.contains(boat).then(|| self.peers.insert(at, Peer::new(boat))).map(|()| at)?
-            }
-        };
-        Some(&mut self.peers[at])
+    /// When there is no room, a newcomer takes the place of the peer that has been silent longest.
+    pub fn entry(&mut self, boat: BoatId) -> &mut Peer {
+        if self.peers.len() >= MOST_PEERS && self.find(boat).is_err() {
+            let quietest = self.peers.iter().max_by_key(|peer| peer.silent).map(|peer| peer.id);
+            self.peers.retain(|peer| Some(peer.id) != quietest);
+        }
+        let at = self.find(boat).unwrap_or_else(|at| {
+            self.peers.insert(at, Peer::new(boat));
+            at
+        });
+        &mut self.peers[at]
+    }
+
+    /// The peers that are expected to send a beacon in each round.
+    pub fn speakers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.iter().filter(|peer| !peer.is_gone())
+    }
+
+    fn delegates(&self) -> impl Iterator<Item = &Peer> {
+        self.speakers().filter(|peer| peer.is_delegate)
+    }
+
+    /// Whether this boat is one of about `quota` delegates that say a thing which they all could.
+    pub fn speaks(&self, cx: &mut Context, quota: f64) -> bool {
+        self.role.is_delegate && crowd::speaks(cx.rng, quota, self.delegates().count())
+    }
+
+    pub fn greeting(&self, config: &Config, neighbours: &Neighbours) -> Message {
+        let is_delegate = |boat| self.get(boat).is_some_and(|peer| peer.is_delegate && !peer.is_gone());
+        Message::Delegate(self.role.is_delegate.then(|| Delegate {
+            subtree: Subtree::count(neighbours, &self.delegates().collect::<Vec<_>>()),
+            parents: delegates::parents(config, neighbours, is_delegate),
+        }))
     }
 
     /// Whether two boats are known to hear each other.
@@ -60,24 +89,42 @@ impl Topology {
         self.peers.iter().filter(|peer| peer.hears(other)).count() as f64 / self.peers.len().max(1) as f64
     }
 
-    pub fn hear(&mut self, neighbours: &Neighbours, from: BoatId, message: &Message) {
-        match (message, self.entry(neighbours, from)) {
-            (Message::Neighbours(gaps), Some(peer)) => {
+    pub fn hear(&mut self, cx: &Context, config: &Config, from: BoatId, message: &Message) {
+        match (message, self.find(from)) {
+            (Message::Neighbours(gaps), Ok(at)) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
-                peer.hear_list(gaps.iter().scan(0, next).collect());
+                self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
-            (&Message::Subtree(subtree), Some(peer)) => peer.subtree = subtree,
+            (Message::Delegate(Some(delegate)), _) => {
+                let peer = self.entry(from);
+                (peer.is_delegate, peer.subtree) = (true, delegate.subtree);
+                if delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id) {
+                    self.role.name(cx.now);
+                }
+            }
+            (Message::Delegate(None), Ok(at)) => self.peers[at].is_delegate = false,
             _ => {}
         }
     }
 
     /// Forgets the boats that have gone, and tells the rest whom we hear, if it is time.
-    pub fn poll(&mut self, cx: &mut Context, in_schedule: bool) {
-        if cx.now < self.list_at {
+    pub fn poll(&mut self, cx: &mut Context, config: &Config, in_schedule: bool) {
+        if cx.now < self.review_at {
             return;
         }
-        self.peers.retain(|peer| cx.neighbours.contains(peer.id));
-        let list: BitSet = cx.neighbours.iter().take(MOST_LISTED).map(|(boat, _)| boat.0).collect();
+        self.review_at = cx.now + REVIEW;
+        self.peers.retain_mut(|peer| {
+            peer.silent = if in_schedule { peer.silent } else { 0 };
+            cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_AFTER
+        });
+        let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
+        self.role.review(cx.now, cx.id, config, list.iter().map(BoatId));
+        if cx.now >= self.list_at && self.role.is_delegate {
+            self.send_list(cx, list, in_schedule);
+        }
+    }
+
+    fn send_list(&mut self, cx: &mut Context, list: BitSet, in_schedule: bool) {
         let changes = list.without(&self.listed).chain(self.listed.without(&list)).count();
         if changes * CHANGE > list.len() {
             (self.listed, self.age) = (list.clone(), 0);

@@ -29,6 +29,8 @@ const SAME_SCORE: u16 = 3;
 const NEWS_FOR: usize = 3;
 /// The most that an honest claim's revision can rise in one step.
 const REVISIONS_A_STEP: usize = 2;
+/// A list may be missing, so at least one speaker in this many is taken to hear a clash that we hear.
+const FEWEST_WITNESSES: usize = 12;
 const MAX_REPEATED: usize = 8;
 const MAX_KNOWN: usize = 64;
 
@@ -137,15 +139,16 @@ impl Election {
     pub fn beacons(&self, config: &Config, topology: &Topology, needs: &BitSet) -> f64 {
         let has_news = self.own.state.revision > 0 && self.is_news(self.own_changed);
         let own = if has_news { config.own_claim_beacons } else { f64::from(self.own.state.is_claimed) };
+        let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
-        let echo = if echoes { crowd::share(config.echo_beacons, topology.peers.len()) } else { 0.0 };
+        let echo = if echoes { crowd::share(config.echo_beacons, speakers) } else { 0.0 };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
         let witnesses = clash
             .and_then(|(a, b)| Some(topology.get(a.boat)?.hears.count_common(&topology.get(b.boat)?.hears)));
-        own.max(echo).max(witnesses.map_or(0.0, |witnesses| crowd::share(config.clash_beacons, witnesses)))
+        own.max(echo).max(witnesses.map_or(0.0, |witnesses| crowd::share(config.clash_beacons, witnesses.max(speakers / FEWEST_WITNESSES))))
     }
 
     /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears.
