@@ -80,7 +80,7 @@ impl Class {
             Self::Urgent => (0.1, 0.003, 0.1, Some(60)),
             Self::Flood => (0.05, 0.02, 0.05, Some(0)),
             Self::Routine => (0.1, 0.003, 0.1, Some(60)),
-            Self::Hello => (0.007, 0.007, 0.007, None),
+            Self::Hello => (0.0055, 0.0055, 0.0055, None),
             Self::Advert => (ANY, ANY, 1.0 / 6.0, None),
             Self::Search => (0.03, 0.03, 1.0 / 6.0, None),
             Self::Reminder => (0.02, 0.01, 0.05, Some(10)),
