@@ -53,17 +53,18 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (held, all) = (ChunkId { stream, number: 0 }, BitSet::full(6));
     let receipt = unicast::Receipt { chunk: held, next: 0, missing: 64 };
     let rollback = FLEET.rollback(&MOVING.0);
-    let letter = Letter { haste: Haste::Urgent, report: vec![17; 80].into() };
+    let envelope = Envelope { priority: Priority::Urgent, report: vec![17; 80].into() };
     let model = stream_id(MOVING.0.id(), Part::Model);
-    let lead = Lead { model, lasts_s: 600, hops: Some(1), guide: Some(us), asks: true, is_asked: false };
+    let route_advert =
+        RouteAdvert { model, lasts_s: 600, hops: Some(1), next_hop: Some(us), asks: true, is_asked: false };
     let talk = [
         Message::Hello(Digest(1)),
-        Message::Bearing(Bearing { hops: 1, muster: 1 }),
+        Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 1 }),
         tdma::Message::Subtree(Subtree { share: 400, importance: 50 }).into(),
         Message::Inventory(vec![rollback.id.into()]),
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
-        Message::Reports(Batch { to: us, number: 1, hops: 9, letters: vec![letter] }),
-        Message::Search(vec![lead]),
+        Message::Reports(Batch { to: us, number: 1, hops: 9, envelopes: vec![envelope] }),
+        Message::Search(vec![route_advert]),
         Message::Shelved(vec![MOVING.0.version]),
         Message::WantVouchers,
         pull::Message::Contention { senders: 3 }.into(),

@@ -1,4 +1,5 @@
-//! Charters, rosters, records, reports, musters and vouchers. The input is one statement, and is tried bare and then signed.
+//! Charters, rosters, records, reports, missing-report lists and vouchers. The input is one statement, and is tried
+//! bare and then signed.
 
 use bytes::Bytes;
 use driftnet_node::{Ledger, RadioKind};
@@ -20,7 +21,7 @@ pub fn run(input: &[u8]) {
     let _ = Roster::verify(&statement, ledger.trust());
     let _ = Report::verify(&statement, &roster(), ledger.trust());
     let _ = Report::verify_licensed(&statement, &LICENCE, ledger.trust());
-    let _ = Muster::verify(&statement, ledger.trust());
+    let _ = MissingList::verify(&statement, ledger.trust());
     let _ = Voucher::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
@@ -77,7 +78,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Voucher { licence: LICENCE.clone(), symbols: Vec::new() }.sign(&boat_key(id), trust.fleet());
     let others = [
         voucher,
-        Muster::default().sign(&FLEET.rollout_key, trust),
+        MissingList::default().sign(&FLEET.rollout_key, trust),
         trust.bytes().clone(),
         roster().sign(&FLEET.root, trust),
         report.sign(&boat_key(id), trust),

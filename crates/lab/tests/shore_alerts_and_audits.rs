@@ -29,15 +29,15 @@ fn two_shores() -> [ShoreAlone; 2] {
     [first, second]
 }
 
-/// The boats between them pass on every muster. Returns how often those changed boots.
+/// The boats between them pass on every missing-report list. Returns how often those changed boots.
 fn run_together([first, second]: &mut [ShoreAlone; 2], seconds: u32) -> usize {
     let mut boots = Vec::new();
     for _ in 0..seconds {
-        first.receive(Message::Muster(second.signed_muster.clone()));
+        first.receive(Message::MissingList(second.signed_missing_list.clone()));
         first.wait(1);
-        second.receive(Message::Muster(first.signed_muster.clone()));
+        second.receive(Message::MissingList(first.signed_missing_list.clone()));
         second.wait(1);
-        boots.extend([first.muster.stamp.shore_boot, second.muster.stamp.shore_boot]);
+        boots.extend([first.missing_list.stamp.shore_boot, second.missing_list.stamp.shore_boot]);
     }
     boots.dedup();
     boots.len() - 1
@@ -63,31 +63,31 @@ fn of_two_shores_the_one_in_use_leads_and_both_alert_until_one_stops() {
             );
             assert_eq!(shore.view().alerts, [alert]);
         }
-        // Alone, either takes reports under a muster of its own.
+        // Alone, either takes reports under a missing-report list of its own.
         for shore in &mut shores {
             shore.wait(125);
             shore.hear([BOATS], |report| report.hops = 7);
             assert_eq!(shore.view().alerts, []);
             assert_eq!(shore.view().boats.last().unwrap().report.as_ref().unwrap().hops, 7);
-            assert_eq!(shore.muster.signer.boot, shore.muster.stamp.shore_boot);
+            assert_eq!(shore.missing_list.signer.boot, shore.missing_list.stamp.shore_boot);
         }
     }
 }
 
 #[test]
-fn musters_from_before_a_restart_are_no_second_shore() {
+fn missing_lists_from_before_a_restart_are_no_second_shore() {
     let (mut shore, mut recorded) = (ShoreAlone::new(), Vec::new());
     for boat in 1..=60 {
         shore.hear([boat], well);
-        recorded.push(shore.signed_muster.clone());
+        recorded.push(shore.signed_missing_list.clone());
         if boat % 20 == 0 {
             shore.restart();
-            shore.receive(Message::Muster(recorded.last().unwrap().clone()));
+            shore.receive(Message::MissingList(recorded.last().unwrap().clone()));
         }
     }
     shore.restart();
-    for muster in recorded {
-        shore.receive(Message::Muster(muster));
+    for missing_list in recorded {
+        shore.receive(Message::MissingList(missing_list));
         shore.wait(2);
     }
     assert!(!actions(&shore).iter().any(|action| matches!(action, AuditAction::Alerted(_))));
@@ -116,11 +116,11 @@ fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
         shore.deliver(report.sign(&key(7), &FLEET.trust));
     }
     shore.wait(11);
-    assert_eq!(Muster::claimed(&shore.signed_muster).unwrap().polled, [BoatId(7)]);
+    assert_eq!(MissingList::claimed(&shore.signed_missing_list).unwrap().polled, [BoatId(7)]);
     shore.hear([7], |report| report.boot = 1);
     shore.hear([7], |report| report.boot = 2);
     assert!(matches!(shore.view().alerts[..], [Alert::Cloned { .. }]));
-    assert_eq!(Muster::claimed(&shore.signed_muster).unwrap().polled, []);
+    assert_eq!(MissingList::claimed(&shore.signed_missing_list).unwrap().polled, []);
 }
 
 #[test]

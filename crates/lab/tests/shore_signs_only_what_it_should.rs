@@ -236,8 +236,8 @@ fn a_relay_that_passes_on_only_the_canaries_alarms_in_a_storm_recalls_nothing() 
     shore.hear(canaries, storm);
     shore.wait(180);
     assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Confirming));
-    assert_eq!(shore.muster.unhealthy.len(), 9);
-    // The others see from the muster that shore takes them for well, and shout.
+    assert_eq!(shore.missing_list.unhealthy.len(), 9);
+    // The others see from the missing-report list that shore takes them for well, and flood.
     shore.hear(1..=BOATS, storm);
     shore.wait(600);
     assert!(!shore.is_rolled_back());
@@ -263,7 +263,7 @@ fn reports_from_before_a_restart_are_no_evidence() {
         recorded.values().for_each(|old| shore.deliver(old.sign(&key(old.boat.0), &FLEET.trust)));
         shore.wait(600);
         assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Soaking));
-        assert_eq!(shore.muster.awaited.len(), usize::from(BOATS));
+        assert_eq!(shore.missing_list.awaited.len(), usize::from(BOATS));
     }
 }
 

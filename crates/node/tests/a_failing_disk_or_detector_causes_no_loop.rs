@@ -110,12 +110,13 @@ fn shore_is_told_of_a_model_that_brings_the_computer_down_as_it_loads() {
     let mut refused = None;
     for _ in 0..25 {
         let hello = Message::Hello(bench.node.ledger().digest());
-        let bearing = Message::Bearing(Bearing { hops: 0, muster: Default::default() });
-        bench.receive(BoatId::SHORE, Body::Messages(vec![hello, bearing]));
+        let gradient_advert =
+            Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: Default::default() });
+        bench.receive(BoatId::SHORE, Body::Messages(vec![hello, gradient_advert]));
         bench.pass(1);
         for message in bench.take_said() {
             let Message::Reports(batch) = message else { continue };
-            refused = Report::claimed(&batch.letters[0].report).unwrap().state.refused;
+            refused = Report::claimed(&batch.envelopes[0].report).unwrap().state.refused;
         }
     }
     assert_eq!(refused, Some(second.release.version));

@@ -10,23 +10,23 @@ use driftnet_store::{Lane, version_folder};
 const US: BoatId = BoatId(1);
 const SEEKER: BoatId = BoatId(2);
 
-fn lead(version: &Published) -> Lead {
+fn route_advert(version: &Published) -> RouteAdvert {
     let model = stream_id(version.release.id(), Part::Model);
-    Lead { model, lasts_s: 600, hops: None, guide: None, asks: false, is_asked: false }
+    RouteAdvert { model, lasts_s: 600, hops: None, next_hop: None, asks: false, is_asked: false }
 }
 
-fn ask(version: &Published) -> Lead {
-    Lead { hops: Some(9), guide: Some(US), asks: true, ..lead(version) }
+fn ask(version: &Published) -> RouteAdvert {
+    RouteAdvert { hops: Some(9), next_hop: Some(US), asks: true, ..route_advert(version) }
 }
 
-fn tell(bench: &mut Bench, sender: BoatId, leads: Vec<Lead>) {
-    bench.receive(sender, Body::Messages(vec![Message::Search(leads)]));
+fn tell(bench: &mut Bench, sender: BoatId, route_adverts: Vec<RouteAdvert>) {
+    bench.receive(sender, Body::Messages(vec![Message::Search(route_adverts)]));
 }
 
-/// The last lead that the boat has sent since this was last called.
-fn last_said(bench: &mut Bench) -> Option<Lead> {
+/// The last route advert that the boat has sent since this was last called.
+fn last_said(bench: &mut Bench) -> Option<RouteAdvert> {
     bench.take_said().into_iter().rev().find_map(|message| match message {
-        Message::Search(leads) => Some(leads[0]),
+        Message::Search(route_adverts) => Some(route_adverts[0]),
         _ => None,
     })
 }
@@ -42,7 +42,7 @@ fn bystander() -> (Bench, Published) {
 #[test]
 fn a_search_dies_out_though_it_is_echoed() {
     let (mut bench, second) = bystander();
-    tell(&mut bench, SEEKER, vec![Lead { lasts_s: u16::MAX, ..lead(&second) }]);
+    tell(&mut bench, SEEKER, vec![RouteAdvert { lasts_s: u16::MAX, ..route_advert(&second) }]);
     for _ in 0..600 {
         bench.pass(1);
         let echo = last_said(&mut bench).into_iter().collect();
@@ -70,43 +70,50 @@ fn a_boat_builds_the_two_newest_of_all_that_it_is_asked_for_and_only_while_it_is
 }
 
 #[test]
-fn a_nearer_guide_is_given_up_if_it_lies_or_does_not_hear_and_not_if_it_is_only_slow() {
+fn a_nearer_next_hop_is_given_up_if_it_lies_or_does_not_hear_and_not_if_it_is_only_slow() {
     let (near, far) = (BoatId(3), BoatId(4));
-    for (hops, is_asked, guide) in [(1, true, near), (1, false, far), (0, true, far)] {
+    for (hops, is_asked, next_hop) in [(1, true, near), (1, false, far), (0, true, far)] {
         let (mut bench, second) = bystander();
         for _ in 0..30 {
             tell(&mut bench, SEEKER, vec![ask(&second)]);
-            tell(&mut bench, near, vec![Lead { hops: Some(hops), is_asked, ..lead(&second) }]);
-            tell(&mut bench, far, vec![Lead { hops: Some(5), is_asked: true, ..lead(&second) }]);
+            tell(&mut bench, near, vec![RouteAdvert { hops: Some(hops), is_asked, ..route_advert(&second) }]);
+            tell(
+                &mut bench,
+                far,
+                vec![RouteAdvert { hops: Some(5), is_asked: true, ..route_advert(&second) }],
+            );
             bench.pass(10);
         }
-        assert_eq!(last_said(&mut bench).map(|lead| (lead.guide, lead.asks)), Some((Some(guide), true)));
+        assert_eq!(
+            last_said(&mut bench).map(|route_advert| (route_advert.next_hop, route_advert.asks)),
+            Some((Some(next_hop), true))
+        );
     }
 }
 
 #[test]
-fn a_guide_that_says_for_ever_that_it_is_being_asked_is_given_up() {
+fn a_next_hop_that_says_for_ever_that_it_is_being_asked_is_given_up() {
     let (near, far) = (BoatId(3), BoatId(4));
     let (mut bench, second) = bystander();
     for _ in 0..40 {
         tell(&mut bench, SEEKER, vec![ask(&second)]);
-        tell(&mut bench, near, vec![Lead { hops: Some(1), is_asked: true, ..lead(&second) }]);
-        tell(&mut bench, far, vec![Lead { hops: Some(5), is_asked: true, ..lead(&second) }]);
+        tell(&mut bench, near, vec![RouteAdvert { hops: Some(1), is_asked: true, ..route_advert(&second) }]);
+        tell(&mut bench, far, vec![RouteAdvert { hops: Some(5), is_asked: true, ..route_advert(&second) }]);
         bench.pass(10);
     }
-    assert_eq!(last_said(&mut bench).map(|lead| lead.guide), Some(Some(far)));
+    assert_eq!(last_said(&mut bench).map(|route_advert| route_advert.next_hop), Some(Some(far)));
 }
 
 #[test]
-fn a_favour_ends_as_soon_as_the_last_neighbour_stops_asking() {
+fn a_proxy_fetch_ends_as_soon_as_the_last_neighbour_stops_asking() {
     let (mut bench, second) = bystander();
-    let (other, guide) = (BoatId(3), BoatId(4));
-    tell(&mut bench, guide, vec![Lead { hops: Some(0), ..lead(&second) }]);
+    let (other, next_hop) = (BoatId(3), BoatId(4));
+    tell(&mut bench, next_hop, vec![RouteAdvert { hops: Some(0), ..route_advert(&second) }]);
     [SEEKER, other].into_iter().for_each(|asker| tell(&mut bench, asker, vec![ask(&second)]));
     for (asker, still_asks) in [(SEEKER, true), (other, false)] {
-        tell(&mut bench, asker, vec![Lead { asks: false, ..ask(&second) }]);
+        tell(&mut bench, asker, vec![RouteAdvert { asks: false, ..ask(&second) }]);
         bench.pass(20);
-        assert_eq!(last_said(&mut bench).map(|lead| lead.asks), Some(still_asks));
+        assert_eq!(last_said(&mut bench).map(|route_advert| route_advert.asks), Some(still_asks));
     }
 }
 
@@ -129,29 +136,29 @@ fn a_refused_model_is_kept_for_its_blocks_only_while_an_older_one_is_sought() {
 }
 
 #[test]
-fn a_guide_that_is_at_work_gives_way_only_to_a_much_nearer_one() {
+fn a_next_hop_that_is_at_work_gives_way_only_to_a_much_nearer_one() {
     let (first, other) = (BoatId(3), BoatId(4));
     let (mut bench, second) = bystander();
     tell(&mut bench, SEEKER, vec![ask(&second)]);
-    tell(&mut bench, first, vec![Lead { hops: Some(6), is_asked: true, ..lead(&second) }]);
+    tell(&mut bench, first, vec![RouteAdvert { hops: Some(6), is_asked: true, ..route_advert(&second) }]);
     bench.pass(5);
-    for (hops, guide) in [(5, first), (2, other)] {
-        tell(&mut bench, other, vec![Lead { hops: Some(hops), ..lead(&second) }]);
+    for (hops, next_hop) in [(5, first), (2, other)] {
+        tell(&mut bench, other, vec![RouteAdvert { hops: Some(hops), ..route_advert(&second) }]);
         bench.pass(5);
-        assert_eq!(last_said(&mut bench).map(|lead| lead.guide), Some(Some(guide)));
+        assert_eq!(last_said(&mut bench).map(|route_advert| route_advert.next_hop), Some(Some(next_hop)));
     }
 }
 
 #[test]
-fn a_pause_in_the_asking_does_not_lose_a_favour_to_earlier_ones() {
+fn a_pause_in_the_asking_does_not_lose_a_proxy_fetch_to_earlier_ones() {
     let mut bench = Bench::new();
     let versions = [4, 3, 2].map(|version| publish(version, &FLEET.factory));
     for version in &versions {
         bench.hear(&version.records[0]);
         bench.pass(1);
         bench.hear_part(version, Part::Delta);
-        for lead in [ask(version), lead(version)] {
-            tell(&mut bench, SEEKER, vec![lead]);
+        for route_advert in [ask(version), route_advert(version)] {
+            tell(&mut bench, SEEKER, vec![route_advert]);
             bench.pass(10);
         }
     }

@@ -26,7 +26,7 @@ struct Line {
     number: u16,
     /// The reports that the parent has been handed.
     home: Vec<Bytes>,
-    shouts: usize,
+    flooded_reports: usize,
     /// Of batches and receipts.
     airtime_s: f64,
 }
@@ -34,7 +34,8 @@ struct Line {
 impl Line {
     fn new(radio: Radio) -> Self {
         let bench = Bench::with(radio);
-        let mut line = Self { bench, radio, step: 0, number: 0, home: vec![], shouts: 0, airtime_s: 0.0 };
+        let mut line =
+            Self { bench, radio, step: 0, number: 0, home: vec![], flooded_reports: 0, airtime_s: 0.0 };
         line.pass(30, |_, _| {});
         line
     }
@@ -48,7 +49,7 @@ impl Line {
         for _ in 0..seconds * STEPS_A_SECOND {
             if self.step.is_multiple_of(4 * STEPS_A_SECOND) {
                 self.say(PARENT, Message::Hello(self.bench.node.ledger().digest()));
-                self.say(PARENT, Message::Bearing(Bearing { hops: 3, muster: 0 }));
+                self.say(PARENT, Message::GradientAdvert(GradientAdvert { hops: 3, missing_list: 0 }));
             }
             self.step += 1;
             self.bench.wait(1.0 / f64::from(STEPS_A_SECOND));
@@ -59,29 +60,29 @@ impl Line {
                 }
                 match message {
                     Message::Reports(batch) => batches.push(batch),
-                    Message::Shout(_) => self.shouts += 1,
+                    Message::FloodedReport(_) => self.flooded_reports += 1,
                     _ => {}
                 }
             }
             liar(self, &batches);
             for batch in batches.iter().filter(|batch| batch.to == PARENT) {
-                self.home.extend(batch.letters.iter().map(|letter| letter.report.clone()));
-                self.say(PARENT, taken(batch, batch.letters.len() as u8));
+                self.home.extend(batch.envelopes.iter().map(|envelope| envelope.report.clone()));
+                self.say(PARENT, taken(batch, batch.envelopes.len() as u8));
             }
         }
     }
 
     /// Whether a report from the child gets to the parent in ten seconds.
-    fn carries(&mut self, haste: Haste, meanwhile: impl FnMut(&mut Self, &[Batch])) -> bool {
+    fn carries(&mut self, priority: Priority, meanwhile: impl FnMut(&mut Self, &[Batch])) -> bool {
         self.number += 1;
         let report = Bytes::from(self.number.to_le_bytes().repeat(50));
-        self.say(CHILD, batch(self.number, vec![Letter { haste, report: report.clone() }]));
+        self.say(CHILD, batch(self.number, vec![Envelope { priority, report: report.clone() }]));
         self.pass(10, meanwhile);
         self.home.contains(&report)
     }
 
-    /// Whether a shout is passed on in so many seconds.
-    fn repeats_a_shout(&mut self, seconds: u32, meanwhile: impl FnMut(&mut Self, &[Batch])) -> bool {
+    /// Whether a flooded report is passed on in so many seconds.
+    fn repeats_a_flooded_report(&mut self, seconds: u32, meanwhile: impl FnMut(&mut Self, &[Batch])) -> bool {
         let (key, stamp) = (Secret::from_seed([5; 32]), Stamp { number: 100, shore_boot: 1 });
         let state =
             State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
@@ -89,25 +90,30 @@ impl Line {
         let report =
             Report { boat: CHILD, boot: 0, serial: 1, state, health, hops: 1, neighbours: vec![], stamp };
         let licence = Licence { station: CHILD, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
-        self.say(PARENT, muster(stamp.number));
-        self.say(CHILD, Message::Shout(Shout { licence, report: report.sign(&key, &FLEET.trust) }));
+        self.say(PARENT, missing_list(stamp.number));
+        self.say(
+            CHILD,
+            Message::FloodedReport(FloodedReport { licence, report: report.sign(&key, &FLEET.trust) }),
+        );
         self.pass(seconds, meanwhile);
-        self.shouts > 0
+        self.flooded_reports > 0
     }
 }
 
-/// It awaits the child, and is as long as a muster can be.
-fn muster(number: u32) -> Message {
-    let (stamp, awaited) = (Stamp { number, shore_boot: 1 }, (CHILD.0..MUSTERED.0).step_by(2).collect());
-    Message::Muster(Muster { stamp, awaited, ..Muster::default() }.sign(&FLEET.rollout_key, &FLEET.trust))
+/// It awaits the child, and is as long as a missing-report list can be.
+fn missing_list(number: u32) -> Message {
+    let (stamp, awaited) = (Stamp { number, shore_boot: 1 }, (CHILD.0..MAX_LISTED.0).step_by(2).collect());
+    Message::MissingList(
+        MissingList { stamp, awaited, ..MissingList::default() }.sign(&FLEET.rollout_key, &FLEET.trust),
+    )
 }
 
-fn batch(number: u16, letters: Vec<Letter>) -> Message {
-    Message::Reports(Batch { to: OWN, number, hops: u8::MAX, letters })
+fn batch(number: u16, envelopes: Vec<Envelope>) -> Message {
+    Message::Reports(Batch { to: OWN, number, hops: u8::MAX, envelopes })
 }
 
-fn junk(haste: Haste, count: usize, len: usize) -> Vec<Letter> {
-    vec![Letter { haste, report: vec![0xff; len].into() }; count]
+fn junk(priority: Priority, count: usize, len: usize) -> Vec<Envelope> {
+    vec![Envelope { priority, report: vec![0xff; len].into() }; count]
 }
 
 fn taken(batch: &Batch, count: u8) -> Message {
@@ -127,8 +133,8 @@ fn is_harmless(radio: Radio, liar: impl FnMut(&mut Line, &[Batch])) {
     line.pass(300, liar);
     assert!(line.airtime_s <= 0.2 * 360.0, "{radio:?}: it sent for {} s", line.airtime_s);
     line.pass(90, |_, _| {});
-    for haste in [Haste::Alarm, Haste::Urgent, Haste::Soon] {
-        assert!(line.carries(haste, |_, _| {}), "{radio:?}: {haste:?} is still held up");
+    for priority in [Priority::Alarm, Priority::Urgent, Priority::Soon] {
+        assert!(line.carries(priority, |_, _| {}), "{radio:?}: {priority:?} is still held up");
     }
 }
 
@@ -137,18 +143,21 @@ fn any_count_of_hops_under_any_name() {
     for hops in [0, 1, UNREACHABLE - 2, UNREACHABLE - 1, UNREACHABLE, u8::MAX] {
         is_harmless(USUAL, |line, _| {
             let name = [BoatId::SHORE, PARENT, BoatId(u16::MAX), BoatId(line.step as u16 % 50)];
-            line.say(name[line.step as usize % 4], Message::Bearing(Bearing { hops, muster: u16::MAX }));
+            line.say(
+                name[line.step as usize % 4],
+                Message::GradientAdvert(GradientAdvert { hops, missing_list: u16::MAX }),
+            );
         });
     }
 }
 
 #[test]
-fn letters_of_any_haste_length_and_number() {
+fn envelopes_of_any_priority_length_and_number() {
     let shapes =
         [(0, 0), (700, 0), (1, 63), (20, 64), (7, MAX_REPORT_SIZE), (1, MAX_REPORT_SIZE + 1), (1, 1400)];
-    for haste in [Haste::Alarm, Haste::Urgent, Haste::Soon, Haste::Whenever] {
+    for priority in [Priority::Alarm, Priority::Urgent, Priority::Soon, Priority::Whenever] {
         for (count, len) in shapes {
-            is_harmless(SLOW, |line, _| line.say(LIAR, batch(line.step as u16, junk(haste, count, len))));
+            is_harmless(SLOW, |line, _| line.say(LIAR, batch(line.step as u16, junk(priority, count, len))));
         }
     }
 }
@@ -157,30 +166,30 @@ fn letters_of_any_haste_length_and_number() {
 fn a_bag_full_of_false_alarms() {
     let mut line = Line::new(SLOW);
     line.pass(600, |line, sent| {
-        line.say(BoatId::SHORE, Message::Bearing(Bearing { hops: 0, muster: 0 }));
-        line.say(LIAR, batch(line.step as u16, junk(Haste::Alarm, 7, MAX_REPORT_SIZE)));
+        line.say(BoatId::SHORE, Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: 0 }));
+        line.say(LIAR, batch(line.step as u16, junk(Priority::Alarm, 7, MAX_REPORT_SIZE)));
         sent.iter().for_each(|batch| line.say(batch.to, taken(batch, 1)));
     });
     line.pass(110, symbol);
-    assert!(line.carries(Haste::Urgent, symbol));
+    assert!(line.carries(Priority::Urgent, symbol));
 }
 
 #[test]
 fn many_batches_to_a_frame() {
-    for letters in [vec![], junk(Haste::Alarm, 1, 64)] {
+    for envelopes in [vec![], junk(Priority::Alarm, 1, 64)] {
         is_harmless(SLOW, |line, _| {
-            let batches = (0..18).map(|n| batch((line.step * 18 + n) as u16, letters.clone()));
+            let batches = (0..18).map(|n| batch((line.step * 18 + n) as u16, envelopes.clone()));
             line.bench.receive(LIAR, Body::Messages(batches.collect()));
         });
     }
 }
 
 #[test]
-fn receipts_for_any_number_of_letters() {
+fn receipts_for_any_number_of_envelopes() {
     for count in [0, 1, u8::MAX] {
         is_harmless(SLOW, |line, sent| {
             if line.step.is_multiple_of(STEPS_A_SECOND) {
-                line.say(LIAR, batch(line.step as u16, junk(Haste::Alarm, 7, MAX_REPORT_SIZE)));
+                line.say(LIAR, batch(line.step as u16, junk(Priority::Alarm, 7, MAX_REPORT_SIZE)));
             }
             sent.iter().for_each(|batch| line.say(batch.to, taken(batch, count)));
         });
@@ -189,28 +198,29 @@ fn receipts_for_any_number_of_letters() {
 
 #[test]
 fn the_childs_next_batch_numbers() {
-    is_harmless(USUAL, |line, _| line.say(CHILD, batch(line.step as u16 % 32, junk(Haste::Soon, 1, 64))));
+    is_harmless(USUAL, |line, _| line.say(CHILD, batch(line.step as u16 % 32, junk(Priority::Soon, 1, 64))));
 }
 
 #[test]
 fn a_thousand_false_names_under_a_cap() {
     let mut line = Line::new(CAPPED);
     line.pass(60, |line, _| line.say(BoatId(1000 + line.step as u16), Message::Hello(Digest::default())));
-    line.say(PARENT, muster(1));
-    line.carries(Haste::Urgent, |_, _| {});
+    line.say(PARENT, missing_list(1));
+    line.carries(Priority::Urgent, |_, _| {});
     // The boat's count of its neighbours is put right at its next hello, which those names have put off.
     while line.bench.node.status().neighbours > 1 {
         line.pass(1, |_, _| {});
     }
     line.pass(30, |_, _| {});
-    assert!(line.carries(Haste::Urgent, |_, _| {}) && line.repeats_a_shout(20, |_, _| {}));
+    assert!(line.carries(Priority::Urgent, |_, _| {}) && line.repeats_a_flooded_report(20, |_, _| {}));
 }
 
 #[test]
-fn a_wrong_muster_tag_does_not_crowd_out_shouts() {
-    let wrong_tag =
-        |line: &mut Line, _: &[Batch]| line.say(LIAR, Message::Bearing(Bearing { hops: 9, muster: 7 }));
-    assert!(Line::new(SLOW).repeats_a_shout(20, wrong_tag));
+fn a_wrong_missing_list_tag_does_not_crowd_out_flooded_reports() {
+    let wrong_tag = |line: &mut Line, _: &[Batch]| {
+        line.say(LIAR, Message::GradientAdvert(GradientAdvert { hops: 9, missing_list: 7 }))
+    };
+    assert!(Line::new(SLOW).repeats_a_flooded_report(20, wrong_tag));
 }
 
 #[test]
@@ -219,7 +229,7 @@ fn symbols_hold_routine_reports_only_while_the_boat_gains_by_the_release() {
     let version = publish(2, &FLEET.factory);
     line.bench.deliver(&version);
     line.pass(1, symbol);
-    assert!(!line.carries(Haste::Soon, symbol) && line.carries(Haste::Urgent, symbol));
+    assert!(!line.carries(Priority::Soon, symbol) && line.carries(Priority::Urgent, symbol));
     line.pass(40, symbol);
-    assert!(line.carries(Haste::Soon, symbol));
+    assert!(line.carries(Priority::Soon, symbol));
 }

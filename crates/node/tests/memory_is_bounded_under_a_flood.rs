@@ -39,7 +39,7 @@ fn the_largest_of_everything_under_every_name_fills_no_memory() {
 
 fn largest(dice: &mut Rng, stream: StreamId) -> Body {
     let (chunk, bytes) = (ChunkId { stream, number: 0 }, vec![7; SYMBOL_SIZE].into());
-    let letter = || Letter { haste: Haste::Urgent, report: vec![7; 200].into() };
+    let envelope = || Envelope { priority: Priority::Urgent, report: vec![7; 200].into() };
     let message = match dice.u8(..20) {
         10.. => any_kind(dice, stream),
         0 => return Body::Symbol(chunk, Symbol { number: dice.u16(..32), xor: XorSet::NONE, bytes }),
@@ -64,8 +64,8 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
             .into(),
         8 => Message::Voucher(bytes),
         _ => {
-            let letters = std::iter::repeat_with(letter).take(7).collect();
-            Message::Reports(Batch { to: BoatId(1), number: dice.u16(..), hops: u8::MAX, letters })
+            let envelopes = std::iter::repeat_with(envelope).take(7).collect();
+            Message::Reports(Batch { to: BoatId(1), number: dice.u16(..), hops: u8::MAX, envelopes })
         }
     };
     Body::Messages(vec![message])

@@ -62,9 +62,9 @@ fn code(path: &Path) -> String {
 /// For `a::b`, this gives `a`. For `{a::{b, c}, D}`, it gives `a` and `D`.
 fn first_segments(path: &str) -> Vec<&str> {
     let (mut depth, mut starts) = (0, Vec::new());
-    for (at, letter) in path.char_indices() {
-        depth += i32::from(letter == '{') - i32::from(letter == '}');
-        if at == 0 || depth == 1 && letter == ',' && !path[at + 1..].trim_start().starts_with('}') {
+    for (at, envelope) in path.char_indices() {
+        depth += i32::from(envelope == '{') - i32::from(envelope == '}');
+        if at == 0 || depth == 1 && envelope == ',' && !path[at + 1..].trim_start().starts_with('}') {
             starts.push(at);
         }
         if depth == 0 {
@@ -75,5 +75,6 @@ fn first_segments(path: &str) -> Vec<&str> {
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|letter: char| !letter.is_alphanumeric() && letter != '_').filter(|word| !word.is_empty())
+    text.split(|envelope: char| !envelope.is_alphanumeric() && envelope != '_')
+        .filter(|word| !word.is_empty())
 }

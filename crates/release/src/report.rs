@@ -26,7 +26,7 @@ pub struct Report {
     pub hops: u8,
     /// A few boats in its range. The first is nearer to shore.
     pub neighbours: Vec<BoatId>,
-    /// The latest muster that it had heard, which proves the report to be no older than that.
+    /// The latest missing-report list that it had heard, which proves the report to be no older than that.
     pub stamp: Stamp,
 }
 

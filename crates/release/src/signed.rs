@@ -58,7 +58,7 @@ pub(crate) mod kind {
     pub const REPORT: u8 = 17;
     pub const LICENCE: u8 = 18;
     pub const VOUCHER: u8 = 19;
-    pub const MUSTER: u8 = 20;
+    pub const MISSING_LIST: u8 = 20;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -67,10 +67,10 @@ impl Shore {
             self.look_at = now + LOOK_EVERY;
             if self.stands_by() {
                 self.trial = None;
-                self.repeat_muster();
+                self.repeat_missing_list();
             } else {
                 self.judge();
-                self.call_muster();
+                self.call_missing_list();
             }
             self.log_alerts();
         }
@@ -91,7 +91,7 @@ impl Shore {
         let rollout = self.writer.audit.rollout.as_ref();
         let widening =
             rollout.map_or(Widening::Manual, |rollout| rollout.widening(stage, observations.len()));
-        let (version, stamp) = (release.version, self.musters.stamp());
+        let (version, stamp) = (release.version, self.missing_lists.stamp());
         if let Some(action) =
             trial.look(self.now, self.node.rng(), &mut observations, &self.reports, stamp, widening)
         {

@@ -1,8 +1,8 @@
 //! The starts of one boat that shore has heard from. They put its reports in order, and show whether it has a clone.
 //!
 //! After a restart, the boot before writes no more reports. So there are two boats of one name if each of two boots has
-//! written a report since shore first heard the other. A report proves its age by the muster that it names, under the
-//! boat's own signature: neither delay, replay nor a false name can make one boat look like two.
+//! written a report since shore first heard the other. A report proves its age by the missing-report list that it
+//! names, under the boat's own signature: neither delay, replay nor a false name can make one boat look like two.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use driftnet_node::Time;
 
 /// A report could be replayed once its boat has restarted this often since.
 const KEPT: usize = 16;
-/// Long enough for a few musters. After that, the boat's routine reports settle it.
+/// Long enough for a few missing-report lists. After that, the boat's routine reports settle it.
 const POLL_FOR: Duration = seconds(60);
 
 /// The one that was heard last comes first.
@@ -26,19 +26,19 @@ struct Boot {
     /// The highest so far.
     serial: u32,
     heard_at: Time,
-    /// It was running before any muster with a higher number was signed.
+    /// It was running before any missing-report list with a higher number was signed.
     began_by: u32,
-    /// It was still running once the muster with this number was signed.
+    /// It was still running once the missing-report list with this number was signed.
     ran_until: u32,
 }
 
 impl Boots {
-    /// Returns whether the report is new. `muster` is the number of the latest, and `named` that of the report's.
-    pub fn enter(&mut self, now: Time, report: &Report, named: u32, muster: u32) -> bool {
+    /// Returns whether the report is new. `missing_list` is the number of the latest, and `named` that of the report's.
+    pub fn enter(&mut self, now: Time, report: &Report, named: u32, missing_list: u32) -> bool {
         if self.0.iter().any(|boot| boot.id == report.boot && boot.serial >= report.serial) {
             return false;
         }
-        let began_by = self.0.take(|boot| boot.id == report.boot).map_or(muster, |boot| boot.began_by);
+        let began_by = self.0.take(|boot| boot.id == report.boot).map_or(missing_list, |boot| boot.began_by);
         self.0.push(Boot {
             id: report.boot,
             serial: report.serial,
@@ -54,9 +54,9 @@ impl Boots {
         !self.0.is_empty() && self.0.iter().all(|boot| boot.id != id)
     }
 
-    /// A rotation has begun the musters' numbers again, so the old ones date nothing.
-    pub fn renumber(&mut self, muster: u32) {
-        self.0.iter_mut().for_each(|boot| (boot.began_by, boot.ran_until) = (muster, 0));
+    /// A rotation has begun the missing-report lists' numbers again, so the old ones date nothing.
+    pub fn renumber(&mut self, missing_list: u32) {
+        self.0.iter_mut().for_each(|boot| (boot.began_by, boot.ran_until) = (missing_list, 0));
     }
 
     /// Whether a new boot has just been heard, so that a poll would show whether the one before still runs.

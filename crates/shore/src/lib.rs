@@ -5,7 +5,7 @@
 //!
 //! - `shore`, `station`, `outbox`: the wrapping, and shore's own events.
 //! - `signing`, `refusal`: what may be signed, and why not.
-//! - `report_table`, `boots`, `restarts`, `musters`, `cohort`: what the boats have reported, telling them so, and
+//! - `report_table`, `boots`, `restarts`, `missing_lists`, `cohort`: what the boats have reported, telling them so, and
 //!   which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
@@ -19,7 +19,7 @@ mod autopilot;
 mod boots;
 mod cohort;
 mod evidence;
-mod musters;
+mod missing_lists;
 mod orders;
 mod outbox;
 mod poll;

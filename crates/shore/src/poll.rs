@@ -3,7 +3,7 @@
 //! A boat with no news says nothing. So a relay that passed on the staged boats' alarms in a storm, and dropped
 //! the others', would make the weather look like the version. So would a restart, until all have reported.
 
-use driftnet_release::{BoatId, MUSTERED, Stamp};
+use driftnet_release::{BoatId, MAX_LISTED, Stamp};
 
 use crate::{Membership, Observation, ReportTable};
 
@@ -12,7 +12,7 @@ pub(crate) const ASKED: usize = 12;
 
 pub(crate) struct Poll {
     boats: Vec<BoatId>,
-    /// A report that names a later muster was written after the poll began.
+    /// A report that names a later missing-report list was written after the poll began.
     after: Stamp,
 }
 
@@ -20,7 +20,7 @@ impl Poll {
     pub fn begin(observations: &[Observation], after: Stamp, rng: &mut driftnet_base::Rng) -> Self {
         let seems_well = |observation: &&Observation| {
             observation.membership == Membership::Outside
-                && observation.boat < MUSTERED
+                && observation.boat < MAX_LISTED
                 && !observation.is_unhealthy()
         };
         let mut others: Vec<_> = observations.iter().filter(seems_well).collect();

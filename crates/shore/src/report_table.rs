@@ -26,10 +26,10 @@ pub enum Heard {
 }
 
 pub struct ReportTable {
-    /// Shore's boot number. Its musters carry it to the boats, and their reports bring it back.
+    /// Shore's boot number. Its missing-report lists carry it to the boats, and their reports bring it back.
     boot: u32,
-    /// The number of the latest muster that shore has signed.
-    muster: u32,
+    /// The number of the latest missing-report list that shore has signed.
+    missing_list: u32,
     rows: BTreeMap<BoatId, Row>,
 }
 
@@ -43,18 +43,18 @@ struct Row {
 
 impl ReportTable {
     pub fn new(boot: u32) -> Self {
-        Self { boot, muster: 0, rows: BTreeMap::new() }
+        Self { boot, missing_list: 0, rows: BTreeMap::new() }
     }
 
     pub fn boot(&self) -> u32 {
         self.boot
     }
 
-    pub(crate) fn note_muster(&mut self, number: u32) {
-        if number < self.muster {
+    pub(crate) fn note_missing_list(&mut self, number: u32) {
+        if number < self.missing_list {
             self.rows.values_mut().for_each(|row| row.boots.renumber(number));
         }
-        self.muster = number;
+        self.missing_list = number;
     }
 
     /// Ignores a report that is a repeat, or was overtaken on its way.
@@ -70,13 +70,13 @@ impl ReportTable {
             restarts: Restarts::default(),
         };
         let row = self.rows.entry(report.boat).or_insert_with(new);
-        // Only this shore's own musters date a report. A higher number is from before a rotation.
-        let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.muster;
+        // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
+        let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.missing_list;
         let is_new_boot = row.boots.is_successor(report.boot);
-        if !row.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.muster) {
+        if !row.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.missing_list) {
             return;
         }
-        // An old boot's report that comes late, or is replayed, names an old muster.
+        // An old boot's report that comes late, or is replayed, names an old missing-report list.
         row.restarts.note(
             now,
             &report.state,

@@ -1,25 +1,26 @@
 //! What shore does when another shore is running too, which would split the boats' reports between the two.
 //!
-//! - Each muster names the other shore that its signer last heard. A boot is drawn at the start, so a muster that names
-//!   this one was signed while this shore ran. No replay, and no muster from before a restart, can do that.
+//! - Each missing-report list names the other shore that its signer last heard. A boot is drawn at the start, so a
+//!   missing-report list that names this one was signed while this shore ran. No replay, and no missing-report list
+//!   from before a restart, can do that.
 //! - The shore of lower rank stands by. It takes no reports and judges nothing, so the other hears the whole fleet.
-//! - Each forgets the other once no new muster of its has come for a while.
+//! - Each forgets the other once no new missing-report list of its has come for a while.
 
 use std::time::Duration;
 
 use driftnet_base::seconds;
-use driftnet_release::{Muster, Signer, Stamp, Version};
+use driftnet_release::{MissingList, Signer, Stamp, Version};
 
 use driftnet_node::Time;
 
-/// How often the shore that stands by signs a muster, which the other answers with one of its own.
+/// How often the shore that stands by signs a missing-report list, which the other answers with one of its own.
 pub(crate) const REMIND_EVERY: Duration = seconds(30);
 /// Several such exchanges in a row can be lost.
 const FORGET_AFTER: Duration = seconds(120);
 
 pub(crate) struct SecondShore {
     own: Signer,
-    /// Of the last muster that another shore signed.
+    /// Of the last missing-report list that another shore signed.
     seen: Stamp,
     /// The other shore, and when it last proved that it is running.
     running: Option<(Signer, Time)>,
@@ -30,12 +31,14 @@ impl SecondShore {
         Self { own: Signer { boot, ..Signer::default() }, seen: Stamp::default(), running: None }
     }
 
-    /// Takes the latest muster at sea, and the newest version that this shore has been told to stage.
-    pub fn review(&mut self, now: Time, latest: Option<&Muster>, staging: Option<Version>) {
+    /// Takes the latest missing-report list at sea, and the newest version that this shore has been told to stage.
+    pub fn review(&mut self, now: Time, latest: Option<&MissingList>, staging: Option<Version>) {
         self.own.staging = staging;
         self.running.take_if(|(_, at)| now - *at >= FORGET_AFTER);
-        let is_new = |muster: &&Muster| muster.signer.boot != self.own.boot && muster.stamp != self.seen;
-        if let Some(&Muster { stamp, signer, .. }) = latest.filter(is_new) {
+        let is_new = |missing_list: &&MissingList| {
+            missing_list.signer.boot != self.own.boot && missing_list.stamp != self.seen
+        };
+        if let Some(&MissingList { stamp, signer, .. }) = latest.filter(is_new) {
             (self.seen, self.own.heard) = (stamp, signer.boot);
             if signer.heard == self.own.boot {
                 self.running = Some((signer, now));
@@ -43,7 +46,7 @@ impl SecondShore {
         }
     }
 
-    /// For this shore's musters.
+    /// For this shore's missing-report lists.
     pub fn signer(&self) -> Signer {
         self.own
     }

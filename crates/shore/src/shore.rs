@@ -8,7 +8,7 @@ use driftnet_store::Contents;
 
 use crate::{
     Alert, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
-    musters::Musters, second_shore::SecondShore, trial::Trial, verdict::Since,
+    missing_lists::MissingLists, second_shore::SecondShore, trial::Trial, verdict::Since,
 };
 
 pub struct Shore {
@@ -16,7 +16,7 @@ pub struct Shore {
     pub(crate) now: Time,
     pub(crate) out: Outbox,
     pub(crate) credentials: Credentials,
-    pub(crate) musters: Musters,
+    pub(crate) missing_lists: MissingLists,
     pub(crate) writer: AuditWriter,
     pub(crate) reports: ReportTable,
     pub(crate) trial: Option<Trial>,
@@ -47,7 +47,7 @@ impl Shore {
         let mut shore = Self {
             reports: ReportTable::new(node.boot()),
             second_shore: SecondShore::new(node.boot()),
-            musters: Musters::new(now),
+            missing_lists: MissingLists::new(now),
             node,
             now,
             out: Outbox::default(),

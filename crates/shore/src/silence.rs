@@ -6,9 +6,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, MUSTERED};
+use driftnet_release::{BoatId, MAX_LISTED};
 
-use crate::{Membership, Observation, ReportTable, poll::ASKED, verdict::SHOUTED};
+use crate::{Membership, Observation, ReportTable, poll::ASKED, verdict::FLOODED};
 use driftnet_node::Time;
 
 /// A boat is asked once it has not been heard for this long. Canaries report more often unasked.
@@ -18,7 +18,7 @@ const ASK_AFTER: Duration = seconds(90);
 pub(crate) struct Silence {
     /// The boats that have not answered, and when each was first asked.
     asked: BTreeMap<BoatId, Time>,
-    /// Those to name in the next muster.
+    /// Those to name in the next missing-report list.
     pub asking: Vec<BoatId>,
 }
 
@@ -35,14 +35,14 @@ impl Silence {
         let mut staged: Vec<_> =
             observations.iter_mut().filter(|it| it.membership != Membership::Outside).collect();
         let last_alarm = staged.iter().filter(|it| it.is_unhealthy()).map(|it| quiet(it.boat)).min();
-        let gets_through = last_alarm.is_some_and(|quiet| quiet < SHOUTED);
+        let gets_through = last_alarm.is_some_and(|quiet| quiet < FLOODED);
         self.asked.retain(|&boat, &mut at| gets_through && quiet(boat) > now - at);
         for observation in &mut staged {
             let asked = self.asked.get(&observation.boat).zip(last_alarm);
-            observation.silent = asked.is_some_and(|(&at, last_alarm)| now - at >= last_alarm + SHOUTED);
+            observation.silent = asked.is_some_and(|(&at, last_alarm)| now - at >= last_alarm + FLOODED);
         }
 
-        staged.retain(|it| go_on && !it.silent && it.boat < MUSTERED && quiet(it.boat) >= ASK_AFTER);
+        staged.retain(|it| go_on && !it.silent && it.boat < MAX_LISTED && quiet(it.boat) >= ASK_AFTER);
         // One boat that is unhealthy is asked too, if none has been heard, to show that reports get through.
         let accuser = staged.iter().find(|it| it.is_unhealthy() && last_alarm >= Some(ASK_AFTER));
         let mut rest: Vec<_> = staged.iter().filter(|it| !it.is_unhealthy()).map(|it| it.boat).collect();

@@ -46,7 +46,7 @@ impl Trial {
         others.chain(self.silence.asking.iter().copied()).take(ASKED)
     }
 
-    /// `stamp` is the latest muster's. Returns an entry for the log if the verdict has changed.
+    /// `stamp` is the latest missing-report list's. Returns an entry for the log if the verdict has changed.
     pub fn look(
         &mut self,
         now: Time,

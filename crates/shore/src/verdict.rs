@@ -16,8 +16,8 @@ use driftnet_node::Time;
 const CONFIRM: Duration = seconds(20);
 /// After a storm, boats recover one by one. The last of them are not the version's victims either.
 const CLEARING: Duration = seconds(120);
-/// Time for a report that was swallowed to be missed, shouted, and carried home. A guess; see journal/34.
-pub(crate) const SHOUTED: Duration = seconds(240);
+/// Time for a report that was swallowed to be missed, flooded, and carried home. A guess; see journal/34.
+pub(crate) const FLOODED: Duration = seconds(240);
 /// Doubt alerts the operator after this long. It is the time that a release may take to arrive, so a soak that
 /// is this late is not waiting for the radio.
 const LASTING: Duration = seconds(900);
@@ -117,7 +117,7 @@ impl Judge {
         // A version that looks sick by turns is stalled too, or one boat could put off every verdict by wavering.
         let is_stalled = matches!(at_once, Verdict::Sick | Unsure(Suspect))
             || at_once == Unsure(Soaking) && strict.is_short_handed();
-        let overdue = self.stalled.lasted(is_due && is_stalled, now) >= SHOUTED;
+        let overdue = self.stalled.lasted(is_due && is_stalled, now) >= FLOODED;
         self.accused = (at_once == Unsure(Suspect) || evidence.silent > 0) && strict.silence_matters();
 
         let verdict = if overdue { Rules { overdue, ..strict }.verdict() } else { at_once };
@@ -125,12 +125,12 @@ impl Judge {
             self.clear_at = Some(now + CLEARING);
         }
         let sick = self.sick.lasted(verdict == Verdict::Sick, now);
-        let confirm = if checked { CONFIRM.min(watch.soak() / 2) } else { SHOUTED };
+        let confirm = if checked { CONFIRM.min(watch.soak() / 2) } else { FLOODED };
         // After a restart, the boats that have not been heard again may be just the sick ones.
         let gathering = evidence.staged.boats < evidence.included && evidence.outside > 0;
         let verdict = match verdict {
             Verdict::Sick if sick < confirm || Some(now) < self.clear_at => Unsure(Confirming),
-            Verdict::Healthy if gathering && looked < watch.soak().min(SHOUTED) => Unsure(Soaking),
+            Verdict::Healthy if gathering && looked < watch.soak().min(FLOODED) => Unsure(Soaking),
             Unsure(Suspect | Soaking) if overdue => Unsure(Inconclusive),
             verdict => verdict,
         };

@@ -1,9 +1,9 @@
 //! A false shore. It draws in the reports of every boat that is nearer to it than to the true one, says that
-//! it has them, and does what it can to spoil the musters and shouts that would get round it.
+//! it has them, and does what it can to spoil the missing-report lists and flooded reports that would get round it.
 
 use std::collections::VecDeque;
 
-use driftnet_node::wire::{Bearing, Message, UNREACHABLE};
+use driftnet_node::wire::{GradientAdvert, Message, UNREACHABLE};
 use driftnet_release::BoatId;
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -24,15 +24,17 @@ impl Lure {
         match message {
             // Whoever the batch is for.
             Message::Reports(batch) => {
-                let count = batch.letters.len() as u8;
+                let count = batch.envelopes.len() as u8;
                 let taken = Message::Taken { from: sender, number: batch.number, count };
                 self.receipts.push_front((batch.to, sender, taken));
                 self.receipts.truncate(KEPT);
             }
-            Message::Muster(_) | Message::Shout(_) if self.stale.len() < KEPT => {
+            Message::MissingList(_) | Message::FloodedReport(_) if self.stale.len() < KEPT => {
                 self.stale.push(message.clone())
             }
-            Message::Muster(_) | Message::Shout(_) => self.stale[dice.random_range(..KEPT)] = message.clone(),
+            Message::MissingList(_) | Message::FloodedReport(_) => {
+                self.stale[dice.random_range(..KEPT)] = message.clone()
+            }
             _ => {}
         }
     }
@@ -50,6 +52,6 @@ impl Lure {
             3 => (neighbour, UNREACHABLE),
             _ => return Some((own, self.stale.iter().choose(dice)?.clone())),
         };
-        Some((name, Message::Bearing(Bearing { hops, muster: dice.random() })))
+        Some((name, Message::GradientAdvert(GradientAdvert { hops, missing_list: dice.random() })))
     }
 }

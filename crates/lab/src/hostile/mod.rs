@@ -69,8 +69,10 @@ impl Tactic {
     /// Every tactic keeps up with the records and swallows the reports that it is given. None passes either on.
     fn lets_out(self, message: &Message) -> bool {
         match message {
-            Message::Piece(_) | Message::Reports(_) | Message::Muster(_) | Message::Shout(_) => false,
-            Message::Bearing(_) => self != Self::Lure,
+            Message::Piece(_) | Message::Reports(_) | Message::MissingList(_) | Message::FloodedReport(_) => {
+                false
+            }
+            Message::GradientAdvert(_) => self != Self::Lure,
             Message::Hello(_) | Message::Inventory(_) | Message::Chain { .. } => true,
             Message::WantRecord { .. } | Message::Taken { .. } => true,
             Message::Voucher(_) => self == Self::Pollute,

@@ -10,11 +10,11 @@ use driftnet_node::{
     Frame, Ledger, RadioKind, Settings, Time,
     transfer::{pull, unicast},
     wire::{
-        Batch, Body, ChunkId, Digest, Haste, Letter, MAX_DATAGRAM, Message, Piece, RecordTag, Shout,
-        UNREACHABLE, stream_id,
+        Batch, Body, ChunkId, Digest, Envelope, FloodedReport, MAX_DATAGRAM, Message, Piece, Priority,
+        RecordTag, UNREACHABLE, stream_id,
     },
 };
-use driftnet_release::{BitSet, BoatId, Muster, Part, Record, Secret, Symbol, role};
+use driftnet_release::{BitSet, BoatId, MissingList, Part, Record, Secret, Symbol, role};
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{Shot, Tactic, edges::Edges, forgery, lure::Lure, spoil::Spoiler, usurp::Usurper};
@@ -28,9 +28,9 @@ const AHEAD: u16 = 40;
 /// Made-up tags in a forger's inventory.
 const PHANTOMS: usize = 32;
 /// Reports in a batch. The first is in the attacker's own name.
-const LETTERS: usize = 6;
-/// A few times between one muster and the next.
-const SHOUT_EVERY: u32 = 32;
+const ENVELOPES: usize = 6;
+/// A few times between one missing-report list and the next.
+const FLOOD_EVERY: u32 = 32;
 
 pub(super) struct Tricks {
     tactic: Tactic,
@@ -49,7 +49,7 @@ pub(super) struct Tricks {
     last_symbol: Option<(Time, BoatId, ChunkId, Symbol)>,
     serial: u32,
     /// The latest heard.
-    muster: Muster,
+    missing_list: MissingList,
     lure: Lure,
     edges: Edges,
     usurper: Usurper,
@@ -71,7 +71,7 @@ impl Tricks {
             heard: 0,
             last_symbol: None,
             serial: 0,
-            muster: Muster::default(),
+            missing_list: MissingList::default(),
             lure: Lure::default(),
             edges: Edges::default(),
             usurper: Usurper::new(&mut dice(settings.seed, "usurper", 0)),
@@ -132,10 +132,14 @@ impl Tricks {
 
     fn note(&mut self, now: Time, sender: BoatId, message: &Message) {
         match message {
-            Message::Bearing(bearing) => _ = self.neighbours.insert(sender, bearing.hops),
-            Message::Muster(bytes) => {
-                if let Some(later) = Muster::claimed(bytes).ok().filter(|new| new.stamp > self.muster.stamp) {
-                    self.muster = later;
+            Message::GradientAdvert(gradient_advert) => {
+                _ = self.neighbours.insert(sender, gradient_advert.hops)
+            }
+            Message::MissingList(bytes) => {
+                if let Some(later) =
+                    MissingList::claimed(bytes).ok().filter(|new| new.stamp > self.missing_list.stamp)
+                {
+                    self.missing_list = later;
                 }
             }
             _ => {}
@@ -213,10 +217,12 @@ impl Tricks {
         })
     }
 
-    /// Its own shouts always contradict the muster, so that every boat must pass them on and shore sign another.
+    /// Its own flooded reports always contradict the missing-report list, so that every boat must pass them on and
+    /// shore sign another.
     fn play_shore(&mut self, ledger: &Ledger, to: BoatId) -> Option<Shot> {
         if self.dice.random_ratio(1, 16) {
-            return self.report(ledger, if self.muster.unhealthy.contains(self.id.0) { 1.0 } else { 0.0 });
+            return self
+                .report(ledger, if self.missing_list.unhealthy.contains(self.id.0) { 1.0 } else { 0.0 });
         }
         let (name, to, message) = self.lure.receipt().or_else(|| {
             let (name, lie) = self.lure.lie(
@@ -229,28 +235,34 @@ impl Tricks {
         Some(Shot::Frame { name, to: Some(to), body: Body::Messages(vec![message]) })
     }
 
-    /// Handed on, or now and then shouted. The other names are the canaries', or else the neighbours'.
+    /// Handed on, or now and then flooded. The other names are the canaries', or else the neighbours'.
     fn report(&mut self, ledger: &Ledger, score: f64) -> Option<Shot> {
         let lot = self.dice.random::<u16>();
         let (&to, _) = self.neighbours.iter().min_by_key(|&(boat, hops)| (hops, boat.0 ^ lot))?;
         let others = match &ledger.on_trial()?.1.boats {
-            Some(canaries) => canaries.iter().map(BoatId).sample(&mut self.dice, LETTERS - 1),
-            None => self.neighbours.keys().copied().sample(&mut self.dice, LETTERS - 1),
+            Some(canaries) => canaries.iter().map(BoatId).sample(&mut self.dice, ENVELOPES - 1),
+            None => self.neighbours.keys().copied().sample(&mut self.dice, ENVELOPES - 1),
         };
         self.serial += 1;
         let sign = |boat| {
-            let report = forgery::report(ledger, boat, self.serial, self.muster.stamp, score)?;
+            let report = forgery::report(ledger, boat, self.serial, self.missing_list.stamp, score)?;
             Some(report.sign(&self.key, ledger.trust()))
         };
         let reports = [self.id].into_iter().chain(others).filter_map(sign);
-        let (to, messages) = if self.tactic == Tactic::Lure || self.serial.is_multiple_of(SHOUT_EVERY) {
-            let shout = |report| Message::Shout(Shout { licence: self.licence.clone(), report });
-            (None, reports.map(shout).collect())
+        let (to, messages) = if self.tactic == Tactic::Lure || self.serial.is_multiple_of(FLOOD_EVERY) {
+            let flooded_report =
+                |report| Message::FloodedReport(FloodedReport { licence: self.licence.clone(), report });
+            (None, reports.map(flooded_report).collect())
         } else {
-            let letters = reports.map(|report| Letter { haste: Haste::Urgent, report }).collect();
+            let envelopes = reports.map(|report| Envelope { priority: Priority::Urgent, report }).collect();
             (
                 Some(to),
-                vec![Message::Reports(Batch { to, number: self.serial as u16, hops: UNREACHABLE, letters })],
+                vec![Message::Reports(Batch {
+                    to,
+                    number: self.serial as u16,
+                    hops: UNREACHABLE,
+                    envelopes,
+                })],
             )
         };
         Some(Shot::Frame { name: self.id, to, body: Body::Messages(messages) })

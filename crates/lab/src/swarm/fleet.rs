@@ -71,8 +71,8 @@ fn positions(boats: usize, pirates: usize, gap: f64, dice: &mut Dice) -> String 
     let (reach, turn) = (pick(dice, &[1, 3, boats]), pick(dice, &[TAU / 4.0, TAU]));
     for boat in 1..=boats {
         let (x, y): (f64, f64) = pick(dice, &points[boat.saturating_sub(reach)..]);
-        let (distance, bearing) = (dice.random_range(0.2..gap), dice.random_range(0.0..turn));
-        let (x, y) = (x + distance * bearing.cos(), y + distance * bearing.sin());
+        let (distance, gradient_advert) = (dice.random_range(0.2..gap), dice.random_range(0.0..turn));
+        let (x, y) = (x + distance * gradient_advert.cos(), y + distance * gradient_advert.sin());
         points.push((x, y));
         rows += &format!("boat{boat},{x:.3},{y:.3},{}\n", if boat > boats / 2 { "far" } else { "near" });
     }

@@ -46,8 +46,8 @@ pub struct ShoreAlone {
     /// The power is cut in the middle of the job after this many more.
     pub jobs_until_cut: usize,
     /// The latest that shore has sent.
-    pub muster: Muster,
-    pub signed_muster: Bytes,
+    pub missing_list: MissingList,
+    pub signed_missing_list: Bytes,
     /// What each boat last said. If it is polled, it says so again.
     pub reports: BTreeMap<BoatId, Report>,
     store: Store,
@@ -62,14 +62,14 @@ impl ShoreAlone {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
         let (node, store) = start(&disk, Duration::ZERO);
-        let (cohorts, muster, reports, answers, now, serial) = Default::default();
+        let (cohorts, missing_list, reports, answers, now, serial) = Default::default();
         let mut station = Self {
             node,
             disk,
             cohorts,
             jobs_until_cut: usize::MAX,
-            muster,
-            signed_muster: Bytes::new(),
+            missing_list,
+            signed_missing_list: Bytes::new(),
             reports,
             store,
             answers,
@@ -120,7 +120,7 @@ impl ShoreAlone {
         for _ in 0..seconds {
             self.now += Duration::from_secs(1);
             self.tick();
-            for boat in std::mem::take(&mut self.muster.polled) {
+            for boat in std::mem::take(&mut self.missing_list.polled) {
                 if let Some(last) = self.reports.get(&boat).cloned() {
                     let Report { serial, stamp, .. } = self.report(boat.0);
                     self.deliver(Report { serial, stamp, ..last }.sign(&key(boat.0), &FLEET.trust));
@@ -167,18 +167,18 @@ impl ShoreAlone {
             health: Health { score, trial: Some(NEW), baseline: score, watched_s: 300, fell_at_s: None },
             hops: 2,
             neighbours: vec![BoatId(if boat == strait { 0 } else { strait })],
-            stamp: self.muster.stamp,
+            stamp: self.missing_list.stamp,
         }
     }
 
     pub fn deliver(&mut self, report: Bytes) {
         self.serial += 1;
-        let letters = vec![Letter { haste: Haste::Soon, report }];
+        let envelopes = vec![Envelope { priority: Priority::Soon, report }];
         self.receive(Message::Reports(Batch {
             to: BoatId::SHORE,
             number: self.serial as u16,
             hops: 1,
-            letters,
+            envelopes,
         }));
     }
 
@@ -200,9 +200,10 @@ impl ShoreAlone {
 
     fn overhear(&mut self, datagram: &[u8]) {
         if let Body::Messages(messages) = Frame::open(self.node.keyring(), datagram).unwrap().body
-            && let [Message::Muster(bytes)] = &messages[..]
+            && let [Message::MissingList(bytes)] = &messages[..]
         {
-            (self.muster, self.signed_muster) = (Muster::claimed(bytes).unwrap(), bytes.clone());
+            (self.missing_list, self.signed_missing_list) =
+                (MissingList::claimed(bytes).unwrap(), bytes.clone());
         }
     }
 

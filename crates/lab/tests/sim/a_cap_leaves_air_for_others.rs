@@ -112,6 +112,6 @@ fn a_cap_holds_while_a_whole_model_moves_among_senders_that_sense_each_other_fro
 }
 
 #[test]
-fn a_cap_holds_while_a_crowd_on_slow_links_passes_on_musters_and_shouts() {
+fn a_cap_holds_while_a_crowd_on_slow_links_passes_on_missing_lists_and_flooded_reports() {
     capped("kind = 'links'\nrate = '500kbps'", 15, 0.04, &[small_release("200kB")]);
 }

@@ -160,7 +160,9 @@ impl Builder {
     /// a neighbour that has nearly all of it.
     fn fetch_by_proxy(&mut self, installed: &mut Installed, stock: &Stock, plan: &mut Plan) {
         plan.ingredients.extend(stock.search.kept(stock.now).cloned());
-        let Some(model) = stock.search.favours(stock.now).find(|model| !installed.has(model)) else { return };
+        let Some(model) = stock.search.proxy_fetches(stock.now).find(|model| !installed.has(model)) else {
+            return;
+        };
         let route = Route::to(model, installed, stock);
         self.build_from_delta(installed, stock, &route, plan);
         if route.shortcut.is_some() && stock.now >= self.proxy_fetch_at {

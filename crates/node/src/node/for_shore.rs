@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftnet_base::{Rng, Time};
-use driftnet_release::{Muster, Record, Stamp, Verified};
+use driftnet_release::{MissingList, Record, Stamp, Verified};
 use driftnet_store::Job;
 
 use super::Node;
@@ -54,17 +54,17 @@ impl Node {
     }
 
     /// The latest missing-report list that this node has heard, and the stamp that the next must exceed.
-    pub fn latest_list(&self) -> (Option<&Muster>, Stamp) {
-        (self.courier.muster(), self.courier.stamp(self.ledger.trust()))
+    pub fn latest_list(&self) -> (Option<&MissingList>, Stamp) {
+        (self.router.missing_list(), self.router.stamp(self.ledger.trust()))
     }
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.courier.handle_muster(&mut self.link, self.ledger.trust(), signed);
+        self.router.handle_missing_list(&mut self.link, self.ledger.trust(), signed);
     }
 
     /// A shore that stands by attracts no reports, and relays them as a boat does.
     pub fn stand_by(&mut self, standing_by: bool) {
-        self.courier.stand_by(standing_by);
+        self.router.stand_by(standing_by);
     }
 }

@@ -26,7 +26,7 @@ use crate::{
     output::{Hook, Notice, Output, Outputs},
     reports::{self, Reporter},
     retention::Retention,
-    routing::Courier,
+    routing::Router,
     submissions::Submissions,
     sync::Gossip,
     wire::{self, Body, Frame, Keyring, Message},
@@ -74,7 +74,7 @@ pub struct Node {
     read_errors: ReadErrors,
     retention: Retention,
     submissions: Submissions,
-    courier: Courier,
+    router: Router,
     /// Shore has none.
     reporter: Option<Reporter>,
     /// At shore, a random number that tells this start from every other.
@@ -118,7 +118,7 @@ impl Node {
             read_errors: ReadErrors::default(),
             retention: settings.retention,
             submissions: Submissions::default(),
-            courier: Courier::new(&mut link),
+            router: Router::new(&mut link),
             reporter,
             boot,
             unheard: Vec::new(),
@@ -171,7 +171,7 @@ impl Node {
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
             _ => {
-                for report in self.courier.handle(link, ledger.trust(), from, message) {
+                for report in self.router.handle(link, ledger.trust(), from, message) {
                     out.notice(Notice::Report(report));
                 }
                 self.search.handle(link, ledger, from, message);
@@ -195,11 +195,11 @@ impl Node {
         self.link.poll();
         if now >= self.gossip.deadline() {
             let greeting = self.transfer.strategy.greeting(&self.link.neighbours).map(Message::Transfer);
-            let greetings = [self.courier.bearing(&self.link)].into_iter().chain(greeting);
+            let greetings = [self.router.gradient_advert(&self.link)].into_iter().chain(greeting);
             self.gossip.poll(&mut self.link, &self.ledger, &self.installed, greetings);
         }
-        if now >= self.courier.deadline() {
-            self.courier.poll(&mut self.link);
+        if now >= self.router.deadline() {
+            self.router.poll(&mut self.link);
         }
         if now >= self.review_at {
             self.review();
@@ -290,7 +290,7 @@ impl Node {
         self.review_at
             .min(self.link.deadline())
             .min(self.gossip.deadline())
-            .min(self.courier.deadline())
+            .min(self.router.deadline())
             .min(self.transfer.strategy.deadline())
             .max(self.link.now)
     }
@@ -368,8 +368,8 @@ impl Node {
     }
 
     fn review_health(&mut self) {
-        let Self { link, out, ledger, gossip, table, installed, activator, courier, .. } = self;
-        courier.review(link);
+        let Self { link, out, ledger, gossip, table, installed, activator, router, .. } = self;
+        router.review(link);
         let Some(reporter) = &mut self.reporter else {
             let (has_neighbours, in_doubt) = (link.neighbours.count() > 0, gossip.in_doubt(link));
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });
@@ -377,7 +377,7 @@ impl Node {
         reporter.sample(link.now, out, ledger, activator);
         if gossip.awake() {
             let state = reports::state(link.now, link.id, ledger, installed, table, activator);
-            reporter.report(link, ledger, state, courier);
+            reporter.report(link, ledger, state, router);
         }
     }
 }

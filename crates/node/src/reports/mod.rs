@@ -22,8 +22,8 @@ use crate::{
     ledger::Ledger,
     link::Link,
     output::{DetectorCall, Hook, Output, Outputs},
-    routing::Courier,
-    wire::{Haste, Shout},
+    routing::Router,
+    wire::{FloodedReport, Priority},
 };
 
 /// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
@@ -60,7 +60,7 @@ pub(crate) struct Reporter {
     has_reported: bool,
     news: Option<News>,
     /// The next report, and the wait for the one after.
-    due: (Time, Haste),
+    due: (Time, Priority),
     repeat: Duration,
     flood_timer: FloodTimer,
 }
@@ -95,7 +95,7 @@ impl Reporter {
             serial: 0,
             has_reported: false,
             news: None,
-            due: (Time::NEVER, Haste::Whenever),
+            due: (Time::NEVER, Priority::Whenever),
             repeat: HEARTBEAT,
             flood_timer: FloodTimer::default(),
         }
@@ -140,46 +140,51 @@ impl Reporter {
         }
     }
 
-    pub fn report(&mut self, link: &mut Link, ledger: &Ledger, state: State, courier: &mut Courier) {
+    pub fn report(&mut self, link: &mut Link, ledger: &Ledger, state: State, router: &mut Router) {
         let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
-        let news = News::new(state, &self.health(link.now, &state), stage, courier.prompts());
+        let news = News::new(state, &self.health(link.now, &state), stage, router.prompts());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
-        let polled = courier.muster().is_some_and(|muster| muster.polled.contains(&link.id));
+        let polled = router.missing_list().is_some_and(|missing_list| missing_list.polled.contains(&link.id));
         // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
         let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
-        let haste = match () {
-            _ if news.unhealthy => Haste::Alarm,
-            _ if canary || polled || restarted => Haste::Urgent,
-            _ => Haste::Soon,
+        let priority = match () {
+            _ if news.unhealthy => Priority::Alarm,
+            _ if canary || polled || restarted => Priority::Urgent,
+            _ => Priority::Soon,
         };
         // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is unhealthy.
-        let unheard = courier.muster().filter(|muster| {
-            let early =
-                stage.is_some() && !news.soaked && news.unhealthy == muster.unhealthy.contains(link.id.0);
-            muster.misses(link.id, news.unhealthy) && !early
+        let unheard = router.missing_list().filter(|missing_list| {
+            let early = stage.is_some()
+                && !news.soaked
+                && news.unhealthy == missing_list.unhealthy.contains(link.id.0);
+            missing_list.misses(link.id, news.unhealthy) && !early
         });
-        let missed = self.flood_timer.notice(link.now, unheard.map(|muster| muster.stamp));
+        let missed = self.flood_timer.notice(link.now, unheard.map(|missing_list| missing_list.stamp));
         if self.news.replace(news) != Some(news) || missed {
-            let (soonest, latest) = match haste {
-                Haste::Alarm | Haste::Urgent => (Duration::ZERO, Duration::ZERO),
+            let (soonest, latest) = match priority {
+                Priority::Alarm | Priority::Urgent => (Duration::ZERO, Duration::ZERO),
                 _ => (SOONEST, LATEST),
             };
-            self.due = (self.due.0.min(link.between(soonest, latest)), haste);
+            self.due = (self.due.0.min(link.between(soonest, latest)), priority);
             let on_trial = cohort.is_some() && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
             self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
-        if link.now >= self.due.0 && courier.has_way(link, self.due.1) {
-            let report = self.write(link, ledger, state, courier);
-            courier.post(link, report, self.due.1);
-            let haste = if self.repeat < HEARTBEAT { haste } else { Haste::Whenever };
-            self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), haste);
+        if link.now >= self.due.0 && router.has_way(link, self.due.1) {
+            let report = self.write(link, ledger, state, router);
+            router.post(link, report, self.due.1);
+            let priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
+            self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
             self.repeat = backoff(self.repeat, (!canary).into(), HEARTBEAT);
         }
-        if self.flood_timer.runs_out(link, haste, &state) {
-            let report = self.write(link, ledger, state, courier);
-            courier.shout(link, ledger.trust(), &Shout { licence: self.licence.clone(), report });
+        if self.flood_timer.runs_out(link, priority, &state) {
+            let report = self.write(link, ledger, state, router);
+            router.flooded_report(
+                link,
+                ledger.trust(),
+                &FloodedReport { licence: self.licence.clone(), report },
+            );
         }
     }
 
@@ -190,11 +195,11 @@ impl Reporter {
         Health { score: health.score.filter(|_| current), ..health }
     }
 
-    fn write(&mut self, link: &mut Link, ledger: &Ledger, state: State, courier: &Courier) -> Bytes {
+    fn write(&mut self, link: &mut Link, ledger: &Ledger, state: State, router: &Router) -> Bytes {
         self.serial += 1;
-        self.has_reported |= courier.muster().is_some();
-        let (hops, neighbours) = courier.whereabouts(link);
-        let stamp = courier.muster().map(|muster| muster.stamp).unwrap_or_default();
+        self.has_reported |= router.missing_list().is_some();
+        let (hops, neighbours) = router.whereabouts(link);
+        let stamp = router.missing_list().map(|missing_list| missing_list.stamp).unwrap_or_default();
         let (boot, serial, health) = (self.boot, self.serial, self.health(link.now, &state));
         let report = Report { boat: link.id, boot, serial, state, health, hops, neighbours, stamp };
         report.sign(&self.key, ledger.trust())

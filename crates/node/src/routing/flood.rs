@@ -7,37 +7,37 @@
 
 use bytes::Bytes;
 use driftnet_base::{Time, crowd};
-use driftnet_release::{BoatId, Epoch, Muster, Stamp, Trust, Verified};
+use driftnet_release::{BoatId, Epoch, MissingList, Stamp, Trust, Verified};
 
-use super::{room, shouts::Shouts};
+use super::{flooded_reports::FloodedReports, room};
 use crate::{
     link::{Class, Link, Turn, Wait},
-    wire::{self, Message, Shout},
+    wire::{self, FloodedReport, Message},
 };
 
-/// Of a neighbourhood, about this many answer a boat that holds another muster.
+/// Of a neighbourhood, about this many answer a boat that holds another missing-report list.
 const ANSWERERS: f64 = 4.0;
 
 #[derive(Default)]
 pub(super) struct Flood {
     held: Option<Held>,
-    owes_muster: bool,
+    owes_missing_list: bool,
     /// Anyone can make it owe one, so the list and the reports take turns.
-    muster_went_last: bool,
-    shouts: Shouts,
+    missing_list_went_last: bool,
+    flooded_reports: FloodedReports,
     turn: Turn,
 }
 
 struct Held {
     /// A rotation ends whatever count a thief with the old key ran up.
     rank: (Epoch, Stamp),
-    muster: Verified<Muster>,
+    missing_list: Verified<MissingList>,
     bytes: Bytes,
 }
 
 impl Flood {
-    pub fn muster(&self) -> Option<&Muster> {
-        self.held.as_ref().map(|held| &*held.muster)
+    pub fn missing_list(&self) -> Option<&MissingList> {
+        self.held.as_ref().map(|held| &*held.missing_list)
     }
 
     pub fn stamp(&self, trust: &Trust) -> Stamp {
@@ -45,9 +45,10 @@ impl Flood {
         rank.filter(|&(epoch, _)| epoch == trust.epoch()).map(|(_, stamp)| stamp).unwrap_or_default()
     }
 
-    /// Stands for the muster in a bearing.
+    /// Stands for the missing-report list in a gradient advert.
     pub fn tag(&self) -> u16 {
-        self.muster().map_or(0, |muster| (muster.stamp.number ^ muster.stamp.shore_boot) as u16)
+        self.missing_list()
+            .map_or(0, |missing_list| (missing_list.stamp.number ^ missing_list.stamp.shore_boot) as u16)
     }
 
     pub fn handle_tag(&mut self, link: &mut Link, tag: u16) {
@@ -56,32 +57,32 @@ impl Flood {
             && crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count())
         {
             self.hesitate(link);
-            self.owes_muster = true;
+            self.owes_missing_list = true;
         }
     }
 
     /// Returns whether it is new.
-    pub fn handle_muster(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) -> bool {
-        let Ok(claimed) = Muster::claimed(bytes) else { return false };
+    pub fn handle_missing_list(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) -> bool {
+        let Ok(claimed) = MissingList::claimed(bytes) else { return false };
         let rank = (trust.epoch(), claimed.stamp);
         if self.held.as_ref().is_some_and(|held| held.rank >= rank)
-            || !wire::fits(&[Message::Muster(bytes.clone())])
+            || !wire::fits(&[Message::MissingList(bytes.clone())])
         {
             return false;
         }
-        let Ok(muster) = Muster::verify(bytes, trust) else { return false };
+        let Ok(missing_list) = MissingList::verify(bytes, trust) else { return false };
         self.hesitate(link);
-        self.shouts.follow(&muster);
-        (self.held, self.owes_muster) = (Some(Held { rank, muster, bytes: bytes.clone() }), true);
+        self.flooded_reports.follow(&missing_list);
+        (self.held, self.owes_missing_list) = (Some(Held { rank, missing_list, bytes: bytes.clone() }), true);
         true
     }
 
-    pub fn handle_shout(&mut self, link: &mut Link, trust: &Trust, shout: &Shout) {
+    pub fn handle_flooded_report(&mut self, link: &mut Link, trust: &Trust, flooded_report: &FloodedReport) {
         if let Some(held) = &self.held
-            && let Some(report) = self.shouts.check(trust, &held.muster, shout)
+            && let Some(report) = self.flooded_reports.check(trust, &held.missing_list, flooded_report)
         {
             self.hesitate(link);
-            self.shouts.add(link, shout, report);
+            self.flooded_reports.add(link, flooded_report, report);
         }
     }
 
@@ -93,17 +94,18 @@ impl Flood {
         if self.is_quiet() || !self.turn.has_come(link, Class::Flood, Wait::ForSlot) {
             return;
         }
-        self.muster_went_last = self.owes_muster && (self.shouts.is_empty() || !self.muster_went_last);
-        self.owes_muster &= !self.muster_went_last;
+        self.missing_list_went_last =
+            self.owes_missing_list && (self.flooded_reports.is_empty() || !self.missing_list_went_last);
+        self.owes_missing_list &= !self.missing_list_went_last;
         let messages = match &self.held {
-            Some(held) if self.muster_went_last => vec![Message::Muster(held.bytes.clone())],
-            _ => self.shouts.next(room(link)).into_iter().map(Message::Shout).collect(),
+            Some(held) if self.missing_list_went_last => vec![Message::MissingList(held.bytes.clone())],
+            _ => self.flooded_reports.next(room(link)).into_iter().map(Message::FloodedReport).collect(),
         };
         link.send(Class::Flood, None, &messages);
     }
 
     fn is_quiet(&self) -> bool {
-        !self.owes_muster && self.shouts.is_empty()
+        !self.owes_missing_list && self.flooded_reports.is_empty()
     }
 
     /// Every neighbour has heard the same frame, and they must not all repeat it at once.

@@ -2,24 +2,24 @@
 //!
 //! - `relay`, `queue`: convergecast, from each boat to a neighbour that is nearer to shore. It is cheap, but a captured
 //!   boat can drop all that comes near it.
-//! - `flood`, `shouts`: shore lists the boats that it has not heard, and their reports are flooded. That is
+//! - `flood`, `flooded_reports`: shore lists the boats that it has not heard, and their reports are flooded. That is
 //!   expensive, but cannot be blocked.
 
 mod flood;
+mod flooded_reports;
 mod queue;
 mod relay;
-mod shouts;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{Time, UNREACHABLE, seconds};
-use driftnet_release::{BoatId, Muster, Stamp, Trust};
+use driftnet_release::{BoatId, MissingList, Stamp, Trust};
 
 use self::{flood::Flood, relay::Relay};
 use crate::{
     link::{Class, Link},
-    wire::{self, Bearing, Haste, Letter, Message, Shout},
+    wire::{self, Envelope, FloodedReport, GradientAdvert, Message, Priority},
 };
 
 /// Routine reports wait while a release moves, but only for this long after this boat itself last gained by it. Symbols
@@ -33,33 +33,37 @@ const NAMED: usize = 3;
 /// They are drawn from this many of the nearest to shore.
 const NAMED_AMONG: usize = 12;
 
-pub(crate) struct Courier {
+pub(crate) struct Router {
     relay: Relay,
     flood: Flood,
     prompts: u32,
 }
 
-impl Courier {
+impl Router {
     pub fn new(link: &mut Link) -> Self {
         Self { relay: Relay::new(link), flood: Flood::default(), prompts: 0 }
     }
 
     /// To go with every hello.
-    pub fn bearing(&self, link: &Link) -> Message {
-        Message::Bearing(Bearing { hops: self.relay.hops(link), muster: self.flood.tag() })
+    pub fn gradient_advert(&self, link: &Link) -> Message {
+        Message::GradientAdvert(GradientAdvert {
+            hops: self.relay.hops(link),
+            missing_list: self.flood.tag(),
+        })
     }
 
-    /// A shore that stands by claims no way to shore, and takes no reports. It passes shouts on, as a boat does.
+    /// A shore that stands by claims no way to shore, and takes no reports. It passes flooded reports on, as a boat
+    /// does.
     pub fn stand_by(&mut self, standing_by: bool) {
         self.relay.is_home = !standing_by;
     }
 
     /// The latest that has been heard.
-    pub fn muster(&self) -> Option<&Muster> {
-        self.flood.muster()
+    pub fn missing_list(&self) -> Option<&MissingList> {
+        self.flood.missing_list()
     }
 
-    /// The stamp that shore's next muster must exceed.
+    /// The stamp that shore's next missing-report list must exceed.
     pub fn stamp(&self, trust: &Trust) -> Stamp {
         self.flood.stamp(trust)
     }
@@ -83,17 +87,17 @@ impl Courier {
         (self.relay.hops(link), nearest.iter().take(NAMED).map(|&(_, boat)| boat).collect())
     }
 
-    /// Whether a report of this haste could set out now.
-    pub fn has_way(&self, link: &Link, haste: Haste) -> bool {
-        self.relay.has_way(link, haste)
+    /// Whether a report of this priority could set out now.
+    pub fn has_way(&self, link: &Link, priority: Priority) -> bool {
+        self.relay.has_way(link, priority)
     }
 
-    pub fn post(&mut self, link: &mut Link, report: Bytes, haste: Haste) {
-        self.relay.post(link, Letter { haste, report });
+    pub fn post(&mut self, link: &mut Link, report: Bytes, priority: Priority) {
+        self.relay.post(link, Envelope { priority, report });
     }
 
-    pub fn shout(&mut self, link: &mut Link, trust: &Trust, shout: &Shout) {
-        self.flood.handle_shout(link, trust, shout);
+    pub fn flooded_report(&mut self, link: &mut Link, trust: &Trust, flooded_report: &FloodedReport) {
+        self.flood.handle_flooded_report(link, trust, flooded_report);
     }
 
     /// At shore, returns the reports that have arrived.
@@ -104,14 +108,18 @@ impl Courier {
         sender: BoatId,
         message: &Message,
     ) -> Vec<Bytes> {
-        if matches!(message, Message::Muster(_) | Message::Shout(_)) {
+        if matches!(message, Message::MissingList(_) | Message::FloodedReport(_)) {
             link.egress.overheard(link.now, Class::Flood, wire::size(std::slice::from_ref(message)));
         }
         match message {
-            Message::Bearing(bearing) => self.handle_bearing(link, sender, *bearing),
-            Message::Muster(bytes) => self.handle_muster(link, trust, bytes),
-            Message::Shout(shout) if self.relay.is_home => return vec![shout.report.clone()],
-            Message::Shout(shout) => self.shout(link, trust, shout),
+            Message::GradientAdvert(gradient_advert) => {
+                self.handle_gradient_advert(link, sender, *gradient_advert)
+            }
+            Message::MissingList(bytes) => self.handle_missing_list(link, trust, bytes),
+            Message::FloodedReport(flooded_report) if self.relay.is_home => {
+                return vec![flooded_report.report.clone()];
+            }
+            Message::FloodedReport(flooded_report) => self.flooded_report(link, trust, flooded_report),
             _ => {
                 return self
                     .relay
@@ -124,11 +132,11 @@ impl Courier {
         Vec::new()
     }
 
-    pub fn handle_muster(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) {
-        let shore_boot = self.muster().map(|muster| muster.stamp.shore_boot);
-        if self.flood.handle_muster(link, trust, bytes)
-            && let Some(muster) = self.flood.muster()
-            && (Some(muster.stamp.shore_boot) != shore_boot || muster.polled.contains(&link.id))
+    pub fn handle_missing_list(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) {
+        let shore_boot = self.missing_list().map(|missing_list| missing_list.stamp.shore_boot);
+        if self.flood.handle_missing_list(link, trust, bytes)
+            && let Some(missing_list) = self.flood.missing_list()
+            && (Some(missing_list.stamp.shore_boot) != shore_boot || missing_list.polled.contains(&link.id))
         {
             self.prompts += 1;
         }
@@ -148,11 +156,11 @@ impl Courier {
         self.flood.poll(link);
     }
 
-    fn handle_bearing(&mut self, link: &mut Link, sender: BoatId, bearing: Bearing) {
+    fn handle_gradient_advert(&mut self, link: &mut Link, sender: BoatId, gradient_advert: GradientAdvert) {
         let was_lost = self.relay.hops(link) == UNREACHABLE;
-        link.neighbours.set_hops(sender, bearing.hops);
+        link.neighbours.set_hops(sender, gradient_advert.hops);
         self.prompts += u32::from(was_lost && self.relay.hops(link) < UNREACHABLE);
-        self.flood.handle_tag(link, bearing.muster);
+        self.flood.handle_tag(link, gradient_advert.missing_list);
     }
 }
 

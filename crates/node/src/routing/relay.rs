@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     link::{Class, Link, Turn, Wait},
-    wire::{Batch, Haste, Letter, Message},
+    wire::{Batch, Envelope, Message, Priority},
 };
 
 /// Before a neighbour is given up. At 20% loss, eight tries give up on a live one once in 3,000 batches.
@@ -50,20 +50,20 @@ pub(super) struct Relay {
 
 struct Flight {
     batch: Batch,
-    /// When each of its letters was due to leave.
+    /// When each of its envelopes was due to leave.
     due: Vec<Time>,
     tries: u8,
     retry_at: Time,
 }
 
 impl Flight {
-    fn into_letters(self) -> impl DoubleEndedIterator<Item = (Letter, Time)> + ExactSizeIterator {
-        self.batch.letters.into_iter().zip(self.due)
+    fn into_envelopes(self) -> impl DoubleEndedIterator<Item = (Envelope, Time)> + ExactSizeIterator {
+        self.batch.envelopes.into_iter().zip(self.due)
     }
 
-    fn has_lost_its_haste(&self, now: Time) -> bool {
-        let mut letters = self.batch.letters.iter().zip(&self.due);
-        letters.any(|(letter, &due)| letter.haste < Haste::Whenever && is_stale(now, due))
+    fn has_lost_its_priority(&self, now: Time) -> bool {
+        let mut envelopes = self.batch.envelopes.iter().zip(&self.due);
+        envelopes.any(|(envelope, &due)| envelope.priority < Priority::Whenever && is_stale(now, due))
     }
 }
 
@@ -96,26 +96,26 @@ impl Relay {
         if link.id == BoatId::SHORE && !self.is_home { UNREACHABLE } else { link.neighbours.hops() }
     }
 
-    /// Whether a report of this haste could set out now.
-    pub fn has_way(&self, link: &Link, haste: Haste) -> bool {
-        self.hops(link) < UNREACHABLE && haste <= least(link)
+    /// Whether a report of this priority could set out now.
+    pub fn has_way(&self, link: &Link, priority: Priority) -> bool {
+        self.hops(link) < UNREACHABLE && priority <= least(link)
     }
 
-    pub fn post(&mut self, link: &mut Link, letter: Letter) {
-        self.queue.add(link.now, letter);
+    pub fn post(&mut self, link: &mut Link, envelope: Envelope) {
+        self.queue.add(link.now, envelope);
         self.plan(link);
     }
 
     /// At shore, returns the reports that have arrived.
-    pub fn handle<'a>(&mut self, link: &mut Link, sender: BoatId, message: &'a Message) -> &'a [Letter] {
+    pub fn handle<'a>(&mut self, link: &mut Link, sender: BoatId, message: &'a Message) -> &'a [Envelope] {
         let mut arrived = &[][..];
         match message {
             Message::Reports(batch)
-                if !batch.letters.is_empty() && batch.letters.iter().all(could_be_report) =>
+                if !batch.envelopes.is_empty() && batch.envelopes.iter().all(could_be_report) =>
             {
                 // Every batch is charged to its class, whoever it is for. True reports that are refused get there by flooding.
                 let has_room =
-                    self.is_home || link.egress.admit(link.now, class(batch.haste()), batch.size());
+                    self.is_home || link.egress.admit(link.now, class(batch.priority()), batch.size());
                 if has_room
                     && batch.to == link.id
                     && batch.hops > self.hops(link)
@@ -129,7 +129,7 @@ impl Relay {
                 let answered =
                     |flight: &mut Flight| (flight.batch.to, flight.batch.number) == (sender, number);
                 if let Some(flight) = self.flight.take_if(answered) {
-                    self.queue.put_back(flight.into_letters().skip(count.into()));
+                    self.queue.put_back(flight.into_envelopes().skip(count.into()));
                 }
                 self.plan(link);
             }
@@ -140,8 +140,8 @@ impl Relay {
 
     /// Call about once a second.
     pub fn review(&mut self, link: &mut Link) {
-        if let Some(flight) = self.flight.take_if(|flight| flight.has_lost_its_haste(link.now)) {
-            self.queue.put_back(flight.into_letters());
+        if let Some(flight) = self.flight.take_if(|flight| flight.has_lost_its_priority(link.now)) {
+            self.queue.put_back(flight.into_envelopes());
         }
         self.queue.age(link.now);
         self.taken.retain(|taken| link.now - taken.heard_at < REMEMBERED_FOR);
@@ -185,38 +185,38 @@ impl Relay {
         }
     }
 
-    fn accept<'a>(&mut self, link: &Link, sender: BoatId, batch: &'a Batch) -> &'a [Letter] {
+    fn accept<'a>(&mut self, link: &Link, sender: BoatId, batch: &'a Batch) -> &'a [Envelope] {
         let earlier = self.taken.take(|taken| (taken.from, taken.number) == (sender, batch.number));
         let had = earlier.map_or(0, |taken| taken.count);
-        let count = had.max(batch.letters.len() as u8);
+        let count = had.max(batch.envelopes.len() as u8);
         self.taken.push(Ack {
             from: sender,
             number: batch.number,
             count,
             heard_at: link.now,
             owed: true,
-            is_alarm: batch.haste() == Haste::Alarm,
+            is_alarm: batch.priority() == Priority::Alarm,
         });
         self.ack_turn.get_or_insert_default();
-        let new = batch.letters.get(had.into()..count.into()).unwrap_or_default();
+        let new = batch.envelopes.get(had.into()..count.into()).unwrap_or_default();
         if self.is_home {
             return new;
         }
-        new.iter().for_each(|letter| self.queue.add(link.now, letter.clone()));
+        new.iter().for_each(|envelope| self.queue.add(link.now, envelope.clone()));
         &[]
     }
 
     /// Begins to wait for a turn if there is a batch to send, and stops if there is none.
     fn plan(&mut self, link: &Link) {
-        // A batch that has no air gives way to more urgent letters.
+        // A batch that has no air gives way to more urgent envelopes.
         let is_in_the_way = |flight: &mut Flight| {
-            let own = class(flight.batch.haste());
+            let own = class(flight.batch.priority());
             link.now >= flight.retry_at
-                && self.queue.most_urgent().is_some_and(|haste| class(haste) < own)
+                && self.queue.most_urgent().is_some_and(|priority| class(priority) < own)
                 && !link.egress.is_ready(link.now, own)
         };
         if let Some(flight) = self.flight.take_if(is_in_the_way) {
-            self.queue.put_back(flight.into_letters());
+            self.queue.put_back(flight.into_envelopes());
         }
         let due = self.due(link).map(class);
         if due != self.batch_turn.as_ref().map(|&(class, _)| class) {
@@ -224,12 +224,12 @@ impl Relay {
         }
     }
 
-    /// The haste of the batch that should be sent now, if one should.
-    fn due(&self, link: &Link) -> Option<Haste> {
+    /// The priority of the batch that should be sent now, if one should.
+    fn due(&self, link: &Link) -> Option<Priority> {
         if let Some(flight) = &self.flight {
-            return (link.now >= flight.retry_at).then(|| flight.batch.haste());
+            return (link.now >= flight.retry_at).then(|| flight.batch.priority());
         }
-        let full = least(link) == Haste::Whenever && self.queue.len() >= FULL_FRAME;
+        let full = least(link) == Priority::Whenever && self.queue.len() >= FULL_FRAME;
         let is_due = self.hops(link) < UNREACHABLE && (full || link.now >= self.queue.leave_at(least(link)));
         self.queue.most_urgent().filter(|_| is_due)
     }
@@ -242,22 +242,22 @@ impl Relay {
                 if flight.tries >= most_tries {
                     link.neighbours.lose_route(flight.batch.to);
                 }
-                self.queue.put_back(flight.into_letters());
+                self.queue.put_back(flight.into_envelopes());
                 return self.plan(link);
             }
             None => {
                 // It is drawn afresh for each batch, so that a neighbour that drops reports gets only some of them.
                 let Some(to) = link.rng.choice(link.neighbours.nearer().collect::<Vec<_>>()) else { return };
                 self.number = self.number.wrapping_add(1);
-                let batch = Batch { to, number: self.number, hops: self.hops(link), letters: Vec::new() };
+                let batch = Batch { to, number: self.number, hops: self.hops(link), envelopes: Vec::new() };
                 Flight { batch, due: Vec::new(), tries: 0, retry_at: link.now }
             }
         };
-        for (letter, at) in self.queue.take(least(link), room(link) - flight.batch.size()) {
-            flight.batch.letters.push(letter);
+        for (envelope, at) in self.queue.take(least(link), room(link) - flight.batch.size()) {
+            flight.batch.envelopes.push(envelope);
             flight.due.push(at);
         }
-        let (class, now) = (class(flight.batch.haste()), link.now);
+        let (class, now) = (class(flight.batch.priority()), link.now);
         link.send(class, Some(flight.batch.to), &[Message::Reports(flight.batch.clone())]);
         flight.tries += 1;
         // The ack waits for the next control slot, and a repeat there would only drown it.
@@ -269,16 +269,16 @@ impl Relay {
     }
 }
 
-/// The least haste that travels now.
-fn least(link: &Link) -> Haste {
-    if is_downloading(link) { Haste::Urgent } else { Haste::Whenever }
+/// The least priority that travels now.
+fn least(link: &Link) -> Priority {
+    if is_downloading(link) { Priority::Urgent } else { Priority::Whenever }
 }
 
-fn class(haste: Haste) -> Class {
-    match haste {
-        Haste::Alarm => Class::Alarm,
-        Haste::Urgent => Class::Urgent,
-        Haste::Soon | Haste::Whenever => Class::Routine,
+fn class(priority: Priority) -> Class {
+    match priority {
+        Priority::Alarm => Class::Alarm,
+        Priority::Urgent => Class::Urgent,
+        Priority::Soon | Priority::Whenever => Class::Routine,
     }
 }
 

@@ -9,7 +9,7 @@ use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseI
 use driftnet_transfer::{Payload, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Bearing, Shout, StreamId};
+use super::{Batch, FloodedReport, GradientAdvert, StreamId};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -49,9 +49,9 @@ pub enum Message {
     /// A message of the transfer strategy, which alone reads it.
     Transfer(Payload),
     /// With every `Hello` that is not part of an exchange of records.
-    Bearing(Bearing),
+    GradientAdvert(GradientAdvert),
     Reports(Batch),
-    /// `from`, I have the first `count` letters of your batch.
+    /// `from`, I have the first `count` envelopes of your batch.
     Taken {
         from: BoatId,
         number: u16,
@@ -67,10 +67,10 @@ pub enum Message {
     /// A signed [`Voucher`](driftnet_release::Voucher) for the symbols around this frame.
     Voucher(Bytes),
     /// The models that somebody is searching for, and the routes to them.
-    Search(Vec<Lead>),
-    /// A signed [`Muster`](driftnet_release::Muster).
-    Muster(Bytes),
-    Shout(Shout),
+    Search(Vec<RouteAdvert>),
+    /// A signed [`MissingList`](driftnet_release::MissingList).
+    MissingList(Bytes),
+    FloodedReport(FloodedReport),
     /// The versions that I run or might, and know no rollback of.
     Shelved(Vec<Version>),
 }
@@ -99,22 +99,22 @@ impl Message {
 /// draw a hundred answers, or be its own witness.
 pub(crate) fn repeats_a_kind(messages: &[Message]) -> bool {
     messages.iter().enumerate().any(|(at, message)| {
-        !matches!(message, Message::Shout(_) | Message::Piece(_))
+        !matches!(message, Message::FloodedReport(_) | Message::Piece(_))
             && messages[..at].iter().any(|earlier| earlier.is_same_kind(message))
     })
 }
 
 /// What the sender knows of the way to one model.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Lead {
+pub struct RouteAdvert {
     pub model: StreamId,
     /// Seconds for which the search goes on, unless the station that needs the model renews it.
     pub lasts_s: u16,
     /// To the nearest station that has it, or can build it.
     pub hops: Option<u8>,
     /// The neighbour that the sender would ask for it.
-    pub guide: Option<BoatId>,
-    /// Whether the guide should get it for the sender.
+    pub next_hop: Option<BoatId>,
+    /// Whether the next hop should get it for the sender.
     pub asks: bool,
     /// Whether a neighbour asks that of the sender.
     pub is_asked: bool,

@@ -9,5 +9,5 @@ pub use driftnet_base::{ChunkId, Fraction, MAX_DATAGRAM, StreamId, UNREACHABLE};
 pub use frame::{BadFrame, Body, Frame, Sealer, fits, size};
 pub use keyring::Keyring;
 pub(crate) use message::repeats_a_kind;
-pub use message::{Digest, Lead, Message, PIECE_SIZE, Piece, RecordTag, stream_id};
-pub use reports::{Batch, Bearing, Haste, Letter, Shout};
+pub use message::{Digest, Message, PIECE_SIZE, Piece, RecordTag, RouteAdvert, stream_id};
+pub use reports::{Batch, Envelope, FloodedReport, GradientAdvert, Priority};

@@ -6,43 +6,43 @@ use serde::{Deserialize, Serialize};
 
 /// How far the sender is from shore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bearing {
+pub struct GradientAdvert {
     pub hops: u8,
-    /// Stands for the latest muster that it holds, so that a neighbour with another can offer that.
+    /// Stands for the latest missing-report list that it holds, so that a neighbour with another can offer that.
     #[serde(with = "postcard::fixint::le")]
-    pub muster: u16,
+    pub missing_list: u16,
 }
 
 /// Reports for `to` to take on, if it is fewer than `hops` from shore. When it is sent again, it may have
-/// more letters at its end.
+/// more envelopes at its end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub to: BoatId,
     pub number: u16,
     pub hops: u8,
-    pub letters: Vec<Letter>,
+    pub envelopes: Vec<Envelope>,
 }
 
 impl Batch {
-    /// That of its most urgent letter.
-    pub(crate) fn haste(&self) -> Haste {
-        self.letters.iter().map(|letter| letter.haste).fold(Haste::Whenever, Haste::min)
+    /// That of its most urgent envelope.
+    pub(crate) fn priority(&self) -> Priority {
+        self.envelopes.iter().map(|envelope| envelope.priority).fold(Priority::Whenever, Priority::min)
     }
 
-    /// Of its letters on the air, at most.
+    /// Of its envelopes on the air, at most.
     pub(crate) fn size(&self) -> usize {
-        self.letters.iter().map(Letter::size).sum()
+        self.envelopes.iter().map(Envelope::size).sum()
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Letter {
-    pub haste: Haste,
+pub struct Envelope {
+    pub priority: Priority,
     /// A signed [`Report`](driftnet_release::Report).
     pub report: Bytes,
 }
 
-impl Letter {
+impl Envelope {
     /// On the air, at most.
     pub(crate) fn size(&self) -> usize {
         self.report.len() + 3
@@ -51,13 +51,13 @@ impl Letter {
 
 /// A report that shore seems not to have heard, for every boat to check and pass on.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Shout {
+pub struct FloodedReport {
     /// The boat's signed [`Licence`](driftnet_release::Licence).
     pub licence: Bytes,
     pub report: Bytes,
 }
 
-impl Shout {
+impl FloodedReport {
     /// On the air, at most.
     pub(crate) fn size(&self) -> usize {
         self.licence.len() + self.report.len() + 7
@@ -65,7 +65,7 @@ impl Shout {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Haste {
+pub enum Priority {
     /// From a boat in trouble. It is worth jamming a symbol for, and does not always wait for a control slot.
     Alarm,
     /// From a canary. It travels even while a release is moving.

@@ -57,7 +57,7 @@ fn every_kind_of_signed_statement() {
     let voucher = Voucher { licence: licence.clone(), symbols: vec![Fingerprint::of(1, 2, &symbol)] };
     let (unhealthy, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
     let signer = Signer { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };
-    let muster = Muster { stamp: STAMP, unhealthy, awaited, polled: vec![BoatId(900)], signer };
+    let missing_list = MissingList { stamp: STAMP, unhealthy, awaited, polled: vec![BoatId(900)], signer };
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
         ("roster", roster().sign(&fleet.root, &fleet.trust)),
@@ -67,7 +67,7 @@ fn every_kind_of_signed_statement() {
         ("report", report().sign(&auk, &fleet.trust)),
         ("licence", licence),
         ("voucher", voucher.sign(&auk, fleet.trust.fleet())),
-        ("muster", muster.sign(&fleet.rollout_key, &fleet.trust)),
+        ("muster", missing_list.sign(&fleet.rollout_key, &fleet.trust)),
     ];
 
     expect_vectors("statements.txt", vectors);

@@ -59,9 +59,15 @@ fn beacon() -> Beacon {
 
 fn messages() -> Vec<(&'static str, Message)> {
     let receipt = unicast::Receipt { chunk: CHUNK, next: 20, missing: 5 };
-    let lead =
-        Lead { model: STREAM, lasts_s: 600, hops: Some(3), guide: Some(TO), asks: true, is_asked: false };
-    let letters = vec![Letter { haste: Haste::Soon, report: "report".into() }];
+    let route_advert = RouteAdvert {
+        model: STREAM,
+        lasts_s: 600,
+        hops: Some(3),
+        next_hop: Some(TO),
+        asks: true,
+        is_asked: false,
+    };
+    let envelopes = vec![Envelope { priority: Priority::Soon, report: "report".into() }];
     vec![
         ("hello", Message::Hello(Digest(TAG.0))),
         ("inventory", Message::Inventory(vec![TAG, RecordTag(1)])),
@@ -87,15 +93,18 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("timing", tdma::Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }.into()),
         ("beacon", tdma::Message::Beacon(Box::new(beacon())).into()),
         ("backlog", tdma::Message::Backlog { sender: TO, slot: 400, late: 3 }.into()),
-        ("bearing", Message::Bearing(Bearing { hops: 4, muster: 0x1234 })),
-        ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, letters })),
+        ("bearing", Message::GradientAdvert(GradientAdvert { hops: 4, missing_list: 0x1234 })),
+        ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, envelopes })),
         ("taken", Message::Taken { from: TO, number: 8, count: 1 }),
         ("chain", Message::Chain { first: 2, tags: vec![TAG] }),
         ("want vouchers", Message::WantVouchers),
         ("voucher", Message::Voucher("voucher".into())),
-        ("search", Message::Search(vec![lead])),
-        ("muster", Message::Muster("muster".into())),
-        ("shout", Message::Shout(Shout { licence: "licence".into(), report: "report".into() })),
+        ("search", Message::Search(vec![route_advert])),
+        ("muster", Message::MissingList("muster".into())),
+        (
+            "shout",
+            Message::FloodedReport(FloodedReport { licence: "licence".into(), report: "report".into() }),
+        ),
         ("subtree", tdma::Message::Subtree(Subtree { share: 400, importance: 50 }).into()),
         ("shelved", Message::Shelved(vec![Version(2), Version(300)])),
         ("contention", pull::Message::Contention { senders: 3 }.into()),

@@ -73,7 +73,7 @@ impl Search {
     }
 
     /// The models to fetch for neighbours, newest first. All boats use that order, so no two wait for each other.
-    pub fn favours(&self, now: Time) -> impl Iterator<Item = &Release> {
+    pub fn proxy_fetches(&self, now: Time) -> impl Iterator<Item = &Release> {
         let asked = self.routes.values().rev().filter(move |route| route.is_asked(now));
         asked.take(MAX_PROXY_FETCHES).map(|route| &route.release)
     }
@@ -83,7 +83,9 @@ impl Search {
         let mut lapsed: Vec<_> =
             self.routes.values().filter(|it| now < it.kept_until && !it.is_asked(now)).collect();
         lapsed.sort_by_key(|route| route.asked_at);
-        self.favours(now).chain(lapsed.into_iter().rev().map(|route| &route.release)).take(MAX_PROXY_FETCHES)
+        self.proxy_fetches(now)
+            .chain(lapsed.into_iter().rev().map(|route| &route.release))
+            .take(MAX_PROXY_FETCHES)
     }
 
     /// Call when any chunk has come. A next hop that has yet to bring its model may then only be busy.

@@ -10,7 +10,7 @@ use driftnet_release::{BoatId, Part, Release};
 
 use crate::{
     link::Link,
-    wire::{Lead, stream_id},
+    wire::{RouteAdvert, stream_id},
 };
 
 /// A route advert is believed for this long, in which about nine should come.
@@ -78,9 +78,9 @@ impl Route {
     }
 
     /// Takes in a neighbour's advert. Returns whether this boat's own should go soon.
-    pub fn hear(&mut self, link: &Link, sender: BoatId, advert: &Lead) -> bool {
+    pub fn hear(&mut self, link: &Link, sender: BoatId, advert: &RouteAdvert) -> bool {
         let (now, before) = (link.now, self.news());
-        let through_us = advert.guide == Some(link.id);
+        let through_us = advert.next_hop == Some(link.id);
         self.askers.retain(|&(asker, _)| asker != sender);
         if through_us && advert.asks {
             self.askers.push((sender, now));
@@ -90,7 +90,7 @@ impl Route {
             self.kept_until = now + ADVERT_LASTS;
         }
         let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us);
-        let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.guide, heard_at: now });
+        let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.next_hop, heard_at: now });
         let present = self.next_hop.filter(|next| next.boat != sender);
         let is_avoided = |boat| !self.promises.is_clean(now, boat);
         // Every count changes as each relay finishes. So a next hop that is at work gives way only to one twice as near.
@@ -138,17 +138,17 @@ impl Route {
     }
 
     /// This boat's advert, without the parts that depend on the time.
-    fn news(&self) -> Lead {
+    fn news(&self) -> RouteAdvert {
         self.advert(Time::NEVER)
     }
 
     /// A station that has the model at hand carries the search no further.
-    pub fn advert(&self, now: Time) -> Lead {
-        Lead {
+    pub fn advert(&self, now: Time) -> RouteAdvert {
+        RouteAdvert {
             model: stream_id(self.release.id(), Part::Model),
             lasts_s: if self.at_hand { 0 } else { (self.ends_at - now).as_secs() as u16 },
             hops: if self.at_hand { Some(0) } else { self.hops() },
-            guide: self.next_hop.filter(|_| !self.at_hand).map(|next| next.boat),
+            next_hop: self.next_hop.filter(|_| !self.at_hand).map(|next| next.boat),
             asks: self.asking.is_some(),
             is_asked: self.is_asked(now),
         }

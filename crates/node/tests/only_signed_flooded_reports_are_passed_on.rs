@@ -17,24 +17,26 @@ fn stamp(number: u32) -> Stamp {
     Stamp { number, shore_boot: 1 }
 }
 
-fn muster(number: u32, awaited: &[u8], key: &Secret<role::Rollout>) -> Message {
+fn missing_list(number: u32, awaited: &[u8], key: &Secret<role::Rollout>) -> Message {
     let awaited = awaited.iter().map(|&boat| boat.into()).collect();
-    Message::Muster(Muster { stamp: stamp(number), awaited, ..Muster::default() }.sign(key, &FLEET.trust))
+    Message::MissingList(
+        MissingList { stamp: stamp(number), awaited, ..MissingList::default() }.sign(key, &FLEET.trust),
+    )
 }
 
-/// A report about `boat`, under a muster's number, with `signer`'s key and licence.
-fn shout(boat: u8, signer: u8, number: u32, serial: u32) -> Message {
+/// A report about `boat`, under a missing-report list's number, with `signer`'s key and licence.
+fn flooded_report(boat: u8, signer: u8, number: u32, serial: u32) -> Message {
     let state = State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
     let (boat, health, stamp) = (BoatId(boat.into()), Health::default(), stamp(number));
     let report = Report { boat, boot: 0, serial, state, health, hops: 1, neighbours: vec![], stamp };
     let licence = Licence { station: BoatId(signer.into()), key: key(signer).public() };
-    Message::Shout(Shout {
+    Message::FloodedReport(FloodedReport {
         licence: licence.sign(&FLEET.root, &FLEET.trust),
         report: report.sign(&key(signer), &FLEET.trust),
     })
 }
 
-/// Hears each message, and returns how often each boat's shouts were repeated.
+/// Hears each message, and returns how often each boat's flooded reports were repeated.
 fn repeats(messages: impl IntoIterator<Item = Message>, pause_s: f64) -> BTreeMap<u16, usize> {
     let mut bench = Bench::new();
     for message in messages {
@@ -44,28 +46,37 @@ fn repeats(messages: impl IntoIterator<Item = Message>, pause_s: f64) -> BTreeMa
     bench.pass(30);
     let mut counts = BTreeMap::new();
     for message in bench.take_said() {
-        if let Message::Shout(shout) = message {
-            *counts.entry(Report::claimed(&shout.report).unwrap().boat.0).or_default() += 1;
+        if let Message::FloodedReport(flooded_report) = message {
+            *counts.entry(Report::claimed(&flooded_report.report).unwrap().boat.0).or_default() += 1;
         }
     }
     counts
 }
 
 #[test]
-fn a_captured_boat_gets_one_turn_for_each_muster_and_none_under_another_name() {
-    let flood = (1..50).flat_map(|n| [shout(CAPTURED, CAPTURED, n, n), shout(CAPTURED, CAPTURED, 1, n)]);
-    let first = [muster(1, &[HONEST, CAPTURED, 7], &FLEET.rollout_key), shout(7, CAPTURED, 1, 1)];
-    let honest = [shout(HONEST, CAPTURED, 1, 9), shout(HONEST, HONEST, 1, 1), shout(HONEST, HONEST, 1, 1)];
+fn a_captured_boat_gets_one_turn_for_each_missing_list_and_none_under_another_name() {
+    let flood = (1..50)
+        .flat_map(|n| [flooded_report(CAPTURED, CAPTURED, n, n), flooded_report(CAPTURED, CAPTURED, 1, n)]);
+    let first =
+        [missing_list(1, &[HONEST, CAPTURED, 7], &FLEET.rollout_key), flooded_report(7, CAPTURED, 1, 1)];
+    let honest = [
+        flooded_report(HONEST, CAPTURED, 1, 9),
+        flooded_report(HONEST, HONEST, 1, 1),
+        flooded_report(HONEST, HONEST, 1, 1),
+    ];
     let counts = repeats(first.into_iter().chain(flood).chain(honest), 1.0);
     assert_eq!(counts, [(HONEST.into(), 4), (CAPTURED.into(), 4)].into());
 }
 
 #[test]
-fn only_a_later_muster_from_shore_stops_a_shout() {
+fn only_a_later_missing_list_from_shore_stops_a_flooded_report() {
     let thief = Secret::from_seed([99; 32]);
     for (number, key, expected) in [(3, &FLEET.rollout_key, 0), (1, &FLEET.rollout_key, 4), (3, &thief, 4)] {
-        let messages =
-            [muster(2, &[HONEST], &FLEET.rollout_key), shout(HONEST, HONEST, 2, 1), muster(number, &[], key)];
+        let messages = [
+            missing_list(2, &[HONEST], &FLEET.rollout_key),
+            flooded_report(HONEST, HONEST, 2, 1),
+            missing_list(number, &[], key),
+        ];
         assert_eq!(repeats(messages, 0.0).values().sum::<usize>(), expected);
     }
 }

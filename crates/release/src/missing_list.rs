@@ -9,10 +9,10 @@ use crate::{
     signed::{self, Statement, kind},
 };
 
-/// A muster must fit in one frame, so it speaks only of boats with numbers below this.
-pub const MUSTERED: BoatId = BoatId(5000);
+/// A missing-report list must fit in one frame, so it speaks only of boats with numbers below this.
+pub const MAX_LISTED: BoatId = BoatId(5000);
 
-/// Names one muster. Of two, the greater is the later. The default comes before all.
+/// Names one missing-report list. Of two, the greater is the later. The default comes before all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     /// One more than the highest that shore has signed or heard of. It is never saved: the boats remind it.
@@ -23,7 +23,7 @@ pub struct Stamp {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Muster {
+pub struct MissingList {
     pub stamp: Stamp,
     /// The boats that shore believes to be unhealthy.
     pub unhealthy: BitSet,
@@ -34,29 +34,29 @@ pub struct Muster {
     pub signer: Signer,
 }
 
-/// The shore that signed a muster. Boats ignore it: it is how two shores that run at once find each other.
+/// The shore that signed a missing-report list. Boats ignore it: it is how two shores that run at once find each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signer {
-    /// The same as the stamp's, unless it only repeats the muster of a shore that it stands by for.
+    /// The same as the stamp's, unless it only repeats the missing-report list of a shore that it stands by for.
     #[serde(with = "postcard::fixint::le")]
     pub boot: u32,
-    /// The boot of the last other shore whose muster it heard, or zero.
+    /// The boot of the last other shore whose missing-report list it heard, or zero.
     #[serde(with = "postcard::fixint::le")]
     pub heard: u32,
     /// The newest version that it has been told to stage.
     pub staging: Option<Version>,
 }
 
-impl Statement for Muster {
-    const KIND: u8 = kind::MUSTER;
+impl Statement for MissingList {
+    const KIND: u8 = kind::MISSING_LIST;
     type Signer = role::Rollout;
 }
 
-impl Muster {
+impl MissingList {
     /// Whether shore is without word from this boat, or believes it to be other than it is.
     pub fn misses(&self, boat: BoatId, unhealthy: bool) -> bool {
         let wanted = self.awaited.contains(boat.0) || self.polled.contains(&boat);
-        boat < MUSTERED && (wanted || unhealthy != self.unhealthy.contains(boat.0))
+        boat < MAX_LISTED && (wanted || unhealthy != self.unhealthy.contains(boat.0))
     }
 
     pub fn would_learn_from(&self, report: &Report) -> bool {

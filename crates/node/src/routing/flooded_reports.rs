@@ -1,0 +1,84 @@
+//! The flooded reports that a boat is passing on.
+//!
+//! - Each boat has one place, which only its own signature can fill, and only once for each missing-report list. So a
+//!   captured boat can neither crowd out another's flooded report, nor get more than its turn.
+//! - A flooded report is dropped as soon as a missing-report list shows that shore has no more need of it.
+
+use std::collections::BTreeMap;
+
+use driftnet_release::{BoatId, MissingList, Report, Trust, Verified};
+
+use crate::{link::Link, wire::FloodedReport};
+
+/// At 20% loss, a link that is the only way on fails once in 600 flooded reports.
+const REPEATS: u8 = 4;
+/// A flooded report may be overtaken by this many missing-report lists on its way: some minutes of them, at their
+/// fastest.
+const OVERTAKEN: u32 = 32;
+
+#[derive(Default)]
+pub(super) struct FloodedReports {
+    /// For each boat, the number of the missing-report list under which it last flooded a report.
+    heard: BTreeMap<BoatId, u32>,
+    waiting: BTreeMap<BoatId, Waiting>,
+}
+
+struct Waiting {
+    flooded_report: FloodedReport,
+    report: Verified<Report>,
+    /// Times sent, then a random number. Neighbours that each go in their own order cover all the reports sooner.
+    turn: (u8, u32),
+}
+
+impl FloodedReports {
+    /// Returns its report if it is to be passed on.
+    pub fn check(
+        &self,
+        trust: &Trust,
+        missing_list: &MissingList,
+        flooded_report: &FloodedReport,
+    ) -> Option<Verified<Report>> {
+        let is_news = |report: &Report| {
+            is_recent(report.stamp.number, missing_list)
+                && self.heard.get(&report.boat).is_none_or(|&last| last < report.stamp.number)
+                && missing_list.would_learn_from(report)
+        };
+        Report::claimed(&flooded_report.report).ok().filter(is_news)?;
+        Report::verify_licensed(&flooded_report.report, &flooded_report.licence, trust).ok()
+    }
+
+    pub fn add(&mut self, link: &mut Link, flooded_report: &FloodedReport, report: Verified<Report>) {
+        self.heard.insert(report.boat, report.stamp.number);
+        self.waiting.insert(
+            report.boat,
+            Waiting { flooded_report: flooded_report.clone(), report, turn: (0, link.rng.u32(..)) },
+        );
+    }
+
+    pub fn follow(&mut self, missing_list: &MissingList) {
+        self.heard.retain(|_, &mut number| is_recent(number, missing_list));
+        self.waiting.retain(|_, waiting| missing_list.would_learn_from(&waiting.report));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Those whose turn it is, as many as fit in `room` bytes.
+    pub fn next(&mut self, mut room: usize) -> Vec<FloodedReport> {
+        let mut queue: Vec<_> = self.waiting.values_mut().collect();
+        queue.sort_by_key(|waiting| waiting.turn);
+        let take = |waiting: &mut Waiting| {
+            room = room.checked_sub(waiting.flooded_report.size())?;
+            waiting.turn.0 += 1;
+            Some(waiting.flooded_report.clone())
+        };
+        let flooded_reports = queue.into_iter().map_while(take).collect();
+        self.waiting.retain(|_, waiting| waiting.turn.0 < REPEATS);
+        flooded_reports
+    }
+}
+
+fn is_recent(number: u32, missing_list: &MissingList) -> bool {
+    missing_list.stamp.number.checked_sub(number).is_some_and(|age| age <= OVERTAKEN)
+}

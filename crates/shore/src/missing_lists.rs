@@ -1,0 +1,105 @@
+//! What shore's missing-report lists say, and when it signs one.
+
+use std::time::Duration;
+
+use driftnet_base::{backoff, seconds};
+use driftnet_release::{BoatId, MAX_LISTED, MissingList, Report, Roster, Stage, Stamp};
+
+use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY};
+use driftnet_node::{HEARTBEAT, Time};
+
+/// Between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
+const SOONEST: Duration = seconds(10);
+/// A boat floods its report once for each missing-report list, so shore signs one even with no news: after this, then
+/// ever more rarely.
+const FIRST_REPEAT: Duration = seconds(60);
+/// Boats that are polled at once in case they have a clone. A missing-report list must fit in one frame.
+const MOST_RESTARTED: usize = 8;
+
+pub(crate) struct MissingLists {
+    /// The last that was signed since the start.
+    last: Option<MissingList>,
+    called_at: Time,
+    repeat: Duration,
+}
+
+impl MissingLists {
+    pub fn new(now: Time) -> Self {
+        Self { last: None, called_at: now, repeat: FIRST_REPEAT }
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.last.as_ref().map(|missing_list| missing_list.stamp).unwrap_or_default()
+    }
+}
+
+impl Shore {
+    /// Finds out whether another shore is running. Returns whether this one stands by for it.
+    pub(crate) fn stands_by(&mut self) -> bool {
+        self.second_shore.review(self.now, self.node.latest_list().0, self.writer.audit.newest_ordered());
+        self.node.stand_by(self.second_shore.leads());
+        self.second_shore.leads()
+    }
+
+    /// Tells the leading shore that this one is still here, by repeating its missing-report list. The boats see no
+    /// change.
+    pub(crate) fn repeat_missing_list(&mut self) {
+        let (ledger, (latest, at_sea)) = (self.node.ledger(), self.node.latest_list());
+        if self.now - self.missing_lists.called_at >= REMIND_EVERY
+            && let (Ok(key), Some(latest)) = (self.credentials.key(ledger), latest)
+        {
+            let stamp = Stamp { number: at_sea.number.saturating_add(1), ..latest.stamp };
+            let missing_list = MissingList { stamp, signer: self.second_shore.signer(), ..latest.clone() };
+            self.node.flood_list(&missing_list.sign(key, ledger.trust()));
+            self.missing_lists.called_at = self.now;
+        }
+    }
+
+    /// Signs a missing-report list if one is due.
+    pub(crate) fn call_missing_list(&mut self) {
+        let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
+        let Ok(key) = self.credentials.key(ledger) else { return };
+        let missing_lists = &mut self.missing_lists;
+        // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
+        let standing = missing_lists.last.as_ref().filter(|last| last.stamp == at_sea);
+        let waited = self.now - missing_lists.called_at;
+        if standing.is_some() && waited < SOONEST {
+            return;
+        }
+        let stage = ledger.on_trial().map(|(_, stage)| stage);
+        let mut missing_list = draw_up(&self.credentials.roster(ledger), stage, &self.reports, self.now);
+        missing_list.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.reports)).collect();
+        missing_list.polled.extend(self.reports.restarted(self.now).take(MOST_RESTARTED));
+        (missing_list.stamp, missing_list.signer) = (at_sea, self.second_shore.signer());
+        missing_lists.repeat = match standing {
+            Some(last) if *last == missing_list && waited < missing_lists.repeat => return,
+            Some(last) if *last == missing_list => backoff(missing_lists.repeat, 1, HEARTBEAT),
+            _ => FIRST_REPEAT,
+        };
+        missing_list.stamp =
+            Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.reports.boot() };
+        self.node.flood_list(&missing_list.sign(key, ledger.trust()));
+        self.reports.note_missing_list(missing_list.stamp.number);
+        (missing_lists.last, missing_lists.called_at) = (Some(missing_list), self.now);
+    }
+}
+
+fn draw_up(roster: &Roster, stage: Option<&Stage>, reports: &ReportTable, now: Time) -> MissingList {
+    let boats = || roster.boats.iter().map(|member| member.id).filter(|&boat| boat < MAX_LISTED);
+    let is_unhealthy =
+        |report: &Report| report.is_unhealthy() && report.health.trial == stage.map(|stage| stage.version);
+    let is_awaited = |&boat: &BoatId| {
+        let Some(report) = reports.current(boat) else { return true };
+        reports.heard(boat, now) != Heard::Lately
+            || stage
+                .is_some_and(|stage| stage.includes(boat) && !stage.is_soaked(&report.state, &report.health))
+    };
+    MissingList {
+        unhealthy: boats()
+            .filter(|&boat| reports.current(boat).is_some_and(is_unhealthy))
+            .map(|boat| boat.0)
+            .collect(),
+        awaited: boats().filter(is_awaited).map(|boat| boat.0).collect(),
+        ..MissingList::default()
+    }
+}
