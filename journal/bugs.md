@@ -2,7 +2,7 @@
 
 ## The first independent check
 
-Someone who had written none of Driftnet listed its promises, built [the outside check](../outside-check) and read
+Someone who had written none of Driftnet listed its promises, built [the outside check](../verify/outside-check) and read
 `node` and `store` for ways to break them. All seven bugs below came from the reading. Each was shown by a test that
 failed before its fix. Random faults found none of them: each needs two rare things at once.
 
@@ -74,7 +74,7 @@ now bounded: made-up tags filling the places for records, and replayed frames mo
 
 ## Fuzzing
 
-[Eight targets](../fuzz), guided by coverage, for ten minutes each.
+[Eight targets](../verify/fuzz), guided by coverage, for ten minutes each.
 
 | Target | `air` | `probe` | `statements` | `delta` | `disk` | `parcel` | `control` | `text` |
 |---|---|---|---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-//! Fixed values must make exactly the bytes in vectors/, and those bytes must be understood.
+//! Fixed values must make exactly the bytes in verify/vectors/, and those bytes must be understood.
 //!
 //! Boats at sea hold these formats. A change that only adds lines is safe; see docs/compatibility.md for any other.
 //! `UPDATE_EXPECT=1 cargo test` rewrites the files.
@@ -19,6 +19,6 @@ fn expect_vectors(file: &str, vectors: impl IntoIterator<Item = (impl AsRef<str>
     for (name, bytes) in vectors {
         writeln!(text, "{} = {}", name.as_ref(), hex::encode(bytes)).unwrap();
     }
-    expect_test::expect_file![Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors").join(file)]
+    expect_test::expect_file![Path::new(env!("CARGO_MANIFEST_DIR")).join("../../verify/vectors").join(file)]
         .assert_eq(&text);
 }

@@ -4,7 +4,7 @@ use driftnet_release::{Direct, Index, MemoryModel, ModelFile, ModelSource, Patch
 
 use crate::FLEET;
 
-const EXTERNAL: &[u8] = include_bytes!("../../crates/tensors/tests/models/external.data");
+const EXTERNAL: &[u8] = include_bytes!("../../../crates/tensors/tests/models/external.data");
 
 pub fn run(input: &[u8]) {
     let bytes = [EXTERNAL, input, input].concat();
@@ -25,7 +25,7 @@ pub fn run(input: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let models = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/tensors/tests/models");
+    let models = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates/tensors/tests/models");
     ["inline.onnx", "external.onnx", "new.safetensors"]
         .map(|name| std::fs::read(models.join(name)).unwrap())
         .into()

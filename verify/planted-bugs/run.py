@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the tests have teeth: plants one bug at a time in a copy of the source, and demands that its test fails.
 
-    planted-bugs/run.py [--swarm SEEDS] [NAME...]
+    verify/planted-bugs/run.py [--swarm SEEDS] [NAME...]
 
 With --swarm it also says in how many of those seeds the swarm finds the bug, which it need not.
 """
@@ -60,7 +60,7 @@ def main():
     chosen = {name: bugs[name] for name in options.names or bugs}
     with tempfile.TemporaryDirectory() as scratch:
         copy = Path(scratch) / "driftnet"
-        shutil.copytree(HERE.parent, copy, ignore=shutil.ignore_patterns("target", ".git", "corpus"))
+        shutil.copytree(HERE.parents[1], copy, ignore=shutil.ignore_patterns("target", ".git", "corpus"))
         for bug in chosen.values():
             if not test_passes(copy, bug):
                 sys.exit(f"{bug['test']} fails with no bug planted")

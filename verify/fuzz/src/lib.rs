@@ -6,7 +6,7 @@ pub mod air;
 pub mod control;
 pub mod delta;
 pub mod disk;
-#[path = "../../crates/release/tests/common/mod.rs"]
+#[path = "../../../crates/release/tests/common/mod.rs"]
 mod fleet;
 pub mod parcel;
 pub mod probe;

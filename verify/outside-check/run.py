@@ -33,8 +33,9 @@ def background(work, *arguments):
     return thread
 
 
-def watch(fleet):
-    while True:
+def watch(fleet, over):
+    """Looks at every boat's disk about once a second, until the run is over."""
+    while not over.is_set():
         for boat in fleet.boats:
             boat.look()
             time.sleep(1 / len(fleet.boats))
@@ -64,7 +65,8 @@ def play(options, folder):
         boat.note("captured")
         relay.thieves[boat.name] = Thief(boat, options.seed)
     background(relay.run)
-    background(watch, fleet)
+    over = threading.Event()
+    watcher = background(watch, fleet, over)
     everyone = [*fleet.stations, *fleet.captured, fleet.stranger]
     # A thread that died would leave a gentler run, which might pass. A shell's `&` has SIGINT ignored.
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -87,9 +89,14 @@ def play(options, folder):
         print("Tapped:", ", ".join(f"{count} {what}" for what, count in sorted(tap.counts.items())))
         return list(record.lines)
     finally:
-        for station in everyone:
-            if station.process:
-                station.process.kill()
+        # The folder may be removed next, so wait until nothing reads or writes it.
+        over.set()
+        started = [station.process for station in everyone if station.process]
+        for process in started:
+            process.kill()
+        for process in started:
+            process.wait()
+        watcher.join()
 
 
 def judge(lines):
