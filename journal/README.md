@@ -2,6 +2,7 @@
 
 One file for each decision: the problem and how we knew, the options with their numbers, and what we got wrong. Each tells of its own
 time, so its figures may be from older code. The [README](../README.md) has the latest.
+The earlier entries also use names that have since changed: [the old words](words.md) translates them.
 
 | | |
 |---|---|

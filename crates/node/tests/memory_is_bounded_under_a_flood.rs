@@ -65,8 +65,9 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
 
 /// One of the protocol's test vectors, so that no kind of message is left out, with some bytes changed.
 fn any_kind(dice: &mut Rng, stream: StreamId) -> Message {
-    let vectors =
-        include_str!("../../../verify/vectors/messages.txt").lines().filter_map(|line| line.split_once(" = "));
+    let vectors = include_str!("../../../verify/vectors/messages.txt")
+        .lines()
+        .filter_map(|line| line.split_once(" = "));
     let (_, vector) = dice.choice(vectors.collect::<Vec<_>>()).unwrap();
     let mut bytes = hex::decode(vector.replace("000c0b0a", &hex::encode(stream.0.to_le_bytes()))).unwrap();
     for _ in 0..dice.u8(..4) {

@@ -32,8 +32,9 @@ pub(super) fn answer(
 
 /// With only the factory version there is nothing to say.
 pub(super) fn listing(ledger: &Ledger, installed: &Installed) -> Option<Message> {
-    let live =
-        installed.all().filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
+    let live = installed
+        .all()
+        .filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
     let versions: Vec<_> = live.rev().take(LISTED).map(|release| release.version).collect();
     (!versions.is_empty()).then_some(Message::Shelved(versions))
 }
