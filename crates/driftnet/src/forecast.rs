@@ -2,11 +2,10 @@
 
 use std::{fmt, time::Duration};
 
+use bytesize::ByteSize;
 use driftnet_node::{Radio, RadioKind};
 use driftnet_release::{Delta, Version};
 use serde::Serialize;
-
-use crate::size::Size;
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);
@@ -53,7 +52,11 @@ impl Forecast {
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { version, base, delta_bytes, delivery_s, .. } = *self;
-        writeln!(f, "Version {version} is a delta of {} from version {base}.", Size(delta_bytes))?;
+        writeln!(
+            f,
+            "Version {version} is a delta of {} from version {base}.",
+            ByteSize(delta_bytes).display().si()
+        )?;
         write!(f, "It should reach 1,000 connected boats in about {} min.", delivery_s.div_ceil(60).max(1))
     }
 }

@@ -18,7 +18,6 @@ mod lock;
 mod parcel;
 mod probe;
 mod secrets;
-mod size;
 mod status;
 mod supervisor;
 mod web;

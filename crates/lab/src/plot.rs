@@ -3,37 +3,27 @@
 use std::{
     collections::BTreeMap,
     fmt::{self, Display, Formatter},
+    io,
 };
+
+use plotters::{coord::Shift, prelude::*};
 
 use crate::{
     history::{Happening, Line},
-    scenario::{Chart, Point, SHORE, Station, Version},
+    scenario::{Chart, SHORE, Station, Version},
     units::Size,
 };
 
-const WIDTH: f64 = 900.0;
-const ROW: f64 = 400.0;
-const CURVE: Area = Area { left: 64.0, top: 84.0, width: 360.0, height: 260.0 };
-const MAP: Area = Area { left: 480.0, top: 30.0, width: 340.0, height: 340.0 };
-const SCALE: Area = Area { left: 836.0, top: 84.0, width: 10.0, height: 260.0 };
-/// Boats of one shade share a path, which keeps a thousand of them to a few kilobytes.
-const SHADES: usize = 20;
-const STYLE: &str = "text{font:12px system-ui,sans-serif;fill:#566}.title{font-size:17px;font-weight:600;fill:#123}\
-                     .end{text-anchor:end}.middle{text-anchor:middle}path{fill:none;stroke-linecap:round}";
+/// In pixels, as are the other sizes.
+const WIDTH: u32 = 900;
+const ROW: u32 = 400;
+/// The side of the square that the map fills.
+const MAP: u32 = 340;
+const FONT: &str = "sans-serif";
+const MISSED: RGBColor = RGBColor(204, 204, 204);
 
-struct Area {
-    left: f64,
-    top: f64,
-    width: f64,
-    height: f64,
-}
-
-impl Area {
-    /// From shares of its width and height, counted from the bottom left.
-    fn at(&self, x: f64, y: f64) -> Point {
-        [self.left + x * self.width, self.top + (1.0 - y) * self.height]
-    }
-}
+type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
+type Drawn = Result<(), DrawingAreaErrorKind<io::Error>>;
 
 pub struct Plot<'a> {
     pub chart: &'a Chart,
@@ -53,19 +43,23 @@ struct Release<'a> {
 impl Display for Plot<'_> {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let releases: Vec<_> = self.history.iter().filter_map(|line| self.release(line)).collect();
-        let height = ROW * releases.len() as f64;
-        writeln!(f, r#"<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {height}">"#)?;
-        writeln!(f, r#"<style>{STYLE}</style><rect width="100%" height="100%" rx="8" fill="white"/>"#)?;
-        for (row, release) in releases.iter().enumerate() {
-            writeln!(f, r#"<g transform="translate(0 {})">"#, ROW * row as f64)?;
-            release.heading(f)?;
-            release.curve(f)?;
-            release.map(f)?;
-            release.scale(f)?;
-            writeln!(f, "</g>")?;
-        }
-        writeln!(f, "</svg>")
+        let mut svg = String::new();
+        draw(&releases, &mut svg).map_err(|_| fmt::Error)?;
+        f.write_str(&svg)
     }
+}
+
+fn draw(releases: &[Release], svg: &mut String) -> Drawn {
+    let rows = releases.len().max(1);
+    let page = SVGBackend::with_string(svg, (WIDTH, ROW * rows as u32)).into_drawing_area();
+    page.fill(&WHITE)?;
+    for (release, row) in releases.iter().zip(page.split_evenly((rows, 1))) {
+        release.heading(&row)?;
+        release.curve(&row.clone().shrink((16, 80), (420, 300)))?;
+        release.map(&row.clone().shrink((470, 24), (MAP, MAP)))?;
+        release.legend(&row.shrink((826, 84), (66, 260)))?;
+    }
+    page.present()
 }
 
 impl Plot<'_> {
@@ -88,106 +82,81 @@ impl Release<'_> {
         [self.times.first(), self.times.last()].map(|time| time.copied().unwrap_or(0.0))
     }
 
-    fn shade(&self, time: f64) -> usize {
+    /// Dark for the first arrival, and bright for the last.
+    fn colour(&self, time: f64) -> RGBColor {
         let [first, last] = self.span();
-        (((time - first) / (last - first) * SHADES as f64) as usize).min(SHADES - 1)
+        ViridisRGB.get_color(((time - first) / (last - first).max(f64::EPSILON)).clamp(0.0, 1.0))
     }
 
-    fn heading(&self, f: &mut Formatter) -> fmt::Result {
+    fn heading(&self, row: &Area) -> Drawn {
         let (Self { version, delta, times, .. }, [first, last]) = (self, self.span());
-        let title = format!("{delta} to {} of {} boats", times.len(), self.chart.boats().len());
-        let Some(median) = times.get(times.len().saturating_sub(1) / 2) else {
-            return text(f, [24.0, 36.0], "title", title);
-        };
-        text(f, [24.0, 36.0], "title", format_args!("{title} in {last:.0} s"))?;
-        let detail =
-            format!("Boats that hold version {version}. First at {first:.0} s, median {median:.0} s.");
-        text(f, [24.0, 56.0], "", detail)
-    }
-
-    fn curve(&self, f: &mut Formatter) -> fmt::Result {
-        let (boats, last) = (self.chart.boats().len() as f64, self.span()[1].max(1.0));
-        let step = round_step(last);
-        let end = (last / step).ceil() * step;
-        for share in [0.0, 0.25, 0.5, 0.75, 1.0] {
-            let [x, y] = CURVE.at(0.0, share);
-            writeln!(f, r##"<path d="M{x} {y}h{}" stroke="#e3e8ec"/>"##, CURVE.width)?;
-            text(f, [x - 8.0, y + 4.0], "end", format_args!("{}%", share * 100.0))?;
+        let boats = self.chart.boats().len();
+        let mut title = format!("{delta} to {} of {boats} boats", times.len());
+        if let Some(median) = times.get(times.len().saturating_sub(1) / 2) {
+            title += &format!(" in {last:.0} s");
+            let detail =
+                format!("Boats that hold version {version}. First at {first:.0} s, median {median:.0} s.");
+            row.draw(&Text::new(detail, (24, 48), (FONT, 15)))?;
         }
-        for time in (0..).map(|tick| f64::from(tick) * step).take_while(|&time| time <= end) {
-            let [x, y] = CURVE.at(time / end, 0.0);
-            text(f, [x, y + 20.0], "middle", format_args!("{time} s"))?;
-        }
-        let corner =
-            |(time, held): (&f64, u32)| CURVE.at(time / end, f64::from(held) / boats).map(f64::round);
-        let mut corners: Vec<_> = self.times.iter().zip(1..).map(corner).collect();
-        corners.dedup();
-        let steps: String = corners.iter().map(|[x, y]| format!("H{x}V{y}")).collect();
-        let ([x, y], [right, _]) = (CURVE.at(0.0, 0.0), CURVE.at(1.0, 0.0));
-        writeln!(f, r##"<path d="M{x} {y}{steps}H{right}" stroke="#21918c" stroke-width="2.5"/>"##)
-    }
-
-    /// Boats are drawn where they began.
-    fn map(&self, f: &mut Formatter) -> fmt::Result {
-        let places = fit(&self.chart.points());
-        let size = (170.0 / (places.len() as f64).sqrt()).clamp(2.0, 14.0);
-        let mut dots = BTreeMap::<_, String>::new();
-        for boat in self.chart.boats() {
-            let ([x, y], shade) = (places[boat], self.arrivals.get(&boat).map(|&time| self.shade(time)));
-            *dots.entry(shade).or_default() += &format!("M{x:.1} {y:.1}h0");
-        }
-        for (shade, dots) in dots {
-            let colour = shade.map_or("#ccc".into(), colour);
-            writeln!(f, r#"<path d="{dots}" stroke="{colour}" stroke-width="{size:.1}"/>"#)?;
-        }
-        let [x, y] = places[SHORE];
-        writeln!(
-            f,
-            r##"<rect x="{:.0}" y="{:.0}" width="10" height="10" fill="#d33" stroke="white"/>"##,
-            x - 5.0,
-            y - 5.0
-        )?;
-        let missed =
-            if self.times.len() < self.chart.boats().len() { " Grey boats never held it." } else { "" };
+        row.draw(&Text::new(title, (24, 22), (FONT, 21, FontStyle::Bold)))?;
+        let missed = if times.len() < boats { " Grey boats never held it." } else { "" };
         let caption = format!("When each boat held it. The red square is shore.{missed}");
-        text(f, [MAP.at(0.5, 0.0)[0], ROW - 12.0], "middle", caption)
+        row.draw(&Text::new(caption, (470, 378), (FONT, 15)))
     }
 
-    fn scale(&self, f: &mut Formatter) -> fmt::Result {
-        let (width, height) = (SCALE.width, SCALE.height / SHADES as f64);
-        for shade in 0..SHADES {
-            let ([x, y], fill) = (SCALE.at(0.0, (shade + 1) as f64 / SHADES as f64), colour(shade));
-            writeln!(f, r#"<rect x="{x}" y="{y:.0}" width="{width}" height="{height}" fill="{fill}"/>"#)?;
-        }
+    fn curve(&self, area: &Area) -> Drawn {
+        let end = self.span()[1].max(1.0) * 1.05;
+        let mut plot = ChartBuilder::on(area)
+            .x_label_area_size(28)
+            .y_label_area_size(48)
+            .build_cartesian_2d(0.0..end, 0.0..100.0)?;
+        plot.configure_mesh()
+            .disable_x_mesh()
+            .max_light_lines(0)
+            .x_labels(7)
+            .y_labels(6)
+            .label_style((FONT, 15))
+            .x_label_formatter(&|time| format!("{} s", *time as f32))
+            .y_label_formatter(&|percent| format!("{percent}%"))
+            .draw()?;
+        let percent = |held: usize| 100.0 * held as f64 / self.chart.boats().len() as f64;
+        let steps = self
+            .times
+            .iter()
+            .enumerate()
+            .flat_map(|(before, &time)| [(time, percent(before)), (time, percent(before + 1))]);
+        let corners = [(0.0, 0.0)].into_iter().chain(steps).chain([(end, percent(self.times.len()))]);
+        plot.draw_series(LineSeries::new(corners, ViridisRGB.get_color(0.5).stroke_width(2))).map(drop)
+    }
+
+    /// Boats are drawn where they began, with the same scale both ways.
+    fn map(&self, area: &Area) -> Drawn {
+        let points = self.chart.points();
+        let [x, y] = [0, 1].map(|axis| {
+            let values = points.iter().map(|point| point[axis]);
+            (values.clone().fold(f64::MAX, f64::min), values.fold(f64::MIN, f64::max))
+        });
+        let half = (x.1 - x.0).max(y.1 - y.0).max(1.0) * 0.52;
+        let [x, y] = [x, y].map(|(low, high)| low.midpoint(high) - half..low.midpoint(high) + half);
+        let mut plot = ChartBuilder::on(area).build_cartesian_2d(x, y)?;
+        let radius = (f64::from(MAP) / 4.0 / (points.len() as f64).sqrt()).clamp(1.0, 7.0).round();
+        plot.draw_series(self.chart.boats().map(|boat| {
+            let colour = self.arrivals.get(&boat).map_or(MISSED, |&time| self.colour(time));
+            Circle::new(points[boat].into(), radius, colour.filled())
+        }))?;
+        let shore = EmptyElement::at(points[SHORE].into()) + Rectangle::new([(-5, -5), (5, 5)], RED.filled());
+        plot.draw_series([shore]).map(drop)
+    }
+
+    /// Says which time each of the map's colours stands for.
+    fn legend(&self, area: &Area) -> Drawn {
+        const STEPS: usize = 7;
         let [first, last] = self.span();
-        [0.0, 0.5, 1.0].into_iter().try_for_each(|share| {
-            let [x, y] = SCALE.at(1.0, share);
-            text(f, [x + 6.0, y + 4.0], "", format_args!("{:.0} s", first + share * (last - first)))
-        })
+        for (step, cell) in area.split_evenly((STEPS, 1)).iter().rev().enumerate() {
+            let time = first + (last - first) * step as f64 / (STEPS - 1) as f64;
+            cell.draw(&Circle::new((6, 6), 5, self.colour(time).filled()))?;
+            cell.draw(&Text::new(format!("{time:.0} s"), (16, 1), (FONT, 15)))?;
+        }
+        Ok(())
     }
-}
-
-/// Into the map's square, with the same scale both ways.
-fn fit(points: &[Point]) -> Vec<Point> {
-    let [(middle_x, width), (middle_y, height)] = [0, 1].map(|axis| {
-        let values = points.iter().map(|point| point[axis]);
-        let (low, high) = (values.clone().fold(f64::MAX, f64::min), values.fold(f64::MIN, f64::max));
-        (low.midpoint(high), high - low)
-    });
-    let size = width.max(height).max(1.0);
-    points.iter().map(|[x, y]| MAP.at(0.5 + (x - middle_x) / size, 0.5 + (y - middle_y) / size)).collect()
-}
-
-/// 1, 2 or 5 times a power of ten, of which six at most cover `span`.
-fn round_step(span: f64) -> f64 {
-    let mut steps = (0..).flat_map(|power| [1.0, 2.0, 5.0].map(|digit| digit * 10_f64.powi(power)));
-    steps.find(|step| span / step <= 6.0).expect("steps grow without end")
-}
-
-fn colour(shade: usize) -> String {
-    format!("#{:x}", colorous::VIRIDIS.eval_rational(shade, SHADES))
-}
-
-fn text(f: &mut Formatter, [x, y]: Point, class: &str, words: impl Display) -> fmt::Result {
-    writeln!(f, r#"<text x="{x:.0}" y="{y:.0}" class="{class}">{words}</text>"#)
 }

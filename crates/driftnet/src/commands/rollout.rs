@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_release::{Score, Version, Watch};
 use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
-use humantime_serde::re::humantime::{format_duration, parse_duration};
+use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
 use super::{Format, StationArgs};

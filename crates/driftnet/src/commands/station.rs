@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use humantime_serde::re::humantime;
+use humantime;
 use serde_json::json;
 
 use super::{

@@ -7,6 +7,7 @@ mod survey;
 use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
 use driftnet_node::{Ledger, Radio};
 use driftnet_release::{BoatId, Direct, Generation, Index, role};
 use driftnet_store::{CURRENT, ModelFiles};
@@ -17,7 +18,6 @@ use crate::{
     control::Client,
     data::Data,
     identity::{self, Nameplate},
-    size::Size,
 };
 
 /// A daemon that does not answer may be starting, and opening its data folder would lock it out.
@@ -128,8 +128,10 @@ fn room(data: &Path, ledger: &Ledger) -> Result<String> {
     written.with_context(|| format!("cannot write in {}; run this as the station's user", data.display()))?;
     let disk = rustix::fs::statvfs(data)?;
     let model = ledger.newest_live().model.len;
-    let (free, wanted) = (Size(disk.f_bavail * disk.f_frsize), Size(MODELS_OF_ROOM * model));
-    ensure!(free.0 >= wanted.0, "{free} is free, and the next releases need {wanted}; make room");
+    let (free, wanted) = (disk.f_bavail * disk.f_frsize, MODELS_OF_ROOM * model);
+    let is_enough = free >= wanted;
+    let [free, wanted] = [free, wanted].map(|bytes| ByteSize(bytes).display().si());
+    ensure!(is_enough, "{free} is free, and the next releases need {wanted}; make room");
     Ok(format!("{free} free"))
 }
 

@@ -8,12 +8,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytesize::ByteSize;
 use driftnet_node::Ledger;
 use driftnet_release::ModelSource;
 use driftnet_store::{CURRENT, ModelFiles};
 
 use super::{Findings, Grade};
-use crate::size::Size;
 
 const PROMISED_S: f64 = 30.0;
 /// Of those, what is left for reading: the detector is allowed five to load, and the swap and the syncs three.
@@ -38,14 +38,14 @@ fn judge(bytes_per_second: f64, model: u64) -> (Grade, String) {
     let reading = model as f64 / bytes_per_second;
     let measured = format!(
         "the disk reads {}/s, so verifying a fallback of {} takes {reading:.0} s",
-        Size(bytes_per_second as u64),
-        Size(model)
+        ByteSize(bytes_per_second as u64).display().si(),
+        ByteSize(model).display().si()
     );
     if reading <= MOST_READING_S {
         let left = PROMISED_S - reading;
         return (Grade::Ok, format!("{measured}, which leaves {left:.0} s to load it"));
     }
-    let needed = Size((model as f64 / MOST_READING_S) as u64);
+    let needed = ByteSize((model as f64 / MOST_READING_S) as u64).display().si();
     (Grade::Warning, format!("{measured}; to revert within {PROMISED_S} s, fit a disk that reads {needed}/s"))
 }
 

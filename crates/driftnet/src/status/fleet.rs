@@ -8,7 +8,7 @@ use std::{
 
 use driftnet_release::BoatId;
 use driftnet_shore::{Entry, FleetView, Rollout, TrialView};
-use humantime_serde::re::humantime::format_rfc3339_seconds;
+use humantime::format_rfc3339_seconds;
 
 use super::words::{self, grounds, or_dash, stages, state, verdict};
 

@@ -5,6 +5,7 @@ pub mod words;
 
 use std::fmt;
 
+use bytesize::ByteSize;
 use driftnet_node::{ReleaseStatus, Status};
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::FleetView;
@@ -12,7 +13,7 @@ use serde::Serialize;
 
 use self::fleet::Summary;
 pub use self::fleet::{AuditLog, Boats};
-use crate::{control::Traffic, size::Size};
+use crate::control::Traffic;
 
 #[derive(Serialize)]
 pub struct StationStatus {
@@ -49,7 +50,7 @@ impl fmt::Display for StationStatus {
         write!(f, "\nVERSION  BASE      MODEL      DELTA  HELD  STAGED  STATE")?;
         for release in &status.releases {
             let [base, delta, held, staged] = delta_columns(release);
-            let (version, model) = (release.version.0, Size(release.model_bytes));
+            let (version, model) = (release.version.0, ByteSize(release.model_bytes).display().si());
             let state = state(release, status);
             write!(f, "\n{version:7}  {base:>4}  {model:>9}  {delta:>9}  {held:>4}  {staged:>6}  {state}")?;
         }
@@ -63,7 +64,7 @@ fn delta_columns(release: &ReleaseStatus) -> [String; 4] {
     }
     [
         release.base.map_or("?".into(), |base| base.to_string()),
-        Size(release.delta_bytes).to_string(),
+        ByteSize(release.delta_bytes).display().si().to_string(),
         format!("{}%", release.held_bytes.saturating_mul(100) / release.delta_bytes.max(1)),
         format!("{}%", release.staged_percent),
     ]

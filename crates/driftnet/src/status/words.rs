@@ -5,7 +5,7 @@ use std::fmt::Display;
 use driftnet_node::Stop;
 use driftnet_release::{State, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Doubt, Ending, Finding, Group, Verdict};
-use humantime_serde::re::humantime::format_duration;
+use humantime::format_duration;
 
 pub fn action(action: &AuditAction) -> String {
     let author = |by: &Author| match by {

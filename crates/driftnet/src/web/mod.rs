@@ -33,7 +33,7 @@ use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
 pub use self::guard::Token;
-use self::{delivery::Delivery, metrics::Metrics, picture::Picture};
+use self::{delivery::Delivery, picture::Picture};
 use crate::{config::Config, control::Client, files};
 
 /// In the data folder: the dashboard's address, with the token of this start.
@@ -137,7 +137,7 @@ impl Snapshots {
                 serde_json::to_vec(&picture).expect("a picture is plain data")
             });
             Snapshot {
-                metrics: Metrics(&report, delivery.as_ref()).to_string().into(),
+                metrics: metrics::render(&report, delivery.as_ref()).into(),
                 picture: picture.unwrap_or_default().into(),
             }
         }));
