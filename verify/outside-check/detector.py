@@ -1,7 +1,7 @@
 """The stand-in detector: `detector.py HOOK SEED MOOD`. It says what it was given, then passes, fails or hangs.
 
 The answer depends only on the seed, the boat, the version and the hook, so a version that has loaded loads again.
-Now and then a model rots during its first `check`, which may or may not notice.
+Now and then a model is corrupted during its first `check`, which may or may not notice.
 """
 
 import json

@@ -67,7 +67,7 @@ class Faults:
             self.inflict(self.wreck, max(boats, key=lambda boat: abs(boat.place - first.place)))
 
     def wreck(self, boat):
-        """Rots every block of every model but the current one: more than the parity can mend."""
+        """Corrupts every block of every model but the current one: more than the parity can mend."""
         boat.kill("wreck")
         self.rotted.add(boat.name)
         boat.note("wreck")

@@ -12,7 +12,7 @@ SIGNERS = {wire.MANIFEST: "release", wire.STAGE: "rollout", wire.ROLLBACK: "roll
 class Tap:
     def __init__(self, record, folder):
         self.record, self.folder, self.keys = record, folder, wire.Keys(folder)
-        # A hash of the first symbol that was sent for each place and blend, and the records found to be signed.
+        # A hash of the first symbol that was sent for each place and XOR set, and the records found to be signed.
         self.symbols, self.signed = {}, set()
         self.noted_in = {}
         self.counts = collections.Counter()

@@ -100,7 +100,7 @@ def symbol_body(stream, chunk, number, data):
 
 
 def fingerprint(stream, chunk, number, data):
-    """Of a symbol with no blend."""
+    """Of a symbol that is not XOR-coded."""
     return blake3(varint(stream) + varint(chunk) + varint(number) + b"\0" + data).digest(8)
 
 

@@ -32,7 +32,7 @@ WORK = {
     "keys": Work(Locksmith, OldDiskFaults),
     # A boat may wait three minutes for a delta before it searches for a model, and may have to do so twice.
     "forgetting": Work(HastyOperator, OldDiskFaults, catch_up_limit=240 + 2 * 180, history=16, deltas=3),
-    # Under this cap a channel moves a megabyte in about 170 s: time for the deltas, and for a model to mend with.
+    # Under this cap a channel moves a megabyte in about 170 s: time for the deltas, and for a model that a repair needs.
     "capped": Work(Operator, Faults, catch_up_limit=900, mbps=4, share=0.3),
     "capped-light": Work(PatientOperator, Faults, catch_up_limit=900, mbps=4, share=0.3),
     # Two boats of thirty, for the whole run. They may double the time.

@@ -1,7 +1,7 @@
 //! Records and deltas on their way to a station by hand: over the control socket, or in a file.
 //!
 //! A parcel is a label, then entries of `kind ‖ length ‖ bytes`. It is written and read as a stream, so a station
-//! never holds more of it than one bundle. Amendments come first and in order, since the rest may need them.
+//! never holds more of it than one part at a time. Amendments come first and in order, since the rest may need them.
 
 use std::io::{self, Read, Write};
 
@@ -21,8 +21,8 @@ const RECORD: u8 = 2;
 /// A manifest. Its whole delta follows, bare.
 const DELTA: u8 = 3;
 
-/// A bundle ends once it is this large: little beside the daemon's 32 MB, and a lot beside one sync.
-const BUNDLE_SIZE: usize = 2 << 20;
+/// A part ends once it is this large. That is small beside the daemon's 32 MB, yet worth the cost of a sync.
+const PART_SIZE: usize = 2 << 20;
 
 const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
 
@@ -109,14 +109,14 @@ impl<R: Read> ParcelReader<R> {
     /// `ledger` with the parcel's records. Its deltas are verified, and dropped.
     pub fn merge_into(mut self, ledger: Option<Ledger>) -> Result<Ledger> {
         let mut ledger = ledger.unwrap_or_else(|| Ledger::new(self.trust.clone()));
-        while let Some(bundle) = self.next_bundle()? {
-            bundle.records.into_iter().for_each(|record| _ = ledger.insert(record));
+        while let Some(part) = self.next_part()? {
+            part.records.into_iter().for_each(|record| _ = ledger.insert(record));
         }
         Ok(ledger)
     }
 
-    /// The next thing to submit, or `None` at the parcel's end.
-    pub fn next_bundle(&mut self) -> Result<Option<Bundle>> {
+    /// The next part to submit, or `None` at the parcel's end.
+    pub fn next_part(&mut self) -> Result<Option<Bundle>> {
         match self.entry.0 {
             END if self.entry.1.is_empty() => Ok(None),
             RECORD => self.records().map(Some),
@@ -126,16 +126,16 @@ impl<R: Read> ParcelReader<R> {
     }
 
     fn records(&mut self) -> Result<Bundle> {
-        let (mut bundle, mut size) = (Bundle::default(), 0);
-        while self.entry.0 == RECORD && size < BUNDLE_SIZE {
+        let (mut part, mut size) = (Bundle::default(), 0);
+        while self.entry.0 == RECORD && size < PART_SIZE {
             size += self.entry.1.len();
             if let Some(record) = self.verify_entry()? {
                 self.trust.amend(&record);
-                bundle.records.push(record);
+                part.records.push(record);
             }
             self.entry = read_entry(&mut self.input)?;
         }
-        Ok(bundle)
+        Ok(part)
     }
 
     fn chunks(&mut self) -> Result<Bundle> {
@@ -148,7 +148,7 @@ impl<R: Read> ParcelReader<R> {
     fn read_chunks(&mut self, release: &Release) -> Result<Vec<Verified<Chunk>>> {
         let delta = release.delta.as_ref().expect("a signed manifest has a delta");
         let (size, mut chunks) = (delta.cut.chunk_size as usize, Vec::new());
-        for &hash in delta.chunks.iter().skip(self.chunks_read).take(BUNDLE_SIZE.div_ceil(size)) {
+        for &hash in delta.chunks.iter().skip(self.chunks_read).take(PART_SIZE.div_ceil(size)) {
             let bytes = read(&mut self.input, size.min(delta.len as usize - self.chunks_read * size))?;
             chunks.push(Chunk::verify(bytes, hash, &Direct).context(CUT_SHORT)?);
             self.chunks_read += 1;

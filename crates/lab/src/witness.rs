@@ -103,12 +103,12 @@ impl Codewords {
             let symbols = codewords.get(usize::from(chunk))?.symbols(math);
             symbols.get(usize::from(symbol.number)).map(|symbol| symbol.bytes.clone())
         };
-        let blend_in = |sum: Bytes, &chunk: &u16| {
+        let xor_with = |sum: Bytes, &chunk: &u16| {
             let mut sum = sum.to_vec();
             xor_into(&mut sum, &truth(chunk)?);
             Some(sum.into())
         };
-        let truth = truth(chunk.number).and_then(|own| symbol.xor.chunks().iter().try_fold(own, blend_in));
+        let truth = truth(chunk.number).and_then(|own| symbol.xor.chunks().iter().try_fold(own, xor_with));
         let Some(truth) = truth.filter(|truth| *truth == symbol.bytes) else {
             return Some(Happening::SentBad { version: *version });
         };

@@ -17,7 +17,7 @@ fn broken(story: &str) -> Vec<u8> {
         let words: Vec<_> = line.split_whitespace().collect();
         let (t, boat, event, version) = (words[0], words[1], words[2], words.get(3).unwrap_or(&"0"));
         let hash = words.get(4).unwrap_or(version);
-        // What rots is always version 3's.
+        // What is corrupted is always version 3's.
         let (what, version) = if event == "rot" { (version, &"0") } else { (&"", version) };
         text += &format!(
             r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","versions":[3]}}"#

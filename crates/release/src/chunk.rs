@@ -40,7 +40,7 @@ impl Chunk {
 }
 
 impl Verified<Chunk> {
-    /// Symbols of this chunk, with the `others` that `blend` names blended in.
+    /// Symbols of this chunk, XORed with the symbols of `others`, which are the chunks that `xor` names.
     pub fn encode(
         &self,
         code: Code,
@@ -60,7 +60,7 @@ impl Verified<Chunk> {
 }
 
 impl Symbol {
-    /// Takes `others`, the chunks that all of these symbols have blended in, back out of them.
+    /// Makes XOR-coded symbols plain again. All of them must have been XORed with the same chunks, `others`.
     pub fn unblend(symbols: &mut [Self], code: Code, others: &[Verified<Chunk>], math: &dyn Math) {
         let chunks: Vec<_> = others.iter().map(|chunk| &chunk.bytes).collect();
         let numbers: Vec<_> = symbols.iter().map(|symbol| symbol.number).collect();

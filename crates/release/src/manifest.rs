@@ -12,7 +12,7 @@ use crate::{
 /// A model is hashed, built and mended in blocks of this size.
 pub const BLOCK_SIZE: usize = 1 << 20;
 
-/// Chunk numbers take 16 bits on the air, and a neighbour's holdings must fit in one frame.
+/// Chunk numbers take 16 bits on the air, and the set of chunks that a neighbour holds must fit in one frame.
 pub(crate) const MAX_CHUNKS: u64 = 8192;
 /// A chunk is decoded in memory.
 const MAX_CHUNK_SIZE: u32 = 2 << 20;
@@ -68,7 +68,7 @@ pub struct Cut {
 }
 
 /// The three runs of bytes that boats can fetch for a release. The delta is the usual way; the index and
-/// the model's own blocks serve a boat that cannot use it, or that has rot to mend.
+/// the model's own blocks serve a boat that cannot use it, or whose copy needs repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Part {
     Delta,

@@ -39,7 +39,7 @@ pub struct State {
     pub held_percent: u8,
     /// Why it does not run `newest`.
     pub waiting: Option<Waiting>,
-    /// The newest staged version, if the detector would not load it, or the boat keeps going down as it tries.
+    /// The newest staged version, if the detector would not load it, or the boat keeps restarting as it tries.
     pub refused: Option<Version>,
 }
 
@@ -60,7 +60,7 @@ pub enum Waiting {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
-    /// The mean of its latest samples of the running version. If it is down, only of those since the fall began.
+    /// The mean of its latest samples of the running version. If it is unhealthy, only of those since the fall began.
     pub score: Option<Score>,
     /// The newest staged version that it knows of. The rest is about that version's rollout.
     pub trial: Option<Version>,
@@ -68,7 +68,7 @@ pub struct Health {
     pub baseline: Option<Score>,
     /// How long its samples of the running version cover.
     pub watched_s: u32,
-    /// If its score is down: what `watched_s` was when it fell. Zero if it fell on an earlier version.
+    /// If its score has fallen: what `watched_s` was when it fell. Zero if it fell on an earlier version.
     pub fell_at_s: Option<u32>,
 }
 

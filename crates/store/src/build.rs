@@ -132,7 +132,7 @@ impl Store {
         Some((Patch::open(release, &base_index, fetch, &*self.math)?, self.files(base, &base_index)))
     }
 
-    /// Those of these chunks of the delta that are missing or cannot be read back. Only the rotten are removed.
+    /// Those of these chunks of the delta that are missing or cannot be read back. Only corrupt ones are removed.
     pub(crate) fn drop_unusable_chunks(&self, release: &Release, chunks: &BitSet) -> BitSet {
         let mut gaps = BitSet::default();
         for (number, hash) in (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)) {

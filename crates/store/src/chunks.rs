@@ -31,7 +31,7 @@ impl Store {
         let (code, hash) = (release.layout(*part).code(*number), self.hash_of(chunk)?);
         symbols.sort_by_key(|symbol| symbol.xor);
         for alike in symbols.chunk_by_mut(|a, b| a.xor == b.xor).filter(|alike| !alike[0].xor.is_empty()) {
-            Symbol::unblend(alike, code, &self.blended(release, alike[0].xor)?, &*self.math);
+            Symbol::unblend(alike, code, &self.xor_operands(release, alike[0].xor)?, &*self.math);
         }
         let decoded = Chunk::decode(&symbols, code, hash, &*self.math)?;
         Ok(self.drafts.save(&*self.disk, &chunk_file(release, *part, *number), &decoded.bytes)?)
@@ -55,12 +55,12 @@ impl Store {
                 self.loose(release, *part, *number, hash).or_else(|_| built())?
             }
         };
-        let others = self.blended(release, xor)?;
+        let others = self.xor_operands(release, xor)?;
         Ok(found.encode(release.layout(*part).code(*number), wanted, xor, &others, &*self.math))
     }
 
-    /// Only a delta's chunks are ever blended.
-    fn blended(&self, release: &Release, xor: XorSet) -> Result<Vec<Verified<Chunk>>, JobError> {
+    /// The chunks that `xor` names. Only a delta's chunks are ever XORed together.
+    fn xor_operands(&self, release: &Release, xor: XorSet) -> Result<Vec<Verified<Chunk>>, JobError> {
         let read = |&number: &u16| {
             let hash = self.hash_of(&ChunkRef { release: release.clone(), part: Part::Delta, number })?;
             self.loose(release, Part::Delta, number, hash).map_err(|error| match error {
@@ -80,7 +80,7 @@ impl Store {
         })
     }
 
-    /// Removes the chunk if it has rotted, so that it is not listed again.
+    /// Removes the chunk if it is corrupt, so that it is not listed again.
     pub(crate) fn loose(
         &self,
         release: &Release,

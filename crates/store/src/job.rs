@@ -24,7 +24,7 @@ pub enum Job {
     Archive(Volume),
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
-    /// Decodes a chunk, checks it against its hash and saves it. Here and in `Encode`, a blended chunk that is
+    /// Decodes a chunk, checks it against its hash and saves it. Here and in `Encode`, an XOR operand that is
     /// missing or rotten gives [`Lacks::Delta`]. A model's block needs the index first.
     Assemble(ChunkRef, Vec<Symbol>),
     /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
@@ -55,10 +55,10 @@ pub enum Job {
     Scrub(Scrub),
 }
 
-/// Something to look over for rot.
+/// Something to check for corruption.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Scrub {
-    /// Chunks of a delta, of which the rotten are removed, or blocks of a built version.
+    /// Chunks of a delta, which are removed if corrupt, or blocks of a built version.
     Chunks(Release, Part, BitSet),
     /// Both copies of the log and of the charter, which are mended from memory.
     Records,

@@ -39,7 +39,7 @@ const MOST_BAD_PAGES: usize = 8;
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
     copies: [LogFile; 2],
-    /// A third copy, which can mend an entry that has rotted in both files.
+    /// A third copy, which can mend an entry that is corrupt in both files.
     entries: BTreeSet<Bytes>,
 }
 

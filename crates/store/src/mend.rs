@@ -9,7 +9,7 @@ use driftnet_release::{BitSet, Index, Release};
 use crate::{JobError, Lacks, ModelFiles, Repairs, Store, parity, sources::Sources, versions::twice};
 
 impl Store {
-    /// Reads the whole version, and mends what has rotted from whatever on this disk verifies.
+    /// Reads the whole version, and repairs what is corrupt from whatever on this disk verifies.
     /// [`JobError::Damaged`] means that the folder must be written anew.
     pub(crate) fn mend(&self, release: &Release, base: Option<&Release>) -> Result<Repairs, JobError> {
         let (index, mut repairs) = self.open_version(release)?;

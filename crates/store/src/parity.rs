@@ -11,7 +11,7 @@ use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
 use crate::{Disk, paths::FACTORY_PARITY};
 
-/// About 3% of the model: 18 blocks of a 600 MB model can rot at once. A guess at what is worth its space.
+/// About 3% of the model: 18 blocks of a 600 MB model can be corrupt at once. A guess at what is worth its space.
 const BLOCKS_PER_PARITY: usize = 32;
 const LEAST_PARITY: usize = 2;
 

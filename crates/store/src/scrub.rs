@@ -30,7 +30,7 @@ impl Store {
         if parity::is_sound(&*self.disk, &*self.math, &factory) {
             return Ok(());
         }
-        // What is left of the old parity is worth more than new parity over rot.
+        // What is left of the old parity is worth more than new parity made from corrupt blocks.
         self.verify(&self.factory)?;
         Ok(self.drafts.save(&*self.disk, FACTORY_PARITY.as_ref(), &parity::make(&factory)?)?)
     }

@@ -162,7 +162,7 @@ impl Store {
         }
     }
 
-    /// An index that has rotted is no reason to give up a sound folder, which can make it again.
+    /// A corrupt index is no reason to give up a sound folder, which can make it again.
     pub(crate) fn index_or_rescan(&self, release: &Release) -> Result<Index, JobError> {
         self.index(release).or_else(|error| self.rescan(release).ok_or(error))
     }

@@ -8,7 +8,7 @@ from .story import is_hook, only, promise, rots_model, sees_rollback, uptimes
 REVERT_LIMIT = 30
 # "The newest three are kept built, and the factory version."
 KEPT = 3
-# Besides those: the version that it builds, the one that it builds from, an anchor and two favours.
+# Besides those: the version that it builds, the one that it builds from, an anchor and two proxy fetches.
 MOST_FOLDERS = KEPT + 1 + 5
 
 
@@ -213,7 +213,7 @@ def the_detector_has_the_last_word(story, lines):
 
 @promise
 def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
-    """That the rot is never loaded is checked with all other bytes."""
+    """That a corrupt model is never loaded is checked with all other bytes."""
     spoilt = False
     for line in only(lines, "called", "spoilt", "load_failed"):
         if line["what"] == "load_failed" and spoilt:
@@ -223,7 +223,7 @@ def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
 
 @promise
 def a_download_resumes(story, lines):
-    """A chunk that rots is lost. A whole delta may go once it is rolled back, or old and not the newest live one."""
+    """A corrupt chunk is lost. A whole delta may go once it is rolled back, or old and not the newest live one."""
     held, rots = {}, collections.Counter()
     for line, in_use in story.deltas_in_use(lines):
         if line["what"] == "rot" and ".delta." in line["file"]:

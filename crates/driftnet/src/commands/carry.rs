@@ -73,7 +73,7 @@ fn read_delta(data: &Path, release: &Release) -> impl Iterator<Item = Result<Ver
     release.delta.iter().flat_map(|delta| &delta.chunks).zip(0..).map(|(&hash, number)| {
         let bytes = fs::read(data.join(chunk_file(release, Part::Delta, number)))?;
         Chunk::verify(bytes.into(), hash, &Direct).with_context(|| {
-            format!("the delta of version {} has rotted here; export from another station", release.version)
+            format!("the delta of version {} is corrupt here; export from another station", release.version)
         })
     })
 }

@@ -114,7 +114,7 @@ impl Doctor {
     pub fn run(self, format: Format) -> Result<()> {
         let findings = busy("Examining", || doctor::examine(&self.station.config, !self.no_radio));
         format.print(&findings)?;
-        ensure!(findings.problems() == 0, "this station is not fit for sea; mend each problem above");
+        ensure!(findings.problems() == 0, "this station is not fit for sea; fix each problem above");
         Ok(())
     }
 }

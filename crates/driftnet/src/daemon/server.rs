@@ -121,12 +121,12 @@ impl Server {
         }
     }
 
-    /// Each bundle is synced before the next is read.
+    /// Each part of the parcel is synced before the next is read.
     fn submit(&self, stream: &UnixStream) -> Result<Reply> {
         let trust = control::ledger_from(self.ask(VerifiedRequest::Amendments)?)?.trust().clone();
         let mut parcel = ParcelReader::new(stream, Some(trust))?;
-        while let Some(bundle) = parcel.next_bundle()? {
-            self.ask(VerifiedRequest::Submit(bundle))?;
+        while let Some(part) = parcel.next_part()? {
+            self.ask(VerifiedRequest::Submit(part))?;
         }
         Ok(Reply::Done)
     }

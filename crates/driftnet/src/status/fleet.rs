@@ -38,7 +38,7 @@ impl Display for Summary<'_> {
         if let Some(TrialView { version, percent, finding: Some(finding), .. }) = &fleet.trial {
             writeln!(f, "Version {version} at {percent}%: {}.\n  {}", verdict(finding), grounds(finding))?;
             let evidence = &finding.evidence;
-            for (title, boats) in [("Down", &evidence.unhealthy), ("Waiting for", &evidence.awaited)] {
+            for (title, boats) in [("Unhealthy", &evidence.unhealthy), ("Waiting for", &evidence.awaited)] {
                 if !boats.is_empty() {
                     writeln!(f, "  {title}: {}.", names(fleet, boats))?;
                 }

@@ -71,9 +71,9 @@ pub fn verdict(finding: &Finding) -> String {
         Verdict::Healthy => return "healthy".into(),
         Verdict::Sick => return "sick".into(),
         Verdict::NotEnoughEvidence(Doubt::Soaking) => "the soak is not covered yet",
-        Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are down than others",
-        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "a few staged boats stay down or silent",
-        Verdict::NotEnoughEvidence(Doubt::Weather) => "scores are down on every version",
+        Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are unhealthy than others",
+        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "a few staged boats stay unhealthy or silent",
+        Verdict::NotEnoughEvidence(Doubt::Weather) => "scores have fallen on every version",
         Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
         Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {
             "scores have fallen, and no boat is left to compare with"
@@ -97,7 +97,7 @@ pub fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
     let p = if *p_value < 0.001 { format!("{p_value:.0e}") } else { format!("{p_value:.3}") };
     let others = (evidence.others.boats > 0).then(|| format!("{}; p = {p}", group(evidence.others)));
     format!(
-        "Staged: {staged}. Others: {}. Soaked or down: {} of {}.",
+        "Staged: {staged}. Others: {}. Soaked or unhealthy: {} of {}.",
         others.as_deref().unwrap_or("none to compare with"),
         evidence.soaked,
         evidence.newcomers
@@ -107,7 +107,7 @@ pub fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
 fn group(Group { boats, unhealthy, score, baseline }: Group) -> String {
     let now = score.map(|score| format!(", score {score}"));
     let before = score.and(baseline).map(|baseline| format!(" (was {baseline})"));
-    format!("{unhealthy} of {boats} down{}{}", now.unwrap_or_default(), before.unwrap_or_default())
+    format!("{unhealthy} of {boats} unhealthy{}{}", now.unwrap_or_default(), before.unwrap_or_default())
 }
 
 pub fn state(boat: &BoatView) -> String {
@@ -124,7 +124,7 @@ pub fn state(boat: &BoatView) -> String {
         Some(Waiting::Stopped) => return unconfirmed(Some(Stop::Confirmed)).into(),
         Some(Waiting::StopFailed) => return unconfirmed(Some(Stop::Failed)).into(),
     };
-    let health = if report.health.fell_at_s.is_some() { ", health down" } else { "" };
+    let health = if report.health.fell_at_s.is_some() { ", unhealthy" } else { "" };
     let runs = running.map_or(unconfirmed(None).into(), |version| format!("runs {version}"));
     format!("{runs}{next}{health}")
 }

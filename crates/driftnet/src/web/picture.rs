@@ -40,7 +40,7 @@ struct Said<'a> {
     newest: Version,
     held_percent: u8,
     score: Option<Score>,
-    down: bool,
+    unhealthy: bool,
     /// A rollback found no fallback in time.
     no_fallback: bool,
     hops: u8,
@@ -89,7 +89,7 @@ impl<'a> Boat<'a> {
                 newest: report.state.newest,
                 held_percent: report.state.held_percent,
                 score: report.health.score,
-                down: report.health.fell_at_s.is_some() || report.state.refused.is_some(),
+                unhealthy: report.health.fell_at_s.is_some() || report.state.refused.is_some(),
                 no_fallback: matches!(report.state.waiting, Some(Waiting::Stopped | Waiting::StopFailed)),
                 hops: report.hops,
                 neighbours: &report.neighbours,

@@ -71,7 +71,7 @@ fn action(event: &Happening) -> Option<String> {
                 Verdict::NotEnoughEvidence(_) => return None,
             };
             format!(
-                "Version {version} is {verdict}: {unhealthy} of {boats} boats down, score {score} (was {baseline})"
+                "Version {version} is {verdict}: {unhealthy} of {boats} boats unhealthy, score {score} (was {baseline})"
             )
         }
         Happening::Stage { version, percent, includes } => {

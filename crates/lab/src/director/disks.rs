@@ -116,7 +116,7 @@ impl Director<'_> {
         *all > 0 && nowhere <= spared
     }
 
-    /// Chooses the bytes that rot.
+    /// Chooses the bytes to corrupt.
     fn aim(&mut self, station: Station, what: Rot, fleet: &impl Fleet) -> (Tamper, Happening) {
         let (disk, dice) = (fleet.disk(station), &mut dice(self.dice.random(), "rot", 0));
         let places = match what {

@@ -1,6 +1,6 @@
 //! One shared frequency with carrier sense and backoff, like 802.11 ad hoc broadcast.
 //!
-//! A station has at most one entry in the agenda. Others' frames only ever postpone its turn, so the entry
+//! A station has at most one entry in the timers. Others' frames only ever postpone its turn, so the entry
 //! is left in place and moved when it comes up.
 
 use std::{
@@ -22,7 +22,7 @@ pub(super) struct Channel<F> {
     /// Each station's frame on the air, with its serial number.
     on_air: Vec<Option<(u64, Queued<F>)>>,
     antennas: Vec<Antenna>,
-    agenda: BinaryHeap<Reverse<(Micros, Change, Station)>>,
+    timers: BinaryHeap<Reverse<(Micros, Change, Station)>>,
     frames_sent: u64,
 }
 
@@ -82,7 +82,7 @@ impl<F> Channel<F> {
             queues: (0..stations).map(|_| VecDeque::new()).collect(),
             on_air: (0..stations).map(|_| None).collect(),
             antennas: vec![Antenna::default(); stations],
-            agenda: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
             frames_sent: 0,
         }
     }
@@ -95,15 +95,15 @@ impl<F> Channel<F> {
     }
 
     pub fn next_change(&self) -> Option<Micros> {
-        self.agenda.peek().map(|Reverse((at, ..))| *at)
+        self.timers.peek().map(|Reverse((at, ..))| *at)
     }
 
     pub fn step(&mut self, medium: &mut Medium, arrive: &mut impl FnMut(Arrival<'_, F>)) {
-        let Reverse((now, change, station)) = self.agenda.pop().expect("a change is due");
+        let Reverse((now, change, station)) = self.timers.pop().expect("a change is due");
         match (change, self.antennas[station].backoff) {
             (Change::End, _) => self.end(medium, station, arrive),
             (Change::Start, Some(backoff)) if backoff.ends() > now => {
-                self.agenda.push(Reverse((backoff.ends(), Change::Start, station)));
+                self.timers.push(Reverse((backoff.ends(), Change::Start, station)));
             }
             (Change::Start, _) => self.start(medium, station),
         }
@@ -115,7 +115,7 @@ impl<F> Channel<F> {
             let slots = medium.dice.random_range(0..self.window);
             let backoff = Backoff { counts_from: antenna.busy_until.max(medium.now), slots };
             antenna.backoff = Some(backoff);
-            self.agenda.push(Reverse((backoff.ends(), Change::Start, station)));
+            self.timers.push(Reverse((backoff.ends(), Change::Start, station)));
         }
     }
 
@@ -136,7 +136,7 @@ impl<F> Channel<F> {
             around.for_each(|&station| occupancy.note(station, Side::In, now, until));
         }
         self.on_air[from] = Some((self.frames_sent, frame));
-        self.agenda.push(Reverse((until, Change::End, from)));
+        self.timers.push(Reverse((until, Change::End, from)));
         if medium.has_interference() {
             self.drown_faint_frames(medium);
         }

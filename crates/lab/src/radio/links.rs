@@ -21,7 +21,7 @@ pub(super) struct Links<F> {
     /// For each station, the free senders that found it busy.
     waiting: Vec<Vec<Station>>,
     /// When each frame on the air ends, and its sender.
-    agenda: BinaryHeap<Reverse<(Micros, Station)>>,
+    timers: BinaryHeap<Reverse<(Micros, Station)>>,
     contenders: Vec<Station>,
 }
 
@@ -51,7 +51,7 @@ impl<F: Clone> Links<F> {
             ports: (0..stations).map(|_| Port { queue: VecDeque::new(), on_air: None }).collect(),
             receiving: vec![None; stations],
             waiting: vec![Vec::new(); stations],
-            agenda: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
             contenders: Vec::new(),
         }
     }
@@ -75,14 +75,14 @@ impl<F: Clone> Links<F> {
     }
 
     pub fn next_change(&self) -> Option<Micros> {
-        self.agenda.peek().map(|Reverse((at, _))| *at)
+        self.timers.peek().map(|Reverse((at, _))| *at)
     }
 
     /// Ends every frame that ends now, then lets the senders that this may have freed try in random order.
     pub fn step(&mut self, medium: &mut Medium, arrive: &mut impl FnMut(Arrival<'_, F>)) {
         let mut contenders = std::mem::take(&mut self.contenders);
         while self.next_change().is_some_and(|at| at <= medium.now) {
-            let Reverse((_, from)) = self.agenda.pop().expect("a frame is due");
+            let Reverse((_, from)) = self.timers.pop().expect("a frame is due");
             let (to, frame) = self.ports[from].on_air.take().expect("only a frame on the air ends");
             let reached = self.receiving[to].take_if(|sender| *sender == from).is_some();
             let link = medium.hearers[from].binary_search(&to).map_or(0..0, |link| link..link + 1);
@@ -138,7 +138,7 @@ impl<F: Clone> Links<F> {
             occupancy.note(from, Side::Out, medium.now, until);
             occupancy.note(to, Side::In, medium.now, until);
         }
-        self.agenda.push(Reverse((until, from)));
+        self.timers.push(Reverse((until, from)));
         port.on_air = Some((to, frame));
     }
 }

@@ -28,7 +28,7 @@ impl Air {
         antennas: Arc<Antennas>,
         tap: impl FnMut(&Sent) + Clone + Send + 'static,
     ) -> Result<(Clock, Self)> {
-        port.iter().try_for_each(Hub::muster)?;
+        port.iter().try_for_each(Hub::await_hosts)?;
         let clock = Clock::start();
         let air = match port {
             Some(port) => Self::Hosts(Hub::start(scenario, port, antennas, clock, tap)?),

@@ -161,9 +161,9 @@ impl Fleet for Processes<'_> {
         }
         self.reach(SHORE)?;
         let parcel = self.operator.pack(version, base, model)?;
-        let bundle = self.operator.read(&parcel, &self.trust)?;
-        let manifest = bundle.records.first().context("the parcel is empty")?;
-        let chunks = bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
+        let contents = self.operator.read(&parcel, &self.trust)?;
+        let manifest = contents.records.first().context("the parcel is empty")?;
+        let chunks = contents.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
         let Content::Release(release) = &manifest.content else { bail!("the parcel has no manifest") };
         self.packed.insert((version, base), (parcel, Truth::new(release, chunks, model)?));
         Ok(())

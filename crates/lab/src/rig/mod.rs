@@ -2,7 +2,7 @@
 //! real time. docs/rig.md says how to use it.
 //!
 //! - `operator`, `daemon`, `crew`, `fleet`: set the stations up and command them, as a person would.
-//! - `disks`, `volume`: wipe, rot and fill their disks, and cut their power.
+//! - `disks`, `volume`: wipe, corrupt and fill their disks, and cut their power.
 //! - `air`: carries their datagrams, by `radio` on one machine, or between `hosts`.
 //! - `log`, `stand_in`, `health`, `inspector`: find out what they did.
 

@@ -167,7 +167,7 @@ impl<'a> Operator<'a> {
     pub fn read(&self, Parcel(name): &Parcel, trust: &Trust) -> Result<Bundle> {
         let mut parcel = ParcelReader::new(File::open(self.root.join(name))?, Some(trust.clone()))?;
         let mut whole = Bundle::default();
-        while let Some(Bundle { records, chunks }) = parcel.next_bundle()? {
+        while let Some(Bundle { records, chunks }) = parcel.next_part()? {
             whole.records = records;
             whole.chunks.extend(chunks);
         }

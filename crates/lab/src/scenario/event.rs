@@ -81,7 +81,7 @@ pub enum DiskFault {
     Reads,
 }
 
-/// Which part of a disk rots.
+/// Which part of a disk a `rot` event corrupts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Rot {

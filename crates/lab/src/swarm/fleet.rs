@@ -6,7 +6,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::seed::Dice;
 
-/// One draw in so many has more boats, and deltas long enough for a channel to start its beat.
+/// One draw in so many has more boats, and deltas long enough for a channel to start a TDMA schedule.
 const BIG: u32 = 12;
 
 pub struct Fleet {

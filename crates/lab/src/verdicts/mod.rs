@@ -102,13 +102,13 @@ struct Boat {
     /// When it last started, and whether it has restarted since its last report.
     up_since: u64,
     restarted: bool,
-    reports: VecDeque<Letter>,
+    reports: VecDeque<ReportInFlight>,
     /// Shore's count.
     restarts: Restarts,
 }
 
 #[derive(Clone, Copy)]
-struct Letter {
+struct ReportInFlight {
     arrives_at: u64,
     report: (State, Health),
     restarted: bool,
@@ -185,7 +185,7 @@ impl Rollout {
             self.boats.iter().zip(&self.observations).filter(|(_, observation)| seems_well(observation));
         let answers = asked.take(POLLED).map(|(boat, observation)| {
             observation.heard == Heard::Lately
-                && boat.reports.back().is_none_or(|letter| is_well(letter.report))
+                && boat.reports.back().is_none_or(|report| is_well(report.report))
         });
         let answers: Vec<_> = answers.collect();
         answers.iter().filter(|&&well| well).count() * 4 >= answers.len() * 3
@@ -212,15 +212,19 @@ impl Rollout {
             {
                 let report = self.kind.sample(boat, now, self.storm_at, &mut self.dice);
                 let arrives_at = now + self.dice.random_range(REPORT_DELAY);
-                boat.reports.push_back(Letter { arrives_at, report, restarted: take(&mut boat.restarted) });
+                boat.reports.push_back(ReportInFlight {
+                    arrives_at,
+                    report,
+                    restarted: take(&mut boat.restarted),
+                });
             }
-            while let Some(&letter) = boat.reports.front().filter(|letter| letter.arrives_at <= now) {
+            while let Some(&report) = boat.reports.front().filter(|report| report.arrives_at <= now) {
                 boat.reports.pop_front();
-                let (state, health) = letter.report;
-                observation.report = Some(letter.report);
+                let (state, health) = report.report;
+                observation.report = Some(report.report);
                 observation.unhealthy_already = health.is_unhealthy(&state)
                     && (observation.unhealthy_already || observation.membership == Membership::Outside);
-                boat.restarts.note(Time(now * SECOND), &state, &health, letter.restarted);
+                boat.restarts.note(Time(now * SECOND), &state, &health, report.restarted);
             }
             observation.restarting = boat.restarts.at(Time(now * SECOND));
             let quiet_since = |since: u64| now.saturating_sub(since.max(boat.cut_off_at));

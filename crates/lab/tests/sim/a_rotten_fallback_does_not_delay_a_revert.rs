@@ -1,4 +1,4 @@
-//! One boat whose model takes six seconds to read, as Kestrel's does. The factory version rots as the boat
+//! One boat whose model takes six seconds to read, as Kestrel's does. The factory version is corrupted as the boat
 //! leaves it, and the rollback comes before the scrub does, with no neighbour in reach.
 
 use driftnet_lab::{report::Report, scenario::Scenario, sim};

@@ -13,7 +13,7 @@ function shape(tag, attributes, text = "") {
   return node;
 }
 
-function outlook({ lacking, remaining_s }, holding, boats) {
+function forecast({ lacking, remaining_s }, holding, boats) {
   if (holding === boats) return "Delivered";
   if (lacking === 0) return `${count(boats - holding)} out of contact`;
   return remaining_s ? `About ${span(remaining_s)} left` : `Waiting for ${count(lacking)}`;
@@ -67,7 +67,7 @@ export function showDelivery(fleet) {
   fill(
     heading,
     title(`Delivery of version ${delivery.version}`, key("holding", holding, "hold it"), key("newest", running, "run it")),
-    el("p", el("b.figure", outlook(delivery, holding, boats.length))),
+    el("p", el("b.figure", forecast(delivery, holding, boats.length))),
     el("p.faint", underWay(fleet) || "By the boats' reports, which wait while a release is moving"),
   );
   fill(plot, chart(delivery, boats.length, plot.getBoundingClientRect()));

@@ -21,7 +21,7 @@ function showTotals(fleet) {
     total(null, () => true, "boats"),
     total("newest", (boat) => boat.running === newestLive(fleet), `run version ${newestLive(fleet)}`),
     total("warning", (boat) => boat.silent, "out of contact"),
-    total("trouble", (boat) => boat.down, "down"),
+    total("trouble", (boat) => boat.unhealthy, "unhealthy"),
   );
 }
 

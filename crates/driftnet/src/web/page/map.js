@@ -142,7 +142,7 @@ function showLegend() {
     holding: `holding version ${version}`,
     fetching: "fetching",
     older: "on an older version",
-    trouble: "down or rolled back",
+    trouble: "unhealthy or rolled back",
     silent: "out of contact",
     unheard: "not heard yet",
   };

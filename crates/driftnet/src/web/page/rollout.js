@@ -64,7 +64,7 @@ function group(name, { boats, unhealthy, score: now, baseline }, tone) {
     el("p.faint", name),
     el("p", el("b.figure", score(now)), " ", el("span.faint", against)),
     bar((now ?? 0) / 10000, tone),
-    el("p.faint", `${count(unhealthy)} of ${boatCount(boats)} down`),
+    el("p.faint", `${count(unhealthy)} of ${boatCount(boats)} unhealthy`),
   );
 }
 
@@ -82,6 +82,6 @@ export function showHealth(fleet) {
     $("#health"),
     title("Health against baseline", el("span.faint", `p = ${p_value.toPrecision(2)}`)),
     el("div.groups", staged, group("On older versions", evidence.others, "older")),
-    names("Down:", evidence.unhealthy, fleet) || names("Waiting for", evidence.awaited, fleet),
+    names("Unhealthy:", evidence.unhealthy, fleet) || names("Waiting for", evidence.awaited, fleet),
   );
 }

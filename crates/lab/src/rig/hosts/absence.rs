@@ -27,9 +27,9 @@ const CUT_AFTER: u32 = 10;
 
 pub struct Absence {
     /// Touched for as long as the host runs.
-    pulse: File,
+    heartbeat: File,
     /// When it was last touched before this start.
-    pub last_pulse: Micros,
+    pub last_heartbeat: Micros,
     pauses: Receiver<(Micros, Happening)>,
     answered_at: Micros,
     unanswered: u32,
@@ -38,8 +38,8 @@ pub struct Absence {
 
 impl Absence {
     pub fn watch(logs: &Path) -> io::Result<Self> {
-        let pulse = File::options().create(true).append(true).open(logs.join("pulse"))?;
-        let last_pulse = pulse.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let heartbeat = File::options().create(true).append(true).open(logs.join("heartbeat"))?;
+        let last_heartbeat = heartbeat.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
         let (stop, (noticed, pauses)) = (Stop::default(), channel());
         let (goes_on, mut before) = (stop.watch(), wall_clock());
         spawn("absence", move || {
@@ -54,13 +54,13 @@ impl Absence {
                 before = now;
             }
         })?;
-        let last_pulse = last_pulse.as_micros() as Micros;
-        Ok(Self { pulse, last_pulse, pauses, answered_at: wall_clock(), unanswered: 0, _stop: stop })
+        let last_heartbeat = last_heartbeat.as_micros() as Micros;
+        Ok(Self { heartbeat, last_heartbeat, pauses, answered_at: wall_clock(), unanswered: 0, _stop: stop })
     }
 
     /// Call after each exchange with the hub. Returns what has befallen all of this host's boats.
     pub fn note(&mut self, answered: bool) -> io::Result<Vec<(Micros, Happening)>> {
-        self.pulse.set_modified(SystemTime::now())?;
+        self.heartbeat.set_modified(SystemTime::now())?;
         let mut events: Vec<_> = self.pauses.try_iter().collect();
         if answered {
             self.answered_at = wall_clock();

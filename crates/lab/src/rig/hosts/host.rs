@@ -106,7 +106,7 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
     if earlier.is_none() && now > JOINED_BY {
         watch.log_for_all(wall_clock(), &Happening::Wipe)?;
     }
-    watch.start_boats(earlier.map(|_| absence.last_pulse))?;
+    watch.start_boats(earlier.map(|_| absence.last_heartbeat))?;
     watch.follow(began, absence, &relay)?;
     watch.hand_in(relay)
 }
@@ -120,11 +120,12 @@ impl Watch<'_> {
         ack.context("the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts")
     }
 
-    /// `last_pulse` is when the host was last known to be running, if it has run before.
-    fn start_boats(&mut self, last_pulse: Option<Micros>) -> Result<()> {
-        if let Some(last_pulse) = last_pulse {
+    /// `last_heartbeat` is when the host was last known to be running, if it has run before.
+    fn start_boats(&mut self, last_heartbeat: Option<Micros>) -> Result<()> {
+        if let Some(last_heartbeat) = last_heartbeat {
             self.read_logs()?;
-            let died = self.reporter.lines.iter().fold(last_pulse, |latest, &(at, ..)| latest.max(at + 1));
+            let died =
+                self.reporter.lines.iter().fold(last_heartbeat, |latest, &(at, ..)| latest.max(at + 1));
             self.log_for_all(died, &Happening::PowerCut)?;
             self.read_logs()?;
             // All that the boats ever claimed is checked against what the power loss left, before they can mend it.

@@ -54,7 +54,7 @@ struct Gathered {
 
 impl Hub {
     /// Waits until every host is ready.
-    pub fn muster(port: &Port) -> Result<()> {
+    pub fn await_hosts(port: &Port) -> Result<()> {
         let (mut awaited, start, mut buffer) =
             (BTreeSet::from_iter(port.boat_hosts()), Instant::now(), [0; BUFFER]);
         while !awaited.is_empty() {

@@ -178,12 +178,12 @@ impl MemoryDisk {
         self.state().full = full;
     }
 
-    /// While it is read-only, every change fails but rot.
+    /// While it is read-only, every change fails, though the lab can still corrupt it.
     pub fn set_read_only(&self, read_only: bool) {
         self.state().read_only = read_only;
     }
 
-    /// Rots one byte of a file.
+    /// Corrupts one byte of a file.
     pub fn flip(&self, file: &Path, offset: u64) -> io::Result<()> {
         self.change(file, Change::Flip(offset))
     }
