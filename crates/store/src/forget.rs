@@ -12,7 +12,7 @@ pub struct Past {
     /// Manifests and stages, and what a rotation did not keep. Never a rollback that stands.
     pub records: Vec<Verified<Record>>,
     /// Files of versions older than this go too, but for those of the releases that are `kept`. There are such files
-    /// if a removal failed, an import was abandoned, or a manifest rotted.
+    /// if a removal failed, an import was abandoned, or a manifest was corrupted.
     pub before: Version,
     pub kept: Vec<Release>,
 }

@@ -98,7 +98,7 @@ def slow_reverts(story, lines, since):
 
 
 def wrecks(lines):
-    """Each line, and whether all of the boat's fallbacks may be beyond mending from its own disk."""
+    """Each line, and whether all of the boat's fallbacks may be beyond repair from its own disk."""
     wrecked = False
     for line in lines:
         mended = line["what"] in ("built", "activated") and line["version"] == 1
@@ -150,7 +150,7 @@ def unlogged_rollbacks(story, lines, at):
 
 @promise
 def a_boat_never_goes_below_its_last_known_good(story, lines):
-    """Whether it restarts, reverts, recovers or moves on. Only a rollback, or a model that rotted, excuses it."""
+    """Whether it restarts, reverts, recovers or moves on. Only a rollback, or a model that was corrupted, excuses it."""
     good, banned, rotted = [], set(), set()
     for at, line in enumerate(lines):
         if sees_rollback(line):

@@ -9,7 +9,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use humantime;
 use serde_json::json;
 
 use super::{

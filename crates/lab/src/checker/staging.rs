@@ -4,7 +4,7 @@
 //! These unsigned steps back are allowed, and no others:
 //! - A swap cut short has not happened. That is a kill just after the detector loaded a new version, and
 //!   before the boat said that it had synced the fact.
-//! - A boat may fall past a model that rotted, once.
+//! - A boat may fall past a model that was corrupted, once.
 //! - In a revert, it may likewise fall past a model that a misbehaving detector would not load again.
 //! - A boat that lost its records may start on anything that a stage once allowed it.
 
@@ -55,7 +55,7 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
 struct Course {
     running: Version,
     loaded: BTreeSet<Version>,
-    /// Those that rotted, until the boat has fallen past them.
+    /// Those that were corrupted, until the boat has fallen past them.
     rotten: BTreeSet<Version>,
     /// A version that loaded for the first time, the one before it, and when; until the boat says `activated`.
     unfinished: Option<(Version, Version, f64)>,

@@ -35,11 +35,11 @@ pub(crate) struct State {
     /// The widest stage that it has heard for each version, in percent. Stages are nested.
     pub stages: BTreeMap<Version, f64>,
     pub rollbacks: BTreeSet<Version>,
-    /// The models that the lab has rotted, and that it has not run since.
+    /// The models that the lab has corrupted, and that it has not run since.
     pub rotten: BTreeSet<Version>,
     /// If it has a snapshot, the models that are rotten in that.
     pub snapshot: Option<BTreeSet<Version>>,
-    /// The versions whose manifests rot has taken from it. Such a model is only bytes.
+    /// The versions whose manifests it has lost to corruption. Such a model is only bytes.
     pub orphans: BTreeSet<Version>,
     /// The newest version there was when the lab last rotted its records.
     rotted_up_to: Version,
@@ -178,7 +178,7 @@ impl Knowledge {
         }
     }
 
-    /// Nor does it say which manifests rot has taken. One that it gets again from a neighbour counts again.
+    /// Nor does it say which manifests it has lost to corruption. One that it gets again from a neighbour counts again.
     pub fn find_orphans(&mut self, lacks_manifest: impl Fn(Station, Version) -> bool) {
         for (station, state) in self.stations.iter_mut().enumerate() {
             let at_risk = self.releases.range(..=state.rotted_up_to).map(|(&version, _)| version);

@@ -16,7 +16,7 @@ use crate::{history::Happening, witness};
 pub(super) struct Inspector {
     disk: Arc<MemoryDisk>,
     activated: BTreeSet<Version>,
-    /// The files that the lab has rotted, and that have not been fetched again. A job may have removed one, and not
+    /// The files that the lab has corrupted, and that have not been fetched again. A job may have removed one, and not
     /// yet told the boat.
     pub rotted: BTreeSet<PathBuf>,
     /// Whether its records have rotted since it last started.
