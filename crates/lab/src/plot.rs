@@ -101,7 +101,7 @@ impl Release<'_> {
         row.draw(&Text::new(title, (24, 22), (FONT, 21, FontStyle::Bold)))?;
         let missed = if times.len() < boats { " Grey boats never held it." } else { "" };
         let caption = format!("When each boat held it. The red square is shore.{missed}");
-        row.draw(&Text::new(caption, (470, 378), (FONT, 15)))
+        row.draw(&Text::new(caption, (440, 378), (FONT, 15)))
     }
 
     fn curve(&self, area: &Area) -> Drawn {
