@@ -53,13 +53,13 @@ class Thief:
             self.send_wrong(to, *wire.place_of(body))
 
     def twist(self, message):
-        if message[0] == wire.BEARING:
-            return bytes([wire.BEARING, 0]) + message[2:]
+        if message[0] == wire.GRADIENT_ADVERT:
+            return bytes([wire.GRADIENT_ADVERT, 0]) + message[2:]
         if message[0] == wire.REPORTS:
             return self.spoil_others(message)
         if message[0] == wire.PIECE:
             return message[:-1] + bytes([message[-1] ^ 1])
-        return None if message[0] in (wire.VOUCHER, wire.MUSTER, wire.SHOUT) else message
+        return None if message[0] in (wire.VOUCHER, wire.MISSING_LIST, wire.FLOODED_REPORT) else message
 
     def spoil_others(self, message):
         """Its own reports go on. The others' get its signature in place of theirs."""

@@ -5,8 +5,8 @@ use driftnet_lab::{report::Report, scenario::Scenario, sim};
 
 use crate::common;
 
-fn revert_after(rots: usize) -> Report {
-    let rot = "{ at = '145s', do = 'rot', boats = 'all', what = 'running' },".repeat(rots);
+fn revert_after(corruptions: usize) -> Report {
+    let rot = "{ at = '145s', do = 'rot', boats = 'all', what = 'running' },".repeat(corruptions);
     let text = format!(
         "limit = '30m'
         fleet = {{ positions = '', model = '60MB', disk = '10MB/s' }}
@@ -29,7 +29,7 @@ fn revert_after(rots: usize) -> Report {
 fn what_the_parity_covers_is_mended_within_the_limit() {
     let report = revert_after(1);
     assert!(report.passed() && report.running[&1] == 1, "{report:#?}");
-    assert!(report.rollbacks[0].slowest_revert_s > Some(15.0), "it found no rot: {report:#?}");
+    assert!(report.rollbacks[0].slowest_revert_s > Some(15.0), "it found no corruption: {report:#?}");
 }
 
 #[test]
