@@ -184,8 +184,7 @@ impl Rollout {
         let asked =
             self.boats.iter().zip(&self.observations).filter(|(_, observation)| seems_well(observation));
         let answers = asked.take(POLLED).map(|(boat, observation)| {
-            observation.heard == Heard::Lately
-                && boat.reports.back().is_none_or(|report| is_well(report.report))
+            observation.heard == Heard::Lately && boat.reports.back().is_none_or(|sent| is_well(sent.report))
         });
         let answers: Vec<_> = answers.collect();
         answers.iter().filter(|&&well| well).count() * 4 >= answers.len() * 3
@@ -218,13 +217,13 @@ impl Rollout {
                     restarted: take(&mut boat.restarted),
                 });
             }
-            while let Some(&report) = boat.reports.front().filter(|report| report.arrives_at <= now) {
+            while let Some(&sent) = boat.reports.front().filter(|sent| sent.arrives_at <= now) {
                 boat.reports.pop_front();
-                let (state, health) = report.report;
-                observation.report = Some(report.report);
+                let (state, health) = sent.report;
+                observation.report = Some(sent.report);
                 observation.unhealthy_already = health.is_unhealthy(&state)
                     && (observation.unhealthy_already || observation.membership == Membership::Outside);
-                boat.restarts.note(Time(now * SECOND), &state, &health, report.restarted);
+                boat.restarts.note(Time(now * SECOND), &state, &health, sent.restarted);
             }
             observation.restarting = boat.restarts.at(Time(now * SECOND));
             let quiet_since = |since: u64| now.saturating_sub(since.max(boat.cut_off_at));
