@@ -1,4 +1,4 @@
-"""What goes wrong: kills at random and at the worst moments, pauses, partitions and rot."""
+"""What goes wrong: kills at random and at the worst moments, pauses, partitions and corruption."""
 
 import random
 import threading
@@ -25,7 +25,7 @@ class Faults:
     def __init__(self, fleet, seed):
         self.fleet = fleet
         self.dice, self.aim_dice = random.Random(f"{seed} faults"), random.Random(f"{seed} aims")
-        self.rotted, self.recalled, self.wrecks = set(), set(), 0
+        self.corrupted, self.recalled, self.wrecks = set(), set(), 0
         self.spared = set()
 
     def run(self, until):
@@ -60,16 +60,18 @@ class Faults:
 
     def outrun(self, first, version):
         """Wrecks the boat on that version which is likely to be the last to hear of its rollback."""
-        free = (boat for boat in self.fleet.boats if boat.name not in self.rotted and not boat.busy.locked())
+        free = (
+            boat for boat in self.fleet.boats if boat.name not in self.corrupted and not boat.busy.locked()
+        )
         boats = [boat for boat in free if boat.version() == version]
         if boats and self.wrecks < MOST_WRECKS:
             self.wrecks += 1
             self.inflict(self.wreck, max(boats, key=lambda boat: abs(boat.place - first.place)))
 
     def wreck(self, boat):
-        """Corrupts every block of every model but the current one: more than the parity can mend."""
+        """Corrupts every block of every model but the current one: more than the parity can repair."""
         boat.kill("wreck")
-        self.rotted.add(boat.name)
+        self.corrupted.add(boat.name)
         boat.note("wreck")
         for file in sorted(boat.data.glob("versions/*/weights")):
             version = int(file.parent.name.split("-")[0])
@@ -100,7 +102,7 @@ class Faults:
     def tamper(self, station, dice):
         """What befalls a boat's disk while it is down."""
         if dice.random() < 0.3:
-            self.rot(station, dice)
+            self.corrupt(station, dice)
         if dice.random() < 0.5 and station.command("recover", ["recover"]):
             station.look("recovered")
 
@@ -114,10 +116,10 @@ class Faults:
         self.fleet.relay.cut_off = {boat.name for boat in dice.choice(sides)}
         self.fleet.record.add("sea", "partition", cut_off=sorted(self.fleet.relay.cut_off))
 
-    def rot(self, station, dice):
+    def corrupt(self, station, dice):
         """Flips a bit in a chunk, one copy of the records, or (once for each boat) a model."""
         patterns = ["chunks/*", "chunks/*.index.*", "records.a"]
-        patterns += [] if station.name in self.rotted else ["current/weights", "versions/*/weights"]
+        patterns += [] if station.name in self.corrupted else ["current/weights", "versions/*/weights"]
         files = [
             file for file in sorted(station.data.glob(dice.choice(patterns))) if ".draft" not in str(file)
         ]
@@ -125,7 +127,7 @@ class Faults:
             return
         file = dice.choice(files).resolve()
         if file.name == "weights":
-            self.rotted.add(station.name)
+            self.corrupted.add(station.name)
         name = file.parent.name if file.name == "weights" else file.name
         version = int(name.split("-")[0]) if name[0].isdigit() else None
         station.note("rot", file=file.name, version=version)

@@ -68,18 +68,18 @@ class Operator:
         self.meddle(version)
 
     def roll_back(self, version):
-        boat, parcel = self.dice.choice(self.fleet.boats), self.fleet.folder / f"rollback-{version}"
-        way = self.dice.choice(["shore", "key", "parcel"])
+        boat, bundle = self.dice.choice(self.fleet.boats), self.fleet.folder / f"rollback-{version}"
+        way = self.dice.choice(["shore", "key", "bundle"])
         if way == "key":
             ok = boat.command(
                 "rollback", ["rollback", version, "--key", self.keys["rollout"]], version=version
             )
-        elif way == "parcel" and self.shore.run("rollback", version, "--out", parcel)[0]:
-            damaged = bytearray(parcel.read_bytes())
+        elif way == "bundle" and self.shore.run("rollback", version, "--out", bundle)[0]:
+            damaged = bytearray(bundle.read_bytes())
             damaged[self.dice.randrange(len(damaged))] ^= 1
-            parcel.with_suffix(".damaged").write_bytes(damaged)
-            boat.command("bad", ["import", parcel.with_suffix(".damaged")])
-            ok = boat.command("rollback", ["import", parcel], version=version)
+            bundle.with_suffix(".damaged").write_bytes(damaged)
+            boat.command("bad", ["import", bundle.with_suffix(".damaged")])
+            ok = boat.command("rollback", ["import", bundle], version=version)
         else:
             ok = self.shore.command("rollback", ["rollback", version], version=version)
         if ok:

@@ -29,7 +29,7 @@ pub enum Request {
     Status,
     Records,
     Order(Order),
-    /// A parcel follows.
+    /// A bundle follows.
     Submit,
     Hold(Duration),
     /// Of the records, only [`Ledger::outline`].
@@ -50,7 +50,7 @@ pub enum Reply {
     },
     /// The order is synced, and this is the fleet after it.
     Obeyed(FleetView),
-    /// The parcel or the hold is synced.
+    /// The bundle or the hold is synced.
     Done,
     Refused(String),
 }
@@ -73,7 +73,7 @@ pub fn socket_path(data: &File) -> PathBuf {
     format!("/proc/self/fd/{}/control.sock", data.as_raw_fd()).into()
 }
 
-/// The length goes first, so that a parcel can follow. The message is not copied: it may be all of a station's records.
+/// The length goes first, so that a bundle can follow. The message is not copied: it may be all of a station's records.
 pub fn send(stream: &UnixStream, message: &impl Serialize) -> Result<()> {
     let (len, mut out) = (postcard::experimental::serialized_size(message)?, BufWriter::new(stream));
     out.write_all(&u32::try_from(len)?.to_le_bytes())?;
@@ -138,8 +138,8 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
-    pub fn submit(&self, parcel: impl Read) -> Result<()> {
-        let Reply::Done = self.ask_with(&Request::Submit, parcel)? else { bail!(MISMATCH) };
+    pub fn submit(&self, bundle: impl Read) -> Result<()> {
+        let Reply::Done = self.ask_with(&Request::Submit, bundle)? else { bail!(MISMATCH) };
         Ok(())
     }
 
@@ -152,7 +152,7 @@ impl<'a> Client<'a> {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
         let sent = send(&stream, request).and_then(|()| Ok(io::copy(&mut attachment, &mut stream)?));
-        // A station that refuses a parcel stops reading it, and its reply says more than the broken pipe.
+        // A station that refuses a bundle stops reading it, and its reply says more than the broken pipe.
         let _ = stream.shutdown(Shutdown::Write);
         // A reply has no limit, or a thief could sign enough records to put them beyond `export`.
         let reply = receive(&stream, u32::MAX).map_err(|error| sent.err().unwrap_or(error));

@@ -14,20 +14,20 @@ mod forecast;
 mod identity;
 mod process_group;
 
+mod bundle;
 mod lock;
-mod parcel;
 mod probe;
 mod secrets;
 mod status;
 mod supervisor;
 mod web;
 
+pub use bundle::{BundleReader, BundleWriter};
 pub use commands::Cli;
 pub use config::Config;
 pub use control::{Reply, Request};
 pub use daemon::lease::remaining as hold_remaining;
 pub use identity::Nameplate;
-pub use parcel::{ParcelReader, ParcelWriter};
 pub use probe::{Listener, Probe, ProbeKey};
 pub use process_group::Group;
 pub use web::{Snapshots, Token};

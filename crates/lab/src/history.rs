@@ -128,7 +128,7 @@ pub enum Happening {
     LoadFailed {
         version: Version,
     },
-    /// It has found rot in the version's model or delta.
+    /// It has found corruption in the version's model or delta.
     Damaged {
         version: Version,
     },
@@ -238,19 +238,19 @@ impl Life {
 /// Follows a station's lines, to tell when it may have lost records.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Memory {
-    rotted: bool,
+    corrupted: bool,
 }
 
 impl Memory {
-    /// A daemon keeps its records while it lives, so rot in them counts only at the next start.
+    /// A daemon keeps its records while it lives, so corruption in them counts only at the next start.
     pub fn is_lost_by(&mut self, before: Life, event: &Happening) -> bool {
-        self.rotted |= matches!(event, Happening::Rot { what: Rot::Records, .. });
+        self.corrupted |= matches!(event, Happening::Rot { what: Rot::Records, .. });
         let lost = match event {
             Happening::Restore | Happening::Wipe => true,
-            Happening::Start => self.rotted && before == Life::Down,
+            Happening::Start => self.corrupted && before == Life::Down,
             _ => false,
         };
-        self.rotted &= !lost;
+        self.corrupted &= !lost;
         lost
     }
 }

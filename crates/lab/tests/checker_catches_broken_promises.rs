@@ -116,10 +116,10 @@ fn only_an_old_or_empty_disk_lets_a_boat_forget() {
 }
 
 #[test]
-fn rot_lets_a_boat_fall_past_the_rotten_version_once() {
-    let rotted = "1 a running 2; 2 a running 3; 9 a rot running";
-    assert_eq!(broken(&format!("{rotted}; 10 a running 2; 11 a running 3")), NONE);
-    assert_eq!(broken(&format!("{rotted}; 10 a running 1")), [4]);
-    assert_eq!(broken(&format!("{rotted}; 10 a running 2; 11 a running 3; 12 a running 2")), [4]);
-    assert_eq!(broken(&format!("{rotted}; 10 a running 3 rotten")), [1]);
+fn corruption_lets_a_boat_fall_past_the_corrupt_version_once() {
+    let corrupted = "1 a running 2; 2 a running 3; 9 a rot running";
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 2; 11 a running 3")), NONE);
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 1")), [4]);
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 2; 11 a running 3; 12 a running 2")), [4]);
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 3 corrupt")), [1]);
 }

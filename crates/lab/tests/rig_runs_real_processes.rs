@@ -256,7 +256,7 @@ fn a_scenario_that_the_disk_cannot_hold_is_refused_before_anything_starts() {
 }
 
 #[test]
-fn disks_are_rotted_restored_and_wiped() {
+fn disks_are_corrupted_restored_and_wiped() {
     let events = r#"
         event = [
             { at = "0s", do = "publish", version = 2, delta = "100kB" },

@@ -48,11 +48,11 @@ fn a_kill_stops_a_long_job_part_way_and_spares_a_short_one_that_began_later() {
 }
 
 #[test]
-fn the_lab_sees_a_lost_fallback_and_forks_do_not_share_rot() {
+fn the_lab_sees_a_lost_fallback_and_forks_do_not_share_corruption() {
     let (disk, _) = boat();
-    let rotten = disk.fork();
-    rotten.flip(&Path::new(CURRENT).join(WEIGHTS), 7).unwrap();
-    assert!(rotten.fallbacks(ms(0)).is_empty());
+    let corrupt = disk.fork();
+    corrupt.flip(&Path::new(CURRENT).join(WEIGHTS), 7).unwrap();
+    assert!(corrupt.fallbacks(ms(0)).is_empty());
     assert_eq!(disk.fallbacks(ms(0)).len(), 1);
 }
 
@@ -97,7 +97,7 @@ fn an_address_that_is_reused_is_not_mistaken_for_its_earlier_bytes() {
 }
 
 #[test]
-fn remembered_blends_differ_from_real_blends_in_nothing() {
+fn remembered_xor_coded_symbols_differ_from_real_ones_in_nothing() {
     let chunks = [Bytes::from(noise(1, 10_000)), noise(2, 10_000).into(), noise(3, 9_990).into()];
     let (code, chunks, numbers) = (Code::new(10_000, 4), chunks.each_ref(), [50, 0, 6, 7, 20]);
     assert_eq!(

@@ -250,15 +250,15 @@ fn one_error_costs_only_a_retry() {
 }
 
 #[test]
-fn power_cut_while_mending_the_factory_version() {
+fn power_cut_while_repairing_the_factory_version() {
     let disk = provisioned();
     disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();
     let steps = at_every_step(&disk, usize::MAX, ErrorKind::Other, |faulty, step| {
-        let mended =
+        let repaired =
             open(faulty.clone()).is_ok_and(|(store, contents)| store.recover(&contents, || false).is_ok());
         for disk in crashes(&faulty.inner, step).skip(1).take(2).map(Arc::new) {
             let whole = || disk.model_hash(Path::new(CURRENT)) == Some(FLEET.factory.release.model.index);
-            assert!(whole() || !mended);
+            assert!(whole() || !repaired);
             let (store, contents) = open(disk.clone()).unwrap();
             assert!(store.recover(&contents, || false).is_ok() && whole());
         }
@@ -306,7 +306,7 @@ fn room_for_records_outlasts_a_power_cut() {
 }
 
 #[test]
-fn a_mend_that_is_confirmed_on_a_retry_is_synced() {
+fn a_repair_that_is_confirmed_on_a_retry_is_synced() {
     let disk = provisioned();
     disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();
     at_every_step(&disk, 1, ErrorKind::Other, |faulty, _| {
@@ -341,7 +341,7 @@ fn one_failed_read_condemns_no_model() {
 }
 
 #[test]
-fn mending_writes_only_the_rotten_block_and_needs_no_space() {
+fn repairing_writes_only_the_corrupt_block_and_needs_no_space() {
     let disk = Arc::new(provisioned());
     let (store, _) = open(disk.clone()).unwrap();
     disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();

@@ -61,7 +61,7 @@ impl Verified<Chunk> {
 
 impl Symbol {
     /// Makes XOR-coded symbols plain again. All of them must have been XORed with the same chunks, `others`.
-    pub fn unblend(symbols: &mut [Self], code: Code, others: &[Verified<Chunk>], math: &dyn Math) {
+    pub fn remove_xor(symbols: &mut [Self], code: Code, others: &[Verified<Chunk>], math: &dyn Math) {
         let chunks: Vec<_> = others.iter().map(|chunk| &chunk.bytes).collect();
         let numbers: Vec<_> = symbols.iter().map(|symbol| symbol.number).collect();
         for (symbol, known) in symbols.iter_mut().zip(math.encode_sum(code, &chunks, &numbers)) {

@@ -9,7 +9,7 @@ use crate::{
     signed::{Statement, kind},
 };
 
-/// A model is hashed, built and mended in blocks of this size.
+/// A model is hashed, built and repaired in blocks of this size.
 pub const BLOCK_SIZE: usize = 1 << 20;
 
 /// Chunk numbers take 16 bits on the air, and the set of chunks that a neighbour holds must fit in one frame.

@@ -25,7 +25,7 @@ pub enum ModelError {
     TooLarge,
     #[error("{0:?} cannot be a file of a model: paths must be distinct, in order, and inside its folder")]
     BadPath(String),
-    #[error("the base model on this disk is not the one that was released; let the station mend it first")]
+    #[error("the base model on this disk is not the one that was released; let the station repair it first")]
     WrongBase,
 }
 

@@ -1,7 +1,7 @@
 //! Makes a version's folder whole, from whatever on this disk verifies.
 //!
 //! Every block is found once before anything is written, so a build that cannot finish costs only reads.
-//! Invariants: a new folder gets its name only once it is whole and synced. An old one that cannot be mended
+//! Invariants: a new folder gets its name only once it is whole and synced. An old one that cannot be repaired
 //! where it lies has its files replaced one by one, so it never vanishes, unless it holds something that cannot
 //! be removed.
 
@@ -21,7 +21,7 @@ use crate::{
 
 impl Store {
     pub(crate) fn build(&self, release: &Release, base: Option<&Release>) -> Result<(), JobError> {
-        let built = match self.mend(release, base) {
+        let built = match self.repair(release, base) {
             Ok(_) => self.adopt(release),
             Err(JobError::Lacks(lacks)) => Err(JobError::Lacks(lacks)),
             Err(JobError::Disk(error)) if is_shortage(&error) => Err(error.into()),

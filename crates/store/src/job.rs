@@ -25,7 +25,7 @@ pub enum Job {
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
     /// Decodes a chunk, checks it against its hash and saves it. Here and in `Encode`, an XOR operand that is
-    /// missing or rotten gives [`Lacks::Delta`]. A model's block needs the index first.
+    /// missing or corrupt gives [`Lacks::Delta`]. A model's block needs the index first.
     Assemble(ChunkRef, Vec<Symbol>),
     /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
     /// fails the check is removed.
@@ -39,7 +39,7 @@ pub enum Job {
     },
     /// Reads the whole version and checks it. Whatever has been added to its folder is removed.
     Verify(Release),
-    /// The same for the factory version, and mends it on the spot if this disk has the means. It is a revert's
+    /// The same for the factory version, and repairs it on the spot if this disk has the means. It is a revert's
     /// last resort, and cannot wait for a build.
     VerifyFactory,
     /// Points `current` at the version. Needs no new space.
@@ -60,7 +60,7 @@ pub enum Job {
 pub enum Scrub {
     /// Chunks of a delta, which are removed if corrupt, or blocks of a built version.
     Chunks(Release, Part, BitSet),
-    /// Both copies of the log and of the charter, which are mended from memory.
+    /// Both copies of the log and of the charter, which are repaired from memory.
     Records,
     /// The factory version's parity, which is made again if need be.
     Parity,
@@ -133,7 +133,7 @@ pub enum Done {
 /// What was put right in a version's folder on the way.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Repairs {
-    /// Rotten blocks that were written again.
+    /// Corrupt blocks that were written again.
     pub blocks: usize,
     /// Unsigned files that were removed, and modes that were set back.
     pub unsigned: usize,
@@ -163,7 +163,7 @@ impl From<BadChunk> for JobError {
 /// What a build could not find.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lacks {
-    /// These chunks of the delta were missing or rotten, and are now gone. Only when a `base` was given.
+    /// These chunks of the delta were missing or corrupt, and are now gone. Only when a `base` was given.
     Delta(BitSet),
     Index,
     Blocks(BitSet),

@@ -3,8 +3,8 @@
 //! Invariants:
 //! - An append never touches a sector that holds an earlier entry, and one copy is synced before the other
 //!   is touched. So a torn append loses nothing that was confirmed.
-//! - Each entry has its own checksum and starts a sector, so rot costs only the entries that it hits.
-//! - Each copy is sent whatever it lacks, whether from rot or a failed write.
+//! - Each entry has its own checksum and starts a sector, so corruption costs only the entries that it hits.
+//! - Each copy is sent whatever it lacks, whether from corruption or a failed write.
 //! - Entries are dropped only by renaming a whole new copy into place, one copy after the other. If that is cut
 //!   short, the other copy brings them back.
 //! - Zeros are written ahead of the last entry, so an append needs no new space.
@@ -39,7 +39,7 @@ const MOST_BAD_PAGES: usize = 8;
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
     copies: [LogFile; 2],
-    /// A third copy, which can mend an entry that is corrupt in both files.
+    /// A third copy, which can repair an entry that is corrupt in both files.
     entries: BTreeSet<Bytes>,
 }
 
@@ -57,7 +57,7 @@ struct LogFile {
 }
 
 impl Log {
-    /// Returns every entry that either copy holds, and mends each copy from the other. Fails rather than
+    /// Returns every entry that either copy holds, and repairs each copy from the other. Fails rather than
     /// take a log that it could not read for an empty one.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Vec<Bytes>)> {
         let paths = RECORDS.map(Path::new);

@@ -1,6 +1,6 @@
-//! Local parity for the factory version, which must survive rot with no neighbour to ask.
+//! Local parity for the factory version, which must survive corruption with no neighbour to ask.
 //!
-//! One Reed-Solomon code spans all of the model's blocks, so it does not matter where the rot falls. The
+//! One Reed-Solomon code spans all of the model's blocks, so it does not matter where the corruption falls. The
 //! parity file is the parity blocks end to end, each after its own hash.
 
 use std::{collections::BTreeMap, io, ops::Range, path::Path};
@@ -74,34 +74,34 @@ pub(crate) fn make(model: &dyn ModelSource) -> io::Result<Bytes> {
     Ok(file.into())
 }
 
-/// The `rotten` blocks of `model`, from its other blocks. `None` if too little is left.
+/// The `corrupt` blocks of `model`, from its other blocks. `None` if too little is left.
 pub(crate) fn restore(
     disk: &dyn Disk,
     math: &dyn Math,
     model: &dyn ModelSource,
-    rotten: &BitSet,
+    corrupt: &BitSet,
 ) -> Option<BTreeMap<u16, Bytes>> {
     let shape = Shape::of(model);
     let sound = (0..shape.parity).filter_map(|number| Some((number, read(disk, math, &shape, number)?)));
-    let parity: Vec<_> = sound.take(rotten.len()).collect();
-    if parity.len() < rotten.len() {
+    let parity: Vec<_> = sound.take(corrupt.len()).collect();
+    if parity.len() < corrupt.len() {
         return None;
     }
-    let mut restored = vec![Vec::new(); rotten.len()];
+    let mut restored = vec![Vec::new(); corrupt.len()];
     for stripe in shape.stripes() {
         let mut decoder = ReedSolomonDecoder::new(shape.blocks, shape.parity, stripe.len()).expect(FITS);
-        for block in (0..shape.blocks).filter(|block| !rotten.contains(*block as u16)) {
+        for block in (0..shape.blocks).filter(|block| !corrupt.contains(*block as u16)) {
             decoder.add_original_shard(block, shape.column(model, block, &stripe).ok()?).expect(FITS);
         }
         for (number, block) in &parity {
             decoder.add_recovery_shard(*number, &block[stripe.clone()]).expect(FITS);
         }
-        let decoded = decoder.decode().expect("there are as many parity blocks as rotten ones");
+        let decoded = decoder.decode().expect("there are as many parity blocks as corrupt ones");
         for (block, (_, column)) in restored.iter_mut().zip(decoded.restored_original_iter()) {
             block.extend_from_slice(column);
         }
     }
-    let unpadded = rotten.iter().zip(restored).map(|(number, mut block)| {
+    let unpadded = corrupt.iter().zip(restored).map(|(number, mut block)| {
         let range = block_range(number, shape.size);
         block.truncate((range.end - range.start) as usize);
         (number, block.into())

@@ -16,7 +16,7 @@ use crate::{Disk, Mark, durable::Drafts, log::Log};
 #[derive(Serialize, Deserialize)]
 enum Entry {
     Record(Bytes),
-    /// The highest serial number wins, since mending can change the order of entries.
+    /// The highest serial number wins, since repairing can change the order of entries.
     Mark {
         serial: u64,
         release: ReleaseId,

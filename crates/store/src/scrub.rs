@@ -1,8 +1,8 @@
-//! Reads what nothing else reads, so that rot is found before the bytes are needed.
+//! Reads what nothing else reads, so that corruption is found before the bytes are needed.
 
 use driftnet_release::Part;
 
-use crate::{JobError, Lacks, Repairs, Scrub, Store, parity, paths::FACTORY_PARITY, store::mend_charter};
+use crate::{JobError, Lacks, Repairs, Scrub, Store, parity, paths::FACTORY_PARITY, store::repair_charter};
 
 impl Store {
     pub(crate) fn scrub(&self, scrub: &Scrub) -> Result<Repairs, JobError> {
@@ -18,7 +18,7 @@ impl Store {
             Scrub::Chunks(release, _, blocks) => Ok(self.verify_blocks(release, blocks)?.1),
             Scrub::Records => {
                 let records = self.records().scrub();
-                records.and(mend_charter(&*self.disk, &self.drafts, &self.charter))?;
+                records.and(repair_charter(&*self.disk, &self.drafts, &self.charter))?;
                 Ok(Repairs::default())
             }
             Scrub::Parity => self.scrub_parity().map(|()| Repairs::default()),

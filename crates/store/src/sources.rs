@@ -17,7 +17,7 @@ pub(crate) struct Sources<'a> {
     /// Read only if some block is nowhere else.
     others: Option<Vec<(Index, ModelFiles)>>,
     /// The blocks that have been looked for in the folder, and were not sound.
-    rotten: BitSet,
+    corrupt: BitSet,
     restored: BTreeMap<u16, Bytes>,
 }
 
@@ -36,7 +36,7 @@ impl<'a> Sources<'a> {
             folder,
             delta,
             others: None,
-            rotten: BitSet::default(),
+            corrupt: BitSet::default(),
             restored: BTreeMap::new(),
         }
     }
@@ -53,7 +53,7 @@ impl<'a> Sources<'a> {
         let store = self.store;
         let found = (store.check(self.folder.block(number), hash).ok())
             .or_else(|| {
-                self.rotten.insert(number);
+                self.corrupt.insert(number);
                 let (patch, base) = self.delta.as_mut()?;
                 patch.block(number, |range| base.read(range).ok())
             })
@@ -68,8 +68,8 @@ impl<'a> Sources<'a> {
         found.map(|block| block.bytes.clone())
     }
 
-    pub fn is_rotten(&self, number: u16) -> bool {
-        self.rotten.contains(number)
+    pub fn is_corrupt(&self, number: u16) -> bool {
+        self.corrupt.contains(number)
     }
 
     fn others(&mut self) -> &[(Index, ModelFiles)] {
@@ -83,7 +83,7 @@ impl<'a> Sources<'a> {
     }
 
     pub fn restore_from_parity(&mut self) {
-        self.restored = parity::restore(&*self.store.disk, &*self.store.math, &self.folder, &self.rotten)
+        self.restored = parity::restore(&*self.store.disk, &*self.store.math, &self.folder, &self.corrupt)
             .unwrap_or_default();
     }
 }

@@ -50,7 +50,7 @@ impl Store {
         let drafts = Arc::<Drafts>::default();
         let mut trust = open_charter(&*disk)?;
         let charter = trust.bytes().clone();
-        or_later(mend_charter(&*disk, &drafts, &charter));
+        or_later(repair_charter(&*disk, &drafts, &charter));
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
         let (mut log, records, notes) = Records::open(disk.clone(), &mut trust)?;
@@ -132,7 +132,7 @@ impl Store {
             Job::Encode(chunk, xor, wanted) => Done::Encode(chunk.clone(), self.encode(&chunk, xor, wanted)),
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
-            Job::VerifyFactory => Done::VerifyFactory(self.mend(&self.factory, None)),
+            Job::VerifyFactory => Done::VerifyFactory(self.repair(&self.factory, None)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),
             Job::Mark(release, mark) => {
                 let result = self.records().set_mark(release.id(), Some(mark));
@@ -168,7 +168,7 @@ fn open_charter(disk: &dyn Disk) -> Result<Trust, StoreError> {
     open(CHARTERS[0]).or_else(|error: StoreError| open(CHARTERS[1]).map_err(|_| error))
 }
 
-pub(crate) fn mend_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) -> io::Result<()> {
+pub(crate) fn repair_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) -> io::Result<()> {
     let is_sound = |path| read_all(disk, path).is_ok_and(|found| found.as_ref() == Some(charter));
     CHARTERS
         .into_iter()

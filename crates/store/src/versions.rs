@@ -22,7 +22,7 @@ impl Store {
     }
 
     /// Points `current` at the newest version that loaded here, is not rolled back and still verifies.
-    /// If it comes to the factory version, that is mended first.
+    /// If it comes to the factory version, that is repaired first.
     ///
     /// A version that cannot be read is tried again for as long as `try_again` says, and passed over only then.
     pub fn recover(

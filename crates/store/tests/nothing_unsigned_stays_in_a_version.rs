@@ -36,15 +36,15 @@ fn divert(boat: &Boat, path: PathBuf) {
     symlink(boat.path("outside"), path).unwrap();
 }
 
-/// Does it to the factory version and to another, and has `mend` put each right with no neighbour.
-fn is_undone(tamper: impl Fn(&Boat, &Path), mend: impl Fn(&Boat, &Published)) {
+/// Does it to the factory version and to another, and has `repair` put each right with no neighbour.
+fn is_undone(tamper: impl Fn(&Boat, &Path), repair: impl Fn(&Boat, &Published)) {
     for version in [&FLEET.factory, &SECOND] {
         let boat = Boat::new();
         boat.run_all(upgrade(&SECOND, &FLEET.factory));
         let folder = boat.path(version_folder(&version.release));
         let sound = shape(&folder);
         tamper(&boat, &folder);
-        mend(&boat, version);
+        repair(&boat, version);
         boat.run_all([Job::Swap(version.release.clone())]);
         assert_eq!(shape(&folder), sound);
         assert!(boat.runs(version));
@@ -74,7 +74,7 @@ fn what_was_added_is_gone_after_a_verification_or_a_scrub() {
 }
 
 #[test]
-fn a_symlink_in_the_place_of_a_file_or_folder_is_damage_and_is_mended() {
+fn a_symlink_in_the_place_of_a_file_or_folder_is_damage_and_is_repaired() {
     let tamperings: [fn(&Boat, &Path); 4] = [
         |boat, folder| divert(boat, folder.join(WEIGHTS)),
         |boat, folder| divert(boat, folder.join("weights")),

@@ -124,13 +124,13 @@ fn removing_the_base_during_a_build_never_gives_a_wrong_model() {
 }
 
 #[test]
-fn boats_can_share_the_factory_model_and_still_mend_it_alone() {
+fn boats_can_share_the_factory_model_and_still_repair_it_alone() {
     let (first, folder) = (Boat::new(), TempDir::new().unwrap());
     Store::provision_linked(&RealDisk::new(folder.path()), &FLEET.trust, first.folder.path()).unwrap();
     let mut second = Boat::open(folder);
     let inode = |boat: &Boat, file| fs::metadata(boat.path(CURRENT).join(file)).unwrap().ino();
     assert_eq!(inode(&first, WEIGHTS), inode(&second, WEIGHTS));
-    second.rot_block(&FLEET.factory, 2);
+    second.corrupt_block(&FLEET.factory, 2);
     assert_eq!(second.recover().unwrap(), Version::FACTORY);
     assert!(first.runs(&FLEET.factory) && second.runs(&FLEET.factory));
 }

@@ -3,12 +3,12 @@
 //! No fuzzer can find a signature or a checksum, so the targets add them: they stand for a thief who has the key.
 
 pub mod air;
+pub mod bundle;
 pub mod control;
 pub mod delta;
 pub mod disk;
 #[path = "../../../crates/release/tests/common/mod.rs"]
 mod fleet;
-pub mod parcel;
 pub mod probe;
 pub mod reply;
 pub mod statements;

@@ -3,7 +3,7 @@
 import collections
 import math
 
-from .story import is_hook, only, promise, rots_model, sees_rollback, uptimes
+from .story import corrupts_model, is_hook, only, promise, sees_rollback, uptimes
 
 REVERT_LIMIT = 30
 # "The newest three are kept built, and the factory version."
@@ -37,7 +37,9 @@ def was_called_for(story, line):
         return story.asked("publish", version, t)
     if line["what"] == "heard_rollback":
         return story.called_for_rollback(version, t)
-    by_shore = any(kind == "staged" and it["percent"] == line["percent"] for kind, it in story.actions(version))
+    by_shore = any(
+        kind == "staged" and it["percent"] == line["percent"] for kind, it in story.actions(version)
+    )
     by_hand = story.asked("stage", version, t, percent=line["percent"])
     return by_hand or by_shore and story.asked("rollout", version, t)
 
@@ -101,21 +103,21 @@ def wrecks(lines):
     """Each line, and whether all of the boat's fallbacks may be beyond repair from its own disk."""
     wrecked = False
     for line in lines:
-        mended = line["what"] in ("built", "activated") and line["version"] == 1
-        wrecked = line["what"] == "wreck" or wrecked and not mended
+        repaired = line["what"] in ("built", "activated") and line["version"] == 1
+        wrecked = line["what"] == "wreck" or wrecked and not repaired
         yield line, wrecked
 
 
 @promise
 def there_is_always_a_whole_model(story, lines):
-    rotted = set()
+    corrupted = set()
     for line, wrecked in wrecks(lines):
-        if rots_model(line):
-            rotted.add(str(line["version"]))
+        if corrupts_model(line):
+            corrupted.add(str(line["version"]))
         elif line["what"] == "recovered" and line["model"] not in story.versions:
             yield line, "`recover` chose no published model"
         elif line["what"] == "current" and line["model"] not in story.versions:
-            if not (line["folder"].split("-")[0] in rotted if line["model"] else wrecked):
+            if not (line["folder"].split("-")[0] in corrupted if line["model"] else wrecked):
                 yield line, "`current` holds no published model"
         elif line["what"] == "answer" and line["command"] == "recover" and not line["ok"] and not wrecked:
             yield line, "`recover` failed"
@@ -151,17 +153,17 @@ def unlogged_rollbacks(story, lines, at):
 @promise
 def a_boat_never_goes_below_its_last_known_good(story, lines):
     """Whether it restarts, reverts, recovers or moves on. Only a rollback, or a model that was corrupted, excuses it."""
-    good, banned, rotted = [], set(), set()
+    good, banned, corrupted = [], set(), set()
     for at, line in enumerate(lines):
         if sees_rollback(line):
             banned.add(line["version"])
-        elif rots_model(line):
-            rotted.add(line["version"])
+        elif corrupts_model(line):
+            corrupted.add(line["version"])
         elif line["what"] == "activated":
             good = sorted({*good, line["version"]} - banned)[-KEPT:]
         elif is_hook(line, "called", "activate") or line["what"] == "recovered":
             unlogged = unlogged_rollbacks(story, lines, at) if line["what"] == "recovered" else set()
-            floor = max(set(good) - banned - unlogged - rotted, default=1)
+            floor = max(set(good) - banned - unlogged - corrupted, default=1)
             if story.versions.get(line["model"], floor) < floor:
                 yield line, f"version {floor} loaded here and is not rolled back"
 
@@ -212,7 +214,7 @@ def the_detector_has_the_last_word(story, lines):
 
 
 @promise
-def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
+def corruption_during_a_check_is_not_blamed_on_the_version(story, lines):
     """That a corrupt model is never loaded is checked with all other bytes."""
     spoilt = False
     for line in only(lines, "called", "spoilt", "load_failed"):
@@ -224,12 +226,12 @@ def rot_during_a_check_is_not_blamed_on_the_version(story, lines):
 @promise
 def a_download_resumes(story, lines):
     """A corrupt chunk is lost. A whole delta may go once it is rolled back, or old and not the newest live one."""
-    held, rots = {}, collections.Counter()
+    held, flips = {}, collections.Counter()
     for line, in_use in story.deltas_in_use(lines):
         if line["what"] == "rot" and ".delta." in line["file"]:
-            rots[line["version"]] += 1
+            flips[line["version"]] += 1
         elif line["what"] == "progress":
-            if line["held"] < held.get(line["version"], 0) - rots[line["version"]]:
+            if line["held"] < held.get(line["version"], 0) - flips[line["version"]]:
                 yield line, "verified chunks were lost"
             held[line["version"]] = max(line["held"], held.get(line["version"], 0))
         held = {version: chunks for version, chunks in held.items() if version in in_use}

@@ -72,7 +72,9 @@ def silence_is_not_health(story, lines):
     numbers = {line["station"]: line["number"] for line in only(story.lines, "started")}
     for line in only(lines, "model"):
         version = line["version"]
-        soak = min((it["watch"]["soak_s"] for kind, it in story.actions(version) if kind == "began"), default=0)
+        soak = min(
+            (it["watch"]["soak_s"] for kind, it in story.actions(version) if kind == "began"), default=0
+        )
         loads = [load for load in only(story.lines, "activated") if load["version"] == version]
         for t, percent in story.verdicts(version, "healthy"):
             earlier = [boats for (of, share), boats in cohorts.items() if of == version and share < percent]

@@ -101,7 +101,9 @@ class Story:
 
 
 def action(entry):
-    return (entry["action"], None) if isinstance(entry["action"], str) else next(iter(entry["action"].items()))
+    return (
+        (entry["action"], None) if isinstance(entry["action"], str) else next(iter(entry["action"].items()))
+    )
 
 
 def only(lines, *whats):
@@ -122,7 +124,7 @@ def sees_rollback(line):
     return handed or line["what"] == "heard_rollback"
 
 
-def rots_model(line):
+def corrupts_model(line):
     return line["what"] == "rot" and line["file"] == "weights"
 
 

@@ -52,7 +52,7 @@ enum Key {
 impl Rotate {
     pub fn run(self, format: Format) -> Result<()> {
         let mut fleet = Fleet::open(&self.fleet)?;
-        // Any other parcel would pass for a fleet with next to nothing to keep, so it must stand alone too.
+        // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
         fleet.ledger = carry::read_records(&self.records, None)
             .and_then(|_| carry::read_records(&self.records, Some(fleet.ledger)))
             .with_context(|| format!("cannot use {}", self.records.display()))?;

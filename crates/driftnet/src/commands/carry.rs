@@ -17,7 +17,7 @@ use super::{
     Format, StationArgs, list,
     terminal::{bar, busy},
 };
-use crate::{ParcelReader, ParcelWriter, control::Client, files};
+use crate::{BundleReader, BundleWriter, control::Client, files};
 
 #[derive(Args)]
 pub struct Export {
@@ -57,12 +57,12 @@ impl Export {
 }
 
 fn write_export(out: impl Write, ledger: &Ledger, releases: &[&Release], data: &Path) -> Result<()> {
-    let mut parcel = ParcelWriter::export(out, ledger)?;
+    let mut bundle = BundleWriter::export(out, ledger)?;
     for &release in releases {
         let manifest = ledger.records().find(|record| record.content.release() == Some(release));
-        parcel.delta(manifest.expect("a release comes from its manifest"), read_delta(data, release))?;
+        bundle.delta(manifest.expect("a release comes from its manifest"), read_delta(data, release))?;
     }
-    Ok(parcel.finish().map(drop)?)
+    Ok(bundle.finish().map(drop)?)
 }
 
 fn holds(data: &Path, release: &Release) -> bool {
@@ -120,7 +120,7 @@ impl Import {
 /// `known` with the file's records. With nothing known, the file must be an export.
 pub fn read_records(path: &Path, known: Option<Ledger>) -> Result<Ledger> {
     let trust = known.as_ref().map(|ledger| ledger.trust().clone());
-    ParcelReader::new(BufReader::new(File::open(path)?), trust)?.merge_into(known)
+    BundleReader::new(BufReader::new(File::open(path)?), trust)?.merge_into(known)
 }
 
 /// Where something that was just signed goes.
@@ -132,11 +132,11 @@ pub struct Destination {
 }
 
 impl Destination {
-    pub fn deliver(&self, parcel: &[u8], station: &Client) -> Result<()> {
+    pub fn deliver(&self, bundle: &[u8], station: &Client) -> Result<()> {
         let Some(path) = &self.out else {
-            return station.submit(bar("Saving", parcel.len() as u64).wrap_read(parcel));
+            return station.submit(bar("Saving", bundle.len() as u64).wrap_read(bundle));
         };
-        files::create(path, parcel, files::SECRET)?;
+        files::create(path, bundle, files::SECRET)?;
         eprintln!("No station has this until `driftnet import {}`.", path.display());
         Ok(())
     }

@@ -18,7 +18,7 @@ use serde_json::json;
 
 use super::{Format, carry, terminal::busy};
 use crate::{
-    ParcelWriter, config,
+    BundleWriter, config,
     data::Data,
     files::{self, DraftFolder},
     identity::{self, random_seed},
@@ -174,7 +174,7 @@ impl Fleet {
     /// The file that it is synced to is also the one that leaves the folder, so no amendment gets out unremembered.
     pub fn amend(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
         self.ledger.insert(change.sign(root, self.trust()).context("boats would refuse this amendment")?);
-        files::replace(&self.folder.join(AMENDMENTS), &ParcelWriter::new(Vec::new(), &self.ledger)?.finish()?)
+        files::replace(&self.folder.join(AMENDMENTS), &BundleWriter::new(Vec::new(), &self.ledger)?.finish()?)
     }
 
     pub fn next_step(&self) -> String {

@@ -21,7 +21,7 @@ use super::{
     open_model, open_new_model,
     terminal::bar,
 };
-use crate::{ParcelWriter, control::Client, forecast::Forecast, identity};
+use crate::{BundleWriter, control::Client, forecast::Forecast, identity};
 
 /// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
 const BUILD_PATIENCE: Duration = Duration::from_secs(600);
@@ -94,9 +94,9 @@ impl Publish {
         };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
 
-        let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
-        parcel.delta(&record, packed.chunks.into_iter().map(Ok))?;
-        self.destination.deliver(&parcel.finish()?, &station)?;
+        let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
+        bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
+        self.destination.deliver(&bundle.finish()?, &station)?;
         format.print(&Published(forecast))
     }
 

@@ -14,7 +14,7 @@ use super::{
     carry::Destination,
     rollout::{Rules, warn_of_weak_evidence},
 };
-use crate::{ParcelWriter, control::Client, identity};
+use crate::{BundleWriter, control::Client, identity};
 
 /// Enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
@@ -87,9 +87,9 @@ impl Rollback {
             None => identity::find_key(&config.identity, &wanted),
         };
         let key = key.context("a rollback needs the rollout key; name it with --key")?;
-        let mut parcel = ParcelWriter::new(Vec::new(), &ledger)?;
-        parcel.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
-        self.destination.deliver(&parcel.finish()?, &station)?;
+        let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
+        bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
+        self.destination.deliver(&bundle.finish()?, &station)?;
         format.tell(
             json!({ "rolled_back": self.version }),
             format_args!(

@@ -133,7 +133,7 @@ pub fn recover(config: &Config, format: Format) -> Result<()> {
     let try_again =
         || tries.next().inspect(|_| std::thread::sleep(std::time::Duration::from_secs(1))).is_some();
     let release = busy("Verifying", || data.store.recover(&data.contents, try_again)).context(
-        "no version on this disk can be made current; start `driftnet boat`, which mends models from its neighbours",
+        "no version on this disk can be made current; start `driftnet boat`, which repairs models from its neighbours",
     )?;
     format.tell(
         json!({ "current": release.version }),

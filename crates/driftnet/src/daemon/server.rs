@@ -23,7 +23,7 @@ use super::{
     lease,
 };
 use crate::{
-    ParcelReader,
+    BundleReader,
     control::{self, Reply, Request},
     files,
 };
@@ -121,11 +121,11 @@ impl Server {
         }
     }
 
-    /// Each part of the parcel is synced before the next is read.
+    /// Each part of the bundle is synced before the next is read.
     fn submit(&self, stream: &UnixStream) -> Result<Reply> {
         let trust = control::ledger_from(self.ask(VerifiedRequest::Amendments)?)?.trust().clone();
-        let mut parcel = ParcelReader::new(stream, Some(trust))?;
-        while let Some(part) = parcel.next_part()? {
+        let mut bundle = BundleReader::new(stream, Some(trust))?;
+        while let Some(part) = bundle.next_part()? {
             self.ask(VerifiedRequest::Submit(part))?;
         }
         Ok(Reply::Done)

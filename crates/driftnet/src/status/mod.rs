@@ -73,7 +73,7 @@ fn delta_columns(release: &ReleaseStatus) -> [String; 4] {
 fn state(release: &ReleaseStatus, station: &Status) -> &'static str {
     match release {
         ReleaseStatus { rolled_back: true, .. } => "rolled back",
-        ReleaseStatus { damaged: true, .. } => "damaged on disk; being mended",
+        ReleaseStatus { damaged: true, .. } => "damaged on disk; being repaired",
         ReleaseStatus { failed: true, .. } => "the detector refused it",
         _ if station.running == Some(release.version) => "running",
         _ if release.version == Version::FACTORY => "factory model",

@@ -1,6 +1,6 @@
 use std::{fs::File, io::BufWriter};
 
-use driftnet::{ParcelReader, ParcelWriter};
+use driftnet::{BundleReader, BundleWriter};
 use driftnet_release::{BitSet, Epoch, Secret, Stage, Version, Watch};
 
 use crate::harbour::Harbour;
@@ -12,20 +12,20 @@ fn by_signing_many_large_stages() {
     harbour.start("shore");
     harbour.publish(2);
     harbour.at_shore("export before --records-only");
-    let ledger = ParcelReader::new(File::open(harbour.path("before")).unwrap(), None)
+    let ledger = BundleReader::new(File::open(harbour.path("before")).unwrap(), None)
         .unwrap()
         .merge_into(None)
         .unwrap();
     let key = Secret::from_text(&harbour.read("fleet/rollout.key")).unwrap();
     let (release, boats) = (ledger.newest_live().id(), Some(BitSet::from_iter([59_000])));
-    let mut parcel =
-        ParcelWriter::new(BufWriter::new(File::create(harbour.path("stages")).unwrap()), &ledger).unwrap();
+    let mut bundle =
+        BundleWriter::new(BufWriter::new(File::create(harbour.path("stages")).unwrap()), &ledger).unwrap();
     for soak_s in 0..9500 {
         let (boats, watch) = (boats.clone(), Watch { soak_s, ..Watch::default() });
         let stage = Stage { release, version: Version(2), epoch: Epoch::FIRST, percent: 1.0, boats, watch };
-        parcel.record(&stage.sign(&key, ledger.trust()).unwrap()).unwrap();
+        bundle.record(&stage.sign(&key, ledger.trust()).unwrap()).unwrap();
     }
-    drop(parcel.finish().unwrap());
+    drop(bundle.finish().unwrap());
     harbour.at_shore("import stages");
 
     harbour.at_shore("rollback 2");

@@ -70,22 +70,22 @@ fn versions_rise_and_build_only_on_live_ones() {
 }
 
 #[test]
-fn a_damaged_foreign_or_outdated_parcel_is_refused() {
+fn a_damaged_foreign_or_outdated_bundle_is_refused() {
     let harbour = Harbour::running(&["auk"]);
     harbour.write_model(2);
-    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out parcel");
-    let mut damaged = fs::read(harbour.path("parcel")).unwrap();
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out bundle");
+    let mut damaged = fs::read(harbour.path("bundle")).unwrap();
     *damaged.last_mut().unwrap() ^= 1;
     fs::write(harbour.path("damaged"), &damaged).unwrap();
     fs::write(harbour.path("short"), &damaged[..1000]).unwrap();
     harbour.refused(&format!("import damaged {SHORE}"), &["damaged"]);
     harbour.refused(&format!("import short {SHORE}"), &["cut short"]);
     harbour.refused(&format!("import fleet/roster {SHORE}"), &["publish --out"]);
-    let foreign = format!("import {} {SHORE}", harbour.path("parcel").display());
+    let foreign = format!("import {} {SHORE}", harbour.path("bundle").display());
     Harbour::running(&["brant"]).refused(&foreign, &["not signed by this fleet's release key"]);
 
     harbour.at_shore("publish model1 --version 2 --key fleet/release.key");
-    harbour.refused(&format!("import parcel {SHORE}"), &["version 2"]);
+    harbour.refused(&format!("import bundle {SHORE}"), &["version 2"]);
 }
 
 #[test]

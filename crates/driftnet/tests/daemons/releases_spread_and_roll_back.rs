@@ -65,16 +65,16 @@ fn a_crew_rolls_an_island_back_without_shore() {
 fn records_signed_to_a_file_take_effect_wherever_they_are_imported() {
     let harbour = Harbour::running(&["auk", "brant"]);
     harbour.write_model(2);
-    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out release.parcel");
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out release.bundle");
     assert_eq!(harbour.count("shore", "heard_release", 2), 0);
-    harbour.ok("import release.parcel --config brant/driftnet.toml");
+    harbour.ok("import release.bundle --config brant/driftnet.toml");
     harbour.wait_for("shore", "delivered", 2);
     harbour.at_shore("stage 2 --percent 100");
     harbour.wait_running("auk", 2);
 
-    harbour.at_shore("rollback 2 --out rollback.parcel");
+    harbour.at_shore("rollback 2 --out rollback.bundle");
     assert_eq!(harbour.count("shore", "heard_rollback", 2), 0);
-    harbour.ok("import rollback.parcel --config brant/driftnet.toml");
+    harbour.ok("import rollback.bundle --config brant/driftnet.toml");
     harbour.wait_running("auk", 1);
 }
 
@@ -102,10 +102,10 @@ fn boats_enrolled_in_bulk_get_new_numbers_and_can_share_the_factory_model() {
 fn a_boat_that_knows_the_manifest_can_still_be_handed_the_delta() {
     let harbour = Harbour::running(&["auk"]);
     harbour.write_model(2);
-    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out release.parcel");
-    harbour.at_shore("import release.parcel");
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out release.bundle");
+    harbour.at_shore("import release.bundle");
     harbour.wait_for("auk", "heard_release", 2);
-    harbour.ok("import release.parcel --config auk/driftnet.toml");
+    harbour.ok("import release.bundle --config auk/driftnet.toml");
 }
 
 #[test]
@@ -113,11 +113,11 @@ fn a_number_that_two_releases_share_cannot_be_staged() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("shore");
     harbour.write_model(3);
-    harbour.at_shore("publish model3 --version 2 --key fleet/release.key --out twin.parcel");
+    harbour.at_shore("publish model3 --version 2 --key fleet/release.key --out twin.bundle");
     harbour.publish(2);
     harbour.stop("shore", Signal::TERM);
     harbour.start("auk");
-    harbour.ok("import twin.parcel --config auk/driftnet.toml");
+    harbour.ok("import twin.bundle --config auk/driftnet.toml");
     harbour.start("shore");
     harbour.wait_until("shore hears of both", || harbour.count("shore", "heard_release", 2) == 2);
     harbour.refused("stage 2 --percent 100 --config shore/driftnet.toml", &["two releases", "roll"]);

@@ -48,12 +48,12 @@ fn a_delta_larger_than_the_daemons_memory_is_imported_and_one_cut_short_is_refus
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("shore");
     harbour.write_model_with_head(2, 45_000_000);
-    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out parcel");
-    fs::write(harbour.path("short"), &fs::read(harbour.path("parcel")).unwrap()[..30_000_000]).unwrap();
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --out bundle");
+    fs::write(harbour.path("short"), &fs::read(harbour.path("bundle")).unwrap()[..30_000_000]).unwrap();
     harbour.refused("import short --config shore/driftnet.toml", &["cut short"]);
     assert_eq!(harbour.status("shore")["records"], 0);
 
-    harbour.at_shore("import parcel");
+    harbour.at_shore("import bundle");
     harbour.wait_for("shore", "built", 2);
     let peak = harbour.peak_memory("shore");
     assert!(peak < 32_000_000, "shore took {peak} bytes");

@@ -57,7 +57,7 @@ fn a_signal_stops_a_daemon_cleanly_and_it_restarts_into_the_same_version() {
 }
 
 #[test]
-fn recover_passes_over_a_rotten_model_and_restores_a_lost_link() {
+fn recover_passes_over_a_corrupt_model_and_restores_a_lost_link() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.release(2);
     harbour.wait_running("auk", 2);

@@ -24,7 +24,7 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
     let (mut misbehaves, mut reverting) = (false, false);
     for entry in &log.entries {
         match *entry.event {
-            _ if entry.forgets => course = Course { rotten: course.rotten, ..Course::new() },
+            _ if entry.forgets => course = Course { corrupt: course.corrupt, ..Course::new() },
             Happening::Running { version, .. } => {
                 let included = signed.stages.get(&version).and_then(|boats| boats.get(boat));
                 if version != FACTORY && included.is_none_or(|&at| at > entry.t) {
@@ -42,8 +42,10 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
             }
             Happening::HeardRollback { .. } => reverting = true,
             Happening::Detector { .. } => misbehaves = true,
-            Happening::LoadFailed { version } if misbehaves && reverting => _ = course.rotten.insert(version),
-            Happening::Rot { what: Rot::Running, ref versions } => course.rotten.extend(versions),
+            Happening::LoadFailed { version } if misbehaves && reverting => {
+                _ = course.corrupt.insert(version)
+            }
+            Happening::Rot { what: Rot::Running, ref versions } => course.corrupt.extend(versions),
             Happening::Kill | Happening::PowerCut => course.cut_short(entry.awake),
             _ => {}
         }
@@ -56,18 +58,18 @@ struct Course {
     running: Version,
     loaded: BTreeSet<Version>,
     /// Those that were corrupted, until the boat has fallen past them.
-    rotten: BTreeSet<Version>,
+    corrupt: BTreeSet<Version>,
     /// A version that loaded for the first time, the one before it, and when; until the boat says `activated`.
     unfinished: Option<(Version, Version, f64)>,
 }
 
 impl Course {
     fn new() -> Self {
-        Self { running: FACTORY, loaded: [FACTORY].into(), rotten: BTreeSet::new(), unfinished: None }
+        Self { running: FACTORY, loaded: [FACTORY].into(), corrupt: BTreeSet::new(), unfinished: None }
     }
 
     fn run(&mut self, version: Version, awake: f64) {
-        let passed = self.rotten.split_off(&(version + 1));
+        let passed = self.corrupt.split_off(&(version + 1));
         self.loaded.retain(|loaded| !passed.contains(loaded));
         self.unfinished = self.loaded.insert(version).then_some((version, self.running, awake));
         self.running = version;
@@ -86,7 +88,7 @@ impl Course {
     /// too, it may have to fall further than the next good version that it ever loaded.
     fn floor(&self, rolled_back: &BTreeSet<Version>) -> Option<Version> {
         let newest_two = self.loaded.iter().rev().take(2);
-        let good = |version: &&Version| !rolled_back.contains(version) && !self.rotten.contains(version);
+        let good = |version: &&Version| !rolled_back.contains(version) && !self.corrupt.contains(version);
         [&self.running].into_iter().chain(newest_two).find(good).copied()
     }
 }

@@ -35,7 +35,7 @@ pub enum Tamper {
     /// Give errors for this long.
     Fail(DiskFault, Span),
     /// Flip a byte at each of these places.
-    Rot(Rot, Vec<Place>),
+    Corrupt(Rot, Vec<Place>),
 }
 
 /// A file in the data folder, and an offset in it.
@@ -73,7 +73,7 @@ impl Director<'_> {
         outcome
     }
 
-    pub(super) fn rot(
+    pub(super) fn corrupt(
         &mut self,
         now: Micros,
         stations: &[Station],
@@ -139,7 +139,7 @@ impl Director<'_> {
         };
         let hit = places.iter().map(|(file, _)| file).filter(|file| what == Rot::Running || is_delta(file));
         let versions = hit.filter_map(|file| version_of(file)).collect::<BTreeSet<_>>().into_iter().collect();
-        (Tamper::Rot(what, places), Happening::Rot { what, versions })
+        (Tamper::Corrupt(what, places), Happening::Rot { what, versions })
     }
 }
 

@@ -133,7 +133,7 @@ impl Director<'_> {
             Action::FailDisk { what, over, .. } => {
                 return on_disks(Tamper::Fail(what, over), Happening::FailDisk { what, over });
             }
-            Action::Rot { what, .. } => return self.rot(now, &chosen, what, fleet),
+            Action::Rot { what, .. } => return self.corrupt(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),
             Action::Stage { version, percent } => {
                 return fleet.stage(version, percent).map(|()| self.staging_since = Some(now));

@@ -29,20 +29,20 @@ pub(crate) struct Knowledge {
 #[derive(Clone, Default)]
 pub(crate) struct State {
     pub life: Life,
-    /// `None` also while the model that it runs has rotted.
+    /// `None` also while the model that it runs has been corrupted.
     pub running: Option<Version>,
     pub holds: BTreeSet<Version>,
     /// The widest stage that it has heard for each version, in percent. Stages are nested.
     pub stages: BTreeMap<Version, f64>,
     pub rollbacks: BTreeSet<Version>,
     /// The models that the lab has corrupted, and that it has not run since.
-    pub rotten: BTreeSet<Version>,
-    /// If it has a snapshot, the models that are rotten in that.
+    pub corrupt: BTreeSet<Version>,
+    /// If it has a snapshot, the models that are corrupt in that.
     pub snapshot: Option<BTreeSet<Version>>,
     /// The versions whose manifests it has lost to corruption. Such a model is only bytes.
     pub orphans: BTreeSet<Version>,
-    /// The newest version there was when the lab last rotted its records.
-    rotted_up_to: Version,
+    /// The newest version there was when the lab last corrupted its records.
+    corrupted_up_to: Version,
     last_ran: Option<Version>,
     memory: Memory,
     /// When it last lost its records. What it said before then no longer holds, however late the line comes.
@@ -116,19 +116,19 @@ impl Knowledge {
             Happening::Delivered { version } => _ = state.holds.insert(version),
             Happening::Running { version, .. } => {
                 (state.running, state.last_ran) = (Some(version), Some(version));
-                state.rotten.remove(&version);
+                state.corrupt.remove(&version);
             }
             Happening::Stopped => state.running = None,
             Happening::Refused { version } => _ = state.holds.remove(&version),
-            Happening::Snapshot => state.snapshot = Some(state.rotten.clone()),
-            Happening::Restore => state.rotten = state.snapshot.clone().unwrap_or_default(),
-            Happening::Wipe => state.rotten.clear(),
+            Happening::Snapshot => state.snapshot = Some(state.corrupt.clone()),
+            Happening::Restore => state.corrupt = state.snapshot.clone().unwrap_or_default(),
+            Happening::Wipe => state.corrupt.clear(),
             Happening::Rot { what: Rot::Running, ref versions } => {
                 state.running.take_if(|running| versions.contains(running));
-                state.rotten.extend(versions);
+                state.corrupt.extend(versions);
             }
             Happening::Rot { what: Rot::Records, .. } => {
-                state.rotted_up_to = self.releases.keys().next_back().copied().unwrap_or(FACTORY)
+                state.corrupted_up_to = self.releases.keys().next_back().copied().unwrap_or(FACTORY)
             }
             Happening::Rot { ref versions, .. } => state.holds.retain(|held| !versions.contains(held)),
             _ => {}
@@ -181,7 +181,7 @@ impl Knowledge {
     /// Nor does it say which manifests it has lost to corruption. One that it gets again from a neighbour counts again.
     pub fn find_orphans(&mut self, lacks_manifest: impl Fn(Station, Version) -> bool) {
         for (station, state) in self.stations.iter_mut().enumerate() {
-            let at_risk = self.releases.range(..=state.rotted_up_to).map(|(&version, _)| version);
+            let at_risk = self.releases.range(..=state.corrupted_up_to).map(|(&version, _)| version);
             state.orphans = at_risk.filter(|&version| lacks_manifest(station, version)).collect();
         }
     }
@@ -198,8 +198,8 @@ impl Knowledge {
         {
             handed.retain(|&via| via != station);
         }
-        let State { life, rotten, snapshot, rotted_up_to, .. } = std::mem::take(state);
-        *state = State { life, rotten, snapshot, rotted_up_to, forgot_at: at, ..State::default() };
+        let State { life, corrupt, snapshot, corrupted_up_to, .. } = std::mem::take(state);
+        *state = State { life, corrupt, snapshot, corrupted_up_to, forgot_at: at, ..State::default() };
         if station == SHORE {
             (self.rollout, self.confirming) = (None, false);
         }

@@ -93,8 +93,8 @@ fn pool(knowledge: &Knowledge, island: &[Station]) -> State {
 /// The sound models on an island's disks, each with the manifest that proves it.
 fn models(knowledge: &Knowledge, island: &[Station], disks: &[Arc<dyn Disk>]) -> BTreeSet<Version> {
     let sound = |&station: &Station| {
-        let State { rotten, orphans, .. } = &knowledge.stations[station];
-        &(&models_on(&*disks[station]) - rotten) - orphans
+        let State { corrupt, orphans, .. } = &knowledge.stations[station];
+        &(&models_on(&*disks[station]) - corrupt) - orphans
     };
     island.iter().flat_map(sound).collect()
 }

@@ -79,7 +79,7 @@ impl Disks {
             Tamper::Snapshot => Ok(replace(&snapshot, data)?),
             Tamper::Restore => put_back(&snapshot),
             Tamper::Wipe => put_back(&self.provisioned),
-            Tamper::Rot(_, places) => {
+            Tamper::Corrupt(_, places) => {
                 Ok(places.iter().try_for_each(|(file, at)| flip(&data.join(file), *at))?)
             }
         }

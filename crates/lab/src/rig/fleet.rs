@@ -16,7 +16,7 @@ use super::{
     disks::Disks,
     hosts::{self, Hub, Port},
     inspector::{Finding, Truth},
-    operator::{Operator, Parcel},
+    operator::{BundleFile, Operator},
     radio::Antennas,
     usage::RigFigures,
 };
@@ -48,7 +48,7 @@ pub struct Processes<'a> {
     disks: Disks,
     trust: Trust,
     /// Releases that are signed and not yet handed to shore, by version and base.
-    packed: BTreeMap<(Version, Version), (Parcel, Truth)>,
+    packed: BTreeMap<(Version, Version), (BundleFile, Truth)>,
 }
 
 impl<'a> Processes<'a> {
@@ -160,20 +160,20 @@ impl Fleet for Processes<'_> {
             return Ok(());
         }
         self.reach(SHORE)?;
-        let parcel = self.operator.pack(version, base, model)?;
-        let contents = self.operator.read(&parcel, &self.trust)?;
-        let manifest = contents.records.first().context("the parcel is empty")?;
+        let bundle = self.operator.pack(version, base, model)?;
+        let contents = self.operator.read(&bundle, &self.trust)?;
+        let manifest = contents.records.first().context("the bundle is empty")?;
         let chunks = contents.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
-        let Content::Release(release) = &manifest.content else { bail!("the parcel has no manifest") };
-        self.packed.insert((version, base), (parcel, Truth::new(release, chunks, model)?));
+        let Content::Release(release) = &manifest.content else { bail!("the bundle has no manifest") };
+        self.packed.insert((version, base), (bundle, Truth::new(release, chunks, model)?));
         Ok(())
     }
 
     fn publish(&mut self, version: Version, base: Version, _: &Model, _: bool) -> Result<()> {
-        let (parcel, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
+        let (bundle, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
         self.reach(SHORE)?;
         self.crew.inspector.publish(truth);
-        self.operator.import(&parcel, SHORE)
+        self.operator.import(&bundle, SHORE)
     }
 
     fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()> {
@@ -198,9 +198,9 @@ impl Fleet for Processes<'_> {
         self.reach(via)?;
         // Shore knows every release. Without it the operator must go by what the boat knows.
         let signer = if self.reach(SHORE).is_ok() { SHORE } else { via };
-        let parcel = self.operator.sign_rollback(version, signer)?;
+        let bundle = self.operator.sign_rollback(version, signer)?;
         self.crew.inspector.roll_back(version);
-        self.operator.import(&parcel, via)
+        self.operator.import(&bundle, via)
     }
 
     fn set_life(&mut self, station: Station, from: Life, to: Life) {

@@ -39,8 +39,8 @@ pub struct Inspector {
     published: Arc<RwLock<Published>>,
     /// For each station, the versions that it has loaded and not heard a rollback for.
     good: Vec<BTreeSet<Version>>,
-    /// What the lab has ever rotted on each station. Claims about that are no longer checked.
-    rotted: BTreeSet<(Station, Rot)>,
+    /// What the lab has ever corrupted on each station. Claims about that are no longer checked.
+    corrupted: BTreeSet<(Station, Rot)>,
     found: Sender<Finding>,
     findings: Receiver<Finding>,
     /// To the [`DiskReader`].
@@ -103,7 +103,7 @@ impl Inspector {
                 }
             }
         })?;
-        Ok(Self { published, good, rotted: BTreeSet::new(), found, findings, claims })
+        Ok(Self { published, good, corrupted: BTreeSet::new(), found, findings, claims })
     }
 
     pub fn publish(&self, truth: Truth) {
@@ -160,7 +160,7 @@ impl Inspector {
             _ => return,
         };
         let spoilt_by = if matches!(claim, Claim::Delta(_)) { Rot::Chunks } else { Rot::Running };
-        if !self.rotted.contains(&(station, spoilt_by)) {
+        if !self.corrupted.contains(&(station, spoilt_by)) {
             self.inspect(at, station, claim);
         }
     }
@@ -170,7 +170,7 @@ impl Inspector {
         self.wait();
         match *tamper {
             Tamper::Restore | Tamper::Wipe => self.good[station] = BTreeSet::from([FACTORY]),
-            Tamper::Rot(what, _) => _ = self.rotted.insert((station, what)),
+            Tamper::Corrupt(what, _) => _ = self.corrupted.insert((station, what)),
             _ => {}
         }
     }

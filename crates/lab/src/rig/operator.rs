@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use driftnet::{Group, ParcelReader};
+use driftnet::{BundleReader, Group};
 use driftnet_node::Bundle;
 use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
 use driftnet_shore::Plan;
@@ -153,28 +153,28 @@ impl<'a> Operator<'a> {
         self.spawn(command.stdout(log.try_clone()?).stderr(log))
     }
 
-    /// Packs and signs a release. Nobody knows of it until the parcel is imported.
-    pub fn pack(&self, version: Version, base: Version, model: &Model) -> Result<Parcel> {
+    /// Packs and signs a release. Nobody knows of it until the bundle is imported.
+    pub fn pack(&self, version: Version, base: Version, model: &Model) -> Result<BundleFile> {
         let (name, version, base) = (format!("release-{version}"), version.to_string(), base.to_string());
         self.with_file(model, |file| {
             let publish = ["publish", file, "--version", &version, "--base", &base];
             self.run_at(SHORE, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name]].concat())
         })?;
-        Ok(Parcel(name))
+        Ok(BundleFile(name))
     }
 
     /// A release's manifest, with all of its delta.
-    pub fn read(&self, Parcel(name): &Parcel, trust: &Trust) -> Result<Bundle> {
-        let mut parcel = ParcelReader::new(File::open(self.root.join(name))?, Some(trust.clone()))?;
+    pub fn read(&self, BundleFile(name): &BundleFile, trust: &Trust) -> Result<Bundle> {
+        let mut bundle = BundleReader::new(File::open(self.root.join(name))?, Some(trust.clone()))?;
         let mut whole = Bundle::default();
-        while let Some(Bundle { records, chunks }) = parcel.next_part()? {
+        while let Some(Bundle { records, chunks }) = bundle.next_part()? {
             whole.records = records;
             whole.chunks.extend(chunks);
         }
         Ok(whole)
     }
 
-    pub fn import(&self, Parcel(name): &Parcel, station: Station) -> Result<()> {
+    pub fn import(&self, BundleFile(name): &BundleFile, station: Station) -> Result<()> {
         self.run_at(station, &["import", name]).map(drop)
     }
 
@@ -203,11 +203,11 @@ impl<'a> Operator<'a> {
         self.run_at(SHORE, &["rollout", &version.to_string(), "--stages", &stages, "--soak", &soak]).map(drop)
     }
 
-    /// Signs a rollback of a release that `signer` knows. Nobody hears of it until the parcel is imported.
-    pub fn sign_rollback(&self, version: Version, signer: Station) -> Result<Parcel> {
+    /// Signs a rollback of a release that `signer` knows. Nobody hears of it until the bundle is imported.
+    pub fn sign_rollback(&self, version: Version, signer: Station) -> Result<BundleFile> {
         let (name, version) = (format!("rollback-{version}"), version.to_string());
         self.run_at(signer, &["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name])?;
-        Ok(Parcel(name))
+        Ok(BundleFile(name))
     }
 
     fn config(&self, station: Station) -> String {
@@ -244,4 +244,4 @@ impl<'a> Operator<'a> {
 }
 
 /// A file of signed records, by its name in the run's folder.
-pub struct Parcel(String);
+pub struct BundleFile(String);

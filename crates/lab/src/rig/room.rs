@@ -57,7 +57,7 @@ fn space(scenario: &Scenario, boats: u64) -> f64 {
         // Nothing can be shared between file systems.
         models += boats + 1;
     }
-    // Every station holds each delta, and so does the parcel that brings it to shore.
+    // Every station holds each delta, and so does the bundle that brings it to shore.
     models as f64 * model + (boats + 2) as f64 * (scenario.total_delta() + STATION_OVERHEAD) as f64
 }
 
@@ -67,7 +67,7 @@ pub fn needs_volumes(scenario: &Scenario) -> bool {
     actions.any(|action| matches!(action, Action::PowerCut { .. } | Action::FillDisk { .. }))
 }
 
-/// Room for every version and one being mended, twice over. An image takes only what is written to it.
+/// Room for every version and one being repaired, twice over. An image takes only what is written to it.
 pub fn volume_size(scenario: &Scenario) -> u64 {
     let models = scenario.releases().count() as u64 + 2;
     2 * (models * scenario.fleet.model.0 + scenario.total_delta()) + VOLUME_OVERHEAD

@@ -64,9 +64,9 @@ pub(super) struct Boat {
     now: Micros,
     clock: Clock,
     pub disk: Arc<MemoryDisk>,
-    /// With the files that were rotten in it.
+    /// With the files that were corrupt in it.
     snapshot: Option<(MemoryDisk, BTreeSet<PathBuf>)>,
-    rot_due: Vec<(PathBuf, u64)>,
+    corruption_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
     pub stand_in: StandIn,
     daemon: Option<Box<Daemon>>,
@@ -100,7 +100,7 @@ impl Boat {
             disk,
             stand_in: StandIn::default(),
             snapshot: None,
-            rot_due: Vec::new(),
+            corruption_due: Vec::new(),
             daemon: None,
             attacker: None,
             timer: None,
@@ -130,46 +130,46 @@ impl Boat {
 
     pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) {
         let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
-        if matches!(tamper, Tamper::Restore | Tamper::Wipe | Tamper::Rot(Rot::Records, _)) {
+        if matches!(tamper, Tamper::Restore | Tamper::Wipe | Tamper::Corrupt(Rot::Records, _)) {
             self.inspector.forget();
         }
         match tamper {
             Tamper::CutPower => self.disk.power_cut(now, self.seeds.random()),
             Tamper::Snapshot => {
-                self.snapshot = Some((self.disk.snapshot(now), self.inspector.rotted.clone()))
+                self.snapshot = Some((self.disk.snapshot(now), self.inspector.corrupted.clone()))
             }
             Tamper::Restore => {
-                let (disk, rotted) = self.snapshot.as_ref().expect("the director saw one taken");
+                let (disk, corrupted) = self.snapshot.as_ref().expect("the director saw one taken");
                 self.disk.restore(disk);
-                self.inspector.rotted = rotted.clone();
+                self.inspector.corrupted = corrupted.clone();
             }
             Tamper::Wipe => {
                 self.disk.restore(provisioned);
-                self.inspector.rotted.clear();
+                self.inspector.corrupted.clear();
             }
             Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
             Tamper::ReadOnly(read_only) => self.disk.set_read_only(read_only),
             Tamper::Fail(fault, span) => self.disk.fail(fault, now..now + Duration::from_micros(span.0)),
-            // No program can see rot that falls between its last read and the detector's opening, so that waits.
-            Tamper::Rot(Rot::Running, places)
+            // No program can see corruption that falls between its last read and the detector's opening, so that waits.
+            Tamper::Corrupt(Rot::Running, places)
                 if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
             {
-                self.rot_due.extend(places);
+                self.corruption_due.extend(places);
             }
-            Tamper::Rot(_, places) => self.rot(places),
+            Tamper::Corrupt(_, places) => self.corrupt(places),
         }
     }
 
-    fn rot_what_waited(&mut self) {
-        let places = std::mem::take(&mut self.rot_due);
-        self.rot(places);
+    fn corrupt_what_waited(&mut self) {
+        let places = std::mem::take(&mut self.corruption_due);
+        self.corrupt(places);
     }
 
-    fn rot(&mut self, places: Vec<(PathBuf, u64)>) {
+    fn corrupt(&mut self, places: Vec<(PathBuf, u64)>) {
         for (file, offset) in places {
             // If it had to wait, the file may be gone.
             let _ = self.disk.flip(&file, offset);
-            self.inspector.rotted.insert(file);
+            self.inspector.corrupted.insert(file);
         }
     }
 
@@ -265,7 +265,7 @@ impl Boat {
 
     fn kill(&mut self) {
         self.disk.kill(self.disk_time());
-        self.rot_what_waited();
+        self.corrupt_what_waited();
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {
             self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
@@ -349,8 +349,8 @@ impl Boat {
             }
         }
         daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());
-        if !self.rot_due.is_empty() && !daemon.is_about_to_load() {
-            self.rot_what_waited();
+        if !self.corruption_due.is_empty() && !daemon.is_about_to_load() {
+            self.corrupt_what_waited();
         }
         let deadline = daemon.node.poll_timeout();
         if self.timer.is_none_or(|(set_for, _)| set_for != deadline) {

@@ -18,8 +18,8 @@ pub(super) struct Inspector {
     activated: BTreeSet<Version>,
     /// The files that the lab has corrupted, and that have not been fetched again. A job may have removed one, and not
     /// yet told the boat.
-    pub rotted: BTreeSet<PathBuf>,
-    /// Whether its records have rotted since it last started.
+    pub corrupted: BTreeSet<PathBuf>,
+    /// Whether its records have been corrupted since it last started.
     may_forget: bool,
     sent_bad: bool,
     /// The last second in which it sent a symbol of a rolled-back version.
@@ -31,7 +31,7 @@ impl Inspector {
         Self {
             disk,
             activated: BTreeSet::new(),
-            rotted: BTreeSet::new(),
+            corrupted: BTreeSet::new(),
             may_forget: false,
             sent_bad: false,
             sent_rolled_back: None,
@@ -63,7 +63,7 @@ impl Inspector {
                 match world.releases.get(&version).map(|release| self.disk.gaps(now, release)) {
                     Some(gaps) if gaps.is_empty() => None,
                     // The boat does not know yet. That is no lie, and no delivery either.
-                    Some(gaps) if gaps.iter().all(|file| self.rotted.contains(file)) => {
+                    Some(gaps) if gaps.iter().all(|file| self.corrupted.contains(file)) => {
                         return [None, None];
                     }
                     _ => Some(Happening::FalseDelivery { version: version.0 }),
@@ -80,9 +80,9 @@ impl Inspector {
 
     pub fn fetched(&mut self, ChunkRef { release, part, number }: &ChunkRef) {
         let file = chunk_file(release, *part, *number);
-        // Rot can fall between the writing and the end of the job.
-        if !self.disk.is_rotten(&file) {
-            self.rotted.remove(&file);
+        // Corruption can fall between the writing and the end of the job.
+        if !self.disk.is_corrupt(&file) {
+            self.corrupted.remove(&file);
         }
     }
 
@@ -92,7 +92,7 @@ impl Inspector {
         self.may_forget = true;
     }
 
-    /// A manifest that has rotted takes its version along at the next start, even if that has loaded since.
+    /// A manifest that has been corrupted takes its version along at the next start, even if that has loaded since.
     pub fn start(&mut self) {
         if std::mem::take(&mut self.may_forget) {
             self.activated.clear();
@@ -100,14 +100,14 @@ impl Inspector {
     }
 
     /// `no_fallback`, unless the two newest versions that it activated and the factory version are each
-    /// whole on disk, rolled back, or rotted by the lab.
+    /// whole on disk, rolled back, or corrupted by the lab.
     pub fn fallbacks(&self, now: Duration, ledger: &Ledger) -> Option<Happening> {
         let needed: BTreeSet<_> = self.activated.iter().rev().take(2).chain([&Version::FACTORY]).collect();
         let (mut live, found) =
             (ledger.live().filter(|release| needed.contains(&release.version)), self.disk.fallbacks(now));
         let kept = live.all(|release| {
             found.contains(release)
-                || self.disk.has_rotten_model(now, release)
+                || self.disk.has_corrupt_model(now, release)
                 || self.disk.is_orphan(release)
         });
         (!kept).then_some(Happening::NoFallback)

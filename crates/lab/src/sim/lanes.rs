@@ -127,7 +127,7 @@ impl Running {
         self.pauses.get(self.pauses.partition_point(|&at| at < reached)).copied().unwrap_or(self.length)
     }
 
-    /// Whatever it would have mended is mended all the same, since the disk cannot take that back.
+    /// Whatever it would have repaired is repaired all the same, since the disk cannot take that back.
     fn give_up_verifying(&mut self, now: Micros, disk: &MemoryDisk) {
         let end = self.next_pause(now);
         if let Done::Verify(_, result) | Done::VerifyFactory(result) = &mut self.done

@@ -109,22 +109,22 @@ pub fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
     violations.map(ToString::to_string).chain(unmet).collect()
 }
 
-/// A rotten model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
+/// A corrupt model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
 /// but a boat whose last resort, the factory version, is past its parity can only stop the detector in time.
 fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
     let before = history.iter().filter(|line| line.boat == violation.boat && line.t <= violation.t);
-    let (mut rotten, mut in_snapshot) = (false, false);
+    let (mut corrupt, mut in_snapshot) = (false, false);
     for line in before {
         match &line.event {
-            Happening::Rot { what: Rot::Running, versions } => rotten |= versions.contains(&FACTORY),
-            Happening::FactoryMended | Happening::Wipe => rotten = false,
-            Happening::Snapshot => in_snapshot = rotten,
-            Happening::Restore => rotten = in_snapshot,
+            Happening::Rot { what: Rot::Running, versions } => corrupt |= versions.contains(&FACTORY),
+            Happening::FactoryMended | Happening::Wipe => corrupt = false,
+            Happening::Snapshot => in_snapshot = corrupt,
+            Happening::Restore => corrupt = in_snapshot,
             _ => {}
         }
     }
     let is_slow_revert = violation.promise == 2 && violation.what.starts_with("stopped version");
-    rotten && is_slow_revert && !went_to_a_sound_fallback(violation, history)
+    corrupt && is_slow_revert && !went_to_a_sound_fallback(violation, history)
 }
 
 /// Whether what it ran next was on its disk and unharmed all along, so that the factory version was not needed.

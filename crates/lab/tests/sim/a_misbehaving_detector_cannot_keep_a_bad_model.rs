@@ -65,8 +65,8 @@ fn a_version_that_it_loaded_and_had_not_yet_confirmed_is_stopped_too() {
 #[test]
 fn restarts_do_not_put_off_the_stop() {
     let restart = ["after = '15s', do = 'kill', boats = 'all'", "after = '1s', do = 'start', boats = 'all'"];
-    let (hangs, mends) = (detector("60s", "hangs"), detector("5m", "none"));
-    let outcome = play(&[&[&*hangs, ROLL_BACK][..], &restart.repeat(4), &[&mends]].concat());
+    let (hangs, repairs) = (detector("60s", "hangs"), detector("5m", "none"));
+    let outcome = play(&[&[&*hangs, ROLL_BACK][..], &restart.repeat(4), &[&repairs]].concat());
     assert_eq!(loads(&outcome).first(), Some(&0));
 }
 

@@ -1,4 +1,4 @@
-//! Power cuts, and disks that are old, empty, full or rotten, may cost time and never a promise.
+//! Power cuts, and disks that are old, empty, full or corrupt, may cost time and never a promise.
 
 use driftnet_lab::{history::Happening, scenario::Scenario, sim};
 
@@ -70,7 +70,7 @@ fn a_full_disk_delays_a_release_and_never_a_rollback() {
 }
 
 #[test]
-fn rot_found_at_a_start_is_mended() {
+fn corruption_found_at_a_start_is_repaired() {
     for (radio, what) in
         RADIOS.into_iter().flat_map(|radio| ["chunks", "running", "records"].map(|what| (radio, what)))
     {
@@ -86,7 +86,7 @@ fn rot_found_at_a_start_is_mended() {
 }
 
 #[test]
-fn the_scrub_finds_a_rotten_model_and_the_boat_falls_back_mends_it_and_returns() {
+fn the_scrub_finds_a_corrupt_model_and_the_boat_falls_back_repairs_it_and_returns() {
     for radio in RADIOS {
         let rot = event("at = '3m'", "rot", "boats = 'boat12'\nwhat = 'running'");
         let run =
@@ -102,7 +102,7 @@ fn the_scrub_finds_a_rotten_model_and_the_boat_falls_back_mends_it_and_returns()
 }
 
 #[test]
-fn a_rotten_factory_version_is_mended_with_no_neighbour() {
+fn a_corrupt_factory_version_is_repaired_with_no_neighbour() {
     let events = [
         event("at = '0s'", "cut", "boats = 'boat12'"),
         event("at = '0s'", "rot", "boats = 'same'\nwhat = 'running'"),
@@ -112,7 +112,7 @@ fn a_rotten_factory_version_is_mended_with_no_neighbour() {
 }
 
 #[test]
-fn rotten_chunks_are_fetched_again_and_no_others() {
+fn corrupt_chunks_are_fetched_again_and_no_others() {
     for radio in RADIOS {
         let events = [
             release("at = '0s'", 2, ""),
@@ -121,14 +121,14 @@ fn rotten_chunks_are_fetched_again_and_no_others() {
         ];
         let run = Run::passing(radio, &events, "running = 2");
         let found = run.times(Some("boat12"), |event| *event == Happening::Damaged { version: 2 })[0];
-        let mended = run.times(Some("boat12"), |event| *event == Happening::Delivered { version: 2 })[1];
+        let repaired = run.times(Some("boat12"), |event| *event == Happening::Delivered { version: 2 })[1];
         // The whole delta takes ten seconds of air.
-        assert!(mended - found < 8.0, "{radio}: {} s", mended - found);
+        assert!(repaired - found < 8.0, "{radio}: {} s", repaired - found);
     }
 }
 
 #[test]
-fn records_that_rot_in_both_copies_are_mended_before_a_restart_can_forget_them() {
+fn records_corrupt_in_both_copies_are_repaired_before_a_restart_can_forget_them() {
     let events = [
         release("at = '0s'", 2, ""),
         event("at = '3m'", "cut", "boats = 'boat12'"),

@@ -138,7 +138,7 @@ impl Boat {
     }
 
     /// Flips a byte in a new copy of the file, since other folders may share the old one.
-    pub fn rot(&self, file: impl AsRef<Path>, at: usize) {
+    pub fn corrupt(&self, file: impl AsRef<Path>, at: usize) {
         let file = self.path(file);
         let mut bytes = fs::read(&file).unwrap();
         bytes[at] ^= 1;
@@ -146,7 +146,7 @@ impl Boat {
         fs::write(&file, bytes).unwrap();
     }
 
-    pub fn rot_block(&self, version: &Published, block: usize) {
-        self.rot(version_folder(&version.release).join(WEIGHTS), block * BLOCK_SIZE + 100);
+    pub fn corrupt_block(&self, version: &Published, block: usize) {
+        self.corrupt(version_folder(&version.release).join(WEIGHTS), block * BLOCK_SIZE + 100);
     }
 }

@@ -128,7 +128,7 @@ impl Watch<'_> {
                 self.reporter.lines.iter().fold(last_heartbeat, |latest, &(at, ..)| latest.max(at + 1));
             self.log_for_all(died, &Happening::PowerCut)?;
             self.read_logs()?;
-            // All that the boats ever claimed is checked against what the power loss left, before they can mend it.
+            // All that the boats ever claimed is checked against what the power loss left, before they can repair it.
             self.crew.inspector.wait();
             self.log_for_all(wall_clock(), &Happening::Start)?;
         }

@@ -12,7 +12,7 @@ pub(super) struct File {
     pub sealed: bool,
     pub executable: bool,
     /// The lab has flipped a byte of it.
-    pub rotten: bool,
+    pub corrupt: bool,
     extents: Extents,
     unsynced: Option<Box<Unsynced>>,
 }
@@ -43,9 +43,9 @@ impl File {
         self.extents.0.shrink_to_fit();
     }
 
-    /// Rot: no write, so nothing to sync, and no respect for permissions.
+    /// Corruption: no write, so nothing to sync, and no respect for permissions.
     pub fn flip(&mut self, offset: u64) {
-        self.rotten = true;
+        self.corrupt = true;
         self.extents.flip(offset);
         if let Some(unsynced) = &mut self.unsynced {
             unsynced.before.flip(offset);

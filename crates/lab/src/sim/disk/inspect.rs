@@ -30,20 +30,20 @@ impl MemoryDisk {
         (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)).filter_map(gap).collect()
     }
 
-    /// Whether a power cut at `now` would leave the model as the lab rotted it, or it is so at present.
-    pub fn has_rotten_model(&self, now: Duration, release: &Release) -> bool {
+    /// Whether a power cut at `now` would leave the model as the lab corrupted it, or it is so at present.
+    pub fn has_corrupt_model(&self, now: Duration, release: &Release) -> bool {
         let file = version_folder(release).join(MODEL_FILE);
-        self.is_rotten(&file) || self.synced(now).is_rotten(&file)
+        self.is_corrupt(&file) || self.synced(now).is_corrupt(&file)
     }
 
-    /// Whether the model is whole, though the lab has rotted the records that would say so.
+    /// Whether the model is whole, though the lab has corrupted the records that would say so.
     pub fn is_orphan(self: &Arc<Self>, release: &Release) -> bool {
-        self.is_rotten(Path::new(RECORDS[1]))
+        self.is_corrupt(Path::new(RECORDS[1]))
             && self.model_hash(&version_folder(release)) == Some(release.model.index)
     }
 
-    pub fn is_rotten(&self, file: &Path) -> bool {
-        self.state().live.file(file).is_ok_and(|file| file.rotten)
+    pub fn is_corrupt(&self, file: &Path) -> bool {
+        self.state().live.file(file).is_ok_and(|file| file.corrupt)
     }
 
     /// The versions that have loaded, and that a power cut at `now` would leave whole.

@@ -58,7 +58,7 @@ fn a_revert_waits_for_its_fallback() {
 }
 
 #[test]
-fn a_shortage_is_never_rot_however_long_it_lasts() {
+fn a_shortage_is_never_corruption_however_long_it_lasts() {
     let later = event("at = '15m'", "heal", "");
     assert_nothing_is_condemned(&[
         release("at = '0s'", 2, ""),
@@ -68,7 +68,7 @@ fn a_shortage_is_never_rot_however_long_it_lasts() {
 }
 
 #[test]
-fn what_stays_unreadable_is_rot_until_it_can_be_read() {
+fn what_stays_unreadable_is_corruption_until_it_can_be_read() {
     let events =
         [release("at = '0s'", 2, ""), fail("at = '2m'", "reads", "5m"), event("at = '10m'", "heal", "")];
     let scenario: Scenario =

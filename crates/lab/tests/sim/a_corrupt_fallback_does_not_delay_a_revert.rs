@@ -26,7 +26,7 @@ fn revert_after(corruptions: usize) -> Report {
 }
 
 #[test]
-fn what_the_parity_covers_is_mended_within_the_limit() {
+fn what_the_parity_covers_is_repaired_within_the_limit() {
     let report = revert_after(1);
     assert!(report.passed() && report.running[&1] == 1, "{report:#?}");
     assert!(report.rollbacks[0].slowest_revert_s > Some(15.0), "it found no corruption: {report:#?}");

@@ -1,6 +1,6 @@
-//! Mends a built version where it lies, by writing over its rotten blocks and no others.
+//! Repairs a built version where it lies, by writing over its corrupt blocks and no others.
 //!
-//! Only verified bytes are written, and only where the wrong ones are. So a mend that is cut short leaves nothing
+//! Only verified bytes are written, and only where the wrong ones are. So a repair that is cut short leaves nothing
 //! worse than it found, needs no space, and may run beside another.
 
 use bytes::Bytes;
@@ -11,36 +11,36 @@ use crate::{JobError, Lacks, ModelFiles, Repairs, Store, parity, sources::Source
 impl Store {
     /// Reads the whole version, and repairs what is corrupt from whatever on this disk verifies.
     /// [`JobError::Damaged`] means that the folder must be written anew.
-    pub(crate) fn mend(&self, release: &Release, base: Option<&Release>) -> Result<Repairs, JobError> {
+    pub(crate) fn repair(&self, release: &Release, base: Option<&Release>) -> Result<Repairs, JobError> {
         let (index, mut repairs) = self.open_version(release)?;
         let files = self.files(release, &index);
         let numbers = index.numbered().map(|(number, _)| number);
-        let mut rotten: BitSet =
+        let mut corrupt: BitSet =
             numbers.filter(|&number| self.block(&index, &files, number).is_err()).collect();
-        let delta = base.filter(|_| !rotten.is_empty()).and_then(|base| self.open_delta(release, base));
+        let delta = base.filter(|_| !corrupt.is_empty()).and_then(|base| self.open_delta(release, base));
         let mut sources = Sources::new(self, release, &index, delta);
         for (number, hash) in index.numbered() {
-            if let Some(block) = rotten.contains(number).then(|| sources.block(number, hash)).flatten() {
+            if let Some(block) = corrupt.contains(number).then(|| sources.block(number, hash)).flatten() {
                 // If the folder itself had it this time, the first read only failed.
-                if sources.is_rotten(number) {
+                if sources.is_corrupt(number) {
                     self.replace(&files, &index, number, block)?;
                     repairs.blocks += 1;
                 }
-                rotten.remove(number);
+                corrupt.remove(number);
             }
         }
         // Last, since it reads the whole model again.
-        if !rotten.is_empty() && *release == self.factory {
+        if !corrupt.is_empty() && *release == self.factory {
             for (number, block) in
-                parity::restore(&*self.disk, &*self.math, &files, &rotten).unwrap_or_default()
+                parity::restore(&*self.disk, &*self.math, &files, &corrupt).unwrap_or_default()
             {
                 self.replace(&files, &index, number, block)?;
                 repairs.blocks += 1;
-                rotten.remove(number);
+                corrupt.remove(number);
             }
         }
-        if !rotten.is_empty() {
-            return Err(JobError::Lacks(Lacks::Blocks(rotten)));
+        if !corrupt.is_empty() {
+            return Err(JobError::Lacks(Lacks::Blocks(corrupt)));
         }
         repairs.unsigned += twice(|| self.restore_shape(release, &index))?;
         Ok(repairs)

@@ -19,7 +19,7 @@ fn provider_and_listener() -> (Boat, Boat) {
 }
 
 #[test]
-fn a_chunk_is_decoded_from_plain_and_blended_symbols_together() {
+fn a_chunk_is_decoded_from_plain_and_xor_coded_symbols_together() {
     let (provider, mut listener) = provider_and_listener();
     let code = SECOND.release.layout(Part::Delta).code(0);
     let mut symbols = code.encode(&SECOND.chunks[0].bytes, 0..10);
@@ -29,7 +29,7 @@ fn a_chunk_is_decoded_from_plain_and_blended_symbols_together() {
 }
 
 #[test]
-fn a_rotten_ingredient_is_named_and_never_blended_in_or_out() {
+fn a_corrupt_xor_operand_is_named_and_never_used() {
     let (provider, listener) = provider_and_listener();
     let symbols = xor_coded(&provider, 0..SECOND.release.layout(Part::Delta).code(0).needed());
     let jobs = [
@@ -37,7 +37,7 @@ fn a_rotten_ingredient_is_named_and_never_blended_in_or_out() {
         (&listener, Job::Assemble(chunk(&SECOND, Part::Delta, 0), symbols)),
     ];
     for (boat, job) in jobs {
-        boat.rot(chunk_file(&SECOND.release, Part::Delta, 1), 5);
+        boat.corrupt(chunk_file(&SECOND.release, Part::Delta, 1), 5);
         assert_eq!(boat.lacks(job), Lacks::Delta(BitSet::from_iter([1])));
     }
 }

@@ -7,25 +7,25 @@ use driftnet_release::*;
 use driftnet_store::*;
 
 #[test]
-fn a_rotten_chunk_is_never_served_and_is_no_longer_listed() {
+fn a_corrupt_chunk_is_never_served_and_is_no_longer_listed() {
     let mut boat = Boat::new();
     boat.run_all(download(&SECOND));
-    boat.rot(chunk_file(&SECOND.release, Part::Delta, 1), 5);
+    boat.corrupt(chunk_file(&SECOND.release, Part::Delta, 1), 5);
     assert!(matches!(
         boat.run(Job::Encode(chunk(&SECOND, Part::Delta, 1), XorSet::NONE, 0..1)),
         Err(JobError::Damaged)
     ));
     assert_eq!(boat.restart().deltas[0].1, BitSet::from_iter([0, 2]));
-    boat.rot(chunk_file(&SECOND.release, Part::Delta, 2), 5);
+    boat.corrupt(chunk_file(&SECOND.release, Part::Delta, 2), 5);
     assert_eq!(boat.lacks(build(&SECOND, Some(&FLEET.factory))), Lacks::Delta(BitSet::from_iter([1, 2])));
 }
 
 #[test]
-fn a_rotten_version_is_mended_by_fetching_only_what_no_other_version_has() {
+fn a_corrupt_version_is_repaired_by_fetching_only_what_no_other_version_has() {
     let boat = Boat::new();
     boat.run_all(upgrade(&SECOND, &FLEET.factory));
-    boat.rot_block(&SECOND, 1);
-    boat.rot_block(&SECOND, 2);
+    boat.corrupt_block(&SECOND, 1);
+    boat.corrupt_block(&SECOND, 2);
     assert!(matches!(boat.run(Job::Verify(SECOND.release.clone())), Err(JobError::Damaged)));
     assert!(matches!(
         boat.run(Job::Encode(chunk(&SECOND, Part::Model, 1), XorSet::NONE, 0..1)),
@@ -37,10 +37,10 @@ fn a_rotten_version_is_mended_by_fetching_only_what_no_other_version_has() {
 }
 
 #[test]
-fn a_rotten_base_costs_only_the_blocks_that_need_it() {
+fn a_corrupt_base_costs_only_the_blocks_that_need_it() {
     let boat = Boat::new();
     boat.run_all(download(&SECOND));
-    boat.rot_block(&FLEET.factory, 2);
+    boat.corrupt_block(&FLEET.factory, 2);
     assert_eq!(boat.lacks(build(&SECOND, Some(&FLEET.factory))), Lacks::Blocks(BitSet::from_iter([2])));
 }
 
@@ -60,23 +60,23 @@ fn a_missing_or_longer_file_is_damage_too() {
 }
 
 #[test]
-fn a_rotten_index_is_made_again_from_the_folder() {
+fn a_corrupt_index_is_made_again_from_the_folder() {
     let mut boat = Boat::new();
     boat.run_all(upgrade(&SECOND, &FLEET.factory));
-    boat.rot(chunk_file(&SECOND.release, Part::Index, 0), 5);
+    boat.corrupt(chunk_file(&SECOND.release, Part::Index, 0), 5);
     assert_eq!(boat.recover().unwrap(), Version(2));
     boat.run_all([Job::Encode(chunk(&SECOND, Part::Index, 0), XorSet::NONE, 0..1)]);
 }
 
 #[test]
-fn with_every_version_rotten_the_factory_one_comes_back_from_parity() {
+fn with_every_version_corrupt_the_factory_one_comes_back_from_parity() {
     for blocks in [[0, 3], [1, 2]] {
         let mut boat = Boat::new();
         boat.run_all(upgrade(&SECOND, &FLEET.factory));
-        boat.rot(chunk_file(&FLEET.factory.release, Part::Index, 0), 5);
+        boat.corrupt(chunk_file(&FLEET.factory.release, Part::Index, 0), 5);
         for block in blocks {
-            boat.rot_block(&FLEET.factory, block);
-            boat.rot_block(&SECOND, block);
+            boat.corrupt_block(&FLEET.factory, block);
+            boat.corrupt_block(&SECOND, block);
         }
         assert_eq!(boat.recover().unwrap(), Version::FACTORY);
         assert!(boat.runs(&FLEET.factory));
@@ -84,23 +84,23 @@ fn with_every_version_rotten_the_factory_one_comes_back_from_parity() {
 }
 
 #[test]
-fn rotten_parity_is_skipped_and_too_much_rot_is_reported() {
+fn corrupt_parity_is_skipped_and_too_much_corruption_is_reported() {
     let mut boat = Boat::new();
-    boat.rot("factory.parity", 100);
-    boat.rot_block(&FLEET.factory, 1);
+    boat.corrupt("factory.parity", 100);
+    boat.corrupt_block(&FLEET.factory, 1);
     assert_eq!(boat.recover().unwrap(), Version::FACTORY);
-    boat.rot_block(&FLEET.factory, 1);
-    boat.rot_block(&FLEET.factory, 2);
+    boat.corrupt_block(&FLEET.factory, 1);
+    boat.corrupt_block(&FLEET.factory, 2);
     assert_eq!(boat.lacks(build(&FLEET.factory, None)), Lacks::Blocks(BitSet::from_iter([1, 2])));
 }
 
 #[test]
-fn each_copy_of_the_records_mends_the_other() {
+fn each_copy_of_the_records_repairs_the_other() {
     let mut boat = Boat::new();
     boat.run_all([Job::SaveRecords(vec![FLEET.rollback(&SECOND.release), FLEET.rollback(&THIRD.release)])]);
-    boat.rot(RECORDS[0], 40);
-    boat.rot(RECORDS[1], 512 + 40);
-    boat.rot("charter.a", 40);
+    boat.corrupt(RECORDS[0], 40);
+    boat.corrupt(RECORDS[1], 512 + 40);
+    boat.corrupt("charter.a", 40);
     assert_eq!(boat.restart().records.len(), 2);
     for lost in [RECORDS[0], RECORDS[1], "charter.b", "charter.a"] {
         fs::remove_file(boat.path(lost)).unwrap();
@@ -109,11 +109,11 @@ fn each_copy_of_the_records_mends_the_other() {
 }
 
 #[test]
-fn a_mended_old_mark_does_not_undo_a_newer_one() {
+fn a_repaired_old_mark_does_not_undo_a_newer_one() {
     let mut boat = Boat::new();
     boat.run_all([Mark::Failed, Mark::Loaded].map(|mark| Job::Mark(SECOND.release.clone(), mark)));
     boat.run_all([download(&SECOND), vec![build(&SECOND, Some(&FLEET.factory))]].concat());
-    boat.rot(RECORDS[0], 20);
+    boat.corrupt(RECORDS[0], 20);
     assert_eq!(boat.restart().marks[1], (SECOND.release.clone(), Mark::Loaded));
 }
 
@@ -128,21 +128,21 @@ fn a_boat_that_lost_both_copies_starts_and_finds_its_versions_again() {
 }
 
 #[test]
-fn a_sound_version_is_served_though_its_index_has_rotted() {
+fn a_sound_version_is_served_though_its_index_is_corrupt() {
     let boat = Boat::new();
     boat.run_all(upgrade(&SECOND, &FLEET.factory));
     for part in [Part::Index, Part::Model] {
-        boat.rot(chunk_file(&SECOND.release, Part::Index, 0), 5);
+        boat.corrupt(chunk_file(&SECOND.release, Part::Index, 0), 5);
         boat.run_all([Job::Encode(chunk(&SECOND, part, 0), XorSet::NONE, 0..1)]);
     }
 }
 
 #[test]
-fn a_scrub_mends_the_records_the_charter_and_the_parity() {
+fn a_scrub_repairs_the_records_the_charter_and_the_parity() {
     let mut boat = Boat::new();
     boat.run_all([Job::SaveRecords(SECOND.records.clone())]);
     let sound = ["charter.a", "factory.parity"].map(|file| std::fs::read(boat.path(file)).unwrap());
-    ["records.a", "charter.a", "factory.parity"].iter().for_each(|file| boat.rot(file, 40));
+    ["records.a", "charter.a", "factory.parity"].iter().for_each(|file| boat.corrupt(file, 40));
     std::fs::remove_file(boat.path("records.b")).unwrap();
     boat.run_all([Scrub::Records, Scrub::Parity].map(Job::Scrub));
     assert!(["charter.a", "factory.parity"].map(|file| std::fs::read(boat.path(file)).unwrap()) == sound);

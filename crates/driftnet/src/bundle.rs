@@ -1,6 +1,6 @@
 //! Records and deltas on their way to a station by hand: over the control socket, or in a file.
 //!
-//! A parcel is a label, then entries of `kind ‖ length ‖ bytes`. It is written and read as a stream, so a station
+//! A bundle is a label, then entries of `kind ‖ length ‖ bytes`. It is written and read as a stream, so a station
 //! never holds more of it than one part at a time. Amendments come first and in order, since the rest may need them.
 
 use std::io::{self, Read, Write};
@@ -12,7 +12,7 @@ use driftnet_release::{
     Chunk, Content, Direct, MAX_RECORD_SIZE, Record, Release, Trust, Verified, VerifyError,
 };
 
-const LABEL: &[u8; 18] = b"driftnet parcel 1\n";
+const LABEL: &[u8; 18] = b"driftnet bundle 1\n";
 
 const END: u8 = 0;
 /// Begins an export, for a reader that has no station to ask.
@@ -26,23 +26,23 @@ const PART_SIZE: usize = 2 << 20;
 
 const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
 
-pub struct ParcelWriter<W>(W);
+pub struct BundleWriter<W>(W);
 
-impl<W: Write> ParcelWriter<W> {
+impl<W: Write> BundleWriter<W> {
     /// Begins with the ledger's amendments.
     pub fn new(out: W, ledger: &Ledger) -> io::Result<Self> {
-        let mut parcel = Self::labelled(out)?;
-        ledger.amendments().into_iter().try_for_each(|record| parcel.record(record))?;
-        Ok(parcel)
+        let mut bundle = Self::labelled(out)?;
+        ledger.amendments().into_iter().try_for_each(|record| bundle.record(record))?;
+        Ok(bundle)
     }
 
     /// Begins with the charter, and all of the ledger's records.
     pub fn export(out: W, ledger: &Ledger) -> io::Result<Self> {
-        let mut parcel = Self::labelled(out)?;
-        parcel.entry(CHARTER, ledger.trust().bytes())?;
+        let mut bundle = Self::labelled(out)?;
+        bundle.entry(CHARTER, ledger.trust().bytes())?;
         let others = ledger.records().filter(|record| !matches!(record.content, Content::Amendment(_)));
-        ledger.amendments().into_iter().chain(others).try_for_each(|record| parcel.record(record))?;
-        Ok(parcel)
+        ledger.amendments().into_iter().chain(others).try_for_each(|record| bundle.record(record))?;
+        Ok(bundle)
     }
 
     pub fn record(&mut self, record: &Verified<Record>) -> io::Result<()> {
@@ -74,10 +74,10 @@ impl<W: Write> ParcelWriter<W> {
     }
 }
 
-/// Believes nothing in a parcel until it has verified it.
-pub struct ParcelReader<R> {
+/// Believes nothing in a bundle until it has verified it.
+pub struct BundleReader<R> {
     input: R,
-    /// With the parcel's amendments so far.
+    /// With the bundle's amendments so far.
     trust: Trust,
     /// An old export may hold records that a rotation has since dropped. They are no reason to refuse the rest.
     export: bool,
@@ -87,8 +87,8 @@ pub struct ParcelReader<R> {
     chunks_read: usize,
 }
 
-impl<R: Read> ParcelReader<R> {
-    /// With no `trust`, the parcel must be an export, and its own charter is taken on faith.
+impl<R: Read> BundleReader<R> {
+    /// With no `trust`, the bundle must be an export, and its own charter is taken on faith.
     pub fn new(mut input: R, trust: Option<Trust>) -> Result<Self> {
         let label = read(&mut input, LABEL.len()).ok();
         ensure!(
@@ -106,7 +106,7 @@ impl<R: Read> ParcelReader<R> {
         Ok(Self { input, trust, export, entry, chunks_read: 0 })
     }
 
-    /// `ledger` with the parcel's records. Its deltas are verified, and dropped.
+    /// `ledger` with the bundle's records. Its deltas are verified, and dropped.
     pub fn merge_into(mut self, ledger: Option<Ledger>) -> Result<Ledger> {
         let mut ledger = ledger.unwrap_or_else(|| Ledger::new(self.trust.clone()));
         while let Some(part) = self.next_part()? {
@@ -115,7 +115,7 @@ impl<R: Read> ParcelReader<R> {
         Ok(ledger)
     }
 
-    /// The next part to submit, or `None` at the parcel's end.
+    /// The next part to submit, or `None` at the bundle's end.
     pub fn next_part(&mut self) -> Result<Option<Bundle>> {
         match self.entry.0 {
             END if self.entry.1.is_empty() => Ok(None),
