@@ -17,7 +17,7 @@ fn broken(story: &str) -> Vec<u8> {
         let words: Vec<_> = line.split_whitespace().collect();
         let (t, boat, event, version) = (words[0], words[1], words[2], words.get(3).unwrap_or(&"0"));
         let hash = words.get(4).unwrap_or(version);
-        // What rots is always version 3's.
+        // What is corrupted is always version 3's.
         let (what, version) = if event == "rot" { (version, &"0") } else { (&"", version) };
         text += &format!(
             r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","versions":[3]}}"#
@@ -116,10 +116,10 @@ fn only_an_old_or_empty_disk_lets_a_boat_forget() {
 }
 
 #[test]
-fn rot_lets_a_boat_fall_past_the_rotten_version_once() {
-    let rotted = "1 a running 2; 2 a running 3; 9 a rot running";
-    assert_eq!(broken(&format!("{rotted}; 10 a running 2; 11 a running 3")), NONE);
-    assert_eq!(broken(&format!("{rotted}; 10 a running 1")), [4]);
-    assert_eq!(broken(&format!("{rotted}; 10 a running 2; 11 a running 3; 12 a running 2")), [4]);
-    assert_eq!(broken(&format!("{rotted}; 10 a running 3 rotten")), [1]);
+fn corruption_lets_a_boat_fall_past_the_corrupt_version_once() {
+    let corrupted = "1 a running 2; 2 a running 3; 9 a rot running";
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 2; 11 a running 3")), NONE);
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 1")), [4]);
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 2; 11 a running 3; 12 a running 2")), [4]);
+    assert_eq!(broken(&format!("{corrupted}; 10 a running 3 corrupt")), [1]);
 }

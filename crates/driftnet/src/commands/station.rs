@@ -9,7 +9,6 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use humantime_serde::re::humantime;
 use serde_json::json;
 
 use super::{
@@ -114,7 +113,7 @@ impl Doctor {
     pub fn run(self, format: Format) -> Result<()> {
         let findings = busy("Examining", || doctor::examine(&self.station.config, !self.no_radio));
         format.print(&findings)?;
-        ensure!(findings.problems() == 0, "this station is not fit for sea; mend each problem above");
+        ensure!(findings.problems() == 0, "this station is not fit for sea; fix each problem above");
         Ok(())
     }
 }
@@ -134,7 +133,7 @@ pub fn recover(config: &Config, format: Format) -> Result<()> {
     let try_again =
         || tries.next().inspect(|_| std::thread::sleep(std::time::Duration::from_secs(1))).is_some();
     let release = busy("Verifying", || data.store.recover(&data.contents, try_again)).context(
-        "no version on this disk can be made current; start `driftnet boat`, which mends models from its neighbours",
+        "no version on this disk can be made current; start `driftnet boat`, which repairs models from its neighbours",
     )?;
     format.tell(
         json!({ "current": release.version }),

@@ -102,13 +102,13 @@ struct Boat {
     /// When it last started, and whether it has restarted since its last report.
     up_since: u64,
     restarted: bool,
-    reports: VecDeque<Envelope>,
+    reports: VecDeque<ReportInFlight>,
     /// Shore's count.
     restarts: Restarts,
 }
 
 #[derive(Clone, Copy)]
-struct Envelope {
+struct ReportInFlight {
     arrives_at: u64,
     report: (State, Health),
     restarted: bool,
@@ -184,8 +184,7 @@ impl Rollout {
         let asked =
             self.boats.iter().zip(&self.observations).filter(|(_, observation)| seems_well(observation));
         let answers = asked.take(POLLED).map(|(boat, observation)| {
-            observation.heard == Heard::Lately
-                && boat.reports.back().is_none_or(|envelope| is_well(envelope.report))
+            observation.heard == Heard::Lately && boat.reports.back().is_none_or(|sent| is_well(sent.report))
         });
         let answers: Vec<_> = answers.collect();
         answers.iter().filter(|&&well| well).count() * 4 >= answers.len() * 3
@@ -212,15 +211,19 @@ impl Rollout {
             {
                 let report = self.kind.sample(boat, now, self.storm_at, &mut self.dice);
                 let arrives_at = now + self.dice.random_range(REPORT_DELAY);
-                boat.reports.push_back(Envelope { arrives_at, report, restarted: take(&mut boat.restarted) });
+                boat.reports.push_back(ReportInFlight {
+                    arrives_at,
+                    report,
+                    restarted: take(&mut boat.restarted),
+                });
             }
-            while let Some(&envelope) = boat.reports.front().filter(|envelope| envelope.arrives_at <= now) {
+            while let Some(&sent) = boat.reports.front().filter(|sent| sent.arrives_at <= now) {
                 boat.reports.pop_front();
-                let (state, health) = envelope.report;
-                observation.report = Some(envelope.report);
+                let (state, health) = sent.report;
+                observation.report = Some(sent.report);
                 observation.unhealthy_already = health.is_unhealthy(&state)
                     && (observation.unhealthy_already || observation.membership == Membership::Outside);
-                boat.restarts.note(Time(now * SECOND), &state, &health, envelope.restarted);
+                boat.restarts.note(Time(now * SECOND), &state, &health, sent.restarted);
             }
             observation.restarting = boat.restarts.at(Time(now * SECOND));
             let quiet_since = |since: u64| now.saturating_sub(since.max(boat.cut_off_at));
