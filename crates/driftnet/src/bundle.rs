@@ -7,7 +7,7 @@ use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use driftnet_node::{Bundle, Ledger};
+use driftnet_node::{BundlePart, Ledger};
 use driftnet_release::{
     Chunk, Content, Direct, MAX_RECORD_SIZE, Record, Release, Trust, Verified, VerifyError,
 };
@@ -116,7 +116,7 @@ impl<R: Read> BundleReader<R> {
     }
 
     /// The next part to submit, or `None` at the bundle's end.
-    pub fn next_part(&mut self) -> Result<Option<Bundle>> {
+    pub fn next_part(&mut self) -> Result<Option<BundlePart>> {
         match self.entry.0 {
             END if self.entry.1.is_empty() => Ok(None),
             RECORD => self.records().map(Some),
@@ -125,8 +125,8 @@ impl<R: Read> BundleReader<R> {
         }
     }
 
-    fn records(&mut self) -> Result<Bundle> {
-        let (mut part, mut size) = (Bundle::default(), 0);
+    fn records(&mut self) -> Result<BundlePart> {
+        let (mut part, mut size) = (BundlePart::default(), 0);
         while self.entry.0 == RECORD && size < PART_SIZE {
             size += self.entry.1.len();
             if let Some(record) = self.verify_entry()? {
@@ -138,11 +138,11 @@ impl<R: Read> BundleReader<R> {
         Ok(part)
     }
 
-    fn chunks(&mut self) -> Result<Bundle> {
+    fn chunks(&mut self) -> Result<BundlePart> {
         let manifest = self.verify_entry()?.context("it holds a withdrawn release; make a new export")?;
         let Content::Release(release) = &manifest.content else { bail!(CUT_SHORT) };
         let chunks = self.read_chunks(release)?;
-        Ok(Bundle { records: vec![manifest], chunks })
+        Ok(BundlePart { records: vec![manifest], chunks })
     }
 
     fn read_chunks(&mut self, release: &Release) -> Result<Vec<Verified<Chunk>>> {

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftnet_node::{Bundle, Ledger, Radio};
+use driftnet_node::{BundlePart, Ledger, Radio};
 use driftnet_release::{
     BoatId, Change, Charter, Content, Epoch, FrameKey, Index, Keys, Licence, Manifest, Math, Member,
     MemoryModel, Packed, Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack,
@@ -100,7 +100,7 @@ impl Signer {
         base: Version,
         model: &Model,
         radio: Radio,
-    ) -> Result<(Release, Bundle)> {
+    ) -> Result<(Release, BundlePart)> {
         let (base, files) = (self.ledger.base_for(version, Some(base))?, model.as_file());
         let Packed { model, delta, chunks } = pack(
             base,
@@ -114,16 +114,16 @@ impl Signer {
         let record = manifest.sign(&self.key(), self.trust())?;
         let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };
         self.models.insert(version, files);
-        Ok((release, Bundle { chunks, ..self.for_shore(record) }))
+        Ok((release, BundlePart { chunks, ..self.for_shore(record) }))
     }
 
-    pub fn rollback(&mut self, version: Version, via: Station) -> Result<Bundle> {
+    pub fn rollback(&mut self, version: Version, via: Station) -> Result<BundlePart> {
         let record = driftnet_shore::rollback(self.shore.key(&self.ledger)?, &self.ledger, version)?;
         Ok(if via == SHORE { self.for_shore(record) } else { bundle(record) })
     }
 
     /// Keeps all that is in `export`, which is shore's ledger.
-    pub fn rotate(&mut self, export: &Ledger) -> Result<Bundle> {
+    pub fn rotate(&mut self, export: &Ledger) -> Result<BundlePart> {
         export.records().for_each(|record| _ = self.ledger.insert(record.clone()));
         let (seed, next) = (self.seed, Epoch(self.trust().epoch().0 + 1));
         let keys = Keys {
@@ -134,14 +134,14 @@ impl Signer {
         self.amend(Change::Rotate(Rotation { keys, ..self.ledger.closing(&[])? }))
     }
 
-    pub fn revoke(&mut self, boats: &[Station]) -> Result<Bundle> {
+    pub fn revoke(&mut self, boats: &[Station]) -> Result<BundlePart> {
         let mut dice = dice(self.seed, "revocation", self.trust().generation().0.into());
         let boats = boats.iter().map(|&boat| BoatId(boat as u16)).collect();
         let (roster, shore) = (self.shore.roster(&self.ledger), key(self.seed, SHORE).public());
         self.amend(Change::revoke(boats, &roster, shore, dice.random()))
     }
 
-    fn amend(&mut self, change: Change) -> Result<Bundle> {
+    fn amend(&mut self, change: Change) -> Result<BundlePart> {
         let record = change.sign(&self.key(), self.trust())?;
         Ok(self.for_shore(record))
     }
@@ -151,14 +151,14 @@ impl Signer {
         epoch_key(self.seed, self.trust().epoch())
     }
 
-    fn for_shore(&mut self, record: Verified<Record>) -> Bundle {
+    fn for_shore(&mut self, record: Verified<Record>) -> BundlePart {
         self.ledger.insert(record.clone());
         bundle(record)
     }
 }
 
-fn bundle(record: Verified<Record>) -> Bundle {
-    Bundle { records: vec![record], chunks: Vec::new() }
+fn bundle(record: Verified<Record>) -> BundlePart {
+    BundlePart { records: vec![record], chunks: Vec::new() }
 }
 
 fn epoch_key<R: Role>(seed: u64, epoch: Epoch) -> Secret<R> {

@@ -37,5 +37,5 @@ pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{DetectorCall, Event, Hook, Notice, Output, Ticket};
 pub use reports::{Cusum, HEARTBEAT, MOST_CANARIES};
 pub use retention::Retention;
-pub use submissions::Bundle;
+pub use submissions::BundlePart;
 pub use wire::{Frame, Keyring};

@@ -20,7 +20,7 @@ const MAX_PARTIAL: usize = 8;
 /// A delta can come in as many bundles as keep them small, each with the manifest. The bundle that completes
 /// the delta is the one whose records take effect.
 #[derive(Clone, Debug, Default)]
-pub struct Bundle {
+pub struct BundlePart {
     pub records: Vec<Verified<Record>>,
     pub chunks: Vec<Verified<Chunk>>,
 }
@@ -49,7 +49,7 @@ impl Submissions {
         &mut self,
         out: &mut Outputs,
         ledger: &Ledger,
-        Bundle { mut records, chunks }: Bundle,
+        BundlePart { mut records, chunks }: BundlePart,
         saved: impl Fn(&Verified<Record>) -> bool,
         vet: impl Fn(&Release) -> Result<(), LedgerError>,
     ) -> Ticket {

@@ -123,7 +123,7 @@ fn shore_is_told_of_a_model_that_brings_the_computer_down_as_it_loads() {
 }
 
 #[test]
-fn going_back_from_a_model_that_did_not_load_never_loads_rot() {
+fn going_back_from_a_model_that_did_not_load_never_loads_corruption() {
     let (mut bench, second, third) = on_third();
     bench.deliver(&publish(4, &FLEET.factory));
     let model = bench.path(version_folder(&third.release).join("model.bin"));

@@ -1,4 +1,4 @@
-//! Records, symbols, jobs, answers, restarts and rot, shuffled. Set `SEEDS` for a longer search.
+//! Records, symbols, jobs, answers, restarts and corruption, shuffled. Set `SEEDS` for a longer search.
 
 mod bench;
 
@@ -20,12 +20,12 @@ fn with_a_sound_disk() {
 }
 
 #[test]
-fn with_rot_and_a_neighbour_to_mend_from() {
+fn with_corruption_and_a_neighbour_to_repair_from() {
     seeds().for_each(|seed| Voyage::new(seed, &[Part::Delta, Part::Index, Part::Model], true).sail());
 }
 
 #[test]
-fn with_rot_and_a_neighbour_that_has_no_deltas() {
+fn with_corruption_and_a_neighbour_that_has_no_deltas() {
     seeds().for_each(|seed| Voyage::new(seed, &[Part::Index, Part::Model], true).sail());
 }
 
@@ -87,7 +87,7 @@ impl Voyage {
         let (mut bench, stormy_steps) = (Bench::new(), self.records.len() * STEPS_PER_RECORD);
         for step in 0..stormy_steps + CALM_STEPS {
             if step < stormy_steps && self.dice.u8(..150) == 0 {
-                self.rot(&bench);
+                self.corrupt(&bench);
                 bench = bench.restart();
                 self.first_call = bench.call.is_some();
             }
@@ -116,7 +116,7 @@ impl Voyage {
         }
     }
 
-    fn rot(&mut self, bench: &Bench) {
+    fn corrupt(&mut self, bench: &Bench) {
         for Published { release, .. } in self.versions.iter().filter(|_| self.rots) {
             let loose = [Part::Delta, Part::Index, Part::Model].map(|part| chunk_file(release, part, 0));
             for file in loose.into_iter().chain([version_folder(release).join("model.bin")]) {

@@ -152,7 +152,7 @@ fn a_boat_that_missed_it_all_hears_its_own_rollback_first() {
 }
 
 #[test]
-fn a_rotten_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever() {
+fn a_corrupt_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever() {
     let (mut bench, second) = running_second();
     let third = publish(3, &second);
     bench.deliver(&third);

@@ -5,7 +5,7 @@ mod office;
 
 use bench::{Bench, FLEET, fleet::Published};
 use driftnet_node::{
-    Bundle, Frame, Keyring, LedgerError, Withdrawal,
+    BundlePart, Frame, Keyring, LedgerError, Withdrawal,
     wire::{BadFrame, Body, ChunkId, Digest, Message, stream_id},
 };
 use driftnet_release::*;
@@ -174,7 +174,7 @@ fn a_rotation_fits_whatever_a_thief_of_the_rollout_key_has_signed_and_clears_it_
             .rollback(&keys.sign(&Manifest { version: Version(serial + 3), ..(*second.release).clone() }).0);
         office.records.extend([stage.sign(&keys.rollout_key, &keys.trust).unwrap(), rollback]);
     }
-    bench.node.submit(bench.now, Bundle { records: office.records.clone(), chunks: Vec::new() });
+    bench.node.submit(bench.now, BundlePart { records: office.records.clone(), chunks: Vec::new() });
     bench.pass(2);
     let log_size = |bench: &Bench| bench.path("records.a").metadata().unwrap().len();
     assert!(log_size(&bench) > 10_000_000);

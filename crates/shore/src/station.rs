@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, time::Duration};
 
-use driftnet_node::{Bundle, Frame, Hook, Node, Output, Settings, Ticket, Time};
+use driftnet_node::{BundlePart, Frame, Hook, Node, Output, Settings, Ticket, Time};
 use driftnet_release::Version;
 use driftnet_store::{Contents, Done};
 
@@ -56,7 +56,7 @@ impl Station {
         self.drive(now, |node| node.hold(now, lease))
     }
 
-    pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
+    pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
         self.drive(now, |node| node.submit(now, bundle))
     }
 

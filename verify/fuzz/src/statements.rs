@@ -35,7 +35,7 @@ pub fn run(input: &[u8]) {
         let mut station = Station::new(id, RadioKind::Channel);
         station
             .node
-            .submit(station.now, driftnet_node::Bundle { records: vec![record.clone()], chunks: vec![] });
+            .submit(station.now, driftnet_node::BundlePart { records: vec![record.clone()], chunks: vec![] });
         station.wait(std::time::Duration::from_secs(1));
         (station.node.status(), station.node.fleet(station.now));
     }

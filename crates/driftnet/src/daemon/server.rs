@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use driftnet_node::Bundle;
+use driftnet_node::BundlePart;
 use driftnet_shore::Order;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -46,7 +46,7 @@ pub enum VerifiedRequest {
     Outline,
     Amendments,
     Order(Order),
-    Submit(Bundle),
+    Submit(BundlePart),
     Hold(Duration),
 }
 

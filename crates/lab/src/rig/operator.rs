@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet::{BundleReader, Group};
-use driftnet_node::Bundle;
+use driftnet_node::BundlePart;
 use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
 use driftnet_shore::Plan;
 use driftnet_store::{Contents, RealDisk, Store};
@@ -165,10 +165,10 @@ impl<'a> Operator<'a> {
     }
 
     /// A release's manifest, with all of its delta.
-    pub fn read(&self, BundleFile(name): &BundleFile, trust: &Trust) -> Result<Bundle> {
+    pub fn read(&self, BundleFile(name): &BundleFile, trust: &Trust) -> Result<BundlePart> {
         let mut bundle = BundleReader::new(File::open(self.root.join(name))?, Some(trust.clone()))?;
-        let mut whole = Bundle::default();
-        while let Some(Bundle { records, chunks }) = bundle.next_part()? {
+        let mut whole = BundlePart::default();
+        while let Some(BundlePart { records, chunks }) = bundle.next_part()? {
             whole.records = records;
             whole.chunks.extend(chunks);
         }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_node::{Bundle, Frame, Ledger, Output, Retention, Settings, Time};
+use driftnet_node::{BundlePart, Frame, Ledger, Output, Retention, Settings, Time};
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
@@ -42,7 +42,7 @@ const SOCKET_BUFFER: usize = 92;
 
 #[derive(Clone)]
 pub(super) enum Errand {
-    Submit(Bundle),
+    Submit(BundlePart),
     Order(Order),
 }
 

@@ -95,13 +95,14 @@ impl ShoreAlone {
     }
 
     pub fn publish(&mut self, version: &Published) -> Option<Result<(), String>> {
-        let bundle = Bundle { records: version.records.clone(), chunks: version.chunks.clone() };
+        let bundle = BundlePart { records: version.records.clone(), chunks: version.chunks.clone() };
         let ticket = self.node.submit(self.time(), bundle);
         self.answer(ticket)
     }
 
     pub fn submit(&mut self, record: &Verified<Record>) -> Option<Result<(), String>> {
-        let ticket = self.node.submit(self.time(), Bundle { records: vec![record.clone()], chunks: vec![] });
+        let ticket =
+            self.node.submit(self.time(), BundlePart { records: vec![record.clone()], chunks: vec![] });
         self.answer(ticket)
     }
 

@@ -11,7 +11,7 @@ use crate::{
     install::is_at_hand,
     ledger::LedgerError,
     output::{Event, Notice, Outputs, Ticket},
-    submissions::Bundle,
+    submissions::BundlePart,
 };
 
 /// How long to wait after the disk refuses a record.
@@ -19,7 +19,7 @@ const SAVE_AGAIN: Duration = seconds(10);
 
 impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
-    pub fn submit(&mut self, now: Time, bundle: Bundle) -> Ticket {
+    pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
         self.link.now = now;
         let pending =
             |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);

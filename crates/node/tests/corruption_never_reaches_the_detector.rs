@@ -1,4 +1,4 @@
-//! Rot at the worst moments: while `check` runs, and under the last fallback when a rollback comes.
+//! Corruption at the worst moments: while `check` runs, and under the last fallback when a rollback comes.
 
 mod bench;
 
@@ -9,7 +9,7 @@ use driftnet_node::{Event, Hook};
 use driftnet_release::{Part, Version};
 use driftnet_store::{CURRENT, Lane, version_folder};
 
-fn rot(bench: &Bench, version: &Published) {
+fn corrupt(bench: &Bench, version: &Published) {
     let file = bench.path(version_folder(&version.release)).join("model.bin");
     let mut bytes = fs::read(&file).unwrap();
     bytes[2100] ^= 1;
@@ -30,14 +30,14 @@ fn running_second() -> (Bench, Published) {
 }
 
 #[test]
-fn a_model_that_rots_during_its_check_is_neither_activated_nor_condemned() {
+fn a_model_corrupted_during_its_check_is_neither_activated_nor_condemned() {
     for passes in [true, false] {
         let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
         bench.pass(20);
         bench.deliver(&second);
         bench.work(&Lane::ALL);
         assert_eq!(hook(&bench), Some((Hook::Check, 2)));
-        rot(&bench, &second);
+        corrupt(&bench, &second);
         bench.answer(passes);
         bench.work(&[Lane::Swaps]);
         assert!(bench.call.is_none() && bench.holds(CURRENT, &FLEET.factory));
@@ -60,7 +60,7 @@ fn a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it() {
         bench.report_jobs();
         assert!(bench.run_job(Lane::Swaps) && bench.run_job(Lane::Swaps));
     }
-    rot(&bench, &second);
+    corrupt(&bench, &second);
     if bench.call.is_none() {
         bench.report_jobs();
     }
@@ -72,10 +72,10 @@ fn a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it() {
 }
 
 #[test]
-fn a_revert_mends_the_factory_version_without_waiting_for_a_build() {
+fn a_revert_repairs_the_factory_version_without_waiting_for_a_build() {
     for known in [false, true] {
         let (mut bench, second) = running_second();
-        rot(&bench, &FLEET.factory);
+        corrupt(&bench, &FLEET.factory);
         while known && !bench.events.contains(&Event::Damaged { version: Version::FACTORY }) {
             bench.wait(1.0);
             bench.run_job(Lane::Records);
@@ -92,7 +92,7 @@ fn a_revert_mends_the_factory_version_without_waiting_for_a_build() {
 #[test]
 fn with_nothing_sound_to_revert_to_the_detector_is_stopped_until_a_neighbour_helps() {
     let (mut bench, second) = running_second();
-    rot(&bench, &FLEET.factory);
+    corrupt(&bench, &FLEET.factory);
     fs::remove_file(bench.path("factory.parity")).unwrap();
     bench.hear(&FLEET.rollback(&second.release));
     bench.work(&Lane::ALL);
