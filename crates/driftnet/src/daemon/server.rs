@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use driftnet_node::Bundle;
+use driftnet_node::BundlePart;
 use driftnet_shore::Order;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -23,7 +23,7 @@ use super::{
     lease,
 };
 use crate::{
-    ParcelReader,
+    BundleReader,
     control::{self, Reply, Request},
     files,
 };
@@ -46,7 +46,7 @@ pub enum VerifiedRequest {
     Outline,
     Amendments,
     Order(Order),
-    Submit(Bundle),
+    Submit(BundlePart),
     Hold(Duration),
 }
 
@@ -121,12 +121,12 @@ impl Server {
         }
     }
 
-    /// Each bundle is synced before the next is read.
+    /// Each part of the bundle is synced before the next is read.
     fn submit(&self, stream: &UnixStream) -> Result<Reply> {
         let trust = control::ledger_from(self.ask(VerifiedRequest::Amendments)?)?.trust().clone();
-        let mut parcel = ParcelReader::new(stream, Some(trust))?;
-        while let Some(bundle) = parcel.next_bundle()? {
-            self.ask(VerifiedRequest::Submit(bundle))?;
+        let mut bundle = BundleReader::new(stream, Some(trust))?;
+        while let Some(part) = bundle.next_part()? {
+            self.ask(VerifiedRequest::Submit(part))?;
         }
         Ok(Reply::Done)
     }

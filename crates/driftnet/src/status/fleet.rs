@@ -8,7 +8,7 @@ use std::{
 
 use driftnet_release::BoatId;
 use driftnet_shore::{Entry, FleetView, Rollout, TrialView};
-use humantime_serde::re::humantime::format_rfc3339_seconds;
+use humantime::format_rfc3339_seconds;
 
 use super::words::{self, grounds, or_dash, stages, state, verdict};
 
@@ -38,7 +38,7 @@ impl Display for Summary<'_> {
         if let Some(TrialView { version, percent, finding: Some(finding), .. }) = &fleet.trial {
             writeln!(f, "Version {version} at {percent}%: {}.\n  {}", verdict(finding), grounds(finding))?;
             let evidence = &finding.evidence;
-            for (title, boats) in [("Down", &evidence.unhealthy), ("Waiting for", &evidence.awaited)] {
+            for (title, boats) in [("Unhealthy", &evidence.unhealthy), ("Waiting for", &evidence.awaited)] {
                 if !boats.is_empty() {
                     writeln!(f, "  {title}: {}.", names(fleet, boats))?;
                 }

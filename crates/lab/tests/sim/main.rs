@@ -5,11 +5,11 @@ mod simulated;
 
 mod a_backlog_keeps_the_radios_pace;
 mod a_cap_leaves_air_for_others;
-mod a_disk_error_is_not_rot;
+mod a_corrupt_fallback_does_not_delay_a_revert;
+mod a_disk_error_is_not_corruption;
 mod a_lie_does_not_outlast_its_liar;
 mod a_misbehaving_detector_cannot_keep_a_bad_model;
 mod a_revert_takes_the_whole_disk;
-mod a_rotten_fallback_does_not_delay_a_revert;
 mod attackers_only_slow_their_neighbours;
 mod boats_outlive_their_disks;
 mod boats_recover_from_faults;

@@ -1,0 +1,130 @@
+//! Corruption at the worst moments: while `check` runs, and under the last fallback when a rollback comes.
+
+mod bench;
+
+use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{Event, Hook};
+use driftnet_release::{Part, Version};
+use driftnet_store::{CURRENT, Lane, version_folder};
+
+fn corrupt(bench: &Bench, version: &Published) {
+    let file = bench.path(version_folder(&version.release)).join("model.bin");
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[2100] ^= 1;
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+    fs::write(file, bytes).unwrap();
+}
+
+fn hook(bench: &Bench) -> Option<(Hook, u32)> {
+    bench.call.as_ref().map(|call| (call.hook, call.version.0))
+}
+
+fn running_second() -> (Bench, Published) {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    bench.pass(30);
+    assert!(bench.runs(&second));
+    (bench, second)
+}
+
+#[test]
+fn a_model_corrupted_during_its_check_is_neither_activated_nor_condemned() {
+    for passes in [true, false] {
+        let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+        bench.pass(20);
+        bench.deliver(&second);
+        bench.work(&Lane::ALL);
+        assert_eq!(hook(&bench), Some((Hook::Check, 2)));
+        corrupt(&bench, &second);
+        bench.answer(passes);
+        bench.work(&[Lane::Swaps]);
+        assert!(bench.call.is_none() && bench.holds(CURRENT, &FLEET.factory));
+        bench.pass(5);
+        assert!(bench.runs(&second));
+    }
+}
+
+#[test]
+fn a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.node.hold(bench.now, Duration::from_secs(60)).unwrap();
+    bench.deliver(&second);
+    bench.pass(59);
+    bench.wait(1.0);
+    // A short hold abandons the first try, whose mark and reading are still queued when the second begins.
+    bench.node.hold(bench.now, Duration::from_secs(1)).unwrap();
+    bench.wait(1.0);
+    for _try in 0..2 {
+        bench.report_jobs();
+        assert!(bench.run_job(Lane::Swaps) && bench.run_job(Lane::Swaps));
+    }
+    corrupt(&bench, &second);
+    if bench.call.is_none() {
+        bench.report_jobs();
+    }
+    assert_eq!(hook(&bench), Some((Hook::Check, 2)));
+    bench.answer(true);
+    bench.work(&[Lane::Swaps]);
+    assert_eq!(hook(&bench), None);
+    assert!(bench.holds(CURRENT, &FLEET.factory));
+}
+
+#[test]
+fn a_revert_repairs_the_factory_version_without_waiting_for_a_build() {
+    for known in [false, true] {
+        let (mut bench, second) = running_second();
+        corrupt(&bench, &FLEET.factory);
+        while known && !bench.events.contains(&Event::Damaged { version: Version::FACTORY }) {
+            bench.wait(1.0);
+            bench.run_job(Lane::Records);
+            bench.run_job(Lane::Builds);
+            bench.report_jobs();
+        }
+        bench.hear(&FLEET.rollback(&second.release));
+        bench.work(&[Lane::Records, Lane::Swaps]);
+        assert_eq!(hook(&bench), Some((Hook::Activate, 1)));
+        assert!(bench.holds(CURRENT, &FLEET.factory));
+    }
+}
+
+#[test]
+fn with_nothing_sound_to_revert_to_the_detector_is_stopped_until_a_neighbour_helps() {
+    let (mut bench, second) = running_second();
+    corrupt(&bench, &FLEET.factory);
+    fs::remove_file(bench.path("factory.parity")).unwrap();
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&Lane::ALL);
+    assert_eq!(hook(&bench), Some((Hook::Stop, 2)));
+    bench.answer(true);
+    bench.work(&Lane::ALL);
+    assert!(bench.call.is_none() && !bench.path(CURRENT).exists());
+    assert_eq!(bench.node.status().running, None);
+
+    bench.pass(1);
+    bench.hear_part(&FLEET.factory, Part::Model);
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn an_unsigned_file_is_gone_before_a_check_and_before_a_revert() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.pass(20);
+    bench.node.hold(bench.now, Duration::from_secs(5)).unwrap();
+    bench.deliver(&second);
+    bench.pass(2);
+    let strays =
+        [&second, &FLEET.factory].map(|version| bench.path(version_folder(&version.release)).join("extra"));
+    strays.iter().for_each(|stray| fs::write(stray, "unsigned").unwrap());
+    bench.wait(5.0);
+    bench.work(&Lane::ALL);
+    assert!(hook(&bench) == Some((Hook::Check, 2)) && !strays[0].exists());
+
+    bench.pass(1);
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&Lane::ALL);
+    assert!(hook(&bench) == Some((Hook::Activate, 1)) && !strays[1].exists());
+    assert!(bench.events.contains(&Event::Tampered { version: Version::FACTORY }));
+}

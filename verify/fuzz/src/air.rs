@@ -1,0 +1,140 @@
+//! Frames, and all that a station does on hearing them. The first byte chooses the station and its radio. Each
+//! part after it is `sender ‖ pause ‖ body`, as a captured boat could seal it.
+
+use std::time::Duration;
+
+use driftnet_node::{
+    RadioKind,
+    transfer::{
+        pull,
+        tdma::{self, Beacon, Claim, ClaimState, Needs, Params, Schedule, Subtree},
+        unicast,
+    },
+    wire::*,
+};
+use driftnet_release::{BitSet, BoatId, Fingerprint, Part, SYMBOL_SIZE, Symbol, Voucher, XorSet};
+
+use crate::{
+    FLEET, boat_key, joined, parts,
+    station::{LICENCE, MOVING, Station},
+};
+
+pub fn run(input: &[u8]) {
+    let [setting, frames @ ..] = input else { return };
+    let kind = if setting & 2 == 0 { RadioKind::Channel } else { RadioKind::Links };
+    let mut station = Station::new(BoatId((setting & 1).into()), kind);
+    assert!(Frame::open(station.node.keyring(), frames).is_err());
+    for part in parts(frames) {
+        let [sender, pause, body @ ..] = part else { continue };
+        let sender = BoatId((*sender).into());
+        match Body::parse(body.to_vec().into()) {
+            Some(body) => station.hear(sender, body),
+            None => burst(&mut station, sender, body),
+        }
+        station.wait(Duration::from_micros(u64::from(*pause).pow(3)));
+    }
+}
+
+/// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
+fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
+    let [head @ .., fill, count] = part else { return };
+    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().into())
+    else {
+        return;
+    };
+    for _ in 0..count % 80 {
+        station.hear(sender, Body::Symbol(chunk, symbol.clone()));
+        symbol.number = symbol.number.wrapping_add(1);
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (stream, us) = (stream_id(MOVING.0.id(), Part::Delta), BoatId(1));
+    let (held, all) = (ChunkId { stream, number: 0 }, BitSet::full(6));
+    let receipt = unicast::Receipt { chunk: held, next: 0, missing: 64 };
+    let rollback = FLEET.rollback(&MOVING.0);
+    let envelope = Envelope { priority: Priority::Urgent, report: vec![17; 80].into() };
+    let model = stream_id(MOVING.0.id(), Part::Model);
+    let route_advert =
+        RouteAdvert { model, lasts_s: 600, hops: Some(1), next_hop: Some(us), asks: true, is_asked: false };
+    let talk = [
+        Message::Hello(Digest(1)),
+        Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 1 }),
+        tdma::Message::Subtree(Subtree { share: 400, importance: 50 }).into(),
+        Message::Inventory(vec![rollback.id.into()]),
+        Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
+        Message::Reports(Batch { to: us, number: 1, hops: 9, envelopes: vec![envelope] }),
+        Message::Search(vec![route_advert]),
+        Message::Shelved(vec![MOVING.0.version]),
+        Message::WantVouchers,
+        pull::Message::Contention { senders: 3 }.into(),
+        pull::Message::SlowBurst { sender: BoatId(1), number: 7 }.into(),
+        pull::Message::BackingOff { number: 7, for_s: 120 }.into(),
+        voucher(stream),
+        tdma::Message::Neighbours(vec![1, 2]).into(),
+        pull::Message::Adverts(vec![pull::Advert { stream, have: all.clone(), wants: false }]).into(),
+        pull::Message::Ask(pull::Ask { provider: us, chunk: held, missing: 64, lacking: 6 }).into(),
+        tdma::Message::Pong { to: us, sent: 1, heard: 20_000 }.into(),
+        tdma::Message::Timing { to: us, frame_time: 6000, delivery: Fraction(200) }.into(),
+        beacon(stream, 0),
+        beacon(stream, 30),
+        beacon(stream, 60),
+        unicast::Message::Needs { stream, chunks: all }.into(),
+        unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
+        unicast::Message::Receipt(receipt).into(),
+        unicast::Message::Offer(unicast::Offer { serial: 0, stream, chunks: vec![4, 5] }).into(),
+        Message::Piece(Piece {
+            record: rollback.id.into(),
+            number: 0,
+            count: 1,
+            bytes: rollback.bytes.clone(),
+        }),
+    ];
+    let frame = |message: &Message| {
+        postcard::to_extend(&postcard::to_stdvec(message).unwrap()[..], vec![2, 30, 1]).unwrap()
+    };
+    let burst = |fill| [&[2, 30, 0][..], &stream.0.to_le_bytes(), &[4, 0, 0, 0, fill, 64]].concat();
+    let script = |from: usize| joined(talk[from..].iter().take(5).map(frame).chain([burst(1), burst(0)]));
+    (0..4)
+        .flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat()))
+        .chain([include_bytes!("../findings/sounding-runs-off-the-code").to_vec()])
+        .collect()
+}
+
+fn voucher(stream: StreamId) -> Message {
+    let symbol = |number| Symbol { number, xor: XorSet::NONE, bytes: vec![1; SYMBOL_SIZE].into() };
+    let symbols = (0..8).map(|number| Fingerprint::of(stream.0, 4, &symbol(number))).collect();
+    Message::Voucher(
+        Voucher { licence: LICENCE.clone(), symbols }.sign(&boat_key(BoatId(1)), FLEET.trust.fleet()),
+    )
+}
+
+fn beacon(stream: StreamId, milliseconds: u64) -> Message {
+    let params = Params {
+        from: 0,
+        frame_time: 6250,
+        delay: 30_000,
+        delivery: Fraction(200),
+        frames: 100,
+        overhead: 0,
+    };
+    let schedule =
+        Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };
+    let own =
+        Claim { score: 9, chunk: 4, xor: XorSet::NONE, state: ClaimState { revision: 0, is_claimed: true } };
+    tdma::Message::Beacon(Box::new(Beacon {
+        tag: schedule.tag(),
+        clock: milliseconds * 1000 / Beacon::TICK,
+        ttl: 2,
+        idle: 0,
+        worst_delivery: Fraction(170),
+        delivery: Fraction(200),
+        needs: Needs { chunks: BitSet::full(4), partial: vec![(1, 9)] },
+        own,
+        one_hop: vec![(BoatId(3), own)],
+        two_hop: Vec::new(),
+        overlap_limit: None,
+        schedule: Some(schedule),
+    }))
+    .into()
+}

@@ -1,0 +1,259 @@
+"""What each boat promises, whatever the rest of the fleet does."""
+
+import collections
+import math
+
+from .story import corrupts_model, is_hook, only, promise, sees_rollback, uptimes
+
+REVERT_LIMIT = 30
+# "The newest three are kept built, and the factory version."
+KEPT = 3
+# Besides those: the version that it builds, the one that it builds from, an anchor and two proxy fetches.
+MOST_FOLDERS = KEPT + 1 + 5
+
+
+@promise
+def only_signed_bytes_reach_the_detector(story, lines):
+    for call in only(lines, "called"):
+        if call["model"] != story.models.get(call["version"]):
+            yield call, "the model is not the one that was published"
+        if call["hook"] == "activate" and call["current"] != call["model"]:
+            yield call, "`current` is not the model to load"
+
+
+@promise
+def nothing_forged_is_believed_or_relayed(story, lines):
+    for line in only(lines, "heard_release", "heard_stage", "heard_rollback"):
+        if not was_called_for(story, line):
+            yield line, "neither the operator nor shore's verdict had called for this"
+    for line in only(lines, "bad_symbols"):
+        if not story.thieves:
+            yield line, "only true symbols of this fleet were sealed, so a neighbour relayed bad bytes"
+
+
+def was_called_for(story, line):
+    version, t = line["version"], line["t"]
+    if line["what"] == "heard_release":
+        return story.asked("publish", version, t)
+    if line["what"] == "heard_rollback":
+        return story.called_for_rollback(version, t)
+    by_shore = any(
+        kind == "staged" and it["percent"] == line["percent"] for kind, it in story.actions(version)
+    )
+    by_hand = story.asked("stage", version, t, percent=line["percent"])
+    return by_hand or by_shore and story.asked("rollout", version, t)
+
+
+@promise
+def a_rolled_back_version_never_runs_again(story, lines):
+    banned = set()
+    for line in lines:
+        if sees_rollback(line):
+            banned.add(line["version"])
+        elif line["what"] == "called" and line["version"] in banned:
+            yield line, "the detector was given it"
+        elif line["what"] == "recovered" and story.versions.get(line["model"]) in banned:
+            yield line, "`recover` chose it"
+
+
+@promise
+def a_restart_forgets_no_rollback(story, lines):
+    """A start says again what its disk holds, before it turns to the detector."""
+    banned, said = set(), set()
+    for line in lines:
+        if line["what"] == "start":
+            said = set()
+        elif sees_rollback(line):
+            banned.add(line["version"])
+            said.add(line["version"])
+        elif line["what"] == "called" and banned - said:
+            yield line, f"it has forgotten the rollbacks of {sorted(banned - said)}"
+
+
+@promise
+def a_revert_takes_30_seconds_at_most(story, lines):
+    heard = {line["version"]: line["t"] for line in reversed(lines) if sees_rollback(line)}
+    yield from slow_reverts(story, lines, heard)
+
+
+@promise
+def an_island_reverts_within_30_seconds_of_contact(story, lines):
+    """Once the mesh is whole, that goes for a rollback that any station has. The threat model allows longer for one
+    that waits behind changes of keys, or behind a thief's lies."""
+    healed = next(only(story.of("sea"), "healed"))["t"]
+    if not story.thieves and not story.confirmed("amend"):
+        yield from slow_reverts(story, lines, {it: max(t, healed) for it, t in story.rollbacks.items()})
+
+
+def slow_reverts(story, lines, since):
+    """The clock starts again when the boat does: one that is dead or paused can do nothing."""
+    loaded = None
+    for line, up_since in uptimes(lines):
+        if is_hook(line, "answered", "activate") and line["ok"]:
+            loaded = line["version"]
+        elif line["what"] == "halted":
+            loaded = None
+        elif line["what"] == "current":
+            for version in {loaded, story.versions.get(line["model"])} & since.keys():
+                if line["t"] > max(since[version], up_since) + REVERT_LIMIT:
+                    yield line, f"version {version} is still loaded or current"
+
+
+def wrecks(lines):
+    """Each line, and whether all of the boat's fallbacks may be beyond repair from its own disk."""
+    wrecked = False
+    for line in lines:
+        repaired = line["what"] in ("built", "activated") and line["version"] == 1
+        wrecked = line["what"] == "wreck" or wrecked and not repaired
+        yield line, wrecked
+
+
+@promise
+def there_is_always_a_whole_model(story, lines):
+    corrupted = set()
+    for line, wrecked in wrecks(lines):
+        if corrupts_model(line):
+            corrupted.add(str(line["version"]))
+        elif line["what"] == "recovered" and line["model"] not in story.versions:
+            yield line, "`recover` chose no published model"
+        elif line["what"] == "current" and line["model"] not in story.versions:
+            if not (line["folder"].split("-")[0] in corrupted if line["model"] else wrecked):
+                yield line, "`current` holds no published model"
+        elif line["what"] == "answer" and line["command"] == "recover" and not line["ok"] and not wrecked:
+            yield line, "`recover` failed"
+
+
+@promise
+def the_detector_is_stopped_only_as_a_last_resort(story, lines):
+    """That it is stopped in time is checked with every other revert. A daemon that starts in the middle of a revert
+    cannot know how much time is left, so its first command may be `stop`."""
+    banned, first = set(), False
+    for line, wrecked in wrecks(lines):
+        if sees_rollback(line):
+            banned.add(line["version"])
+        elif line["what"] == "halted" and not ((wrecked or first) and line["version"] in banned):
+            yield line, "its version is not rolled back, or it has a fallback"
+        first = line["what"] == "start" or first and line["what"] not in ("called", "halted")
+
+
+def unlogged_rollbacks(story, lines, at):
+    """`recover` reads the disk, which may hold a rollback that a kill kept out of the log. If so, it had been called
+    for, and the next start says so at once, unless this disk never has one."""
+    said = set()
+    for line in lines[at:]:
+        if sees_rollback(line):
+            said.add(line["version"])
+        elif line["what"] in ("called", "halted"):
+            break
+    else:
+        said = story.models.keys()
+    return {version for version in said if story.called_for_rollback(version, lines[at]["t"])}
+
+
+@promise
+def a_boat_never_goes_below_its_last_known_good(story, lines):
+    """Whether it restarts, reverts, recovers or moves on. Only a rollback, or a model that was corrupted, excuses it."""
+    good, banned, corrupted = [], set(), set()
+    for at, line in enumerate(lines):
+        if sees_rollback(line):
+            banned.add(line["version"])
+        elif corrupts_model(line):
+            corrupted.add(line["version"])
+        elif line["what"] == "activated":
+            good = sorted({*good, line["version"]} - banned)[-KEPT:]
+        elif is_hook(line, "called", "activate") or line["what"] == "recovered":
+            unlogged = unlogged_rollbacks(story, lines, at) if line["what"] == "recovered" else set()
+            floor = max(set(good) - banned - unlogged - corrupted, default=1)
+            if story.versions.get(line["model"], floor) < floor:
+                yield line, f"version {floor} loaded here and is not rolled back"
+
+
+@promise
+def only_a_stage_and_a_check_let_a_version_in(story, lines):
+    staged, checked = {1}, {1}
+    number = next((line["number"] for line in only(lines, "started")), None)
+    cohorts = {(it["version"], it["percent"]): it["boats"] for it in only(story.of("shore"), "cohort")}
+    for line in lines:
+        if line["what"] == "heard_stage" and line["included"]:
+            staged.add(line["version"])
+            if number not in cohorts.get((line["version"], line["percent"]), [number]):
+                yield line, "shore's cohort leaves the boat out"
+            for stage in story.confirmed("stage"):
+                same = (stage["version"], stage["percent"]) == (line["version"], line["percent"])
+                if same and line["station"] not in stage["answer"]["boats"] and line["station"] != "shore":
+                    yield line, "shore said that this stage leaves the boat out"
+        elif is_hook(line, "answered", "check") and line["ok"]:
+            checked.add(line["version"])
+        elif line["what"] == "called" and line["version"] not in staged:
+            yield line, "no stage includes the boat"
+        elif line["what"] == "current" and story.versions.get(line["model"], 1) not in checked:
+            yield line, "`current` moved before `check` passed"
+        elif is_hook(line, "called", "activate") and line["version"] not in checked:
+            yield line, "`check` has not passed"
+
+
+@promise
+def the_detector_has_the_last_word(story, lines):
+    """What it refuses is not tried again, though a kill may come before the refusal is saved."""
+    answer, refused = None, {}
+    for line in lines:
+        if line["what"] in ("called", "answered"):
+            answer = line.get("ok") and (line["hook"], line["version"])
+        if line["what"] == "called" and line["version"] in refused:
+            yield line, "it was refused before"
+        elif line["what"] == "activated" and answer != ("activate", line["version"]):
+            yield line, "the detector did not confirm it"
+        elif line["what"] == "load_failed":
+            refused[line["version"]] = math.inf
+            if answer == (line["hook"], line["version"]):
+                yield line, "the detector accepted it"
+        elif line["what"] == "activated":
+            refused = dict.fromkeys(refused, 0)
+        elif line["what"] == "kill":
+            refused = {version: 0 for version, unsaved in refused.items() if not unsaved}
+
+
+@promise
+def corruption_during_a_check_is_not_blamed_on_the_version(story, lines):
+    """That a corrupt model is never loaded is checked with all other bytes."""
+    spoilt = False
+    for line in only(lines, "called", "spoilt", "load_failed"):
+        if line["what"] == "load_failed" and spoilt:
+            yield line, "it was refused for bytes that were not its own"
+        spoilt = line["what"] == "spoilt"
+
+
+@promise
+def a_download_resumes(story, lines):
+    """A corrupt chunk is lost. A whole delta may go once it is rolled back, or old and not the newest live one."""
+    held, flips = {}, collections.Counter()
+    for line, in_use in story.deltas_in_use(lines):
+        if line["what"] == "rot" and ".delta." in line["file"]:
+            flips[line["version"]] += 1
+        elif line["what"] == "progress":
+            if line["held"] < held.get(line["version"], 0) - flips[line["version"]]:
+                yield line, "verified chunks were lost"
+            held[line["version"]] = max(line["held"], held.get(line["version"], 0))
+        held = {version: chunks for version, chunks in held.items() if version in in_use}
+
+
+@promise
+def a_hold_keeps_a_boat_from_moving_forward(story, lines):
+    """That it delays no revert is checked with every other revert."""
+    asked_at, held_until, newest = 0, 0, 1
+    for line in lines:
+        if line["what"] == "ask" and line["command"] == "hold":
+            asked_at, held_until = line["t"], min(held_until, line["t"] + line["lease"])
+        elif line["what"] == "answer" and line["command"] == "hold" and line["ok"]:
+            held_until = asked_at + line["lease"]
+        elif is_hook(line, "called", "activate") and line["version"] > newest:
+            newest = line["version"]
+            if line["t"] < held_until:
+                yield line, "the boat is held"
+
+
+@promise
+def a_boat_keeps_few_models(story, lines):
+    for line in only(lines, "current"):
+        if line["folders"] > MOST_FOLDERS:
+            yield line, "that is more than the documents allow for"
