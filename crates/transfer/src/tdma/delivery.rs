@@ -11,6 +11,8 @@ const ROUNDS: usize = 5;
 /// A place is as bad as it is for this share of the boats there, and for at least two. One deaf boat does not count.
 const UNLUCKY: f64 = 0.35;
 const FEWEST_BOATS: usize = 2;
+/// A boat is out of reach after this many rounds. One or two can be lost beacons.
+const UNHEARD_ROUNDS: u8 = 3;
 
 /// One neighbour's delivery ratio, by its own account.
 #[derive(Default)]
@@ -23,6 +25,8 @@ pub(super) struct Delivery {
     /// Whether this boat alone is sending to it in this round, and at the full pace.
     pub is_clear: bool,
     had_a_clear_round: bool,
+    /// Such rounds in a row of which it has reported nothing.
+    unheard: u8,
 }
 
 impl Delivery {
@@ -32,6 +36,11 @@ impl Delivery {
 
     pub fn is_listening(&self) -> bool {
         self.this_round.is_some()
+    }
+
+    /// We hear it, and it does not hear us. The link may go one way, or a liar may be repeating its beacons.
+    pub fn is_out_of_reach(&self) -> bool {
+        self.unheard >= UNHEARD_ROUNDS
     }
 
     pub fn latest(&self) -> Option<f64> {
@@ -51,6 +60,9 @@ impl Delivery {
 
     pub fn end_round(&mut self) {
         let was_clear = std::mem::take(&mut self.is_clear);
+        if was_clear {
+            self.unheard = if self.is_listening() { 0 } else { self.unheard.saturating_add(1) };
+        }
         if self.is_listening() {
             self.had_a_clear_round |= was_clear;
             self.earlier.rotate_right(1);

@@ -8,6 +8,8 @@ use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, ut
 /// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
 const DEAF_BELOW: f64 = 0.45;
 const DEAF_WEIGHT: f64 = 0.3;
+/// A boat that does not hear us weighs this much less again, so that a sender which it does hear wins.
+const OUT_OF_REACH: f64 = 0.1;
 /// After this many rounds without a beacon, a delegate is taken to need nothing. A volunteer is sooner.
 const GONE_AFTER: u8 = 6;
 const VOLUNTEER_GONE_AFTER: u8 = 2;
@@ -127,7 +129,7 @@ impl Peer {
     pub fn is_sent(&mut self, by: Option<BoatId>, chunk: u16, frames: u32, utility: &Utility) {
         let missing = self.missing(chunk, utility);
         let brought = missing.min((f64::from(frames) * self.delivery.median().unwrap_or(1.0)) as u16);
-        self.delivery.is_clear = by.is_none();
+        self.delivery.is_clear |= by.is_none() && frames > u32::from(utility.symbols);
         self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(utility.symbols);
         self.needs.partial.retain(|partial| partial.0 != chunk);
         match missing - brought {
@@ -159,6 +161,7 @@ impl Peer {
     fn weigh(&mut self, utility: &Utility) {
         let lack = self.lack(utility).min(self.progress.most_lacked());
         let importance = if utility.config.subtree_weights { self.subtree.importance() } else { 1.0 };
+        let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
         self.weight = if self.progress.is_greedy(utility) {
             0.0
         } else if self.is_deaf(utility) {
