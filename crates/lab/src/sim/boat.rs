@@ -29,8 +29,9 @@ use super::{
 };
 use crate::{
     director::Tamper,
+    gnss::Gnss,
     history::{Happening, Life},
-    hostile::{Attacker, Tactic},
+    hostile::{Attacker, Charge, Tactic, Tariff},
     scenario::{Rot, SHORE, Scenario, Station},
     seed::{Dice, dice},
     sickness,
@@ -65,6 +66,9 @@ pub(super) struct Boat {
     role: StationRole,
     now: Micros,
     clock: Clock,
+    gnss: Option<Gnss>,
+    /// The [`World::placed_at`] of its last fix.
+    fixed_at: Option<Micros>,
     pub disk: Arc<MemoryDisk>,
     /// With the files that were corrupt in it.
     snapshot: Option<(MemoryDisk, BTreeSet<PathBuf>)>,
@@ -99,6 +103,8 @@ impl Boat {
             role,
             now: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
+            gnss: Gnss::new(scenario, station),
+            fixed_at: None,
             inspector: Inspector::new(disk.clone()),
             disk,
             stand_in: StandIn::default(),
@@ -122,9 +128,9 @@ impl Boat {
         match (from, to) {
             (_, Life::Paused) => self.paused_at = Some(now),
             (_, Life::Down) => self.kill(),
-            (_, Life::Hostile { tactic, acting }) => {
+            (_, Life::Hostile { tactic, charge, acting }) => {
                 self.kill();
-                self.attacker = acting.then(|| self.capture(tactic, world)).flatten();
+                self.attacker = acting.then(|| self.capture(tactic, charge, world)).flatten();
             }
             (Life::Down, Life::Awake) => self.start(world),
             (_, Life::Awake) => {}
@@ -206,6 +212,7 @@ impl Boat {
             inbox.truncate(SOCKET_BUFFER);
             return Micros::MAX;
         }
+        self.take_fix(world);
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
         let frames = inbox.drain(..arriving);
         if let Some(attacker) = &mut self.attacker {
@@ -221,6 +228,17 @@ impl Boat {
         });
         self.jot(Notebook::take_events);
         inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at))
+    }
+
+    /// A fix wakes nobody. A node is told the latest when it next has something to do, and could not use it sooner.
+    fn take_fix(&mut self, world: &World) {
+        if self.fixed_at.replace(world.placed_at) == Some(world.placed_at) {
+            return;
+        }
+        let (time, fix) =
+            (self.time(), self.gnss.as_mut().and_then(|gnss| gnss.fix(world.points[self.station])));
+        self.daemon.iter_mut().for_each(|daemon| daemon.node.handle_position(time, fix));
+        self.attacker.iter_mut().for_each(|attacker| attacker.handle_position(Time(self.now), fix));
     }
 
     fn serve(&mut self, frames: impl Iterator<Item = Incoming>, until: Micros, world: &World) -> Micros {
@@ -260,9 +278,10 @@ impl Boat {
         }
     }
 
-    fn capture(&mut self, tactic: Tactic, world: &World) -> Option<Box<Attacker>> {
+    fn capture(&mut self, tactic: Tactic, charge: Charge, world: &World) -> Option<Box<Attacker>> {
         let (_, contents) = Store::open(self.disk.clone(), world.math.clone()).ok()?;
-        Some(Box::new(Attacker::new(tactic, self.settings(world), contents, Time(self.now))))
+        let tariff = Tariff::new(charge, &world.true_radio);
+        Some(Box::new(Attacker::new(tactic, tariff, self.settings(world), contents, Time(self.now))))
     }
 
     fn start(&mut self, world: &World) {

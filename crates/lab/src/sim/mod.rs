@@ -16,6 +16,7 @@ mod lanes;
 pub mod math;
 mod notes;
 mod packet;
+mod processor;
 mod stand_in;
 mod world;
 
