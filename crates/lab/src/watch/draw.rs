@@ -6,6 +6,8 @@ use std::{
     ops::Range,
 };
 
+use plotters::style::{RGBColor, full_palette::*};
+
 use super::timeline::{Seconds, Timeline, Timelines};
 use crate::scenario::{Point, Station};
 
@@ -23,7 +25,9 @@ const LINE: f64 = 13.0;
 const STRIP: f64 = 36.0;
 /// About the most bars that are drawn outside rounds. Beyond it, a bar stands for several seconds.
 const MOST_BARS: f64 = 60_000.0;
-const COLOURS: [colorous::Color; 10] = colorous::TABLEAU10;
+const COLOURS: [RGBColor; 10] = [
+    BLUE_400, ORANGE_400, RED_400, TEAL_300, GREEN_500, YELLOW_600, PURPLE_300, PINK_200, BROWN_300, GREY_400,
+];
 const STYLE: &str = "text{font:12px system-ui,sans-serif;fill:#566}.title{font-size:17px;font-weight:600;fill:#123}\
                      .end{text-anchor:end}.middle{text-anchor:middle}path{fill:none}\
                      .chunk{font-size:10px;fill:#000;text-anchor:middle}";
@@ -166,8 +170,8 @@ impl<'a> Sheet<'a> {
         }
         for ((is_round, colour), path) in paths {
             let thickness = (self.row_height * if is_round { 0.85 } else { 0.3 }).max(1.0);
-            let style =
-                format!("stroke:#{:x};stroke-width:{thickness:.1};stroke-linecap:butt", COLOURS[colour]);
+            let RGBColor(red, green, blue) = COLOURS[colour];
+            let style = format!("stroke:rgb({red},{green},{blue});stroke-width:{thickness:.1}");
             writeln!(f, r#"<path d="{path}" style="{style}"/>"#)?;
         }
         numbers.into_iter().try_for_each(|(place, chunk)| text(f, place, "chunk", chunk))

@@ -80,7 +80,7 @@ fn every_strategy_is_explained_and_drawn() {
 
         let svg = Drawing(&timelines).to_string();
         assert!([">shore<", ">hop 1<", ">hop 3<"].map(|label| svg.find(label).unwrap()).is_sorted());
-        assert!(svg.contains("stroke-linecap:butt") && !svg.contains("NaN"));
+        assert!(svg.contains("stroke:rgb") && !svg.contains("NaN"));
     }
 }
 
