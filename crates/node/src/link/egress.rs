@@ -266,7 +266,7 @@ impl Egress {
     /// When a symbol may next be sent without running into a control slot, or into a rollback's quiet period.
     pub fn clear_at(&self, now: Time) -> Time {
         let clear =
-            self.slots.as_ref().map_or(now, |slots| slots.clear_at(now, self.radio.airtime(MAX_DATAGRAM)));
+            self.slots.as_ref().map_or(now, |slots| slots.clear_at(now, self.radio.bare_airtime(MAX_DATAGRAM)));
         self.rollback.as_ref().map_or(clear, |rollback| clear.max(rollback.quiet_until))
     }
 

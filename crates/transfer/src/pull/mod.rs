@@ -5,7 +5,7 @@
 //! about twice as long as with [`tdma`](crate::tdma).
 
 mod adverts;
-pub(crate) mod bursts;
+mod bursts;
 mod config;
 mod contention;
 mod messages;
@@ -169,10 +169,6 @@ impl Pull {
 
     pub fn is_answering(&self) -> bool {
         self.answer.is_some()
-    }
-
-    pub fn is_only_demand(&self, stream: StreamId) -> bool {
-        self.adverts.is_only_demand(stream)
     }
 
     pub fn poll_beside(&mut self, cx: &mut Context, shared: Shared) {

@@ -14,6 +14,11 @@ tuning! {
     /// At each end of a control slot, for late timers and clocks that disagree [14].
     guard_us: u64 = 1600,
 
+    /// Under a cap, a run of symbols and the rest after it take at most this long together [59].
+    capped_period_ms: u64 = 400,
+    /// Runs take this much of what the cap allows. The remainder is for talk, and for runs that end late [59].
+    cap_fill: f64 = 0.89,
+
     // The coordinator.
 
     /// Standard deviations of loss that a round allows for, from chance alone [14].

@@ -132,6 +132,7 @@ impl Coordinator {
             delivery: Fraction::nearest(self.planned_delivery()),
             frames: self.frames_for_a_chunk(),
             overhead: overhead.as_micros().try_into().unwrap_or(u16::MAX),
+            duty: self.limits.duty,
         };
         (self.frame_times.len() > 0).then(|| self.limits.clamp(params))
     }

@@ -14,9 +14,9 @@ const RATE_ERROR: u32 = 2;
 const MOST_FRAMES_A_SYMBOL: u16 = 4;
 const SHORT_ROUND: u16 = 400;
 const WORST_DELIVERY: Fraction = Fraction(32);
-/// In microseconds: twice the latency of the slowest radio that was tried, and a preamble as long as 802.11b's.
-pub(super) const LONGEST_LATENCY: u32 = 200_000;
-const LONGEST_DELAY: u32 = 2 * LONGEST_LATENCY;
+/// In microseconds: beyond the latency of the slowest radio that was tried, and a preamble as long as 802.11b's.
+pub(super) const LONGEST_LATENCY: u32 = 800_000;
+const LONGEST_DELAY: u32 = LONGEST_LATENCY + 200_000;
 const MOST_OVERHEAD: u16 = 400;
 /// In microseconds. A schedule ends at this age, long before its clock could overflow.
 const OLDEST: u64 = 1 << 40;
@@ -32,6 +32,7 @@ pub(super) struct Limits {
     pub nominal: Duration,
     /// How long a schedule goes on after its coordinator last renewed it, and so how long any lie about it can last.
     pub lease: Duration,
+    pub duty: Fraction,
     frame_time: RangeInclusive<u32>,
 }
 
@@ -43,12 +44,11 @@ impl Limits {
     }
 
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
-        let nominal = radio.airtime(MAX_DATAGRAM);
+        let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
-        // Under a cap the nominal pace is what keeps the cap.
-        let error = if radio.is_capped() { 1 } else { RATE_ERROR };
-        let lease = seconds(config.lease_s).max(nominal * u32::from(symbols) * LEASE_IN_CHUNKS);
-        Self { symbols, nominal, lease, frame_time: micros / error..=micros * error }
+        let duty = Fraction::floor(if radio.is_capped() { radio.share * config.cap_fill } else { 1.0 }).max(Fraction(1));
+        let lease = seconds(config.lease_s).max((nominal * u32::from(symbols) * LEASE_IN_CHUNKS).div_f64(duty.get()));
+        Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
     }
 
     /// The nearest parameters that are within the limits.
@@ -61,6 +61,7 @@ impl Limits {
             delivery: params.delivery.max(WORST_DELIVERY),
             frames: params.frames.clamp(self.symbols, most_frames),
             overhead: params.overhead.min(MOST_OVERHEAD),
+            duty: self.duty,
         }
     }
 

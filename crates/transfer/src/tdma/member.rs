@@ -146,6 +146,11 @@ impl Member {
         self.since.served <= 1 || !self.prediction.needs.chunks.is_empty() && !self.is_starved()
     }
 
+    /// Whether any boat, however far off, is known to have had something to give lately.
+    pub fn is_live(&self) -> bool {
+        self.since.anyone_gave < IDLE_AFTER / 2
+    }
+
     fn is_starved(&self) -> bool {
         self.since.heard > DESERTED_AFTER
             || f64::from(self.since.fed) > HUNGRY_AFTER * self.timing.rounds_in_a_lease()
@@ -263,8 +268,7 @@ impl Member {
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
         self.suspect =
             self.has_won.then(|| self.election.likeliest_interferer(topology, &self.interferers)).flatten();
-        // A cap holds because all senders fire their bursts together, and a timed batch would not.
-        let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
+        let is_timed = self.timing.coordinator.is_some();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
 
         let Some(stream) = cx.chunks.stream(self.stream()).filter(|_| self.timing.advance(cx.now)) else {
@@ -499,7 +503,7 @@ impl Member {
     /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole chunk is
     /// better than two halves, so the weaker stops. If neither knows which that is, they share the round.
     fn hear_backlog(&mut self, cx: &mut Context, slot: u32, late: u32) {
-        if !self.turn.as_mut().is_some_and(|turn| turn.back_off(slot, late)) {
+        if !self.turn.as_mut().is_some_and(|turn| turn.back_off(&self.timing.round, slot, late)) {
             return;
         }
         note!(cx, "collision", "slowed_by_an_interferer", late = late);

@@ -190,4 +190,6 @@ pub struct Params {
     pub frames: u16,
     /// How much longer than expected any frame holds the air, however small it is.
     pub overhead: u16,
+    /// The share of the time in which anything is sent. It is less than one only under a cap.
+    pub duty: Fraction,
 }

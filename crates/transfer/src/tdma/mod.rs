@@ -65,9 +65,6 @@ use crate::{
 /// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
 const FEWEST_CHUNKS: usize = 3;
 const FEWEST_SYMBOLS: u16 = 50;
-/// A schedule keeps to a cap only while it has the air to itself. So under a cap, a delta with fewer chunks to go than
-/// this is pulled if other streams are wanted too.
-const FEWEST_CHUNKS_UNDER_A_CAP: u16 = 7;
 /// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
 const PROBE_LASTS: Duration = millis(600);
 /// Neighbours' probes get at most half of the time, once they have used up this much.
@@ -326,9 +323,8 @@ impl Tdma {
             return false;
         };
         let is_free = !self.carries(chunk.stream) && !self.is_engaged() && !self.pull.is_answering();
-        let would_break_a_cap = cx.radio.is_capped()
-            && lacking < FEWEST_CHUNKS_UNDER_A_CAP
-            && !self.pull.is_only_demand(chunk.stream);
+        // Two schedules rest at different times, so a station between them would be over a cap.
+        let would_break_a_cap = cx.radio.is_capped() && self.member.as_ref().is_some_and(Member::is_live);
         is_free
             && !would_break_a_cap
             && cx.now >= self.probe_at

@@ -18,6 +18,8 @@ use crate::{Class, Code, Context, Payload, SymbolId};
 
 /// Symbols in a batch: well inside the radio's queue of 64, even if it drains a third slower than we think.
 pub(super) const BATCH: u8 = 40;
+/// A longer one would break the least cap by itself. So on a radio that slow, the nominal rate is believed.
+const LONGEST_CAPPED_BATCH: Duration = seconds(1);
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
 const PING_EVERY: Duration = millis(6);
@@ -99,13 +101,15 @@ impl Probe {
         cached: Option<Params>,
     ) -> Option<Self> {
         let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, chunk.stream)?);
-        if let Some(params) = cached {
-            // It may be false, and a schedule that is too quick cannot find that out.
-            let frame_time = params.frame_time.max(coordinator.limits.nominal.as_micros() as u32);
+        let nominal = coordinator.limits.nominal;
+        let only_pings = cached.is_some() || cx.radio.is_capped() && nominal * BATCH.into() > LONGEST_CAPPED_BATCH;
+        if only_pings {
+            // The estimate may be false, and a schedule that is too quick cannot find that out.
+            let frame_time = cached.map_or(0, |params| params.frame_time).max(nominal.as_micros() as u32);
             (0..CACHED_TIMINGS).for_each(|_| coordinator.hear_timing(frame_time));
-            coordinator.hear_delivery(cx.id, params.delivery);
+            cached.iter().for_each(|params| coordinator.hear_delivery(cx.id, params.delivery));
         }
-        let (code, pings, only_pings) = (cx.chunks.code(chunk)?, Pings::new(asker), cached.is_some());
+        let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
         Some(Self { chunk, code, coordinator, pings, only_pings, began: cx.now, sent: 0, wake_at: cx.now })
     }
 
@@ -159,14 +163,13 @@ impl Probe {
         if self.sent == 0 {
             self.began = cx.now;
         }
-        // On a slow radio one batch would break a cap, so there the listeners time the cap's own pace.
-        let batch = self.sent..whole.min(self.sent + if cx.radio.is_capped() { 1 } else { BATCH.into() });
+        let batch = self.sent..whole.min(self.sent + u16::from(BATCH));
         batch.clone().for_each(|number| _ = cx.air.send_symbol(None, SymbolId::plain(self.chunk, number)));
         if batch.end.is_multiple_of(BATCH.into()) || batch.end == whole {
             cx.broadcast(&Message::TimeBatch { last: batch.end - 1 });
         }
         // If the radio is slower than we thought, earlier batches are still in its queue.
-        let time_for = |frames: usize| self.coordinator.frame_time().mul_f64(frames as f64 * 1.01);
+        let time_for = |frames: usize| self.coordinator.frame_time().mul_f64(frames as f64 * 1.01 * cx.radio.slowdown());
         self.wake_at = (cx.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
         self.sent = batch.end;
     }

@@ -7,6 +7,9 @@
 //! A boat that is receiving symbols hears no hidden neighbour, so all talk happens in control slots that everyone
 //! keeps. The open slots let records and reports through. The steps elect the next round's senders. A beacon takes a
 //! latency to arrive, so a few symbols fill the time between one step and the next.
+//!
+//! Under a cap there are more open slots, and every control slot is lengthened by a rest. All senders rest together, so
+//! a station that senses many of them is busy no longer than for one.
 
 use std::ops::Range;
 
@@ -44,15 +47,19 @@ impl Round {
         let (frame, steps) = (u64::from(params.frame_time), config.steps as u32);
         let few = u64::from(params.delay).div_ceil(frame) as u32;
         let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
-        let parts = (u64::from(body) * frame).div_ceil(config.open_slot_every_ms * 1000) as u32;
+        let duty = params.duty.get();
+        let run_ms = if duty < 1.0 { config.capped_period_ms as f64 * duty } else { config.open_slot_every_ms as f64 };
+        let parts = body.min((f64::from(body) * frame as f64 / (run_ms * 1000.0)).ceil() as u32);
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
         let frames_of = |step| if step == 0 { config.first_step_frames } else { config.step_frames };
         let election = (0..steps).map(|step| (body + step * few, frames_of(step)));
-        let (mut control, mut silent) = (Vec::new(), 0);
+        let (mut control, mut silent) = (Vec::<ControlSlot>::new(), 0);
         for (slots_before, frames) in open.chain(election) {
             let begins = start + u64::from(slots_before) * frame + silent;
             let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
-            let length = air as u64 + 2 * config.guard_us;
+            let run = f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;
+            let rest = run * (1.0 / duty - 1.0);
+            let length = if slots_before >= body { air / duty + rest } else { air.max(rest) } as u64 + 2 * config.guard_us;
             silent += length;
             control.push(ControlSlot { span: begins..begins + length, slots_before });
         }

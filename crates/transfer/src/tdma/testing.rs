@@ -8,7 +8,7 @@ use crate::{Code, Layout, Stream};
 pub const RADIO: Radio = Radio { kind: RadioKind::Channel, bits_per_second: 2_000_000, share: 1.0 };
 pub const SYMBOLS: u16 = 300;
 pub const PARAMS: Params =
-    Params { from: 0, frame_time: 6250, delay: 30_000, delivery: Fraction(204), frames: 400, overhead: 0 };
+    Params { from: 0, frame_time: 6250, delay: 30_000, delivery: Fraction(204), frames: 400, overhead: 0, duty: Fraction::ONE };
 pub const SCHEDULE: Schedule = Schedule {
     stream: StreamId(1),
     coordinator: BoatId::SHORE,

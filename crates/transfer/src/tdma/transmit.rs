@@ -1,16 +1,10 @@
 //! An elected sender's turn: one symbol in each slot, on time or not at all. A late symbol would spill into a control
 //! slot, and deafen the election that is held there.
-//!
-//! Under a cap a slot is many frames long, and a sender fires several slots' symbols in one burst. All senders fire
-//! together, so a station that senses many is busy no longer than for one. That fails where their radios take turns.
-//! Listeners see such a burst end late, and have its sender sit out a while.
 
-use std::time::Duration;
-
-use driftnet_base::{BoatId, MAX_DATAGRAM, Radio, StreamId, XorSet};
+use driftnet_base::{BoatId, Fraction, StreamId, XorSet};
 
 use super::{Message, plan::Plan, probe::BATCH, round::Round, timing::Timing};
-use crate::{Context, SymbolId, pull::bursts};
+use crate::{Context, SymbolId};
 
 /// Symbols are prepared this many slots before they are due.
 const PREPARE_AHEAD: u32 = 48;
@@ -29,8 +23,6 @@ const UNHEARD: f64 = 1.3;
 const BACKLOG: u32 = 4;
 const MAX_BACKLOG: u32 = 128;
 const COMPLAINERS: f64 = 0.5;
-/// Under a cap, the most slots that a sender sits out for one late burst.
-const MOST_PENALTY: u32 = 32;
 
 pub(super) struct Turn {
     stream: StreamId,
@@ -71,10 +63,11 @@ impl Turn {
     }
 
     /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
-    pub fn back_off(&mut self, slot: u32, late: u32) -> bool {
+    pub fn back_off(&mut self, round: &Round, slot: u32, late: u32) -> bool {
         let Some(since) = slot.checked_sub(self.resumed) else { return false };
-        // Anything else is a replay or a lie: we have sent at most a batch since.
-        if late > MAX_BACKLOG || self.slot.abs_diff(slot + late) > 2 * u32::from(BATCH) {
+        // Anything else is a replay or a lie: we have sent at most a batch since, and what a round trip takes.
+        let round_trip = 2 * round.params.delay / round.params.frame_time;
+        if late > MAX_BACKLOG || self.slot.abs_diff(slot + late) > 2 * u32::from(BATCH) + round_trip {
             return false;
         }
         self.slot += late;
@@ -112,8 +105,6 @@ impl Turn {
             let (due, run_begins) = round.slot(self.slot);
             self.wake_at = if self.slot < self.batch_end {
                 now
-            } else if cx.radio.is_capped() {
-                burst_start(&cx.radio, round, self.slot).0
             } else {
                 // One frame ahead, so that a late timer leaves no gap.
                 run_begins.max(due.saturating_sub(frame))
@@ -166,26 +157,11 @@ pub(super) fn check_pace(
     let round = &timing.round;
     let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
     let (due, slot) = (round.slot_at(left_the_air), round.slot_of(number, code_length));
-    let late = if cx.radio.is_capped() {
-        let (fired_at, place) = burst_start(&cx.radio, round, slot);
-        let alone = cx.radio.bare_airtime(MAX_DATAGRAM) * (place + 1);
-        let is_late = Duration::from_micros(left_the_air.saturating_sub(fired_at)) > alone + bursts::LATE;
-        // At random, or senders that were late together would come back together.
-        if is_late { cx.rng.u32(1..=MOST_PENALTY) } else { 0 }
-    } else {
-        due.saturating_sub(slot + 1)
-    };
+    // Measured in time, since a symbol that spills into a rest would otherwise never seem late.
+    let late = (left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time)).saturating_sub(1);
+    let late = if round.params.duty < Fraction::ONE { late as u32 } else { due.saturating_sub(slot + 1) };
     if (BACKLOG..MAX_BACKLOG).contains(&late) && cx.speaks(COMPLAINERS) {
         cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late: late as u8 + 1 });
     }
     slot <= due + u32::from(BATCH) + 4 * BACKLOG
-}
-
-/// Under a cap: when the burst that has this slot is fired, and how many symbols go before the slot's in it. No burst
-/// spans a control slot.
-fn burst_start(radio: &Radio, round: &Round, slot: u32) -> (u64, u32) {
-    let (due, run_begins) = round.slot(slot);
-    let place =
-        ((due - run_begins) / u64::from(round.params.frame_time)) as u32 % u32::from(bursts::size(radio));
-    (round.slot(slot - place).0, place)
 }
