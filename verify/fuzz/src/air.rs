@@ -60,7 +60,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let talk = [
         Message::Hello(Digest(1)),
         Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 1 }),
-        tdma::Message::Subtree(Subtree { share: 400, importance: 50 }).into(),
+        tdma::Message::Delegate(Some(tdma::Delegate { subtree: Subtree { share: 400, importance: 50 }, parents: vec![us] })).into(),
         Message::Inventory(vec![rollback.id.into()]),
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, envelopes: vec![envelope] }),
@@ -116,7 +116,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
         delay: 30_000,
         delivery: Fraction(200),
         frames: 100,
-        overhead: 0,
+        overhead: 0, duty: Fraction::ONE,
     };
     let schedule =
         Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };
@@ -125,7 +125,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
     tdma::Message::Beacon(Box::new(Beacon {
         tag: schedule.tag(),
         clock: milliseconds * 1000 / Beacon::TICK,
-        ttl: 2,
+        is_delegate: true, ttl: 2,
         idle: 0,
         worst_delivery: Fraction(170),
         delivery: Fraction(200),

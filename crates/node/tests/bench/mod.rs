@@ -125,7 +125,7 @@ impl Bench {
             delay: 30_000,
             delivery: Fraction(204),
             frames: 400,
-            overhead: 0,
+            overhead: 0, duty: Fraction::ONE,
         };
         let expires = self.now.0 + 60_000_000;
         let schedule =
@@ -133,7 +133,7 @@ impl Bench {
         let beacon = Beacon {
             tag: schedule.tag(),
             clock: self.now.0 / Beacon::TICK,
-            ttl: 2,
+            is_delegate: true, ttl: 2,
             idle: 0,
             delivery,
             worst_delivery: Fraction::ONE,

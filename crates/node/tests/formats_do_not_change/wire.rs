@@ -32,12 +32,12 @@ fn beacon() -> Beacon {
         delay: 40_000,
         delivery: Fraction(204),
         frames: 600,
-        overhead: 350,
+        overhead: 350, duty: Fraction::ONE,
     };
     Beacon {
         tag: 1,
         clock: 70_000,
-        ttl: 2,
+        is_delegate: true, ttl: 2,
         idle: 0,
         delivery: Fraction(200),
         worst_delivery: Fraction(170),
@@ -105,7 +105,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             "shout",
             Message::FloodedReport(FloodedReport { licence: "licence".into(), report: "report".into() }),
         ),
-        ("subtree", tdma::Message::Subtree(Subtree { share: 400, importance: 50 }).into()),
+        ("delegate", tdma::Message::Delegate(Some(tdma::Delegate { subtree: Subtree { share: 400, importance: 50 }, parents: vec![TO] })).into()),
         ("shelved", Message::Shelved(vec![Version(2), Version(300)])),
         ("contention", pull::Message::Contention { senders: 3 }.into()),
         ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),

@@ -31,7 +31,7 @@ pub(super) fn peer(id: u16, hears: &[u16], lacks: &[u16]) -> Peer {
     let mut peer = Peer::new(BoatId(id));
     peer.hears = hears.iter().copied().collect();
     let needs = Needs { chunks: lacks.iter().copied().collect(), partial: Vec::new() };
-    peer.hear(&Beacon { needs, ..Beacon::default() }, &utility());
+    peer.hear(&Beacon { needs, is_delegate: true, ..Beacon::default() }, &utility());
     peer
 }
 
