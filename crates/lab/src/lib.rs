@@ -23,4 +23,5 @@ pub mod sim;
 pub mod swarm;
 pub mod units;
 pub mod verdicts;
+pub mod watch;
 pub mod witness;

@@ -4,7 +4,7 @@ use clap::Parser;
 use driftnet_lab::{
     demo, rig,
     run::{self, RunArgs, ScenarioArgs},
-    sim, swarm, verdicts,
+    sim, swarm, verdicts, watch,
 };
 
 // Frames are made on one thread and freed on another, millions a second.
@@ -22,6 +22,8 @@ enum Command {
         /// Threads to use. This changes the speed and never the history [default: by fleet size]
         #[arg(long, value_name = "N")]
         threads: Option<NonZero<usize>>,
+        #[command(flatten, next_help_heading = "Watching the transfer")]
+        watch: watch::Options,
     },
     /// Run a scenario in real time, with one `driftnet` process for each station
     Rig {
@@ -62,8 +64,8 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Sim { args, threads } => {
-            args.execute(|scenario| sim::run(scenario, sim::Options { threads, progress: args.progress }))
+        Command::Sim { args, threads, watch } => {
+            args.execute(|scenario| watch.run(scenario, sim::Options { threads, progress: args.progress }))
         }
         Command::Rig { args, options, hosts } => {
             args.execute(|scenario| rig::run(scenario, &options, &hosts, args.progress))

@@ -111,14 +111,23 @@ impl Medium {
 
     /// The most hops from shore to any station that it can reach.
     pub fn hops(&self) -> usize {
-        let mut seen = vec![false; self.hearers.len()];
-        seen[SHORE] = true;
-        let rings = std::iter::successors(Some(vec![SHORE]), |ring| {
-            let next = ring.iter().flat_map(|&station| &self.hearers[station]).copied();
-            let next: Vec<_> = next.filter(|&station| !std::mem::replace(&mut seen[station], true)).collect();
-            (!next.is_empty()).then_some(next)
-        });
-        rings.count() - 1
+        self.hop_counts().into_iter().flatten().max().unwrap_or(0)
+    }
+
+    /// Each station's hops from shore, if shore can reach it.
+    pub fn hop_counts(&self) -> Vec<Option<usize>> {
+        let mut counts = vec![None; self.hearers.len()];
+        let mut queue = std::collections::VecDeque::from([(SHORE, 0)]);
+        counts[SHORE] = Some(0);
+        while let Some((station, hops)) = queue.pop_front() {
+            for &next in &self.hearers[station] {
+                if counts[next].is_none() {
+                    counts[next] = Some(hops + 1);
+                    queue.push_back((next, hops + 1));
+                }
+            }
+        }
+        counts
     }
 
     /// The bytes that this station has put on the air since the run began.

@@ -22,6 +22,7 @@ use super::{
     daemon::{Daemon, Work},
     disk::MemoryDisk,
     inspector::Inspector,
+    notes::Notebook,
     packet::{Incoming, Outgoing, Packet},
     stand_in::StandIn,
     world::World,
@@ -60,6 +61,7 @@ pub(super) struct Boat {
     pub lines: Vec<(Micros, Happening)>,
     /// Why it turned errands down: other records reached it between their signing and their turn.
     pub refusals: Vec<String>,
+    pub notebook: Option<Box<Notebook>>,
     role: StationRole,
     now: Micros,
     clock: Clock,
@@ -93,6 +95,7 @@ impl Boat {
             sent: Vec::new(),
             lines: Vec::new(),
             refusals: Vec::new(),
+            notebook: Notebook::new(station),
             role,
             now: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
@@ -126,9 +129,16 @@ impl Boat {
             (Life::Down, Life::Awake) => self.start(world),
             (_, Life::Awake) => {}
         }
+        self.jot(|notebook, now| {
+            notebook.take_events(now);
+            notebook.interrupt(now, false);
+        });
     }
 
     pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) {
+        if matches!(tamper, Tamper::Restore | Tamper::Wipe) {
+            self.jot(|notebook, _| notebook.interrupt(now, true));
+        }
         let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
         if matches!(tamper, Tamper::Restore | Tamper::Wipe | Tamper::Corrupt(Rot::Records, _)) {
             self.inspector.forget();
@@ -200,6 +210,7 @@ impl Boat {
         let frames = inbox.drain(..arriving);
         if let Some(attacker) = &mut self.attacker {
             let own_turn = captured::run(attacker, self.station, window, frames, &mut self.sent);
+            self.jot(Notebook::take_events);
             return inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at));
         }
         let own_turn = catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world)));
@@ -208,6 +219,7 @@ impl Boat {
             self.note([Happening::Exited { reason: "it panicked; see standard error".into() }]);
             Micros::MAX
         });
+        self.jot(Notebook::take_events);
         inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at))
     }
 
@@ -217,6 +229,9 @@ impl Boat {
         for Incoming { at, packet, flips } in frames {
             self.catch_up(&mut daemon, at, world);
             self.now = self.now.max(at);
+            if let Some(frame) = packet.frame.as_ref().filter(|_| flips.is_none()) {
+                self.jot(|notebook, _| notebook.heard(frame));
+            }
             let damaged = flips.zip(packet.datagram.as_ref()).map(|(flips, sent)| flips.apply(sent));
             match damaged.map(|damaged| Frame::open(daemon.node.keyring(), &damaged)) {
                 None => packet.frame.iter().for_each(|frame| daemon.node.handle_frame(self.time(), frame)),
@@ -289,6 +304,7 @@ impl Boat {
                     }
                     if let Done::Assemble(chunk, Ok(())) = &done {
                         self.inspector.fetched(chunk);
+                        self.jot(|notebook, now| notebook.decoded(now, chunk));
                     }
                     daemon.node.handle_done(self.time(), done);
                 }
@@ -353,6 +369,7 @@ impl Boat {
         if !self.corruption_due.is_empty() && !daemon.is_about_to_load() {
             self.corrupt_what_waited();
         }
+        self.jot(|notebook, now| notebook.review(now, daemon.node.ledger(), world.releases.keys().copied()));
         let deadline = daemon.node.poll_timeout();
         if self.timer.is_none_or(|(set_for, _)| set_for != deadline) {
             self.timer = Some((deadline, self.clock.fires(self.now, deadline.0)));
@@ -366,6 +383,7 @@ impl Boat {
             self.inspector.rolled_back(self.disk_time(), &frame, world),
         ];
         self.note(findings.into_iter().flatten());
+        self.jot(|notebook, _| notebook.sent(&frame));
         let (to, length) = (to.map(|to| to.0.into()), datagram.len());
         let packet = Arc::new(Packet { frame: Some(frame), datagram: world.corrupts.then_some(datagram) });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
@@ -398,6 +416,13 @@ impl Boat {
 
     fn note(&mut self, events: impl IntoIterator<Item = Happening>) {
         self.lines.extend(events.into_iter().map(|event| (self.now, event)));
+    }
+
+    /// Does nothing unless the run is watched.
+    fn jot(&mut self, write: impl FnOnce(&mut Notebook, Micros)) {
+        if let Some(notebook) = &mut self.notebook {
+            write(notebook, self.now);
+        }
     }
 
     /// The present, on its own clock.

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use super::{
     boat::{Boat, Errand},
     disk::MemoryDisk,
+    notes::Note,
     packet::{Incoming, Outgoing, Packet},
     world::World,
 };
@@ -86,6 +87,14 @@ impl SimFleet {
 
     pub fn refusals(&self) -> impl Iterator<Item = String> {
         self.boats.iter().flat_map(|boat| &boat.refusals).map(|why| format!("a record was refused: {why}"))
+    }
+
+    /// What the boats have noted since the last call, in time order.
+    pub fn take_notes(&mut self) -> Vec<Note> {
+        let notebooks = self.boats.iter_mut().filter_map(|boat| boat.notebook.as_mut());
+        let mut notes: Vec<_> = notebooks.flat_map(|notebook| notebook.notes.drain(..)).collect();
+        notes.sort_by_key(|note| note.at);
+        notes
     }
 
     /// Moves time on to `until`, skipping the windows in which nothing happens.

@@ -14,6 +14,7 @@ mod fleet;
 mod inspector;
 mod lanes;
 pub mod math;
+mod notes;
 mod packet;
 mod stand_in;
 mod world;
@@ -24,6 +25,7 @@ use anyhow::Result;
 use driftnet_node::Frame;
 
 use self::fleet::SimFleet;
+pub use self::notes::Note;
 use crate::{
     director::{Director, Outcome},
     scenario::Scenario,
@@ -49,19 +51,38 @@ pub fn run(scenario: &Scenario, options: Options) -> Result<Outcome> {
 
 /// Shows `tap` every frame that is sent.
 pub fn run_tapped(scenario: &Scenario, options: Options, tap: impl FnMut(&Frame) + Send) -> Result<Outcome> {
+    pool(scenario, options).build()?.install(|| play(scenario, options.progress, tap, |_| {}))
+}
+
+/// Shows `watch` every note, in time order.
+pub fn run_watched(
+    scenario: &Scenario,
+    options: Options,
+    watch: impl FnMut(&Note) + Send,
+) -> Result<Outcome> {
+    let pool = pool(scenario, options).start_handler(|_| notes::keep_events());
+    pool.build()?.install(|| play(scenario, options.progress, |_| {}, watch))
+}
+
+fn pool(scenario: &Scenario, options: Options) -> rayon::ThreadPoolBuilder {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let useful = (scenario.chart.boats().len() / BOATS_PER_THREAD).clamp(1, cores);
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(useful, NonZero::get));
-    pool.build()?.install(|| play(scenario, options.progress, tap))
+    rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(useful, NonZero::get))
 }
 
 /// On the caller's pool of threads.
-pub(crate) fn play(scenario: &Scenario, progress: bool, mut tap: impl FnMut(&Frame)) -> Result<Outcome> {
+pub(crate) fn play(
+    scenario: &Scenario,
+    progress: bool,
+    mut tap: impl FnMut(&Frame),
+    mut watch: impl FnMut(&Note),
+) -> Result<Outcome> {
     let mut director = Director::new(scenario);
     let mut fleet = SimFleet::new(scenario, director.factory())?;
     let mut next_progress = 0;
     while let Some(until) = director.step(fleet.now(), &mut fleet) {
         fleet.run(until, |at, station, event| director.record(at, station, event), &mut tap);
+        fleet.take_notes().iter().for_each(&mut watch);
         if progress && fleet.now() >= next_progress {
             eprintln!("{}", director.progress(fleet.now()));
             next_progress = fleet.now() + PROGRESS_EVERY;

@@ -84,7 +84,7 @@ impl Draw {
     fn try_out(self) -> Result<Option<Failure>> {
         let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
         let scenario = scenario.with_context(|| format!("seed {} is no scenario", self.seed))?;
-        let outcome = sim::play(&scenario, false, |_| {})?;
+        let outcome = sim::play(&scenario, false, |_| {}, |_| {})?;
         let allowed = scenario.expect.settled_within.map_or(f64::MAX, |limit| seconds(limit.0));
         if let Some(took) = outcome.report.settled_s.filter(|&took| took > allowed * NEAR_MISS) {
             eprintln!("seed {}: settled after {took:.0} s of {allowed:.0}", self.seed);

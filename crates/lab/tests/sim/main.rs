@@ -26,3 +26,4 @@ mod reports_get_past_captured_boats;
 mod scenario_files_are_checked;
 mod silence_and_restarts_hide_no_sickness;
 mod sim_plays_the_scenario;
+mod the_transfer_can_be_watched;
