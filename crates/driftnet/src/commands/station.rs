@@ -20,7 +20,7 @@ use crate::{
     control::Client,
     data::Data,
     doctor,
-    status::{AuditLog, Boats},
+    status::{AuditLog, Boats, Counters},
     web,
 };
 
@@ -62,6 +62,9 @@ pub struct Status {
     /// At shore: list its orders, verdicts and signatures
     #[arg(long)]
     audit: bool,
+    /// Count what the transfer has done since the station started: rounds, collisions, chunks not sent and why
+    #[arg(long, conflicts_with_all = ["boats", "audit"])]
+    transfer: bool,
     /// Look again every two seconds, until interrupted
     #[arg(long)]
     watch: bool,
@@ -95,6 +98,9 @@ impl Status {
         Ok(match self {
             Self { boats: true, .. } => format.render(json!({ "boats": fleet()?.boats }), Boats(fleet()?)),
             Self { audit: true, .. } => format.render(json!({ "audit": fleet()?.audit }), AuditLog(fleet()?)),
+            Self { transfer: true, .. } => {
+                format.render(json!({ "transfer": report.status.transfer }), Counters(&report.status))
+            }
             _ => format.render(&report, &report),
         })
     }

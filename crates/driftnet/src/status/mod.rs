@@ -58,6 +58,19 @@ impl fmt::Display for StationStatus {
     }
 }
 
+/// The transfer's counters, one a line.
+pub struct Counters<'a>(pub &'a Status);
+
+impl fmt::Display for Counters<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "    COUNT  EVENT            REASON")?;
+        self.0.transfer.iter().try_for_each(|(name, count)| match name.split_once('.') {
+            Some((event, reason)) => write!(f, "\n{count:9}  {event:15}  {reason}"),
+            None => write!(f, "\n{count:9}  {name}"),
+        })
+    }
+}
+
 fn delta_columns(release: &ReleaseStatus) -> [String; 4] {
     if release.version == Version::FACTORY {
         return ["-"; 4].map(String::from);

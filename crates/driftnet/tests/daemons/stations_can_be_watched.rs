@@ -1,6 +1,7 @@
 //! The dashboard, the metrics, and the command line's output for programs.
 
 use std::{
+    fs,
     io::{self, BufRead, BufReader, Read, Write},
     net::TcpStream,
     process::{Command, Stdio},
@@ -48,6 +49,26 @@ fn a_recall_alerts_until_the_next_release() {
     }
     harbour.release(3);
     harbour.wait_until("it is over", || recalls(0));
+}
+
+#[test]
+fn the_transfer_is_counted_everywhere_and_logged_on_request() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[transfer]\nstrategy = 'pull'");
+    harbour.configure("shore", "[transfer]\nstrategy = 'pull'");
+    let config = format!("log.level = 'debug'\n{}", harbour.read("shore/driftnet.toml"));
+    fs::write(harbour.path("shore/driftnet.toml"), config).unwrap();
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.wait_for("auk", "delivered", 2);
+
+    harbour.wait_until("shore has logged an answer", || !harbour.events("shore", "pull_answer").is_empty());
+    assert!(harbour.events("shore", "pull_answer")[0]["symbols"].is_u64());
+    assert!(harbour.at_shore("status --transfer").contains("  pull_answer"));
+    let metrics = http(&harbour, "shore", "GET /metrics", "", "");
+    assert!(metrics.contains(r#"driftnet_transfer_events_total{event="pull_answer"}"#), "{metrics}");
+    assert!(harbour.status("auk")["transfer"]["pull_ask"].is_u64());
+    assert!(harbour.events("auk", "pull_ask").is_empty());
 }
 
 #[test]

@@ -201,6 +201,9 @@ impl<'a> Sheet<'a> {
             listeners[from..to].iter_mut().for_each(|count| *count += 1);
         }
         let (most, base) = (listeners.iter().copied().max().unwrap_or(0), self.bottom() + STRIP + 12.0);
+        if most == 0 {
+            return text(f, [LEFT, base], "", "No listener lost a round to senders that collided.");
+        }
         let column = |(x, &count): (usize, &u32)| {
             format!("M{} {base:.0}v-{:.1}", LEFT + x as f64, STRIP * f64::from(count) / f64::from(most))
         };

@@ -9,7 +9,7 @@ use std::{
 use super::timeline::{Seconds, Timeline, Timelines, Traffic};
 use crate::{
     history::{Happening, Line},
-    scenario::{Station, Version},
+    scenario::{SHORE, Station, Version},
 };
 
 /// A boat's time is cut into slices about this long, and each is put down to one cause.
@@ -82,6 +82,7 @@ impl Display for Explanation<'_> {
             release.laggards(f, "its manifest", |boat| boat.manifest)?;
             release.laggards(f, "its first symbol", |boat| boat.first_symbol)?;
             release.laggards(f, "the whole delta", |boat| boat.delivered)?;
+            release.busiest_air(f)?;
             boats.iter().take(self.slowest).try_for_each(|&boat| release.boat(f, boat))?;
             writeln!(f)?;
         }
@@ -96,6 +97,8 @@ impl Explanation<'_> {
         // Backwards, so that what a boat says again after a restart is overwritten.
         let deliveries =
             self.history.iter().rev().filter(|line| line.event == Happening::Delivered { version });
+        // Shore has the delta from the start, and no boat is behind for that.
+        let deliveries = deliveries.filter(|line| line.boat != self.timelines.name(SHORE));
         let delivered: BTreeMap<_, _> = deliveries.map(|line| (line.boat.as_str(), line.t)).collect();
         let milestones = self.timelines.boats.iter().enumerate().map(|(station, boat)| {
             let manifest = boat.manifests.get(&version).copied();
@@ -173,6 +176,21 @@ impl Release<'_> {
         let worst =
             worst.map(|&(lag, boat, remark)| format!("{} {lag:.0} s{remark}", self.timelines.name(boat)));
         writeln!(f, "  Furthest behind a neighbour for {what}: {}.", worst.collect::<Vec<_>>().join(", "))
+    }
+
+    /// A crowd that drowns itself in talk slows the boats behind it more than its own.
+    fn busiest_air(&self, f: &mut Formatter) -> fmt::Result {
+        let boats = &self.timelines.boats;
+        let talk = |boat: &Timeline| -> u64 {
+            let traffic = boat.traffic.iter().filter(|traffic| self.span.contains(&traffic.span.end));
+            traffic.map(|traffic| u64::from(traffic.messages_sent)).sum()
+        };
+        let talk: Vec<_> = boats.iter().map(talk).collect();
+        let around = |&boat: &Station| boats[boat].neighbours.iter().map(|&other| talk[other]).sum::<u64>();
+        let station = self.timelines.scenario.chart.boats().max_by_key(around).expect("a fleet has boats");
+        let (name, boat) = (self.timelines.name(station), &boats[station]);
+        writeln!(f, "  The most talk was around {name}, with {} in range:", boat.neighbours.len())?;
+        self.contention(f, boat, &self.wait(station))
     }
 
     fn boat(&self, f: &mut Formatter, station: Station) -> fmt::Result {

@@ -100,6 +100,27 @@ fn the_explanation_finds_what_was_done_to_a_boat() {
 }
 
 #[test]
+fn a_collision_is_marked_for_its_sender_and_its_listeners() {
+    let scenario = scenario(RADIOS[0], &[release("at = '0s'", 2, "")], "");
+    let mut timelines = watch(&scenario).0;
+    let before = Drawing(&timelines).to_string();
+    let note = |event: &str, reason: &str| Note {
+        at: scenario.warm_up.0 + 20_000_000,
+        station: 0,
+        event: event.into(),
+        reason: reason.into(),
+        fields: vec![("micros", 2_000_000.into())],
+    };
+    timelines.add(&note("collision", "two_neighbours_won"));
+    (0..100).for_each(|_| timelines.add(&note("round", "collision")));
+    let after = Drawing(&timelines).to_string();
+    let crosses =
+        |svg: &str| svg.lines().find(|line| line.contains("collisions")).unwrap().matches('M').count();
+    assert_eq!(crosses(&after), crosses(&before) + 1);
+    assert!(after.contains("collided: 1") && after.contains("#d33"));
+}
+
+#[test]
 fn an_event_that_the_lab_does_not_know_is_counted() {
     let scenario = scenario(RADIOS[0], &[], "");
     let mut timelines = Timelines::new(&scenario);
