@@ -1,29 +1,37 @@
 //! A set of small numbers (boats in a stage, chunks in a holding), as the bitmap that goes on the air.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 
-/// Number `n` is bit `n % 8` of byte `n / 8`. The last byte is never zero, so equal sets are equal bytes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// On the air, number `n` is bit `n % 8` of byte `n / 8`. The last byte is never zero, so equal sets are equal bytes.
+///
+/// In memory it is in words, of which the last is never zero either. The chunks of a usual delta need no allocation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(from = "Vec<u8>")]
-pub struct BitSet(Vec<u8>);
+pub struct BitSet(SmallVec<[u64; 2]>);
 
 impl BitSet {
     /// Every number below `count`.
     pub fn full(count: u16) -> Self {
-        let mut bytes = vec![u8::MAX; usize::from(count / 8)];
-        bytes.push((1 << (count % 8)) - 1);
-        bytes.into()
+        let mut set = Self(SmallVec::from_elem(u64::MAX, usize::from(count / 64)));
+        set.0.push((1 << (count % 64)) - 1);
+        set.trim();
+        set
     }
 
+    #[inline]
     pub fn contains(&self, n: u16) -> bool {
-        self.byte(usize::from(n / 8)) >> (n % 8) & 1 == 1
+        self.word(usize::from(n / 64)) >> (n % 64) & 1 == 1
     }
 
     /// Returns whether `n` is new.
+    #[inline]
     pub fn insert(&mut self, n: u16) -> bool {
-        let (at, new) = (usize::from(n / 8), !self.contains(n));
-        self.0.resize(self.0.len().max(at + 1), 0);
-        self.0[at] |= 1 << (n % 8);
+        let (at, new) = (usize::from(n / 64), !self.contains(n));
+        if at >= self.0.len() {
+            self.0.resize(at + 1, 0);
+        }
+        self.0[at] |= 1 << (n % 64);
         new
     }
 
@@ -35,29 +43,33 @@ impl BitSet {
 
     pub fn remove(&mut self, n: u16) {
         if self.contains(n) {
-            self.0[usize::from(n / 8)] &= !(1 << (n % 8));
+            self.0[usize::from(n / 64)] &= !(1 << (n % 64));
             self.trim();
         }
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(|byte| byte.count_ones() as usize).sum()
+        self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = u16> + '_ {
         members(self.0.iter().copied())
     }
 
     /// The members that `other` lacks.
+    #[inline]
     pub fn without<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u16> + 'a {
-        members(self.0.iter().enumerate().map(|(at, byte)| byte & !other.byte(at)))
+        members(self.0.iter().enumerate().map(|(at, word)| word & !other.word(at)))
     }
 
     /// The members that `other` has too.
+    #[inline]
     pub fn common<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u16> + 'a {
         members(self.0.iter().zip(&other.0).map(|(ours, theirs)| ours & theirs))
     }
@@ -66,29 +78,43 @@ impl BitSet {
         self.0.iter().zip(&other.0).map(|(ours, theirs)| (ours & theirs).count_ones() as usize).sum()
     }
 
-    fn byte(&self, at: usize) -> u8 {
+    #[inline]
+    fn word(&self, at: usize) -> u64 {
         self.0.get(at).copied().unwrap_or(0)
     }
 
     fn trim(&mut self) {
-        while self.0.pop_if(|byte| *byte == 0).is_some() {}
+        while self.0.last() == Some(&0) {
+            self.0.pop();
+        }
     }
 }
 
-fn members(bytes: impl Iterator<Item = u8>) -> impl Iterator<Item = u16> {
-    bytes.enumerate().flat_map(|(at, mut byte)| {
-        std::iter::from_fn(move || {
-            let bit = (byte != 0).then(|| byte.trailing_zeros())?;
-            byte &= byte - 1;
-            Some(at as u16 * 8 + bit as u16)
-        })
+#[inline]
+fn members(words: impl Iterator<Item = u64>) -> impl Iterator<Item = u16> {
+    let (mut words, mut at, mut word) = (words.enumerate(), 0, 0);
+    std::iter::from_fn(move || {
+        while word == 0 {
+            (at, word) = words.next()?;
+        }
+        let bit = word.trailing_zeros();
+        word &= word - 1;
+        Some(at as u16 * 64 + bit as u16)
     })
+}
+
+impl Serialize for BitSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let len = self.0.len() * 8 - self.0.last().map_or(0, |word| word.leading_zeros() as usize / 8);
+        serializer.collect_seq((0..len).map(|at| self.0[at / 8].to_le_bytes()[at % 8]))
+    }
 }
 
 impl From<Vec<u8>> for BitSet {
     fn from(mut bytes: Vec<u8>) -> Self {
         bytes.truncate((usize::from(u16::MAX) + 1) / 8);
-        let mut set = Self(bytes);
+        let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
+        let mut set = Self(bytes.chunks(8).map(word).collect());
         set.trim();
         set
     }
