@@ -3,6 +3,7 @@
 //! Nothing in this crate knows of keys, records or the disk, so the transfer can use all of it.
 
 mod bitset;
+mod boat_map;
 pub mod crowd;
 mod fraction;
 mod ids;
@@ -18,6 +19,7 @@ mod trickle;
 mod xor;
 
 pub use bitset::BitSet;
+pub use boat_map::BoatMap;
 pub use fastrand::Rng;
 pub use fraction::Fraction;
 pub use ids::{BoatId, ChunkId, StreamId};

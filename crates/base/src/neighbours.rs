@@ -5,9 +5,9 @@
 //! A boat is one hop further from shore than its nearest neighbour. When an island is cut off, its boats count each
 //! other up to [`UNREACHABLE`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use crate::{BoatId, Time, seconds};
+use crate::{BoatId, BoatMap, Time, seconds};
 
 /// As a count of hops: no way to shore is known.
 pub const UNREACHABLE: u8 = 64;
@@ -19,7 +19,7 @@ const FORGET_AFTER: Duration = seconds(60);
 
 pub struct Neighbours {
     own: BoatId,
-    table: BTreeMap<BoatId, Neighbour>,
+    table: BoatMap<Neighbour>,
     hops: u8,
 }
 
@@ -36,7 +36,7 @@ pub struct Neighbour {
 
 impl Neighbours {
     pub fn new(own: BoatId) -> Self {
-        let mut neighbours = Self { own, table: BTreeMap::new(), hops: UNREACHABLE };
+        let mut neighbours = Self { own, table: BoatMap::default(), hops: UNREACHABLE };
         neighbours.count_hops();
         neighbours
     }
@@ -46,16 +46,16 @@ impl Neighbours {
     }
 
     pub fn get(&self, boat: BoatId) -> Option<&Neighbour> {
-        self.table.get(&boat)
+        self.table.get(boat)
     }
 
     pub fn contains(&self, boat: BoatId) -> bool {
-        self.table.contains_key(&boat)
+        self.table.contains(boat)
     }
 
     /// By rising number.
     pub fn iter(&self) -> impl Iterator<Item = (BoatId, &Neighbour)> {
-        self.table.iter().map(|(&boat, neighbour)| (boat, neighbour))
+        self.table.iter()
     }
 
     /// This station's own hops to shore.
@@ -73,7 +73,7 @@ impl Neighbours {
     }
 
     pub fn heard(&mut self, now: Time, boat: BoatId) {
-        if let Some(neighbour) = self.table.get_mut(&boat) {
+        if let Some(neighbour) = self.table.get_mut(boat) {
             neighbour.heard_at = now;
         }
     }
@@ -83,7 +83,7 @@ impl Neighbours {
         self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops });
         if self.count() > MAX_NEIGHBOURS {
             let quietest = self.iter().min_by_key(|(_, neighbour)| neighbour.heard_at).map(|(boat, _)| boat);
-            self.table.retain(|&boat, _| Some(boat) != quietest);
+            self.table.retain(|boat, _| Some(boat) != quietest);
         }
     }
 
@@ -101,7 +101,7 @@ impl Neighbours {
     }
 
     fn record_hops(&mut self, boat: BoatId, hops: u8) {
-        if let Some(neighbour) = self.table.get_mut(&boat).filter(|neighbour| neighbour.hops != hops) {
+        if let Some(neighbour) = self.table.get_mut(boat).filter(|neighbour| neighbour.hops != hops) {
             neighbour.hops = hops;
             self.count_hops();
         }
@@ -113,7 +113,7 @@ impl Neighbours {
     }
 
     fn count_hops(&mut self) {
-        let nearest = self.table.values().map(|neighbour| neighbour.hops).min().unwrap_or(UNREACHABLE);
+        let nearest = self.iter().map(|(_, neighbour)| neighbour.hops).min().unwrap_or(UNREACHABLE);
         self.hops = if self.own == BoatId::SHORE { 0 } else { UNREACHABLE.min(nearest + 1) };
     }
 }
