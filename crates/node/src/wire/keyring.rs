@@ -22,7 +22,8 @@ pub struct Keyring {
 #[derive(Clone)]
 pub(super) struct Seal {
     pub generation: Generation,
-    pub cipher: Aes256GcmSiv,
+    /// Boxed, since it is large, and every frame is checked against the generations.
+    pub cipher: Box<Aes256GcmSiv>,
 }
 
 impl Keyring {
@@ -70,7 +71,7 @@ impl Keyring {
 
 impl Seal {
     fn new(generation: Generation, key: &FrameKey) -> Self {
-        Self { generation, cipher: Aes256GcmSiv::new(&key.0.into()) }
+        Self { generation, cipher: Box::new(Aes256GcmSiv::new(&key.0.into())) }
     }
 
     pub fn name(&self) -> u8 {
