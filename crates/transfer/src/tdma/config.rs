@@ -78,6 +78,12 @@ tuning! {
     sorted_a_step: f64 = 3.0,
     /// Whether a sender learns which far senders its radio defers to, and keeps out of their rounds [39].
     learn_interferers: bool = true,
+    /// Whether boats tell their positions, and learn from them which senders drown which listeners [62].
+    learn_interference: bool = true,
+    /// The harm that a far sender does to our listeners, times this, is taken for the harm that we do to its [62].
+    unseen_harm: f64 = 1.0,
+    /// Whether positions, rather than shared neighbours, tell how near an interferer is [62].
+    interferers_by_distance: bool = true,
     /// Whether a boat that has had more than its share of turns waits for a round in which it jams nobody [39].
     duty_cycle: bool = true,
     /// That share. A chunk takes about three rounds, so a relay that sends each chunk once has a third [39].

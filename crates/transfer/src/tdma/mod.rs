@@ -21,6 +21,7 @@ mod delegates;
 mod delivery;
 mod election;
 mod guard;
+mod interference;
 mod latency;
 mod limits;
 mod member;

@@ -1,6 +1,6 @@
 //! What the election knows of one neighbour: whom it hears, what it needs, and how much that matters.
 
-use driftnet_base::{BitSet, BoatId, XorSet};
+use driftnet_base::{BitSet, BoatId, Position, XorSet};
 
 use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, utility::Utility};
 
@@ -19,6 +19,8 @@ const MOST_DROPPED: f64 = 0.15;
 pub(super) struct Peer {
     pub id: BoatId,
     pub is_delegate: bool,
+    pub position: Option<Position>,
+    pub was_due: bool,
     pub hears: BitSet,
     /// The length of a list of neighbours that was not believed.
     doubted_list: Option<usize>,
@@ -41,6 +43,7 @@ impl Peer {
         Self {
             id,
             is_delegate: false,
+ position: None, was_due: false,
             hears: BitSet::default(),
             doubted_list: None,
             subtree: Subtree::LEAF,
@@ -106,7 +109,7 @@ impl Peer {
 
     /// Forgets any earlier schedule. Until it speaks, and not for long, it is taken to lack these chunks.
     pub fn presume(&mut self, lacks: &BitSet, utility: &Utility) {
-        *self = Self { is_delegate: self.is_delegate, hears: std::mem::take(&mut self.hears), subtree: self.subtree, ..Self::new(self.id) };
+        *self = Self { is_delegate: self.is_delegate, position: self.position, hears: std::mem::take(&mut self.hears), subtree: self.subtree, ..Self::new(self.id) };
         (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
         self.weigh(utility);
     }
@@ -130,6 +133,7 @@ impl Peer {
         let missing = self.missing(chunk, utility);
         let brought = missing.min((f64::from(frames) * self.delivery.median().unwrap_or(1.0)) as u16);
         self.delivery.is_clear |= by.is_none() && frames > u32::from(utility.symbols);
+        self.was_due |= missing == utility.symbols;
         self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(utility.symbols);
         self.needs.partial.retain(|partial| partial.0 != chunk);
         match missing - brought {
@@ -144,6 +148,7 @@ impl Peer {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.progress.serve(chunks, utility);
         }
+        self.was_due = false;
         self.delivery.end_round();
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         if self.is_gone() {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use driftnet_base::{BitSet, BoatId, Fraction};
 
-use super::{OverlapLimit, topology::Topology};
+use super::OverlapLimit;
 
 /// The overlap at one range is about this, so a higher limit is none.
 const FIRST_LIMIT: f64 = 0.4;
@@ -56,8 +56,8 @@ impl Default for Interferers {
 
 impl Interferers {
     /// Whether to leave the round to this sender, if it is stronger.
-    pub fn contains(&self, boat: BoatId, topology: &Topology) -> bool {
-        self.near.contains_key(&boat) || !self.is_clear_of(boat) && topology.overlap(boat) > self.limit
+    pub fn contains(&self, boat: BoatId, nearness: impl FnOnce() -> f64) -> bool {
+        self.near.contains_key(&boat) || !self.is_clear_of(boat) && nearness() > self.limit
     }
 
     pub fn is_clear_of(&self, boat: BoatId) -> bool {

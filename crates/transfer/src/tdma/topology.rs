@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId, Neighbours, Time, crowd, seconds};
+use driftnet_base::{BitSet, BoatId, Neighbours, Position, Time, crowd, seconds};
 
 use super::{Config, Delegate, Message, Subtree, delegates::{self, Role}, peer::Peer};
 use crate::{Class, Context, Payload};
@@ -29,6 +29,9 @@ const REFRESH_AFTER: u8 = 16;
 #[derive(Default)]
 pub(super) struct Topology {
     pub role: Role,
+    pub position: Option<Position>,
+    /// In metres: about as far as a boat can be heard.
+    range: f64,
     /// By rising number.
     pub peers: Vec<Peer>,
     /// Our own list when it last changed, and the periods since.
@@ -75,6 +78,7 @@ impl Topology {
         Message::Delegate(self.role.is_delegate.then(|| Delegate {
             subtree: Subtree::count(neighbours, &self.delegates().collect::<Vec<_>>()),
             parents: delegates::parents(config, neighbours, is_delegate),
+            position: self.position,
         }))
     }
 
@@ -82,6 +86,14 @@ impl Topology {
     pub fn are_adjacent(&self, a: BoatId, b: BoatId) -> bool {
         let hears = |one, other| self.get(one).is_some_and(|one| one.hears(other));
         hears(a, b) || hears(b, a)
+    }
+
+    /// How near another sender is: 0.4 at one range, and nothing at three.
+    pub fn nearness(&self, config: &Config, other: BoatId, position: Option<Position>) -> f64 {
+        match self.position.zip(position).filter(|_| config.interferers_by_distance && self.range > 0.0) {
+            Some((own, other)) => (0.4 * (own.distance_to(&other) / self.range).powi(-2)).min(1.0),
+            None => self.overlap(other),
+        }
     }
 
     /// The share of our neighbours that hear this boat.
@@ -97,7 +109,7 @@ impl Topology {
             }
             (Message::Delegate(Some(delegate)), _) => {
                 let peer = self.entry(from);
-                (peer.is_delegate, peer.subtree) = (true, delegate.subtree);
+                (peer.is_delegate, peer.subtree, peer.position) = (true, delegate.subtree, delegate.position);
                 if delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id) {
                     self.role.name(cx.now);
                 }
@@ -117,6 +129,9 @@ impl Topology {
             peer.silent = if in_schedule { peer.silent } else { 0 };
             cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_AFTER
         });
+        self.position = cx.position.filter(|_| config.learn_interference || config.interferers_by_distance);
+        let distances = self.delegates().filter_map(|peer| Some(peer.position?.distance_to(&self.position?)));
+        self.range = super::samples::quantile(distances, 0.95).unwrap_or(0.0);
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
         self.role.review(cx.now, cx.id, config, list.iter().map(BoatId));
         if cx.now >= self.list_at && self.role.is_delegate {
