@@ -43,6 +43,8 @@ tuning! {
     delegates: usize = 40,
     /// A delegate names this many neighbours that are nearer to shore, which makes them delegates too [58].
     parents: usize = 4,
+    /// A parent that is a delegate already counts as if it had this many times its reach [58].
+    incumbency: f64 = 1.2,
     /// Any other boat volunteers only while fewer than this many of those who speak need more [58].
     volunteers: usize = 12,
     /// And about this many of them send a beacon in each round for no reason, to carry their hellos [58].

@@ -5,11 +5,12 @@
 //! - It is one too while a delegate further from shore names it as a parent. That keeps a crowd's only relay in.
 //! - Any other boat **volunteers** while its needs are not those of a boat that speaks, and are among the greatest.
 
-use std::time::Duration;
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use driftnet_base::{BitSet, BoatId, Neighbours, Time, seconds};
 
 use super::{Config, peer::Peer};
+use crate::Context;
 
 /// A few hellos in a row.
 const NAMED_FOR: Duration = seconds(90);
@@ -18,6 +19,8 @@ const NAMED_FOR: Duration = seconds(90);
 pub(super) struct Role {
     pub is_delegate: bool,
     named_until: Time,
+    /// The reach of each neighbour that is nearer to shore.
+    reaches: BTreeMap<BoatId, u16>,
 }
 
 impl Role {
@@ -26,18 +29,27 @@ impl Role {
         (self.is_delegate, self.named_until) = (true, now + NAMED_FOR);
     }
 
-    pub fn review(&mut self, now: Time, id: BoatId, config: &Config, delegates: impl Iterator<Item = BoatId>) {
+    pub fn hear_reach(&mut self, neighbours: &Neighbours, from: BoatId, reach: u16) {
+        if neighbours.is_nearer(from) {
+            self.reaches.insert(from, reach);
+        }
+    }
+
+    /// The neighbours to name: those that can feed the most boats at once. One that is a delegate already is preferred.
+    pub fn parents(&self, config: &Config, is_delegate: impl Fn(BoatId) -> bool) -> Vec<BoatId> {
+        let worth = |boat| f64::from(self.reaches[&boat]) * if is_delegate(boat) { config.incumbency } else { 1.0 };
+        let mut parents: Vec<_> = self.reaches.keys().copied().collect();
+        parents.sort_by_cached_key(|&boat| (Reverse(worth(boat) as u32), !is_delegate(boat), rank(boat)));
+        parents.truncate(config.parents);
+        parents
+    }
+
+    pub fn review(&mut self, cx: &Context, config: &Config, delegates: impl Iterator<Item = BoatId>) {
+        let Context { now, id, neighbours, .. } = *cx;
+        self.reaches.retain(|&boat, _| neighbours.is_nearer(boat));
         let lower = delegates.filter(|&other| rank(other) < rank(id)).count();
         self.is_delegate = lower < config.delegates || now < self.named_until || id == BoatId::SHORE;
     }
-}
-
-/// The neighbours nearer to shore that a delegate names. It prefers those that are delegates already.
-pub(super) fn parents(config: &Config, neighbours: &Neighbours, is_delegate: impl Fn(BoatId) -> bool) -> Vec<BoatId> {
-    let mut nearer: Vec<_> = neighbours.nearer().collect();
-    nearer.sort_by_cached_key(|&boat| (!is_delegate(boat), rank(boat)));
-    nearer.truncate(config.parents);
-    nearer
 }
 
 /// The chance that a boat which `needs` these chunks begins to volunteer, or `None` if it has no reason to. `speakers`

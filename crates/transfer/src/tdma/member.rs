@@ -401,7 +401,9 @@ interference: Interference::default(),
         }
         let at_most_one =
             |has_reason, quota| if has_reason { crowd::share(quota, crowd).min(1.0) } else { 0.0 };
-        let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS };
+        // Few boats can pass news through a strait, and they are those with large subtrees.
+        let duty = topology.subtree.importance().powi(2).max(1.0);
+        let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS * duty };
         (self.election.beacons(config, topology, &self.prediction.needs.chunks))
             .max(at_most_one(self.needs_changed, config.changed_needs_beacons))
             .max(at_most_one(self.timing.is_news(), news))

@@ -10,8 +10,8 @@ pub enum Message {
     Beacon(Box<Beacon>),
     /// The delegates that I hear, as the gaps between their rising numbers.
     Neighbours(Vec<u16>),
-    /// With every hello. `None` from a boat that is no delegate.
-    Delegate(Option<Delegate>),
+    /// With every hello. `reach` is the importance of all the delegates further from shore that I hear.
+    Greeting { reach: u16, delegate: Option<Delegate> },
     /// Answer at once. The times are on each boat's own clock.
     Ping {
         to: BoatId,
@@ -138,7 +138,7 @@ pub struct Delegate {
 }
 
 /// The delegates that are fed through the sender, itself included. Both figures are in sixteenths.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Subtree {
     /// How many of them fall to each of its neighbours that is nearer to shore.
     pub share: u16,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftnet_base::{BitSet, BoatId, Neighbours, Position, Time, crowd, seconds};
 
-use super::{Config, Delegate, Message, Subtree, delegates::{self, Role}, peer::Peer};
+use super::{Config, Delegate, Message, Subtree, delegates::Role, peer::Peer};
 use crate::{Class, Context, Payload};
 
 /// Several times the boats that should be speaking. It bounds a list's length, and memory under a flood of names.
@@ -29,6 +29,8 @@ const REFRESH_AFTER: u8 = 16;
 #[derive(Default)]
 pub(super) struct Topology {
     pub role: Role,
+    /// This boat's own.
+    pub subtree: Subtree,
     pub position: Option<Position>,
     /// In metres: about as far as a boat can be heard.
     range: f64,
@@ -75,11 +77,14 @@ impl Topology {
 
     pub fn greeting(&self, config: &Config, neighbours: &Neighbours) -> Message {
         let is_delegate = |boat| self.get(boat).is_some_and(|peer| peer.is_delegate && !peer.is_gone());
-        Message::Delegate(self.role.is_delegate.then(|| Delegate {
-            subtree: Subtree::count(neighbours, &self.delegates().collect::<Vec<_>>()),
-            parents: delegates::parents(config, neighbours, is_delegate),
+        let further_out = self.delegates().filter(|peer| neighbours.is_further_out(peer.id));
+        let reach = further_out.map(|peer| u16::from(peer.subtree.importance)).fold(0, u16::saturating_add);
+        let delegate = self.role.is_delegate.then(|| Delegate {
+            subtree: self.subtree,
+            parents: self.role.parents(config, is_delegate),
             position: self.position,
-        }))
+        });
+        Message::Greeting { reach, delegate }
     }
 
     /// Whether two boats are known to hear each other.
@@ -102,19 +107,22 @@ impl Topology {
     }
 
     pub fn hear(&mut self, cx: &Context, config: &Config, from: BoatId, message: &Message) {
+        if let Message::Greeting { reach, .. } = *message {
+            self.role.hear_reach(cx.neighbours, from, reach);
+        }
         match (message, self.find(from)) {
             (Message::Neighbours(gaps), Ok(at)) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
                 self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
-            (Message::Delegate(Some(delegate)), _) => {
+            (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
                 (peer.is_delegate, peer.subtree, peer.position) = (true, delegate.subtree, delegate.position);
                 if delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id) {
                     self.role.name(cx.now);
                 }
             }
-            (Message::Delegate(None), Ok(at)) => self.peers[at].is_delegate = false,
+            (Message::Greeting { delegate: None, .. }, Ok(at)) => self.peers[at].is_delegate = false,
             _ => {}
         }
     }
@@ -132,8 +140,9 @@ impl Topology {
         self.position = cx.position.filter(|_| config.learn_interference || config.interferers_by_distance);
         let distances = self.delegates().filter_map(|peer| Some(peer.position?.distance_to(&self.position?)));
         self.range = super::samples::quantile(distances, 0.95).unwrap_or(0.0);
+        self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
-        self.role.review(cx.now, cx.id, config, list.iter().map(BoatId));
+        self.role.review(cx, config, list.iter().map(BoatId));
         if cx.now >= self.list_at && self.role.is_delegate {
             self.send_list(cx, list, in_schedule);
         }
