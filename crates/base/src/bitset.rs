@@ -135,3 +135,20 @@ impl Extend<u16> for BitSet {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_in_memory_are_bytes_on_the_air() {
+        for count in [0, 1, 8, 9, 63, 64, 65, 128, 129, 1000, u16::MAX] {
+            let (set, mut bytes) = (BitSet::full(count), vec![0_u8; count.div_ceil(8).into()]);
+            (0..count).for_each(|n| bytes[usize::from(n / 8)] |= 1 << (n % 8));
+            assert!(set.iter().eq(0..count));
+            assert_eq!(postcard::to_stdvec(&set).unwrap(), postcard::to_stdvec(&bytes).unwrap());
+            bytes.extend([0; 9]);
+            assert_eq!(BitSet::from(bytes), set);
+        }
+    }
+}
