@@ -98,6 +98,8 @@ tuning! {
     most_first_beacons: f64 = 90.0,
     /// In a later step, from all the boats whose needs have changed [12].
     changed_needs_beacons: f64 = 22.0,
+    /// A relay has a larger part of those quotas: its importance, to this power [58].
+    relay_voice: f64 = 2.0,
     /// From a boat whose own claim has changed [12].
     own_claim_beacons: f64 = 1.5,
     /// From all of its neighbours [14].

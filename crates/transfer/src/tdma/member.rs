@@ -394,16 +394,11 @@ interference: Interference::default(),
             return crowd::share(quota, cx.neighbours.crowd()).min(1.0);
         }
         if self.election.step == 0 {
-            return crowd::share(
-                (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons),
-                crowd,
-            );
+            let quota = (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons);
+            return topology.part_of(config, quota);
         }
-        let at_most_one =
-            |has_reason, quota| if has_reason { crowd::share(quota, crowd).min(1.0) } else { 0.0 };
-        // Few boats can pass news through a strait, and they are those with large subtrees.
-        let duty = topology.subtree.importance().powi(2).max(1.0);
-        let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS * duty };
+        let at_most_one = |has_reason, quota| if has_reason { topology.part_of(config, quota).min(1.0) } else { 0.0 };
+        let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS };
         (self.election.beacons(config, topology, &self.prediction.needs.chunks))
             .max(at_most_one(self.needs_changed, config.changed_needs_beacons))
             .max(at_most_one(self.timing.is_news(), news))

@@ -75,6 +75,13 @@ impl Topology {
         self.role.is_delegate && crowd::speaks(cx.rng, quota, self.delegates().count())
     }
 
+    /// This boat's part of a `quota` of beacons that every speaker has a reason to send. Few boats can pass word through
+    /// a strait, and they are those with large subtrees. So they have a larger part.
+    pub fn part_of(&self, config: &Config, quota: f64) -> f64 {
+        let parts = self.subtree.importance().powf(config.relay_voice).max(1.0);
+        crowd::share(quota * parts, self.speakers().count())
+    }
+
     pub fn greeting(&self, config: &Config, neighbours: &Neighbours) -> Message {
         let is_delegate = |boat| self.get(boat).is_some_and(|peer| peer.is_delegate && !peer.is_gone());
         let further_out = self.delegates().filter(|peer| neighbours.is_further_out(peer.id));

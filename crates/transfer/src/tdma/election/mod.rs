@@ -30,8 +30,6 @@ const SAME_SCORE: u16 = 3;
 const NEWS_FOR: usize = 3;
 /// The most that an honest claim's revision can rise in one step.
 const REVISIONS_A_STEP: usize = 2;
-/// A list may be missing, so at least one speaker in this many is taken to hear a clash that we hear.
-const FEWEST_WITNESSES: usize = 12;
 const MAX_REPEATED: usize = 8;
 const MAX_KNOWN: usize = 64;
 
@@ -145,13 +143,14 @@ impl Election {
         let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
-        let echo = if echoes { crowd::share(config.echo_beacons, speakers) } else { 0.0 };
+        let echo = if echoes { topology.part_of(config, config.echo_beacons).min(crowd::share(config.echo_beacons, speakers).max(1.0)) } else { 0.0 };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
         let witnesses = clash
             .and_then(|(a, b)| Some(topology.get(a.boat)?.hears.count_common(&topology.get(b.boat)?.hears)));
-        own.max(echo).max(witnesses.map_or(0.0, |witnesses| crowd::share(config.clash_beacons, witnesses.max(speakers / FEWEST_WITNESSES))))
+        // We are one ourselves, so none means that a list is missing.
+        own.max(echo).max(witnesses.map_or(0.0, |witnesses| crowd::share(config.clash_beacons, if witnesses == 0 { speakers } else { witnesses })))
     }
 
     /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears.
