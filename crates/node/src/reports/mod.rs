@@ -70,6 +70,8 @@ pub(crate) struct Reporter {
 struct News {
     state: State,
     unhealthy: bool,
+    /// A report may leave before the first sample of a version, and a score may lapse.
+    scored: bool,
     soaked: bool,
     prompts: u32,
 }
@@ -212,6 +214,7 @@ impl News {
         Self {
             state: State { held_percent: state.held_percent / 25, ..state },
             unhealthy: health.is_unhealthy(&state),
+            scored: health.score.is_some(),
             soaked: stage.is_some_and(|stage| stage.is_soaked(&state, health)),
             prompts,
         }

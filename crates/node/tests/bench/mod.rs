@@ -66,16 +66,21 @@ impl Bench {
     pub fn with(radio: Radio) -> Self {
         let folder = TempDir::new().unwrap();
         Store::provision(&RealDisk::new(folder.path()), &FLEET.trust, &FLEET.factory.model).unwrap();
-        let mut bench = Self::start(folder, radio, Time(0));
+        let mut bench = Self::start(folder, radio, Time(0), None);
         bench.pass(1);
         bench
     }
 
     pub fn restart(self) -> Self {
-        Self::start(self.folder, self.radio, self.now)
+        Self::start(self.folder, self.radio, self.now, None)
     }
 
-    fn start(folder: TempDir, radio: Radio, now: Time) -> Self {
+    /// Restarts with a `health` command, which the test must answer.
+    pub fn restart_sampling(self, every: Duration) -> Self {
+        Self::start(self.folder, self.radio, self.now, Some(every))
+    }
+
+    fn start(folder: TempDir, radio: Radio, now: Time, sample_every: Option<Duration>) -> Self {
         let (store, contents) =
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
         let node = Node::new(
@@ -86,7 +91,7 @@ impl Bench {
                 frame_key: FrameKey([0; 32]),
                 radio,
                 strategy: transfer::Config::default().build(radio.kind).unwrap(),
-                sample_every: None,
+                sample_every,
                 retention: Retention::BOAT,
                 seed: 1,
             },
