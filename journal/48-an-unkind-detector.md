@@ -78,3 +78,36 @@ fleet has settled. A shuffled test of one boat draws them instead.
 
 An `activate` that alters the model is found only by the scrub. The boat then falls back, mends the model and returns, twice in 150 s
 with a small one, and without end. It cannot be told from a disk that keeps rotting.
+
+## After an independent check
+
+A second check on real daemons found promise 2 still broken, in five ways.
+
+| Seen | Cause | Now |
+|---|---|---|
+| After a restart in mid-revert, a withdrawn version still ran at 70 s. A version whose folder was lost was never stopped | The disk is how a start knows what the detector may have, and two things erased that early: a rotation dropped the manifest, and opening the store dropped the mark of a missing folder | Only the removal of a version erases it, and that waits for the detector |
+| A daemon that could not start never ran `stop` | It did so for one kind of error, in one step of starting | Any start that fails or hangs runs it, unless the disk shows that there is no need, or another daemon holds the folder |
+| A log on a frozen disk held up `stop` | The protocol loop wrote the log itself. The commands shared its stdout, so a `stop` that prints would have blocked too | A thread writes each |
+| A process with an empty environment outlived a killed supervisor, and loaded the rolled-back model | Only the tag could find it | The daemon is a subreaper too, and kills every child that it did not start |
+| One failed `stop` left the model on for 42.6 s | Only the first `stop` broke into an `activate` | A retry does too, at 26 s and 28 s |
+
+We weighed a simpler rule for the first: after a start the detector may have anything, until it confirms a version. But a boat never forgets a
+rollback, so every start would then begin a revert, and stop any sound model that takes 26 s to verify and load. For the same reason a port that
+is taken does not by itself stop the detector: a radio may appear late.
+
+`tracing-appender` has a writer that never blocks, but a kill then loses the last lines, and the checks go by those. Ours waits up to 50 ms for a
+line while the log keeps up, and not at all once it is behind. The protocol loop has two other waits: up to 2 s for an aborted command to die, and
+the watchdog's datagram to systemd, which blocks only if systemd has stopped reading. We left both.
+
+An `activate` that alters the model, which was left undone above, now shares the count that `check` has. Damage within ten minutes of loading
+counts, and the third time the version has failed. Only the version on trial is given up so, and the count does not outlast the daemon. Verifying
+after every `activate` would tell at once, but costs another reading of the model at every change. Ten minutes is a guess.
+
+Two checks had been eased too far. The outside check excused a `stop` as the first command after any start; it now does so only until the boat has
+run another version for 5 s. The lab let a boat fall past a version if its detector had ever misbehaved and any rollback had come; now the rollback
+must concern the detector, and the detector must be unable to load during that revert.
+
+A test of `health` failed on a loaded machine. The boat had reported its new version before the first sample, and a score was no news, so shore
+would have waited for the end of the soak or the heartbeat. Gaining or losing a score is now news.
+
+A withdrawn manifest stays in the log for good if the daemon restarts before its version is removed. It does no harm there.

@@ -10,7 +10,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 
 use crate::files::SECRET;
 
@@ -18,6 +18,10 @@ const FILE: &str = "lock";
 
 /// Lasts until it is dropped, or this process dies.
 pub struct Lock(#[expect(dead_code, reason = "it is only kept open")] File);
+
+#[derive(Debug, thiserror::Error)]
+#[error("another driftnet is already running on {0}; stop it first")]
+pub struct Taken(String);
 
 impl Lock {
     /// Makes the file while there is sure to be room for it.
@@ -42,9 +46,7 @@ impl Lock {
         let file = file.with_context(|| format!("cannot lock {name}; run this as the station's user"))?;
         match file.try_lock() {
             Ok(()) => Ok(Self(file)),
-            Err(TryLockError::WouldBlock) => {
-                bail!("another driftnet is already running on {name}; stop it first")
-            }
+            Err(TryLockError::WouldBlock) => Err(Taken(name.to_string()).into()),
             Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
         }
     }

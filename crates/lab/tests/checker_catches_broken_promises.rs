@@ -18,9 +18,10 @@ fn broken(story: &str) -> Vec<u8> {
         let (t, boat, event, version) = (words[0], words[1], words[2], words.get(3).unwrap_or(&"0"));
         let hash = words.get(4).unwrap_or(version);
         // What is corrupted is always version 3's.
-        let (what, version) = if event == "rot" { (version, &"0") } else { (&"", version) };
+        let (what, version) =
+            if matches!(event, "rot" | "detector") { (version, &"0") } else { (&"", version) };
         text += &format!(
-            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","versions":[3]}}"#
+            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3]}}"#
         );
     }
     checker::check(&history::read(&text).unwrap()).iter().map(|violation| violation.promise).collect()
@@ -122,4 +123,14 @@ fn corruption_lets_a_boat_fall_past_the_corrupt_version_once() {
     assert_eq!(broken(&format!("{corrupted}; 10 a running 1")), [4]);
     assert_eq!(broken(&format!("{corrupted}; 10 a running 2; 11 a running 3; 12 a running 2")), [4]);
     assert_eq!(broken(&format!("{corrupted}; 10 a running 3 corrupt")), [1]);
+}
+
+#[test]
+fn only_a_detector_that_misbehaves_in_a_revert_excuses_falling_past_a_version() {
+    let on_third = "1 a running 2; 1 a activated 2; 2 a running 3; 2 a activated 3; 5 a detector refuses";
+    let revert = "9 shore rollback 3; 10 a heard_rollback 3; 11 a load_failed 2; 12 a running 1";
+    assert_eq!(broken(&format!("{on_third}; {revert}")), NONE);
+    assert_eq!(broken(&format!("{on_third}; 6 a detector none; {revert}")), [4]);
+    let no_revert = "9 shore rollback 2; 10 a heard_rollback 2; 11 a load_failed 3; 12 a running 1";
+    assert_eq!(broken(&format!("{on_third}; {no_revert}")), [4]);
 }

@@ -1,13 +1,15 @@
 //! Whatever the disk and the detector do, and what the boat says meanwhile. Set `SEEDS` for a longer search.
 
 mod bench;
+mod office;
 
-use std::{collections::BTreeMap, env};
+use std::{collections::BTreeMap, env, fs};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{DetectorCall, Hook, Time};
-use driftnet_store::Lane;
+use driftnet_store::{Lane, version_folder};
 use fastrand::Rng;
+use office::Office;
 
 fn on_second() -> (Bench, Published) {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
@@ -45,6 +47,58 @@ fn at_once_if_a_restart_cut_the_revert_short() {
     bench.hear(&FLEET.rollback(&second.release));
     bench.work(&[Lane::Records]);
     assert_eq!(hook(&bench.restart()), Some(Hook::Stop));
+}
+
+#[test]
+fn at_once_if_a_restart_cut_short_the_revert_from_a_withdrawn_version() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let forged = office.clone().release_to(&mut bench, 2);
+    bench.hear(&office.rotate());
+    for _restart in 0..2 {
+        bench.work(&Lane::ALL);
+        bench = bench.restart();
+        assert_eq!(hook(&bench), Some(Hook::Stop));
+    }
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory) && !bench.path(version_folder(&forged.release)).exists());
+    assert_eq!(hook(&bench.restart()), None);
+}
+
+#[test]
+fn even_one_whose_folder_was_lost_while_the_daemon_was_down() {
+    let (mut bench, second) = on_second();
+    fs::remove_dir_all(bench.path(version_folder(&second.release))).unwrap();
+    for _restart in 0..2 {
+        bench = bench.restart();
+        bench.work(&Lane::ALL);
+        bench.answer(false);
+        bench.work(&Lane::ALL);
+    }
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.wait(26.0);
+    assert_eq!(hook(&bench), Some(Hook::Stop));
+    bench.pass(30);
+    assert_eq!(hook(&bench.restart()), None);
+}
+
+#[test]
+fn though_the_first_stop_fails_and_every_fallback_hangs() {
+    for disk_sticks_for in [0, 20] {
+        let (mut bench, second) = on_second();
+        bench.hear(&FLEET.rollback(&second.release));
+        let mut stops = 0;
+        for time in 0..30 {
+            if hook(&bench) == Some(Hook::Stop) {
+                stops += 1;
+                bench.answer(stops > 1);
+            }
+            if time >= disk_sticks_for {
+                bench.work(&Lane::ALL);
+            }
+            bench.wait(1.0);
+        }
+        assert_eq!(stops, 2, "the disk stuck for {disk_sticks_for} s");
+    }
 }
 
 #[test]

@@ -35,6 +35,12 @@ impl Trust {
         records.into_iter().filter_map(follow).collect()
     }
 
+    /// The release, if this is a manifest that was truly signed, and that a rotation did not keep.
+    pub fn withdrawn(&self, bytes: &[u8]) -> Option<Release> {
+        let (content, _) = self.verify_manifest(bytes).ok()?;
+        content.release().filter(|release| !self.upholds_release(release)).cloned()
+    }
+
     /// Whether a record that was once verified stands now.
     pub fn upholds(&self, record: &Record) -> bool {
         match &record.content {

@@ -1,7 +1,7 @@
 //! What a store holds when it is opened.
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, Record, Release, Trust, Verified};
+use driftnet_release::{BitSet, Content, Record, Release, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
@@ -13,14 +13,37 @@ pub struct Contents {
     pub records: Vec<Verified<Record>>,
     /// Which chunks of each release's delta are on disk.
     pub deltas: Vec<(Release, BitSet)>,
-    /// The fully built versions. The factory version is always here, and always `Loaded`.
+    /// The fully built versions, withdrawn ones included. The factory version is always here, and always `Loaded`.
     pub built: Vec<Release>,
-    /// Versions that are not built, but have an index or loose blocks here.
+    /// Versions that are not built, but have an index, loose blocks or a `Loaded` mark here.
     pub unfinished: Vec<Release>,
     /// Oldest version first.
     pub marks: Vec<(Release, Mark)>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
+}
+
+impl Contents {
+    /// The versions that an earlier run of the daemon may have left the detector with, oldest first. A version is
+    /// removed only once the detector is rid of it, and that takes away its folder and a `Loaded` mark.
+    pub fn detector_may_have(&self) -> impl Iterator<Item = &Release> {
+        let remains =
+            |(release, mark): &&(Release, Mark)| *mark == Mark::Loaded || self.built.contains(release);
+        self.marks.iter().filter(remains).map(|(release, _)| release)
+    }
+
+    /// By the rollout key, or by a rotation that did not keep it.
+    pub fn is_rolled_back(&self, release: &Release) -> bool {
+        let forbids = |record: &Verified<Record>| matches!(&record.content, Content::Rollback(it) if it.forbids(release));
+        self.records.iter().any(forbids) || !self.trust.upholds_release(release)
+    }
+
+    /// The built versions that have loaded on this boat and are not rolled back, newest first.
+    pub fn fallbacks(&self) -> impl Iterator<Item = &Release> {
+        let loaded =
+            self.marks.iter().rev().filter(|(_, mark)| *mark == Mark::Loaded).map(|(release, _)| release);
+        loaded.filter(|release| self.built.contains(release) && !self.is_rolled_back(release))
+    }
 }
 
 /// What the detector made of a version on this boat.

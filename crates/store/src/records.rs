@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Record, ReleaseId, Trust, Verified};
+use driftnet_release::{Record, Release, ReleaseId, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{Disk, Mark, durable::Drafts, log::Log};
@@ -30,17 +30,22 @@ pub(crate) struct Records {
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
 }
 
+/// What the log held when it was opened, besides marks.
+pub(crate) struct Found {
+    pub records: Vec<Verified<Record>>,
+    /// Releases that a rotation did not keep, and that are not yet forgotten.
+    pub withdrawn: Vec<Release>,
+    pub notes: Vec<Bytes>,
+}
+
 impl Records {
     /// Brings `trust` up to date with the amendments in the log.
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        trust: &mut Trust,
-    ) -> io::Result<(Self, Vec<Verified<Record>>, Vec<Bytes>)> {
+    pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
-        let (mut records, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
         for entry in entries.iter().filter_map(|entry| postcard::from_bytes(entry).ok()) {
             match entry {
-                Entry::Record(bytes) => records.push(bytes),
+                Entry::Record(bytes) => signed.push(bytes),
                 Entry::Note(note) => notes.push(note),
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
@@ -49,9 +54,11 @@ impl Records {
                 }
             }
         }
-        let (mut records, mut seen) = (trust.replay(records), BTreeSet::new());
-        records.retain(|record| seen.insert(record.id));
-        Ok((Self { log, marks }, records, notes))
+        let mut unlisted: BTreeSet<_> = signed.iter().cloned().collect();
+        let mut records = trust.replay(signed);
+        records.retain(|record| unlisted.remove(&record.bytes));
+        let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
+        Ok((Self { log, marks }, Found { records, withdrawn, notes }))
     }
 
     pub fn save(&mut self, records: &[Verified<Record>]) -> io::Result<()> {

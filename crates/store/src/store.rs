@@ -14,7 +14,7 @@ use crate::{
     chunks::numbers,
     durable::{Drafts, file_len, or_later, tidy},
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
-    records::Records,
+    records::{Found, Records},
     watched::Watched,
 };
 
@@ -53,7 +53,7 @@ impl Store {
         or_later(repair_charter(&*disk, &drafts, &charter));
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
-        let (mut log, records, notes) = Records::open(disk.clone(), &mut trust)?;
+        let (log, Found { records, withdrawn, notes }) = Records::open(disk.clone(), &mut trust)?;
 
         let factory = trust.factory().clone();
         let mut contents = Contents {
@@ -65,7 +65,7 @@ impl Store {
             records,
             notes,
         };
-        for release in releases(&contents.records) {
+        for release in releases(&contents.records, withdrawn) {
             let held = numbers(&chunks, &release, Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
             if folders.contains(&paths::name(&release)) {
@@ -74,10 +74,9 @@ impl Store {
                 let begun = [Part::Index, Part::Model]
                     .iter()
                     .any(|part| !numbers(&chunks, &release, *part).is_empty());
-                contents.unfinished.extend(begun.then(|| release.clone()));
-                if log.mark(release.id()) == Some(Mark::Loaded) {
-                    or_later(log.set_mark(release.id(), None));
-                }
+                // A folder can be lost while the detector still runs it, so the mark stays until the version is removed.
+                let is_lost = log.mark(release.id()) == Some(Mark::Loaded);
+                contents.unfinished.extend((begun || is_lost).then(|| release.clone()));
             }
             contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
         }
@@ -181,9 +180,9 @@ fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
 }
 
 /// Oldest first.
-fn releases(records: &[Verified<Record>]) -> Vec<Release> {
-    let mut releases: Vec<_> =
-        records.iter().filter_map(|record| record.content.release()).cloned().collect();
+fn releases(records: &[Verified<Record>], withdrawn: Vec<Release>) -> Vec<Release> {
+    let standing = records.iter().filter_map(|record| record.content.release()).cloned();
+    let mut releases: Vec<_> = standing.chain(withdrawn).collect();
     releases.sort_by_key(|release| release.version);
     releases
 }

@@ -6,7 +6,7 @@
 use std::{io, path::Path};
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, Chunk, Content, Hash, Index, ModelSource, Part, Release, Verified};
+use driftnet_release::{BitSet, Chunk, Hash, Index, ModelSource, Part, Release, Verified};
 
 use crate::{
     Contents, Done, Entry, Job, JobError, Mark, ModelFiles, Repairs, Store,
@@ -30,19 +30,13 @@ impl Store {
         contents: &Contents,
         mut try_again: impl FnMut() -> bool,
     ) -> Result<Release, JobError> {
-        let rolled_back = |release: &Release| {
-            let mut records = contents.records.iter();
-            records.any(|record| matches!(&record.content, Content::Rollback(r) if r.forbids(release)))
-        };
-        let loaded = contents.marks.iter().filter(|(_, mark)| *mark == Mark::Loaded);
-        let mut newest_first = loaded.rev().map(|(release, _)| release);
         let mut is_sound = |release: &Release| loop {
             match self.run(Job::Verify(release.clone())) {
                 Done::Verify(_, Err(JobError::Disk(_) | JobError::Unreadable { .. })) if try_again() => {}
                 done => break matches!(done, Done::Verify(_, Ok(_))),
             }
         };
-        let chosen = match newest_first.find(|release| !rolled_back(release) && is_sound(release)) {
+        let chosen = match contents.fallbacks().find(|release| is_sound(release)) {
             Some(release) => release,
             None => self.build(&self.factory, None).map(|()| &self.factory)?,
         };

@@ -6,6 +6,8 @@ import math
 from .story import corrupts_model, is_hook, only, promise, sees_rollback, uptimes
 
 REVERT_LIMIT = 30
+# Removing a version takes a rename and a few syncs, so this is generous.
+REMOVAL_LIMIT = 5
 # "The newest three are kept built, and the factory version."
 KEPT = 3
 # Besides those: the version that it builds, the one that it builds from, an anchor and two proxy fetches.
@@ -128,12 +130,32 @@ def the_detector_is_stopped_only_as_a_last_resort(story, lines):
     """That it is stopped in time is checked with every other revert. A daemon that starts in the middle of a revert
     cannot know how much time is left, so its first command may be `stop`."""
     banned, first = set(), False
-    for line, wrecked in wrecks(lines):
+    for (line, wrecked), over in zip(wrecks(lines), reverts_that_are_over(lines)):
         if sees_rollback(line):
             banned.add(line["version"])
-        elif line["what"] == "halted" and not ((wrecked or first) and line["version"] in banned):
-            yield line, "its version is not rolled back, or it has a fallback"
+        elif line["what"] == "halted":
+            cut_short = first and line["version"] not in over
+            if not ((wrecked or cut_short) and line["version"] in banned):
+                yield line, "its version is not rolled back, or it has a fallback"
         first = line["what"] == "start" or first and line["what"] not in ("called", "halted")
+
+
+def reverts_that_are_over(lines):
+    """For each line, the rolled-back versions that the boat has left, and has had the time to remove from its disk."""
+    heard, over, running, since, up_since = {}, set(), None, math.inf, math.inf
+    for line, next_up_since in uptimes(lines):
+        if running is not None and running not in heard:
+            over |= {it for it, t in heard.items() if line["t"] > max(t, since, up_since) + REMOVAL_LIMIT}
+        if sees_rollback(line):
+            heard.setdefault(line["version"], line["t"])
+        elif line["what"] == "activated":
+            running, since = line["version"], line["t"]
+        elif line["what"] == "restore":
+            heard, over, running = {}, set(), None
+        elif line["what"] in ("start", "called"):
+            running = None
+        up_since = next_up_since
+        yield over
 
 
 def unlogged_rollbacks(story, lines, at):

@@ -1,10 +1,15 @@
-//! The log: one line on stderr for each entry, written before the daemon goes on.
+//! The log: one line on stderr for each entry. The detector's commands print to stdout. Both go through a [`Spool`].
 //!
 //! In JSON, a line with an `event` field is for programs and keeps its field names. The others are for people.
 
 use std::{
-    fmt, io,
-    time::{SystemTime, UNIX_EPOCH},
+    fmt,
+    fs::File,
+    io,
+    os::fd::AsFd,
+    sync::Arc,
+    thread,
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use serde::Serialize;
@@ -22,20 +27,47 @@ use tracing_subscriber::{
     registry::LookupSpan,
 };
 
+use super::spool::Spool;
 use crate::config::{Log, LogFormat, LogLevel};
 
 /// `tracing` fixes field names when it is compiled, so an event travels as one JSON object under this name.
 const FLATTEN: &str = "flatten";
 
-pub fn start(config: &Log) {
+/// How long a daemon that is ending waits for its last lines to be written.
+const LAST_LINES: Duration = Duration::from_secs(1);
+
+/// Keep it until the daemon ends.
+pub struct Guard(Arc<Spool>);
+
+impl Drop for Guard {
+    fn drop(&mut self) {
+        self.0.drain(LAST_LINES);
+    }
+}
+
+pub fn start(config: &Log) -> io::Result<Guard> {
     let level = match config.level {
         LogLevel::Warn => Level::WARN,
         LogLevel::Info => Level::INFO,
         LogLevel::Debug => Level::DEBUG,
     };
-    // A full disk or a closed pipe may cost log lines, and nothing else.
-    let log = tracing_subscriber::fmt().log_internal_errors(false);
-    log.with_max_level(level).with_writer(io::stderr).event_format(config.format).init();
+    let spool = Spool::start(io::stderr())?;
+    tracing_subscriber::fmt()
+        .with_max_level(level)
+        .with_writer(spool.clone())
+        .event_format(config.format)
+        .init();
+    spool_stdout()?;
+    Ok(Guard(spool))
+}
+
+/// The detector's commands inherit stdout, and a `stop` that prints must not wait for the log either.
+fn spool_stdout() -> io::Result<()> {
+    let spool = Spool::start(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
+    let (mut printed, stdout) = io::pipe()?;
+    rustix::stdio::dup2_stdout(stdout)?;
+    thread::Builder::new().name("stdout".into()).spawn(move || io::copy(&mut printed, &mut &*spool))?;
+    Ok(())
 }
 
 /// `event` must serialise to an object with an `event` field.

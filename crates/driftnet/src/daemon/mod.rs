@@ -13,15 +13,16 @@ mod inbox;
 pub mod lease;
 mod log;
 mod memory;
-mod opening;
 mod operator;
 mod server;
+mod spool;
+mod starting;
 mod station;
 mod udp;
 mod watchdog;
 mod workers;
 
-use std::{mem, panic, process, thread, time::UNIX_EPOCH};
+use std::{fs::File, mem, panic, process, thread, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use driftnet_node::{Retention, Settings};
@@ -35,7 +36,7 @@ use signal_hook::{
 pub use self::udp::bind;
 use self::{
     detector::Detector,
-    inbox::{Input, Post},
+    inbox::{Inbox, Input, Post},
     operator::Operator,
     station::{Clock, Station},
     udp::Udp,
@@ -46,7 +47,7 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     probe::{Listener, ProbeKey},
-    web,
+    supervisor, web,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -57,12 +58,22 @@ pub enum Role {
 
 pub fn run(config: &Config, role: Role) -> Result<()> {
     memory::give_back_large_buffers();
-    log::start(&config.log);
+    let _log = log::start(&config.log)?;
     die_with_any_thread();
+    supervisor::adopt_orphans();
+    let (station, inbox, folder) = starting::guard(config, role, |data| start(config, role, data))?;
+    let result = station.run(&inbox);
+    server::close(&folder);
+    tracing::info!(event = "stopped");
+    result
+}
+
+fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox, File)> {
+    let Data { folder, lock, store, contents } = data;
+    // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
+    mem::forget(lock);
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
-
-    let Data { folder, lock, store, contents } = opening::open(config, role)?;
     let (name, settings, credentials) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = Udp::open(&config.radio)?;
@@ -90,12 +101,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         probes,
     };
     tracing::info!(event = "started", name, number = id.0);
-    let result = station.run(&inbox);
-    server::close(&folder);
-    tracing::info!(event = "stopped");
-    // A worker may still be writing, so the lock must last until the process is gone.
-    mem::forget(lock);
-    result
+    Ok((station, inbox, folder))
 }
 
 /// The station's name, and what its node is told, from the config and the identity folder.

@@ -5,10 +5,12 @@
 //! privilege: every process that the command starts stays its descendant. It kills them all when its socket to the
 //! daemon closes, and that happens even if the daemon dies of SIGKILL.
 //!
-//! A supervisor can be killed too. So the command's environment has a tag, by which its processes are found then.
+//! A supervisor can be killed too. The daemon then adopts its processes, and kills them. If both are killed, the next
+//! daemon finds them by a tag in the command's environment.
 //!
 //! This file is the daemon's side, and `serve` is the supervisor's.
 
+mod orphans;
 mod processes;
 mod serve;
 
@@ -26,7 +28,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{processes::kill_tagged, serve::Supervise};
+pub use self::{orphans::adopt_orphans, processes::kill_tagged, serve::Supervise};
 use crate::config::CommandLine;
 
 /// Killing takes milliseconds. This is how long a supervisor is waited for, and it leaves `stop` time to run.
@@ -67,7 +69,7 @@ impl Supervisor {
         socket: UnixStream,
         far_end: UnixStream,
     ) -> io::Result<Self> {
-        let process = command.env(serve::TAG_TO_GIVE, &tag).stdin(OwnedFd::from(far_end)).spawn()?;
+        let process = orphans::spawn(command.env(serve::TAG_TO_GIVE, &tag).stdin(OwnedFd::from(far_end)))?;
         Ok(Self { process, socket, tag })
     }
 
@@ -91,18 +93,31 @@ impl Supervisor {
         // This fails only if the supervisor has gone already.
         let _ = self.socket.shutdown(Shutdown::Both);
         let began = Instant::now();
-        while began.elapsed() < PATIENCE && matches!(self.process.try_wait(), Ok(None)) {
-            thread::sleep(Duration::from_millis(1).max(began.elapsed() / 4));
-        }
-        self.has_ended()
+        let wait_until = |done: &mut dyn FnMut() -> bool| loop {
+            match done() {
+                false if began.elapsed() < PATIENCE => {
+                    thread::sleep(Duration::from_millis(1).max(began.elapsed() / 4))
+                }
+                done => break done,
+            }
+        };
+        wait_until(&mut || !matches!(self.process.try_wait(), Ok(None)));
+        wait_until(&mut || self.has_ended())
     }
 
-    /// After [`end`](Self::end). One that has not is stuck, or waits for a process that it may not kill.
+    /// After [`end`](Self::end). One that has not is stuck, or has a process that is stuck or may not be killed.
     pub fn has_ended(&mut self) -> bool {
         let status = self.process.try_wait().ok().flatten();
-        if !status.is_some_and(|status| status.success()) {
-            kill_tagged(|tag| tag == self.tag);
+        if status.is_some_and(|status| status.success()) {
+            return true;
         }
-        status.is_some()
+        kill_tagged(|tag| tag == self.tag);
+        status.is_some() && orphans::kill()
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        orphans::disown(&self.process);
     }
 }

@@ -20,10 +20,20 @@ pub fn kill_descendants() -> bool {
 
 /// Kills the processes that have such a tag, and their descendants.
 pub fn kill_tagged(is_wanted: impl Fn(&str) -> bool) {
+    kill_families(|| all().filter(|&pid| tag(pid).is_some_and(|tag| is_wanted(&tag))).collect());
+}
+
+/// Kills the processes that `find` names, and their descendants.
+pub fn kill_families(find: impl Fn() -> Vec<i32>) {
     kill_all(|| {
-        let tagged: Vec<_> = all().filter(|&pid| tag(pid).is_some_and(|tag| is_wanted(&tag))).collect();
-        if tagged.is_empty() { tagged } else { [tagged.clone(), descendants(tagged)].concat() }
+        let found = find();
+        if found.is_empty() { found } else { [found.clone(), descendants(found)].concat() }
     });
+}
+
+/// Of this process.
+pub fn children() -> impl Iterator<Item = i32> {
+    all().filter(|&pid| parent(pid) == Some(process::id() as i32))
 }
 
 /// A process may fork while it is being looked for, so this looks until it finds no new one. It does not wait for

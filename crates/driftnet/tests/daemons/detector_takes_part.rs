@@ -1,8 +1,16 @@
-use std::fs;
+use std::{
+    fs,
+    io::{self, Write},
+    net::UdpSocket,
+    process::Command,
+};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::{
+    io::ioctl_fionbio,
+    process::{Pid, Signal, kill_process},
+};
 
-use crate::harbour::Harbour;
+use crate::harbour::{DRIFTNET, Harbour};
 
 /// Hangs in a grandchild on version 2, and leaves that process's number in `hung`.
 const HANG: &str = "'if [ $DRIFTNET_VERSION = 2 ]; then sleep 600 & echo $! > hung; wait; fi'";
@@ -200,4 +208,62 @@ fn a_daemon_that_cannot_read_its_records_stops_it_and_a_second_daemon_does_not()
     fs::write(harbour.path("auk/data/versions"), "not a folder").unwrap();
     harbour.refused("boat --config auk/driftnet.toml", &[]);
     assert_eq!(harbour.read("auk/stops"), "stop\n");
+}
+
+#[test]
+fn a_daemon_that_cannot_start_stops_it_unless_the_disk_shows_that_it_runs_nothing_rolled_back() {
+    let mut harbour =
+        boat_with("activate = '[ ! -f slow ] || { echo $$ > hung; sleep 600; }'\nactivate_limit = '1h'");
+    let stops_after_a_failed_start = |harbour: &Harbour| {
+        let _taken = UdpSocket::bind(harbour.address("auk")).unwrap();
+        fs::write(harbour.path("auk/stops"), "").unwrap();
+        harbour.refused("boat --config auk/driftnet.toml", &[]);
+        harbour.read("auk/stops").lines().count()
+    };
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("auk", Signal::KILL);
+    assert_eq!(stops_after_a_failed_start(&harbour), 0);
+
+    fs::rename(harbour.path("auk/data"), harbour.path("auk/away")).unwrap();
+    assert_eq!(stops_after_a_failed_start(&harbour), 1);
+    fs::rename(harbour.path("auk/away"), harbour.path("auk/data")).unwrap();
+
+    harbour.start("auk");
+    harbour.wait_running("auk", 2);
+    fs::write(harbour.path("auk/slow"), "").unwrap();
+    harbour.at_shore("rollback 2");
+    wait_for_hang(&harbour);
+    harbour.stop("auk", Signal::KILL);
+    assert_eq!(stops_after_a_failed_start(&harbour), 1);
+}
+
+#[test]
+fn a_log_that_blocks_holds_up_neither_the_daemon_nor_a_command_that_prints() {
+    let mut harbour = boat_with("activate = 'echo loading; echo $DRIFTNET_VERSION > loaded'");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("auk", Signal::TERM);
+
+    let (_unread, mut full) = io::pipe().unwrap();
+    ioctl_fionbio(&full, true).unwrap();
+    while full.write(b"x").is_ok() {}
+    ioctl_fionbio(&full, false).unwrap();
+    let mut boat = Command::new(DRIFTNET);
+    boat.arg("boat").current_dir(harbour.path("auk")).stdout(full.try_clone().unwrap()).stderr(full);
+    let mut boat = harbour.group.spawn(&mut boat).unwrap();
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("it reverts", || harbour.read("auk/loaded") == "1\n");
+    boat.kill().unwrap();
+    boat.wait().unwrap();
+}
+
+#[test]
+fn a_process_with_no_tag_does_not_outlive_a_supervisor_that_is_killed() {
+    let escape = r#"if [ $DRIFTNET_VERSION = 2 ]; then (env -i setsid sh -c "echo \$\$ > hung; exec sleep 600" &); until [ -s hung ]; do sleep 0.1; done; kill -9 $PPID; sleep 600; fi"#;
+    let harbour = boat_with(&format!("activate = ['sh', '-c', '{escape}']"));
+    harbour.release(2);
+    wait_for_hang(&harbour);
+    wait_for_end_of_hang(&harbour);
+    harbour.wait_running("auk", 1);
 }

@@ -5,14 +5,18 @@
 //! - A swap cut short has not happened. That is a kill just after the detector loaded a new version, and
 //!   before the boat said that it had synced the fact.
 //! - A boat may fall past a model that was corrupted, once.
-//! - In a revert, it may likewise fall past a model that a misbehaving detector would not load again.
+//! - In a revert, it may likewise fall past a model that would not load again, if the detector misbehaved meanwhile.
 //! - A boat that lost its records may start on anything that a stage once allowed it.
 
 use std::collections::BTreeSet;
 
-use super::{Breach, Log, log::Signed};
+use super::{
+    Breach, Log,
+    log::{Entry, Signed},
+};
 use crate::{
     history::Happening,
+    misbehaviour::Misbehaviour,
     scenario::{FACTORY, Rot, Version},
 };
 
@@ -21,13 +25,15 @@ const SWAP_MOMENT: f64 = 2.0;
 
 pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
     let (mut breaches, mut course) = (Vec::new(), Course::new());
-    let (mut misbehaves, mut reverting) = (false, false);
+    let mut revert = Revert::default();
+    let is_included =
+        |version, t| signed.stages.get(&version).and_then(|boats| boats.get(boat)).is_some_and(|&at| at <= t);
     for entry in &log.entries {
+        revert.follow(entry, |version| is_included(version, entry.t));
         match *entry.event {
             _ if entry.forgets => course = Course { corrupt: course.corrupt, ..Course::new() },
             Happening::Running { version, .. } => {
-                let included = signed.stages.get(&version).and_then(|boats| boats.get(boat));
-                if version != FACTORY && included.is_none_or(|&at| at > entry.t) {
+                if version != FACTORY && !is_included(version, entry.t) {
                     breaches.push((entry.t, format!("ran version {version}, and no stage included it")));
                 }
                 if let Some(kept) = course.floor(&signed.rolled_back_by(entry.t)).filter(|&v| v > version) {
@@ -36,13 +42,8 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
                 }
                 course.run(version, entry.awake);
             }
-            Happening::Activated { version } => {
-                course.unfinished.take_if(|(new, ..)| *new == version);
-                reverting = false;
-            }
-            Happening::HeardRollback { .. } => reverting = true,
-            Happening::Detector { .. } => misbehaves = true,
-            Happening::LoadFailed { version } if misbehaves && reverting => {
+            Happening::Activated { version } => _ = course.unfinished.take_if(|(new, ..)| *new == version),
+            Happening::LoadFailed { version } if revert.hindered == Some(true) => {
                 _ = course.corrupt.insert(version)
             }
             Happening::Rot { what: Rot::Running, ref versions } => course.corrupt.extend(versions),
@@ -51,6 +52,38 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
         }
     }
     breaches
+}
+
+/// A revert lasts from the first news of a rollback that concerns the detector until a version is activated.
+#[derive(Default)]
+struct Revert {
+    /// Set during a revert: whether the detector has been unable to load a fallback at any time in it.
+    hindered: Option<bool>,
+    misbehaviour: Misbehaviour,
+    activated: Version,
+    heard: BTreeSet<Version>,
+}
+
+impl Revert {
+    fn follow(&mut self, entry: &Entry, is_included: impl Fn(Version) -> bool) {
+        match *entry.event {
+            _ if entry.forgets => *self = Self { misbehaviour: self.misbehaviour, ..Self::default() },
+            Happening::Detector { misbehaviour } => self.misbehaviour = misbehaviour,
+            Happening::Activated { version } => (self.activated, self.hindered) = (version, None),
+            // The detector has the version that was activated last, or a newer one that it has been offered since.
+            Happening::HeardRollback { version }
+                if self.heard.insert(version) && version >= self.activated && is_included(version) =>
+            {
+                self.hindered.get_or_insert(false);
+            }
+            _ => {}
+        }
+        let hinders = matches!(
+            self.misbehaviour,
+            Misbehaviour::Refuses | Misbehaviour::Hangs | Misbehaviour::OnlyCurrent
+        );
+        self.hindered = self.hindered.map(|hindered| hindered || hinders);
+    }
 }
 
 /// The versions that a boat has been through.

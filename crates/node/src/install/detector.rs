@@ -12,7 +12,6 @@ use driftnet_release::Release;
 use driftnet_store::version_folder;
 use serde::{Deserialize, Serialize};
 
-use super::Installed;
 use crate::{
     ledger::Ledger,
     output::{DetectorCall, Event, Hook, Output, Outputs},
@@ -23,6 +22,8 @@ use crate::{
 const STOP_AFTER: Duration = seconds(20);
 /// A fallback that is loading by then has this much longer, which leaves `stop` four seconds.
 const LAST_CHANCE: Duration = seconds(6);
+/// After a rollback: the times by which a `stop` that has failed is run again, whatever else is running.
+const RETRY_BY: [Duration; 2] = [seconds(26), seconds(28)];
 /// How long to wait after `stop` fails. The wait doubles while that lasts.
 const RETRY: Duration = seconds(5);
 const LONGEST_RETRY: Duration = seconds(60);
@@ -54,14 +55,16 @@ struct Deadline {
     /// The version whose rollback set it.
     release: Release,
     since: Time,
+    /// When `stop` runs if the detector is idle, and when it breaks into another command.
     stop_at: Time,
+    abort_at: Time,
     failed_stops: u32,
 }
 
 impl Detector {
     /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
-    pub fn new(now: Time, ledger: &Ledger, installed: &Installed) -> Self {
-        let mut detector = Self { may_have: installed.ever_offered(), ..Self::default() };
+    pub fn new(now: Time, ledger: &Ledger, may_have: Vec<Release>) -> Self {
+        let mut detector = Self { may_have, ..Self::default() };
         // A rolled-back version stays installed until the detector is rid of it. So if there is one, a revert was
         // cut short, and nobody knows how much of its time is left.
         detector.notice_rollbacks(now, ledger);
@@ -103,8 +106,7 @@ impl Detector {
 
     /// The next moment at which [`stop_if_due`](Self::stop_if_due) may have something to do.
     pub fn wake_at(&self, now: Time) -> Time {
-        let times =
-            self.deadline.iter().flat_map(|deadline| [deadline.stop_at, deadline.stop_at + LAST_CHANCE]);
+        let times = self.deadline.iter().flat_map(|deadline| [deadline.stop_at, deadline.abort_at]);
         times.filter(|&at| at > now).min().unwrap_or(Time::NEVER)
     }
 
@@ -113,7 +115,8 @@ impl Detector {
         let Some(release) = self.forbidden(ledger).last().filter(|_| self.deadline.is_none()).cloned() else {
             return false;
         };
-        self.deadline = Some(Deadline { release, since: now, stop_at: now + STOP_AFTER, failed_stops: 0 });
+        let (stop_at, abort_at) = (now + STOP_AFTER, now + STOP_AFTER + LAST_CHANCE);
+        self.deadline = Some(Deadline { release, since: now, stop_at, abort_at, failed_stops: 0 });
         self.stop = None;
         true
     }
@@ -122,12 +125,13 @@ impl Detector {
     pub fn stop_now(&mut self, now: Time) {
         if let Some(deadline) = self.deadline.as_mut().filter(|deadline| deadline.failed_stops == 0) {
             deadline.stop_at = deadline.stop_at.min(now);
+            deadline.abort_at = deadline.stop_at + LAST_CHANCE;
         }
     }
 
-    /// Only the first `stop` breaks into another command. If it keeps failing, a slow `activate` is the best hope.
+    /// `stop` breaks into another command only while it can keep the promise. Later, a slow `activate` is the best hope.
     pub fn stop_if_due(&mut self, now: Time, out: &mut Outputs) {
-        if self.first_deadline().is_some_and(|deadline| now >= deadline.stop_at + LAST_CHANCE) {
+        if self.deadline.as_ref().is_some_and(|deadline| now >= deadline.abort_at) {
             self.abort(out);
         }
         if let Some(deadline) = self.deadline.as_ref().filter(|deadline| now >= deadline.stop_at) {
@@ -183,7 +187,10 @@ impl Detector {
             (self.may_have, self.deadline, self.stop) = (Vec::new(), None, Some(Stop::Confirmed));
         } else {
             out.event(Event::StopFailed { version });
-            deadline.stop_at = now + backoff(RETRY, deadline.failed_stops, LONGEST_RETRY);
+            let mut times = RETRY_BY.into_iter().map(|after| deadline.since + after);
+            deadline.abort_at = times.find(|&at| at > now).unwrap_or(Time::NEVER);
+            deadline.stop_at =
+                deadline.abort_at.min(now + backoff(RETRY, deadline.failed_stops, LONGEST_RETRY));
             deadline.failed_stops += 1;
             self.stop = Some(Stop::Failed);
         }

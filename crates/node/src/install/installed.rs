@@ -81,13 +81,6 @@ impl Installed {
         self.tried.get(&release.id()).copied().unwrap_or(0)
     }
 
-    /// The versions here that the detector may ever have been given, oldest first.
-    pub fn ever_offered(&self) -> Vec<Release> {
-        let tried = |release| self.has_failed(release) || self.times_tried(release) > 0;
-        let offered = self.built.values().filter(|built| built.loaded || tried(&built.release));
-        offered.map(|built| built.release.clone()).collect()
-    }
-
     pub fn made_at(&self, release: &Release) -> Option<Time> {
         self.built.get(&key(release))?.made_at
     }

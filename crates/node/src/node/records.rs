@@ -107,8 +107,13 @@ impl Node {
     /// rotation is there. Shore forgets nothing else, so that it can roll back whatever a boat may still run.
     pub(super) fn forget_the_past(&mut self) {
         let Self { link, out, ledger, installed, table, lapsed, .. } = self;
-        if !lapsed.is_empty() {
-            let records = std::mem::take(lapsed);
+        // A manifest outlasts its version, or a restart would not know that the detector may still have it.
+        let is_gone =
+            |release| !installed.is_clearing() && installed.all().all(|other| other.id() != release);
+        let records: Vec<_> = lapsed
+            .extract_if(.., |record| record.content.release().map(Release::id).is_none_or(is_gone))
+            .collect();
+        if !records.is_empty() {
             out.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
         }
         if link.id == BoatId::SHORE || installed.is_clearing() || ledger.window_start() == Version::FACTORY {

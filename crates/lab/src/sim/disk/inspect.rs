@@ -53,6 +53,8 @@ impl MemoryDisk {
         let whole =
             |release: &Release| synced.model_hash(&version_folder(release)) == Some(release.model.index);
         let loaded = contents.marks.into_iter().filter(|(_, mark)| *mark == Mark::Loaded);
-        loaded.map(|(release, _)| release).filter(whole).collect()
+        let standing =
+            loaded.map(|(release, _)| release).filter(|release| contents.trust.upholds_release(release));
+        standing.filter(whole).collect()
     }
 }

@@ -1,0 +1,58 @@
+//! Stops the detector if a boat's daemon cannot start, for whatever reason.
+//!
+//! An earlier run may have heard a rollback and been killed before it could revert. So the detector is left alone only
+//! if the data folder shows that it has nothing that is rolled back, or another daemon holds that folder.
+
+use std::{
+    sync::{
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+
+use super::{Role, detector};
+use crate::{config::Config, data::Data, identity::Nameplate, lock::Taken};
+
+/// Starting reads only names and records, and takes well under a second on any disk that works.
+const LIMIT: Duration = Duration::from_secs(20);
+
+/// Opens the data folder, and hands it to `start`, which must do all else that can fail or hang.
+pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<T>) -> Result<T> {
+    if role == Role::Shore {
+        return start(Data::open(&config.data)?);
+    }
+    let boat = Nameplate::read(&config.identity).map(|plate| plate.name).unwrap_or_default();
+    let is_safe = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        let (tell, started) = mpsc::channel();
+        scope.spawn(move || {
+            if started.recv_timeout(LIMIT) != Ok(true) && !is_safe.load(Ordering::SeqCst) {
+                let stopped = detector::stop(config, &boat);
+                tracing::error!(
+                    event = "cannot_start",
+                    stopped,
+                    "the detector may have a rolled-back version"
+                );
+            }
+        });
+        let data = Data::open(&config.data);
+        is_safe.store(needs_no_stop(&data), Ordering::SeqCst);
+        let result = data.and_then(start);
+        // Nobody listens if the limit has passed.
+        let _ = tell.send(result.is_ok());
+        result
+    })
+}
+
+fn needs_no_stop(data: &Result<Data>) -> bool {
+    match data {
+        Ok(Data { contents, .. }) => {
+            !contents.detector_may_have().any(|release| contents.is_rolled_back(release))
+        }
+        Err(error) => error.is::<Taken>(),
+    }
+}
