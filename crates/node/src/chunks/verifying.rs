@@ -148,6 +148,10 @@ impl Verifying {
     ) -> Option<BoatId> {
         let signers: Vec<_> =
             shares.iter().map(|(signer, &count)| Some(((*signer)?, count))).collect::<Option<_>>()?;
+        // What a banned signer sent earlier spoils other chunks too, and that says nothing against those who finish them.
+        if let Some(&(banned, _)) = signers.iter().find(|&&(boat, _)| self.bans(now, boat)) {
+            return Some(banned);
+        }
         signers.iter().for_each(|&(signer, _)| self.signers.entry(signer).or_default().spoilt += 1);
         let any_credible = signers.iter().any(|(boat, _)| self.signers[boat].is_credible);
         let is_stranger = |signer: &Signer| any_credible && !signer.is_credible && signer.bans == 0;
