@@ -110,4 +110,8 @@ must concern the detector, and the detector must be unable to load during that r
 A test of `health` failed on a loaded machine. The boat had reported its new version before the first sample, and a score was no news, so shore
 would have waited for the end of the soak or the heartbeat. Gaining or losing a score is now news.
 
+That moved a few frames in a test with a polluter, where a release then took 199 s against a limit of 120. The fault was older. What a banned
+polluter had already sent spoilt other chunks, and the honest neighbour that finished them was banned for 3, 12, 48 and 100 s. Now a banned signer's
+share is dropped first, and nobody else is blamed. That run takes 21 s, and the worst of 172 seeds 33 s. Before, one seed in 108 took longer.
+
 A withdrawn manifest stays in the log for good if the daemon restarts before its version is removed. It does no harm there.
