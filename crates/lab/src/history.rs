@@ -6,7 +6,7 @@ use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    hostile::Tactic,
+    hostile::{Charge, Tactic},
     misbehaviour::Misbehaviour,
     scenario::{DiskFault, Point, Rot, Version},
     units::{Shift, Size, Span},
@@ -98,6 +98,8 @@ pub enum Happening {
     },
     Hostile {
         tactic: Tactic,
+        #[serde(default, skip_serializing_if = "Charge::is_default")]
+        charge: Charge,
     },
     /// The last line.
     End,
@@ -205,6 +207,7 @@ pub enum Life {
     /// Captured, for good. It can still be stopped and started.
     Hostile {
         tactic: Tactic,
+        charge: Charge,
         acting: bool,
     },
 }
@@ -221,10 +224,14 @@ impl Life {
 
     pub fn after(self, event: &Happening) -> Self {
         match (self, event) {
-            (_, &Happening::Hostile { tactic }) => Self::Hostile { tactic, acting: true },
-            (Self::Hostile { tactic, acting }, _) => {
+            (_, &Happening::Hostile { tactic, charge }) => Self::Hostile { tactic, charge, acting: true },
+            (Self::Hostile { tactic, charge, acting }, _) => {
                 let starts = matches!(event, Happening::Start | Happening::Resume);
-                Self::Hostile { tactic, acting: starts || acting && Self::Awake.after(event) == Self::Awake }
+                Self::Hostile {
+                    tactic,
+                    charge,
+                    acting: starts || acting && Self::Awake.after(event) == Self::Awake,
+                }
             }
             (_, Happening::Restore | Happening::Wipe) => Self::Awake,
             _ if event.stops() => Self::Down,

@@ -152,7 +152,9 @@ impl Director<'_> {
             Action::Heal { .. } => Happening::Heal,
             Action::Move { by, over, .. } => Happening::Move { by, over },
             Action::Radio { loss, .. } => Happening::Radio { loss: loss.0 },
-            Action::Hostile { tactic, .. } => Happening::Hostile { tactic },
+            Action::Hostile { tactic, charge, .. } => {
+                Happening::Hostile { tactic, charge: charge.unwrap_or_default() }
+            }
             Action::Kill { .. } => Happening::Kill,
             Action::Start { .. } => Happening::Start,
             Action::Pause { .. } => Happening::Pause,

@@ -9,6 +9,7 @@ mod forgery;
 mod lure;
 mod puppet;
 mod spoil;
+mod tariff;
 mod tricks;
 mod usurp;
 
@@ -17,16 +18,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Keyring, Radio, RadioKind, Settings, Time,
-    wire::{Body, MAX_DATAGRAM, Message, Sealer, fits},
+    wire::{Body, Message, Sealer, fits},
 };
 use driftnet_release::BoatId;
 use driftnet_store::Contents;
 use serde::{Deserialize, Serialize};
 
+pub use self::tariff::{Charge, Tariff};
 use self::{puppet::Puppet, tricks::Tricks};
 
-/// Of its radio's time.
-const SHARE: f64 = 0.1;
 /// The time that it can save up.
 const SAVINGS: Duration = Duration::from_secs(1);
 
@@ -92,16 +92,17 @@ pub struct Attacker {
     puppet: Puppet,
     tricks: Tricks,
     radio: Radio,
+    tariff: Tariff,
     /// The moment up to which its share of the air is used.
     spent_to: Time,
     sequence: u32,
 }
 
 impl Attacker {
-    pub fn new(tactic: Tactic, settings: Settings, contents: Contents, now: Time) -> Self {
+    pub fn new(tactic: Tactic, tariff: Tariff, settings: Settings, contents: Contents, now: Time) -> Self {
         let (radio, tricks) = (settings.radio, Tricks::new(tactic, &settings));
         let puppet = Puppet::new(settings, contents, tactic.claims_everything(), now);
-        Self { tactic, puppet, tricks, radio, spent_to: now, sequence: 0 }
+        Self { tactic, puppet, tricks, radio, tariff, spent_to: now, sequence: 0 }
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -133,11 +134,13 @@ impl Attacker {
                 sent.extend(self.fire(now, Shot::Frame { name, to, body }, 0));
             }
         }
-        if now >= self.spent_to {
-            // A trick costs a whole frame. Hundreds of tiny ones a second would each spoil a symbol: that is jamming.
+        let least = self.tariff.least_length();
+        while now >= self.spent_to {
             let shot = self.tricks.play(now, self.puppet.node.ledger());
-            sent.extend(shot.and_then(|shot| self.fire(now, shot, MAX_DATAGRAM)));
-            self.spent_to = self.spent_to.max(now + self.cost(MAX_DATAGRAM));
+            match shot.and_then(|shot| self.fire(now, shot, least)) {
+                Some(frame) => sent.push(frame),
+                None => self.spent_to = now + self.tariff.cost(least),
+            }
         }
         sent
     }
@@ -150,7 +153,8 @@ impl Attacker {
         let to = to.filter(|_| self.radio.kind == RadioKind::Links);
         let copies =
             if self.radio.kind == RadioKind::Links && to.is_none() { self.tricks.crowd() } else { 1 };
-        self.spent_to = self.spent_to.max(now) + (self.cost(datagram.len()) * copies).max(self.cost(least));
+        let cost = (self.tariff.cost(datagram.len()) * copies).max(self.tariff.cost(least));
+        self.spent_to = self.spent_to.max(self.tariff.lapses_before(now)) + cost;
         Some((to, datagram))
     }
 
@@ -161,9 +165,5 @@ impl Attacker {
             Body::Symbol(chunk, symbol) => Some(sealer.seal_symbol(chunk, &forgery::pass_off(symbol))),
             Body::Messages(messages) => fits(&messages).then(|| sealer.seal_messages(&messages)),
         }
-    }
-
-    fn cost(&self, length: usize) -> Duration {
-        self.radio.airtime(length).div_f64(SHARE)
     }
 }

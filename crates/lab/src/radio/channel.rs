@@ -10,7 +10,7 @@ use std::{
 
 use rand::RngExt;
 
-use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side};
+use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side, physical::Physical};
 use crate::{scenario::Station, units::Micros};
 
 /// One backoff slot, as in 802.11b.
@@ -24,6 +24,8 @@ pub(super) struct Channel<F> {
     antennas: Vec<Antenna>,
     timers: BinaryHeap<Reverse<(Micros, Change, Station)>>,
     frames_sent: u64,
+    /// Decides who hears and senses what, in place of the discs around each sender.
+    physical: Option<Box<Physical>>,
 }
 
 /// Ends come first, so that a frame starting just as another ends does not collide with it.
@@ -76,7 +78,7 @@ impl Antenna {
 }
 
 impl<F> Channel<F> {
-    pub fn new(stations: usize, window: u64) -> Self {
+    pub fn new(stations: usize, window: u64, physical: Option<Box<Physical>>) -> Self {
         Self {
             window,
             queues: (0..stations).map(|_| VecDeque::new()).collect(),
@@ -84,6 +86,7 @@ impl<F> Channel<F> {
             antennas: vec![Antenna::default(); stations],
             timers: BinaryHeap::new(),
             frames_sent: 0,
+            physical,
         }
     }
 
@@ -112,6 +115,9 @@ impl<F> Channel<F> {
     fn contend(&mut self, medium: &mut Medium, station: Station) {
         let antenna = &mut self.antennas[station];
         if antenna.backoff.is_none() && self.on_air[station].is_none() && !self.queues[station].is_empty() {
+            if let Some(until) = self.physical.as_ref().and_then(|physical| physical.busy_until(station)) {
+                antenna.busy_until = until;
+            }
             let slots = medium.dice.random_range(0..self.window);
             let backoff = Backoff { counts_from: antenna.busy_until.max(medium.now), slots };
             antenna.backoff = Some(backoff);
@@ -121,9 +127,31 @@ impl<F> Channel<F> {
 
     fn start(&mut self, medium: &mut Medium, from: Station) {
         let frame = self.queues[from].pop_front().expect("only a station with a frame contends");
-        let (now, until) = (medium.now, medium.now + medium.airtime(frame.length));
+        let until = medium.now + medium.airtime(frame.length);
         self.frames_sent += 1;
         self.antennas[from].backoff = None;
+        self.on_air[from] = Some((self.frames_sent, frame));
+        self.timers.push(Reverse((until, Change::End, from)));
+        self.spread(medium, from, until);
+    }
+
+    /// Tells the stations around of a frame that starts.
+    fn spread(&mut self, medium: &mut Medium, from: Station, until: Micros) {
+        let now = medium.now;
+        if let Some(physical) = &mut self.physical {
+            physical.start(medium, from, until);
+            let busy = |station| Some((station, physical.busy_until(station)?));
+            let contenders = self.timers.iter().filter(|Reverse((_, change, _))| *change == Change::Start);
+            for (station, until) in contenders.filter_map(|&Reverse((.., station))| busy(station)) {
+                self.antennas[station].sense(now, until);
+            }
+            if let Some(occupancy) = &mut medium.occupancy {
+                let in_range = medium.hearers[from].iter().chain([&from]).map(|&station| (station, until));
+                let around = in_range.chain((0..self.antennas.len()).filter_map(busy));
+                around.for_each(|(station, until)| occupancy.note(station, Side::In, now, until));
+            }
+            return;
+        }
         self.antennas[from].hear(now, until, None);
         for &station in &medium.hearers[from] {
             self.antennas[station].hear(now, until, Some(self.frames_sent));
@@ -135,8 +163,6 @@ impl<F> Channel<F> {
             let around = medium.hearers[from].iter().chain(&medium.sensers[from]).chain([&from]);
             around.for_each(|&station| occupancy.note(station, Side::In, now, until));
         }
-        self.on_air[from] = Some((self.frames_sent, frame));
-        self.timers.push(Reverse((until, Change::End, from)));
         if medium.has_interference() {
             self.drown_faint_frames(medium);
         }
@@ -154,7 +180,12 @@ impl<F> Channel<F> {
     fn end(&mut self, medium: &mut Medium, from: Station, arrive: &mut impl FnMut(Arrival<'_, F>)) {
         let (serial, frame) = self.on_air[from].take().expect("only a frame on the air ends");
         let everyone = 0..medium.hearers[from].len();
-        medium.carry(from, everyone, frame, |to| self.antennas[to].locked_on == Some(serial), arrive);
+        if let Some(physical) = &mut self.physical {
+            physical.end(from);
+            medium.carry(from, everyone, frame, |to| physical.was_heard(from, to), arrive);
+        } else {
+            medium.carry(from, everyone, frame, |to| self.antennas[to].locked_on == Some(serial), arrive);
+        }
         self.contend(medium, from);
     }
 }

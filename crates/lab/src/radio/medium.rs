@@ -4,18 +4,18 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rand::RngExt;
 
-use super::{
-    AirUse, Arrival, Flips, HEADERS, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade,
-};
+use super::{AirUse, Arrival, Flips, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade};
 use crate::{
     scenario::{Point, RadioKind, RadioSettings, SHORE, Scenario, Station},
     seed::{Dice, dice},
-    units::{Micros, SECOND},
+    units::Micros,
 };
 
 pub struct Medium {
     settings: RadioSettings,
-    sea: Sea,
+    pub(super) sea: Sea,
+    /// How many times the stations have been placed, cut or healed.
+    pub(super) placings: u64,
     /// For each station, in rising order, those in range.
     pub(super) hearers: Vec<Vec<Station>>,
     /// For each station, those within carrier-sense distance.
@@ -51,6 +51,7 @@ impl Medium {
         let mut medium = Self {
             settings: scenario.radio.clone(),
             sea: Sea::new(scenario.chart.points(), scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
+            placings: 0,
             hearers: vec![Vec::new(); stations],
             sensers: Vec::new(),
             links: vec![Vec::new(); stations],
@@ -156,7 +157,7 @@ impl Medium {
     }
 
     pub(super) fn airtime(&self, length: usize) -> Micros {
-        self.settings.preamble.0 + ((length + HEADERS) as u64 * 8 * SECOND).div_ceil(self.settings.rate.0)
+        self.settings.airtime(length)
     }
 
     /// A frame leaves the air. It was sent towards `hearers[from][towards]`, of whom those that are
@@ -227,6 +228,7 @@ impl Medium {
             self.sensers = self.sea.within(self.settings.sense);
         }
         self.hearers = hearers;
+        self.placings += 1;
         self.stale_at = self.sea.stale_at();
     }
 }

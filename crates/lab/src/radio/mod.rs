@@ -6,6 +6,7 @@ mod channel;
 mod links;
 mod medium;
 mod occupancy;
+mod physical;
 mod sea;
 mod weather;
 
@@ -13,16 +14,16 @@ pub use air::AirUse;
 pub use medium::Medium;
 pub use weather::Flips;
 
-use self::{channel::Channel, links::Links};
+use self::{channel::Channel, links::Links, physical::Physical};
 use crate::{
-    scenario::{RadioKind, Scenario, Station},
+    scenario::{Propagation, RadioKind, Scenario, Station},
     units::Micros,
 };
 
 /// The longest datagram that a radio takes: an Ethernet payload less the headers.
 pub const MAX_DATAGRAM: usize = 1472;
 /// IPv4 and UDP headers, which take air too.
-const HEADERS: usize = 28;
+pub const HEADERS: usize = 28;
 /// Frames that a radio holds waiting, besides the one on the air.
 const QUEUE: usize = 64;
 
@@ -54,7 +55,11 @@ impl<F: Clone> Radio<F> {
     pub fn new(scenario: &Scenario) -> Self {
         let stations = scenario.chart.stations().len();
         let access = match scenario.radio.kind {
-            RadioKind::Channel => Access::Channel(Channel::new(stations, scenario.radio.window)),
+            RadioKind::Channel => {
+                let is_physical = scenario.radio.propagation == Propagation::Physical;
+                let physical = is_physical.then(|| Box::new(Physical::new(scenario)));
+                Access::Channel(Channel::new(stations, scenario.radio.window, physical))
+            }
             RadioKind::Links => Access::Links(Links::new(stations)),
         };
         Self { medium: Medium::new(scenario), access }

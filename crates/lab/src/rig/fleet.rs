@@ -23,7 +23,7 @@ use super::{
 use crate::{
     director::{Fleet, Tamper},
     history::{Happening, Life},
-    hostile::{Attacker, Tactic},
+    hostile::{Attacker, Charge, Tactic, Tariff},
     misbehaviour::Misbehaviour,
     model::Model,
     radio::Medium,
@@ -114,7 +114,7 @@ impl<'a> Processes<'a> {
     }
 
     /// Hands the station's keys, disk and address to an attacker.
-    fn capture(&mut self, station: Station, tactic: Tactic) -> Result<()> {
+    fn capture(&mut self, station: Station, tactic: Tactic, charge: Charge) -> Result<()> {
         let (key, licence, contents) = self.operator.loot(station)?;
         let settings = Settings {
             id: BoatId(station.try_into()?),
@@ -127,7 +127,8 @@ impl<'a> Processes<'a> {
             retention: driftnet_node::Retention::BOAT,
             seed: self.scenario.seed ^ station as u64,
         };
-        let attacker = Attacker::new(tactic, settings, contents, Time(self.clock.now()));
+        let tariff = Tariff::new(charge, &self.scenario.radio);
+        let attacker = Attacker::new(tactic, tariff, settings, contents, Time(self.clock.now()));
         self.captured.insert(station, Captured::start(attacker, station, self.antennas.clone(), self.clock)?);
         Ok(())
     }
@@ -212,10 +213,10 @@ impl Fleet for Processes<'_> {
                 self.crew[station].kill();
                 self.crew.inspector.note(self.clock.now(), station, &Happening::Kill);
             }
-            (_, Life::Hostile { tactic, acting }) => {
+            (_, Life::Hostile { tactic, charge, acting }) => {
                 self.crew[station].kill();
                 self.captured.remove(&station);
-                if acting && let Err(error) = self.capture(station, tactic) {
+                if acting && let Err(error) = self.capture(station, tactic, charge) {
                     let reason = format!("it could not be captured: {error:#}");
                     self.crew.seen.push((self.clock.now(), station, Happening::Exited { reason }));
                 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Boats, Point, Selector, Version};
 use crate::{
-    hostile::Tactic,
+    hostile::{Charge, Tactic},
     misbehaviour::Misbehaviour,
     units::{Share, Shift, Size, Span},
 };
@@ -54,7 +54,7 @@ pub enum Action {
     Start { boats: Boats },
     Pause { boats: Boats },
     Resume { boats: Boats },
-    Hostile { boats: Boats, tactic: Tactic },
+    Hostile { boats: Boats, tactic: Tactic, charge: Option<Charge> },
     PowerCut { boats: Boats },
     Snapshot { boats: Boats },
     Restore { boats: Boats },

@@ -10,7 +10,10 @@ use toml::{
     de::{DeTable, DeValue},
 };
 
-use super::{Action, Boats, Chart, Event, FACTORY, Publish, Scenario, Selector, Trigger, Version};
+use super::{
+    Action, Boats, Chart, Event, FACTORY, Propagation, Publish, RadioKind, Scenario, Selector, Trigger,
+    Version,
+};
 use crate::units::SECOND;
 
 impl Scenario {
@@ -49,6 +52,11 @@ impl Scenario {
             ("radio.interference", radio.interference),
         ] {
             ensure!((0.0..1e6).contains(&value), "{key} must be at least zero and under a million");
+        }
+        ensure!((0.0..=100.0).contains(&radio.shadowing), "radio.shadowing must be from 0 to 100 dB");
+        if radio.propagation == Propagation::Physical {
+            ensure!(radio.kind == RadioKind::Channel, "only a channel can have physical propagation");
+            ensure!(radio.interference == 0.0, "radio.interference cannot go with physical propagation");
         }
         ensure!(radio.as_told().share >= LEAST_SHARE, "radio.share must be {LEAST_SHARE} or more");
         ensure!(fleet.sample_every.0 >= SECOND, "fleet.sample_every must be a second or more");

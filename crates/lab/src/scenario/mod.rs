@@ -16,7 +16,10 @@ pub use event::{Action, DiskFault, Event, Publish, Rot, Trigger, When};
 pub use file::Override;
 pub use selector::{Boats, Selector};
 
-use crate::units::{BitRate, ByteRate, MILLISECOND, MINUTE, Micros, SECOND, Share, Size, Span};
+use crate::{
+    radio::HEADERS,
+    units::{BitRate, ByteRate, MILLISECOND, MINUTE, Micros, SECOND, Share, Size, Span},
+};
 
 /// A model's number, as scenarios, histories and reports write it.
 pub type Version = u32;
@@ -90,6 +93,12 @@ pub struct FleetSettings {
     /// Ranges an hour.
     #[serde(default)]
     pub drift: f64,
+    /// The processor time that decoding a megabyte takes.
+    #[serde(default = "no_time")]
+    pub decode: Span,
+    /// And encoding one.
+    #[serde(default = "no_time")]
+    pub encode: Span,
     /// How often each boat runs its `health` command.
     #[serde(default = "default_sample_every")]
     pub sample_every: Span,
@@ -134,6 +143,10 @@ fn default_sample_every() -> Span {
     Span(10 * SECOND)
 }
 
+fn no_time() -> Span {
+    Span(0)
+}
+
 fn default_disk() -> ByteRate {
     ByteRate(100_000_000)
 }
@@ -159,8 +172,21 @@ pub struct RadioSettings {
     pub sense: f64,
     /// A lone sender out of range spoils a frame if it is less than this many times as far off as the frame's own.
     pub interference: f64,
+    pub propagation: Propagation,
+    /// Decibels either way, of each pair's fixed factor on its power.
+    pub shadowing: f64,
     pub preamble: Span,
     pub window: u64,
+}
+
+/// How a channel decides who hears and senses a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Propagation {
+    /// By whether they are within a distance of its sender.
+    Disc,
+    /// By its power against that of all other senders.
+    Physical,
 }
 
 impl RadioSettings {
@@ -168,6 +194,11 @@ impl RadioSettings {
     pub fn as_told(&self) -> driftnet_node::Radio {
         let share = self.share.map_or(1.0, |share| share.0);
         driftnet_node::Radio { kind: self.kind, bits_per_second: self.nominal_rate().0, share }
+    }
+
+    /// How long a datagram truly holds the air.
+    pub fn airtime(&self, length: usize) -> Micros {
+        self.preamble.0 + ((length + HEADERS) as u64 * 8 * SECOND).div_ceil(self.rate.0)
     }
 
     /// The rate that boats are told, which need not be the true one.
@@ -191,6 +222,8 @@ impl Default for RadioSettings {
             corrupt: Share(0.0),
             sense: 1.0,
             interference: 0.0,
+            propagation: Propagation::Disc,
+            shadowing: 0.0,
             preamble: Span(100),
             window: 16,
         }

@@ -29,7 +29,7 @@ use super::{
 use crate::{
     director::Tamper,
     history::{Happening, Life},
-    hostile::{Attacker, Tactic},
+    hostile::{Attacker, Charge, Tactic, Tariff},
     scenario::{Rot, SHORE, Scenario, Station},
     seed::{Dice, dice},
     sickness,
@@ -119,9 +119,9 @@ impl Boat {
         match (from, to) {
             (_, Life::Paused) => self.paused_at = Some(now),
             (_, Life::Down) => self.kill(),
-            (_, Life::Hostile { tactic, acting }) => {
+            (_, Life::Hostile { tactic, charge, acting }) => {
                 self.kill();
-                self.attacker = acting.then(|| self.capture(tactic, world)).flatten();
+                self.attacker = acting.then(|| self.capture(tactic, charge, world)).flatten();
             }
             (Life::Down, Life::Awake) => self.start(world),
             (_, Life::Awake) => {}
@@ -245,9 +245,10 @@ impl Boat {
         }
     }
 
-    fn capture(&mut self, tactic: Tactic, world: &World) -> Option<Box<Attacker>> {
+    fn capture(&mut self, tactic: Tactic, charge: Charge, world: &World) -> Option<Box<Attacker>> {
         let (_, contents) = Store::open(self.disk.clone(), world.math.clone()).ok()?;
-        Some(Box::new(Attacker::new(tactic, self.settings(world), contents, Time(self.now))))
+        let tariff = Tariff::new(charge, &world.true_radio);
+        Some(Box::new(Attacker::new(tactic, tariff, self.settings(world), contents, Time(self.now))))
     }
 
     fn start(&mut self, world: &World) {

@@ -42,7 +42,12 @@ impl Daemon {
         let (store, contents) = Store::open(disk.clone(), world.math.clone())?;
         // Shore's wall clock reads zero at each start.
         let node = Station::new(settings, credentials, contents, now, 0);
-        Ok(Self { node, errand: None, lanes: Lanes::new(store, disk.clone()), under_way: Vec::new() })
+        Ok(Self {
+            node,
+            errand: None,
+            lanes: Lanes::new(store, disk.clone(), world.processor),
+            under_way: Vec::new(),
+        })
     }
 
     /// Each piece of the detector's work comes with its delay.

@@ -7,12 +7,13 @@ use std::{collections::VecDeque, io::ErrorKind, sync::Arc, time::Duration};
 
 use driftnet_store::{Done, Job, JobError, Lane, Store};
 
-use super::disk::MemoryDisk;
+use super::{disk::MemoryDisk, processor::Processor};
 use crate::units::Micros;
 
 pub(super) struct Lanes {
     store: Store,
     disk: Arc<MemoryDisk>,
+    processor: Processor,
     queued: VecDeque<Job>,
     running: Vec<Running>,
     reverting: bool,
@@ -39,8 +40,8 @@ struct Pace {
 }
 
 impl Lanes {
-    pub fn new(store: Store, disk: Arc<MemoryDisk>) -> Self {
-        Self { store, disk, queued: VecDeque::new(), running: Vec::new(), reverting: false }
+    pub fn new(store: Store, disk: Arc<MemoryDisk>, processor: Processor) -> Self {
+        Self { store, disk, processor, queued: VecDeque::new(), running: Vec::new(), reverting: false }
     }
 
     pub fn queue(&mut self, now: Micros, job: Job) {
@@ -107,7 +108,10 @@ impl Lanes {
 
     fn start(&mut self, now: Micros, job: Job) {
         let (lane, disk) = (job.lane(), self.disk.clone());
-        let run = || self.store.run_paced(job, move || disk.note_pause());
+        let run = || {
+            disk.compute(self.processor.time(&job));
+            self.store.run_paced(job, move || disk.note_pause())
+        };
         let (done, usage) = self.disk.timed(Duration::from_micros(now), run);
         let ((number, pauses), length) = (self.disk.last_job(), usage.took.as_micros() as Micros);
         let pauses = pauses.iter().map(|at| at.as_micros() as Micros).collect();

@@ -15,6 +15,7 @@ mod inspector;
 mod lanes;
 pub mod math;
 mod packet;
+mod processor;
 mod stand_in;
 mod world;
 

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use driftnet_node::Radio;
 use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, Version};
 
-use super::math::SharedMath;
+use super::{math::SharedMath, processor::Processor};
 use crate::{
-    scenario::{Chart, Scenario},
+    scenario::{Chart, RadioSettings, Scenario},
     sickness::Sickness,
     signer,
     units::{Micros, SECOND},
@@ -27,6 +27,9 @@ pub(super) struct World {
     pub licences: Vec<Bytes>,
     /// What boats are told of their radio.
     pub radio: Radio,
+    /// The truth, which only prices a captured boat's frames.
+    pub true_radio: RadioSettings,
+    pub processor: Processor,
     pub transfer: driftnet_node::transfer::Config,
     pub kept_deltas: usize,
     /// Whether the radio ever flips bits.
@@ -55,6 +58,8 @@ impl World {
             frame_key: signer::frame_key(scenario.seed),
             licences: Vec::new(),
             radio: scenario.radio.as_told(),
+            true_radio: scenario.radio.clone(),
+            processor: Processor::new(&scenario.fleet),
             transfer: scenario.transfer.clone(),
             kept_deltas: scenario.fleet.keep.deltas(),
             corrupts: scenario.radio.corrupt.0 > 0.0,

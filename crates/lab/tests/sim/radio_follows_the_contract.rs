@@ -12,6 +12,7 @@ const FULL: usize = MAX_DATAGRAM;
 /// Of a full frame, with the default rate and preamble.
 const AIRTIME: Micros = 6100;
 const IDEAL: &str = "loss = 0.0\nlatency = '0s'\njitter = '0s'";
+const PHYSICAL: &str = "propagation = 'physical'";
 const NS3: &str = "loss = 0.0\npreamble = '386us'\nwindow = 32";
 
 fn radio(boats: &[Point], settings: &str) -> TestRadio {
@@ -70,6 +71,108 @@ fn senders_out_of_range_drown_faint_frames_as_in_ns3() {
     assert!(!is_heard(&[[-0.98, 0.0], [1.25, 0.0]]) && is_heard(&[[-0.98, 0.0], [1.3, 0.0]]));
     assert!(!is_heard(&[[-0.85, 0.0], [1.02, 0.0]]) && is_heard(&[[-0.85, 0.0], [1.2, 0.0]]));
     assert!(!is_heard(&[[-0.98, 0.0], [1.5, 0.0], [0.0, 1.5]]));
+}
+
+/// Who gets what on the physical radio, as (from, to), when these stations start a frame at these moments.
+fn physically_heard(
+    boats: &[Point],
+    settings: &str,
+    starts: &[(Micros, Station, usize)],
+) -> Vec<(Station, Station)> {
+    let mut radio = radio(boats, &format!("{IDEAL}\n{PHYSICAL}\nwindow = 1\n{settings}"));
+    let mut received = Vec::new();
+    for &(at, from, length) in starts {
+        received.extend(run(&mut radio, at));
+        radio.send(from, None, length, ());
+    }
+    received.extend(run(&mut radio, SECOND));
+    received.into_iter().map(|(_, from, to)| (from, to)).collect()
+}
+
+#[test]
+fn a_physical_frame_must_stay_above_the_noise_and_all_other_senders() {
+    let is_heard = |boats: &[Point]| {
+        let starts = Vec::from_iter((1..=boats.len()).map(|boat| (0, boat, FULL)));
+        physically_heard(boats, "", &starts).contains(&(1, SHORE))
+    };
+    assert!(is_heard(&[[-1.0, 0.0]]) && !is_heard(&[[-1.01, 0.0]]));
+    // At the edge of the range it bears 1 / 2.5 - 0.07, which is one sender at 1.319 or two at 1.569.
+    assert!(!is_heard(&[[-1.0, 0.0], [1.31, 0.0]]) && is_heard(&[[-1.0, 0.0], [1.33, 0.0]]));
+    assert!(!is_heard(&[[-1.0, 0.0], [1.56, 0.0], [0.0, 1.56]]));
+    assert!(is_heard(&[[-1.0, 0.0], [1.58, 0.0], [0.0, 1.58]]));
+    assert!(is_heard(&[[-0.5, 0.0], [0.64, 0.0]]) && !is_heard(&[[-0.5, 0.0], [0.62, 0.0]]));
+}
+
+#[test]
+fn a_near_physical_sender_survives_a_far_one_whichever_starts_first() {
+    let boats = [[-0.3, 0.0], [0.9, 0.0]];
+    assert_eq!(physically_heard(&boats, "", &[(0, 1, FULL), (3000, 2, FULL)]), [(1, SHORE)]);
+    assert_eq!(physically_heard(&boats, "", &[(0, 2, FULL), (3000, 1, 10)]), [(1, SHORE)]);
+    // Senders that do not overlap each other do not add up.
+    let (boats, starts) =
+        ([[-1.0, 0.0], [1.4, 0.0], [0.0, 1.4]], [(0, 1, FULL), (1000, 2, 10), (3000, 3, 10)]);
+    assert_eq!(physically_heard(&boats, "", &starts), [(1, SHORE)]);
+}
+
+#[test]
+fn a_physical_station_loses_a_frame_during_which_it_sends() {
+    for starts in [[(0, 1, FULL), (3000, SHORE, 10)], [(0, SHORE, 10), (100, 1, FULL)]] {
+        assert_eq!(physically_heard(&[[0.1, 0.0]], "sense = 0.0", &starts), []);
+    }
+}
+
+#[test]
+fn a_physical_backoff_pauses_while_the_summed_power_is_too_high() {
+    // Each of the first two alone is too far off for shore to sense. Only the last is in range of it.
+    let shore_ends = |senders: &[(Micros, Station)]| {
+        let settings = format!("{IDEAL}\n{PHYSICAL}\nwindow = 1");
+        let mut radio = radio(&[[-1.15, 0.0], [1.15, 0.0], [0.0, 0.1]], &settings);
+        for &(at, from) in senders.iter().chain(&[(2000, SHORE)]) {
+            run(&mut radio, at);
+            radio.send(from, None, FULL, ());
+        }
+        run(&mut radio, SECOND).iter().find(|&&(_, from, _)| from == SHORE).unwrap().0
+    };
+    assert_eq!(shore_ends(&[(0, 1)]), 2000 + AIRTIME);
+    assert_eq!(shore_ends(&[(0, 1), (1000, 2)]), 2 * AIRTIME);
+}
+
+#[test]
+fn equally_near_physical_senders_share_the_channel_as_on_the_disc() {
+    for (senders, ns3) in [(1, 1758.0), (5, 1607.0), (30, 692.0)] {
+        let ours = kbits_at_shore(&vec![[0.1, 0.0]; senders], &format!("{NS3}\n{PHYSICAL}"));
+        assert!((ours / ns3 - 1.0).abs() < 0.03, "{senders} senders: {ours}");
+    }
+}
+
+#[test]
+fn physical_power_follows_moves_and_cuts() {
+    let mut radio = radio(&[[-0.9, 0.0], [0.9, 0.0]], &format!("{IDEAL}\n{PHYSICAL}"));
+    let heard_at = |radio: &mut TestRadio, second| {
+        run(radio, second * SECOND);
+        [1, 2].into_iter().for_each(|boat| radio.send(boat, None, FULL, ()));
+        run(radio, (second + 1) * SECOND).len()
+    };
+    assert_eq!(heard_at(&mut radio, 0), 0);
+    radio.medium().cut(&[2]);
+    assert_eq!(heard_at(&mut radio, 1), 1);
+    radio.medium().heal(&[2]);
+    assert_eq!(heard_at(&mut radio, 2), 0);
+    radio.medium().sail(&[2], [1.0, 0.0], SECOND);
+    assert_eq!(heard_at(&mut radio, 5), 1);
+}
+
+#[test]
+fn shadowing_is_fixed_for_each_pair_and_within_its_bounds() {
+    // A lone sender at the edge has 7.57 dB to spare, so plus or minus 15 dB silences a quarter of the pairs.
+    let ring = Vec::from_iter((0..400).map(|step| f64::from(step).sin_cos().into()));
+    let hearers = |shadowing| physically_heard(&ring, shadowing, &[(0, SHORE, FULL)]);
+    assert_eq!(hearers("shadowing = 7.5").len(), 400);
+    let outward = hearers("shadowing = 15.0");
+    assert!(outward.len().abs_diff(301) < 30, "{}", outward.len());
+    let starts = Vec::from_iter((1..=400).map(|boat| (boat as Micros * 1000, boat, 10)));
+    let inward = physically_heard(&ring, "shadowing = 15.0", &starts);
+    assert!(inward.into_iter().filter(|&(_, to)| to == SHORE).map(|(from, to)| (to, from)).eq(outward));
 }
 
 #[test]

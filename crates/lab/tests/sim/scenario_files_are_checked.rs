@@ -25,6 +25,8 @@ fn mistakes_are_named_with_their_place() {
         ("[radio]\nloss = 0.1\nlos = 0.1", "line 7"),
         ("[radio]\nloss = 1.5", "line 6"),
         ("[radio]\nlatency = '3 parsecs'", "us, ms, s, m, h"),
+        ("[radio]\npropagation = 'physical'\nkind = 'links'", "only a channel"),
+        ("[radio]\npropagation = 'physical'\ninterference = 1.3", "cannot go with"),
         ("[expect]\nrunning_within = { version = 2, time = '1s', x = 1 }", "line 6"),
         ("[[event]]\nat = '0s'\ndo = 'kill'\nboats = 'all'\npercent = 3", "line 9"),
         ("[[event]]\nwhen = { version = 2, boat = 'all' }\ndo = 'heal'", "line 6"),
@@ -39,6 +41,14 @@ fn mistakes_are_named_with_their_place() {
     ] {
         let error = error(rest);
         assert!(error.contains(expected), "{rest}\ngave: {error}");
+    }
+}
+
+#[test]
+fn every_shipped_scenario_loads() {
+    let files = std::fs::read_dir(shipped("")).unwrap().map(|entry| entry.unwrap().path());
+    for file in files.filter(|file| file.extension().is_some_and(|extension| extension == "toml")) {
+        Scenario::load(&file, &[]).unwrap();
     }
 }
 

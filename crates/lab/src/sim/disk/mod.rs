@@ -83,6 +83,8 @@ struct Timing {
     usage: Usage,
     /// How much of what it has written has been synced since.
     flushed: u64,
+    /// Its time on the processor.
+    computed: Duration,
 }
 
 impl MemoryDisk {
@@ -109,11 +111,20 @@ impl MemoryDisk {
     pub fn timed<T>(&self, now: Duration, job: impl FnOnce() -> T) -> (T, Usage) {
         let mut state = self.state();
         state.settle(now);
-        state.job = Some(Timing { start: now, usage: Usage::default(), flushed: 0 });
+        state.job =
+            Some(Timing { start: now, usage: Usage::default(), flushed: 0, computed: Duration::ZERO });
         state.last_job = (state.last_job.0 + 1, Vec::new());
         drop(state);
         let outcome = job();
         (outcome, self.state().job.take().expect("a disk times one job at a time").usage)
+    }
+
+    /// The running job spends this long on the processor, which puts off all that it does from here on.
+    pub fn compute(&self, time: Duration) {
+        if let Some(job) = &mut self.state().job {
+            job.computed += time;
+            job.usage.took += time;
+        }
     }
 
     /// The running job could be paused here.
@@ -214,7 +225,9 @@ impl MemoryDisk {
         state: &mut State,
         charge: impl FnOnce(&mut Usage),
     ) -> (Duration, Option<(u64, Duration)>) {
-        let Some(Timing { start, usage, flushed }) = &mut state.job else { return (Duration::ZERO, None) };
+        let Some(Timing { start, usage, flushed, computed }) = &mut state.job else {
+            return (Duration::ZERO, None);
+        };
         let syncs = usage.syncs;
         charge(usage);
         if usage.syncs > syncs {
@@ -226,7 +239,8 @@ impl MemoryDisk {
             }
             None => (usage.read + usage.written) as f64 / self.bytes_per_second as f64,
         };
-        usage.took = Duration::from_micros((moving * 1e6) as u64) + SYNC_TIME * usage.syncs as u32;
+        usage.took =
+            *computed + Duration::from_micros((moving * 1e6) as u64) + SYNC_TIME * usage.syncs as u32;
         (*start + usage.took, Some((state.last_job.0, usage.took)))
     }
 
