@@ -6,6 +6,7 @@
 pub mod checker;
 pub mod demo;
 pub mod director;
+pub mod gnss;
 pub mod history;
 pub mod hostile;
 pub mod misbehaviour;

@@ -29,7 +29,7 @@ mod sync;
 pub mod wire;
 
 pub use cut::cut;
-pub use driftnet_base::{LEAST_SHARE, Radio, RadioKind, Time};
+pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time};
 pub use driftnet_transfer as transfer;
 pub use install::Stop;
 pub use ledger::{Ledger, LedgerError, Withdrawal};

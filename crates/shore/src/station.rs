@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, time::Duration};
 
-use driftnet_node::{BundlePart, Frame, Hook, Node, Output, Settings, Ticket, Time};
+use driftnet_node::{BundlePart, Frame, Hook, Node, Output, Position, Settings, Ticket, Time};
 use driftnet_release::Version;
 use driftnet_store::{Contents, Done};
 
@@ -50,6 +50,13 @@ impl Station {
 
     pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
         self.drive(now, |node| node.handle_sample(now, score));
+    }
+
+    pub fn handle_position(&mut self, now: Time, position: Option<Position>) {
+        match self {
+            Self::Boat(node) => node.handle_position(now, position),
+            Self::Shore(shore) => shore.node.handle_position(now, position),
+        }
     }
 
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Radio, Rng, Time, crowd};
+use driftnet_base::{BoatId, ChunkId, ControlSlots, Neighbours, Position, Radio, Rng, Time, crowd};
 
 use crate::{Chunks, Counters, Payload, Protocol, SymbolId};
 
@@ -63,6 +63,8 @@ pub struct Context<'a> {
     pub now: Time,
     pub id: BoatId,
     pub radio: Radio,
+    /// Where this boat is, if it has had a fix in the last ten seconds.
+    pub position: Option<Position>,
     /// The only source of randomness, so that a seed replays a run.
     pub rng: &'a mut Rng,
     pub neighbours: &'a Neighbours,

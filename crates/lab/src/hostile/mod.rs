@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_node::{
-    Frame, Keyring, Radio, RadioKind, Settings, Time,
+    Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
     wire::{Body, Message, Sealer, fits},
 };
 use driftnet_release::BoatId;
@@ -112,6 +112,10 @@ impl Attacker {
     pub fn hear(&mut self, now: Time, frame: &Frame) {
         self.puppet.node.handle_frame(now, frame);
         self.tricks.hear(now, frame);
+    }
+
+    pub fn handle_position(&mut self, now: Time, position: Option<Position>) {
+        self.puppet.node.handle_position(now, position);
     }
 
     pub fn deadline(&self) -> Time {

@@ -105,6 +105,11 @@ impl Medium {
         &self.hearers[station]
     }
 
+    /// Where each station is now.
+    pub fn points(&self) -> &[Point] {
+        self.sea.points()
+    }
+
     /// Whether this station loses every frame.
     pub fn is_deaf(&self, station: Station) -> bool {
         self.loss[station] - self.settings.loss_spread.0 >= 1.0

@@ -88,6 +88,10 @@ impl Sea {
         self.place(now);
     }
 
+    pub fn points(&self) -> &[Point] {
+        &self.points
+    }
+
     /// When the positions will next be out of date.
     pub fn stale_at(&self) -> Micros {
         match self.voyages.iter().map(|voyage| voyage.ends).min() {

@@ -93,6 +93,9 @@ pub struct FleetSettings {
     /// Ranges an hour.
     #[serde(default)]
     pub drift: f64,
+    /// Whether each station is told its own position.
+    #[serde(default = "default_gnss")]
+    pub gnss: bool,
     /// The processor time that decoding a megabyte takes.
     #[serde(default = "no_time")]
     pub decode: Span,
@@ -141,6 +144,10 @@ fn default_settled_for() -> Span {
 
 fn default_sample_every() -> Span {
     Span(10 * SECOND)
+}
+
+fn default_gnss() -> bool {
+    true
 }
 
 fn no_time() -> Span {

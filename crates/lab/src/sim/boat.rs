@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     director::Tamper,
+    gnss::Gnss,
     history::{Happening, Life},
     hostile::{Attacker, Charge, Tactic, Tariff},
     scenario::{Rot, SHORE, Scenario, Station},
@@ -63,6 +64,9 @@ pub(super) struct Boat {
     role: StationRole,
     now: Micros,
     clock: Clock,
+    gnss: Option<Gnss>,
+    /// The [`World::placed_at`] of its last fix.
+    fixed_at: Option<Micros>,
     pub disk: Arc<MemoryDisk>,
     /// With the files that were corrupt in it.
     snapshot: Option<(MemoryDisk, BTreeSet<PathBuf>)>,
@@ -96,6 +100,8 @@ impl Boat {
             role,
             now: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
+            gnss: Gnss::new(scenario, station),
+            fixed_at: None,
             inspector: Inspector::new(disk.clone()),
             disk,
             stand_in: StandIn::default(),
@@ -196,6 +202,7 @@ impl Boat {
             inbox.truncate(SOCKET_BUFFER);
             return Micros::MAX;
         }
+        self.take_fix(world);
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
         let frames = inbox.drain(..arriving);
         if let Some(attacker) = &mut self.attacker {
@@ -209,6 +216,17 @@ impl Boat {
             Micros::MAX
         });
         inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at))
+    }
+
+    /// A fix wakes nobody. A node is told the latest when it next has something to do, and could not use it sooner.
+    fn take_fix(&mut self, world: &World) {
+        if self.fixed_at.replace(world.placed_at) == Some(world.placed_at) {
+            return;
+        }
+        let (time, fix) =
+            (self.time(), self.gnss.as_mut().and_then(|gnss| gnss.fix(world.points[self.station])));
+        self.daemon.iter_mut().for_each(|daemon| daemon.node.handle_position(time, fix));
+        self.attacker.iter_mut().for_each(|attacker| attacker.handle_position(Time(self.now), fix));
     }
 
     fn serve(&mut self, frames: impl Iterator<Item = Incoming>, until: Micros, world: &World) -> Micros {

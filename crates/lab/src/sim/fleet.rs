@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     director::{Fleet, Tamper},
+    gnss::FIX_EVERY,
     history::{Happening, Life},
     misbehaviour::Misbehaviour,
     model::Model,
@@ -99,9 +100,17 @@ impl SimFleet {
             let next = self.due.iter().copied().chain(self.radio.next_change()).min();
             let start = next.map_or(until, |next| next.clamp(self.now, until));
             self.now = until.min(start + self.window);
+            self.place_boats(start);
             self.run_boats(start, &mut record);
             self.sent.iter().filter_map(|sent| sent.packet.frame.as_ref()).for_each(&mut tap);
             self.run_radio();
+        }
+    }
+
+    fn place_boats(&mut self, now: Micros) {
+        if now >= self.world.placed_at + FIX_EVERY {
+            self.world.placed_at = now - now % FIX_EVERY;
+            self.world.points.copy_from_slice(self.radio.medium().points());
         }
     }
 

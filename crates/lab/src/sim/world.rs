@@ -12,7 +12,7 @@ use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, Versio
 
 use super::{math::SharedMath, processor::Processor};
 use crate::{
-    scenario::{Chart, RadioSettings, Scenario},
+    scenario::{Chart, Point, RadioSettings, Scenario},
     sickness::Sickness,
     signer,
     units::{Micros, SECOND},
@@ -44,6 +44,9 @@ pub(super) struct World {
     pub sicknesses: BTreeMap<Version, Sickness>,
     /// For the names of boats.
     pub chart: Chart,
+    /// Where each station was at `placed_at`, which moves on once a second.
+    pub points: Vec<Point>,
+    pub placed_at: Micros,
     pub releases: BTreeMap<Version, Release>,
     pub codewords: Codewords,
     /// Each published model's hash as the history gives it, by the hash of its index. Both cover every
@@ -69,6 +72,8 @@ impl World {
             rolled_back: BTreeSet::new(),
             sicknesses: BTreeMap::new(),
             chart: scenario.chart.clone(),
+            points: scenario.chart.points(),
+            placed_at: 0,
             releases: BTreeMap::new(),
             codewords: Codewords::default(),
             hashes: BTreeMap::new(),

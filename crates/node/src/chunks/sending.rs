@@ -47,12 +47,13 @@ impl Transfer {
         call: impl FnOnce(&mut dyn Strategy, &mut Context),
     ) {
         let Self { strategy, counters, cache, vouching, rng } = self;
+        let position = link.position();
         let Link { now, id, radio, ref neighbours, ref mut egress, .. } = *link;
         let mut air = Sender { now, egress, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableAt(table, now);
         call(
             &mut **strategy,
-            &mut Context { now, id, radio, rng, neighbours, chunks, air: &mut air, counters },
+            &mut Context { now, id, radio, position, rng, neighbours, chunks, air: &mut air, counters },
         );
         air.sent.into_iter().for_each(|stream| table.priority.sent(now, stream));
     }

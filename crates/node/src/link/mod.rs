@@ -14,7 +14,7 @@ mod turn;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Radio, Rng, Time, crowd, seconds};
+use driftnet_base::{BoatId, Neighbours, Position, Radio, Rng, Time, crowd, seconds};
 use driftnet_release::FrameKey;
 
 pub(crate) use self::{
@@ -26,6 +26,8 @@ use crate::wire::{Keyring, Message, Sealer};
 
 /// How often the neighbours that have fallen silent are looked for.
 const SWEEP: Duration = seconds(15);
+/// Receivers give a fix each second. This rides out a few lost ones, in which a survey boat goes some tens of metres.
+const FIX_LASTS: Duration = seconds(10);
 
 pub(crate) struct Link {
     pub now: Time,
@@ -36,6 +38,8 @@ pub(crate) struct Link {
     pub egress: Egress,
     /// When this station last gained a manifest, or a verified chunk.
     pub gained_at: Option<Time>,
+    /// The last position that this station was told, and when.
+    pub fix: Option<(Time, Position)>,
     sweep_at: Time,
 }
 
@@ -50,6 +54,7 @@ impl Link {
             neighbours: Neighbours::new(id),
             egress: Egress::new(radio, sealer, rng.fork()),
             gained_at: None,
+            fix: None,
             rng,
             sweep_at: now,
         }
@@ -67,6 +72,10 @@ impl Link {
             self.egress.crowd = self.neighbours.count();
         }
         self.egress.poll(self.now, &self.neighbours);
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.fix.filter(|&(at, _)| self.now < at + FIX_LASTS).map(|(_, position)| position)
     }
 
     pub fn greeted(&mut self, boat: BoatId, digest: u64) {

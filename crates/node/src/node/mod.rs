@@ -8,7 +8,7 @@ mod status;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{Radio, Time, seconds};
+use driftnet_base::{Position, Radio, Time, seconds};
 use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
@@ -272,6 +272,12 @@ impl Node {
             reporter.handle_sample(now, &self.activator, score);
         }
         self.review();
+    }
+
+    /// For each fix of the station's own position, about once a second. One that is not renewed lapses after ten
+    /// seconds, and `None` ends it at once. This causes no output and moves no deadline.
+    pub fn handle_position(&mut self, now: Time, position: Option<Position>) {
+        self.link.fix = position.map(|position| (now, position));
     }
 
     /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use driftnet_base::Coordinates;
 use driftnet_release::{BoatId, Epoch, Part, Release, Version};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub struct Status {
     /// False after a start, until records have been compared with the neighbours.
     pub awake: bool,
     pub neighbours: u32,
+    /// `None` without a recent fix.
+    pub position: Option<Coordinates>,
     pub records: usize,
     /// How many of them are amendments.
     pub amendments: usize,
@@ -80,6 +83,7 @@ impl Node {
             stop: self.activator.stop(),
             awake: self.gossip.awake(),
             neighbours: self.link.neighbours.count() as u32,
+            position: self.link.position().map(|position| position.coordinates()),
             records: self.ledger.records().len(),
             amendments: self.ledger.trust().changes().count(),
             epoch: self.ledger.trust().epoch(),
