@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{LEAST_SHARE, RadioKind, Retention, transfer};
+use driftnet_node::{Coordinates, LEAST_SHARE, Position, RadioKind, Retention, transfer};
 use serde::Deserialize;
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
@@ -33,6 +33,7 @@ pub struct Config {
     #[serde(default = "default_identity")]
     pub identity: PathBuf,
     pub radio: Radio,
+    pub position: Option<PositionSource>,
     #[serde(default)]
     pub transfer: transfer::Config,
     #[serde(default)]
@@ -153,6 +154,35 @@ impl TryFrom<String> for Rate {
             .filter(|rate| (1e4..=1e9).contains(rate))
             .map(|rate| Self(rate as u64))
             .ok_or("write a rate such as \"2Mbps\", between 10kbps and 1000Mbps")
+    }
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(try_from = "PositionKeys")]
+pub enum PositionSource {
+    Gpsd(SocketAddr),
+    Fixed(Position),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PositionKeys {
+    gpsd: Option<SocketAddr>,
+    latitude: Option<f64>,
+    longitude: Option<f64>,
+}
+
+impl TryFrom<PositionKeys> for PositionSource {
+    type Error = &'static str;
+
+    fn try_from(keys: PositionKeys) -> Result<Self, Self::Error> {
+        match (keys.gpsd, keys.latitude, keys.longitude) {
+            (Some(address), None, None) => Ok(Self::Gpsd(address)),
+            (None, Some(latitude), Some(longitude)) => Position::new(Coordinates { latitude, longitude })
+                .map(Self::Fixed)
+                .ok_or("`latitude` must be from -90 to 90, and `longitude` from -180 to 180"),
+            _ => Err("[position] needs either `gpsd`, or both `latitude` and `longitude`"),
+        }
     }
 }
 

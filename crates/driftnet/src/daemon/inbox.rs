@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use driftnet_node::Position;
 use driftnet_store::Done;
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
@@ -22,6 +23,7 @@ pub enum Input {
     Done(Done),
     Detector(Exit),
     Operator(Call),
+    Position(Position),
     Stop,
 }
 

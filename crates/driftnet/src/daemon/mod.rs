@@ -15,6 +15,7 @@ mod log;
 mod memory;
 mod opening;
 mod operator;
+mod position;
 mod server;
 mod station;
 mod udp;
@@ -72,6 +73,7 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         (result, _) => result.context("cannot make the control socket in the data folder")?,
     }
     serve_web(config, role);
+    config.position.map(|source| position::start(source, post.clone())).transpose()?;
 
     let clock = Clock::start();
     let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();

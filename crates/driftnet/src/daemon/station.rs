@@ -51,6 +51,7 @@ impl Station {
                     Input::Operator(call) => {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
+                    Input::Position(fix) => self.node.handle_position(self.clock.now(), Some(fix)),
                     Input::Stop => return Ok(()),
                 }
                 self.carry_out();

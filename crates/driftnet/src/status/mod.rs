@@ -6,7 +6,7 @@ pub mod words;
 use std::fmt;
 
 use bytesize::ByteSize;
-use driftnet_node::{ReleaseStatus, Status};
+use driftnet_node::{Coordinates, ReleaseStatus, Status};
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::FleetView;
 use serde::Serialize;
@@ -35,6 +35,9 @@ impl fmt::Display for StationStatus {
             None => writeln!(f, "Boat {name} (number {}): {}.", status.id, words::unconfirmed(status.stop))?,
         }
         writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
+        if let Some(Coordinates { latitude, longitude }) = status.position {
+            writeln!(f, "Latitude {latitude:.5}, longitude {longitude:.5}.")?;
+        }
         if status.amendments > 0 {
             writeln!(f, "Amendments: {}. Key epoch: {}.", status.amendments, status.epoch.0)?;
         }

@@ -19,4 +19,5 @@ mod releases_spread_and_roll_back;
 mod releases_travel_by_hand;
 mod rollouts_run_themselves;
 mod stations_can_be_watched;
+mod stations_know_their_position;
 mod stations_survive;

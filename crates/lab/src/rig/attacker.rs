@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::{Frame, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{Frame, Position, Time, wire::MAX_DATAGRAM};
 
 use super::{clock::Clock, radio::Antennas};
 use crate::{hostile::Attacker, scenario::Station};
@@ -30,6 +30,7 @@ impl Captured {
         mut attacker: Attacker,
         station: Station,
         antennas: Arc<Antennas>,
+        fix: impl Fn() -> Option<Position> + Send + 'static,
         clock: Clock,
     ) -> io::Result<Self> {
         let (socket, stop) =
@@ -39,6 +40,7 @@ impl Captured {
             let mut buffer = [0; MAX_DATAGRAM];
             // A failed call on the socket is one more lost frame.
             while !stopped.load(Ordering::Relaxed) {
+                attacker.handle_position(Time(clock.now()), fix());
                 for (to, datagram) in attacker.poll(Time(clock.now())) {
                     let to = to.map_or(station, |to| to.0.into());
                     if to < antennas.count() {

@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use super::{
     clock::Clock,
     daemon::Daemon,
+    gpsd::Gpsd,
     inspector::{Finding, Inspector, Truth},
     log::{Entry, Said},
     operator::{Operator, STATIONS},
@@ -31,6 +32,7 @@ pub struct Crew<'a> {
     daemons: BTreeMap<Station, Daemon>,
     idles_workers: bool,
     pub inspector: Inspector,
+    pub gpsd: Gpsd,
     /// What has been read from the logs, and not taken yet.
     logged: Vec<Finding>,
     /// The same for what the rig saw by itself.
@@ -47,7 +49,9 @@ impl<'a> Crew<'a> {
     ) -> Result<(Self, Arc<Antennas>)> {
         let chart = &scenario.chart;
         let antennas = Antennas::raise(chart.stations().len()).context("cannot open the radio's sockets")?;
-        operator.configure(scenario, &antennas, &StandIn::command_line(scenario)?)?;
+        let gpsd =
+            Gpsd::start(scenario, operator.stations.clone()).context("cannot open the sockets for gpsd")?;
+        operator.configure(scenario, &antennas, &gpsd, &StandIn::command_line(scenario)?)?;
         let daemon =
             |station| Ok((station, Daemon::new(station, &logs.join(STATIONS).join(chart.name(station)))?));
         let daemons = operator.stations.clone().map(daemon).collect::<Result<_>>()?;
@@ -55,7 +59,7 @@ impl<'a> Crew<'a> {
         inspector.publish(Truth::new(operator.trust()?.factory(), Vec::new(), factory)?);
         let idles_workers = operator.has_part_of_a_crowd();
         Ok((
-            Self { chart, daemons, idles_workers, inspector, logged: Vec::new(), seen: Vec::new() },
+            Self { chart, daemons, idles_workers, inspector, gpsd, logged: Vec::new(), seen: Vec::new() },
             Arc::new(antennas),
         ))
     }

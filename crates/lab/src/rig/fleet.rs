@@ -78,6 +78,11 @@ impl<'a> Processes<'a> {
             .for_each(|station| self.crew.start(station, &self.operator, self.clock));
     }
 
+    /// Moves the stations' receivers to where the radio has the stations.
+    pub fn place_receivers(&self) {
+        self.air.with_medium(|medium| self.crew.gpsd.place(medium.points()));
+    }
+
     pub fn radio_is_broken(&self) -> bool {
         self.air.is_broken()
     }
@@ -129,7 +134,8 @@ impl<'a> Processes<'a> {
         };
         let tariff = Tariff::new(charge, &self.scenario.radio);
         let attacker = Attacker::new(tactic, tariff, settings, contents, Time(self.clock.now()));
-        self.captured.insert(station, Captured::start(attacker, station, self.antennas.clone(), self.clock)?);
+        let (antennas, fix) = (self.antennas.clone(), self.crew.gpsd.tap(station));
+        self.captured.insert(station, Captured::start(attacker, station, antennas, fix, self.clock)?);
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! - `operator`, `daemon`, `crew`, `fleet`: set the stations up and command them, as a person would.
 //! - `disks`, `volume`: wipe, corrupt and fill their disks, and cut their power.
 //! - `air`: carries their datagrams, by `radio` on one machine, or between `hosts`.
+//! - `gpsd`: tells them where they are.
 //! - `log`, `stand_in`, `health`, `inspector`: find out what they did.
 
 mod air;
@@ -14,6 +15,7 @@ mod crew;
 mod daemon;
 mod disks;
 mod fleet;
+mod gpsd;
 mod health;
 mod hosts;
 mod inspector;
@@ -130,6 +132,7 @@ pub fn watch(
         fleet.take_news()?.into_iter().for_each(|(at, station, event)| director.record(at, station, event));
         let now = fleet.clock.now();
         let Some(next) = director.step(now, &mut fleet) else { break };
+        fleet.place_receivers();
         watcher(&View { now, director: &director, fleet: &fleet })?;
         thread::sleep(fleet.clock.until(next.min(now + READ_EVERY)));
     }

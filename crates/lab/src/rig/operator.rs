@@ -17,7 +17,7 @@ use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
 use driftnet_shore::Plan;
 use driftnet_store::{Contents, RealDisk, Store};
 
-use super::{health, radio::Antennas};
+use super::{gpsd::Gpsd, health, radio::Antennas};
 use crate::{
     misbehaviour::Misbehaviour,
     model::{MODEL_FILE, Model},
@@ -91,7 +91,13 @@ impl<'a> Operator<'a> {
         self.run(&["new-shore", "--fleet", FLEET, "--out", &format!("{STATIONS}/shore"), "--link"]).map(drop)
     }
 
-    pub fn configure(&self, scenario: &Scenario, antennas: &Antennas, activate: &[String]) -> Result<()> {
+    pub fn configure(
+        &self,
+        scenario: &Scenario,
+        antennas: &Antennas,
+        gpsd: &Gpsd,
+        activate: &[String],
+    ) -> Result<()> {
         let kind = match scenario.radio.kind {
             RadioKind::Channel => "channel",
             RadioKind::Links => "links",
@@ -112,6 +118,9 @@ impl<'a> Operator<'a> {
                 format = "json"
             };
             config.insert("transfer".into(), toml::Value::try_from(&scenario.transfer)?);
+            if let Some(gpsd) = gpsd.address(station).map(|address| address.to_string()) {
+                config.insert("position".into(), toml::toml! { gpsd = gpsd }.into());
+            }
             if let Some(deltas) = scenario.fleet.keep.deltas.map(|deltas| deltas.get() as i64) {
                 config.insert("disk".into(), toml::toml! { deltas = deltas }.into());
             }

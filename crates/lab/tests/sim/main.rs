@@ -21,6 +21,7 @@ mod links_are_kept_busy;
 mod new_parameters_are_known_in_time;
 mod one_boat_cannot_recall_a_release;
 mod radio_follows_the_contract;
+mod real_air_follows_the_contract;
 mod releases_spread_and_roll_back;
 mod reports_get_past_captured_boats;
 mod scenario_files_are_checked;
