@@ -13,6 +13,7 @@ use driftnet_lab::{
     hostile::Tactic,
     report::Report,
 };
+use driftnet_node::Position;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -400,4 +401,24 @@ fn a_detector_that_escapes_its_command_loads_nothing_after_the_rollback() {
     expect.running = 1";
     let report = Rig::start("links", "1MB", events).report();
     assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
+}
+
+#[test]
+fn daemons_are_told_where_they_are_as_they_sail() {
+    let events = "event = [{ at = '2s', do = 'move', boats = 'far', by = [-0.8, 0], over = '1s' }, { at = '8m', do = 'heal' }]";
+    let rig = Rig::start("channel", "1MB", events);
+    rig.wait_for_daemons();
+    let daemon = &rig.daemons()[0];
+    let position = |station: &str| {
+        let mut status = Command::new(daemon.exe().unwrap());
+        status.args(["status", "--json"]).current_dir(daemon.cwd().unwrap().join("stations").join(station));
+        let status: serde_json::Value = serde_json::from_slice(&status.output().unwrap().stdout).ok()?;
+        Position::new(serde_json::from_value(status["position"].clone()).ok()?)
+    };
+    rig.wait_until("the far boat is only twice as far out as the near one", |_| {
+        let [Some(shore), Some(near), Some(far)] = ["shore", "near", "far"].map(position) else {
+            return false;
+        };
+        (shore.distance_to(&far) / shore.distance_to(&near) - 2.0).abs() < 0.05
+    });
 }
