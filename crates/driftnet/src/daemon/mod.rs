@@ -14,6 +14,7 @@ pub mod lease;
 mod log;
 mod memory;
 mod operator;
+mod position;
 mod server;
 mod spool;
 mod starting;
@@ -83,6 +84,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox, Fil
         (result, _) => result.context("cannot make the control socket in the data folder")?,
     }
     serve_web(config, role);
+    config.position.map(|source| position::start(source, post.clone())).transpose()?;
 
     let clock = Clock::start();
     let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
