@@ -6,6 +6,7 @@
 pub mod checker;
 pub mod demo;
 pub mod director;
+pub mod fleets;
 pub mod history;
 pub mod hostile;
 pub mod misbehaviour;

@@ -1,8 +1,8 @@
-use std::{num::NonZero, process::ExitCode};
+use std::{io, num::NonZero, process::ExitCode};
 
 use clap::Parser;
 use driftnet_lab::{
-    demo, rig,
+    demo, fleets, rig,
     run::{self, RunArgs, ScenarioArgs},
     sim, swarm, verdicts,
 };
@@ -44,6 +44,8 @@ enum Command {
     Demo(rig::Options),
     /// Run random scenarios in virtual time, and print any that fails
     Swarm(swarm::Options),
+    /// Draw a fleet that fits the brief, and print its positions file
+    Fleet(fleets::Options),
     /// Measure how often shore's verdict is right
     Verdicts {
         /// Of each kind
@@ -73,6 +75,7 @@ fn main() -> ExitCode {
         }
         Command::Demo(options) => run::exit_code(demo::run(&options)),
         Command::Swarm(options) => run::exit_code(swarm::run(&options)),
+        Command::Fleet(options) => run::exit_code(fleets::run(&options, io::stdout()).map(|()| true)),
         Command::Verdicts { rollouts, seed } => {
             println!("{}", verdicts::table(rollouts, seed));
             ExitCode::SUCCESS

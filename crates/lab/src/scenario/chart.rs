@@ -1,9 +1,15 @@
 //! The positions file: who is in the fleet, and where.
 
-use std::{collections::BTreeMap, fs::File, io::Read, ops::Range, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::{Read, Write},
+    ops::Range,
+    path::Path,
+};
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// A boat or the shore station: its index in the [`Chart`], and its identity in the fleet.
 pub type Station = usize;
@@ -12,7 +18,7 @@ pub const SHORE: Station = 0;
 /// `[x, y]` in radio ranges.
 pub type Point = [f64; 2];
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Place {
     pub name: String,
     pub x: f64,
@@ -36,6 +42,12 @@ impl Chart {
     pub fn read(csv: impl Read) -> Result<Self> {
         let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(csv);
         Self::new(reader.deserialize().collect::<Result<_, _>>()?)
+    }
+
+    pub fn write(&self, csv: impl Write) -> Result<()> {
+        let mut writer = csv::Writer::from_writer(csv);
+        self.places.iter().try_for_each(|place| writer.serialize(place))?;
+        Ok(writer.flush()?)
     }
 
     pub fn new(mut places: Vec<Place>) -> Result<Self> {
