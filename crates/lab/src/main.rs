@@ -2,9 +2,9 @@ use std::{io, num::NonZero, process::ExitCode};
 
 use clap::Parser;
 use driftnet_lab::{
-    demo, fleets, rig,
+    demo, fleets, race, rig,
     run::{self, RunArgs, ScenarioArgs},
-    sim, swarm, verdicts,
+    sim, swarm, verdicts, yardstick,
 };
 
 // Frames are made on one thread and freed on another, millions a second.
@@ -46,6 +46,10 @@ enum Command {
     Swarm(swarm::Options),
     /// Draw a fleet that fits the brief, and print its positions file
     Fleet(fleets::Options),
+    /// Print the seconds that a central scheduler takes to bring a scenario's first release to the last boat
+    Yardstick(ScenarioArgs),
+    /// Race strategies, settings or builds over many fleets, radios and seeds, against the yardstick
+    Race(race::Options),
     /// Measure how often shore's verdict is right
     Verdicts {
         /// Of each kind
@@ -76,6 +80,11 @@ fn main() -> ExitCode {
         Command::Demo(options) => run::exit_code(demo::run(&options)),
         Command::Swarm(options) => run::exit_code(swarm::run(&options)),
         Command::Fleet(options) => run::exit_code(fleets::run(&options, io::stdout()).map(|()| true)),
+        Command::Yardstick(args) => args.execute(|scenario| {
+            println!("{:.0}", yardstick::Job::new(scenario)?.seconds()?);
+            Ok(true)
+        }),
+        Command::Race(options) => run::exit_code(race::run(&options)),
         Command::Verdicts { rollouts, seed } => {
             println!("{}", verdicts::table(rollouts, seed));
             ExitCode::SUCCESS

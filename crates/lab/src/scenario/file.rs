@@ -19,7 +19,7 @@ use crate::units::SECOND;
 impl Scenario {
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self> {
         let load = || {
-            let text = apply(overrides, &fs::read_to_string(path)?)?;
+            let text = Override::apply(overrides, &fs::read_to_string(path)?)?;
             let scenario = deserialize(&text)?;
             let chart = Chart::load(&path.with_file_name("").join(&scenario.fleet.positions))?;
             Self { chart, ..scenario }.checked()
@@ -187,18 +187,22 @@ impl FromStr for Override {
     }
 }
 
-fn apply(overrides: &[Override], text: &str) -> Result<String> {
-    if overrides.is_empty() {
-        return Ok(text.to_owned());
+impl Override {
+    /// The text of a scenario with these changes made, in order.
+    pub fn apply(overrides: &[Self], text: &str) -> Result<String> {
+        if overrides.is_empty() {
+            return Ok(text.to_owned());
+        }
+        let mut document: toml_edit::DocumentMut = text.parse()?;
+        for Override { path, value } in overrides {
+            let item =
+                path.split('.').try_fold(document.as_item_mut(), |item, key| match key.parse::<usize>() {
+                    Ok(index) => item.get_mut(index),
+                    Err(_) => item.get_mut(key),
+                });
+            *item.with_context(|| format!("cannot set {path}: the scenario has no such place"))? =
+                value.clone().into();
+        }
+        Ok(document.to_string())
     }
-    let mut document: toml_edit::DocumentMut = text.parse()?;
-    for Override { path, value } in overrides {
-        let item = path.split('.').try_fold(document.as_item_mut(), |item, key| match key.parse::<usize>() {
-            Ok(index) => item.get_mut(index),
-            Err(_) => item.get_mut(key),
-        });
-        *item.with_context(|| format!("cannot set {path}: the scenario has no such place"))? =
-            value.clone().into();
-    }
-    Ok(document.to_string())
 }

@@ -155,7 +155,7 @@ fn default_clock_ppm() -> f64 {
     50.0
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RadioSettings {
     pub kind: RadioKind,
