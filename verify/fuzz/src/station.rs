@@ -10,7 +10,7 @@ use driftnet_store::*;
 
 use crate::{FLEET, SECOND, boat_key, roster};
 
-/// Enough chunks and symbols for a beat. The bytes are all zero, and so are the symbols.
+/// Enough chunks and symbols for a schedule. The bytes are all zero, and so are the symbols.
 const CHUNK_SIZE: usize = 64 * SYMBOL_SIZE;
 const CHUNKS: u16 = 6;
 

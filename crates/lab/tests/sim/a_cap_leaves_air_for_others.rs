@@ -17,7 +17,7 @@ fn busiest_share(radio: &str, share: f64, delta: &str) -> f64 {
 #[test]
 fn a_cap_holds_at_every_station_on_both_radios() {
     for radio in RADIOS {
-        // On a channel the first goes by pull, and the second by the beat.
+        // On a channel the first goes by pull, and the second by a schedule.
         for delta in ["250kB", "2MB"] {
             assert!(busiest_share(radio, 0.3, delta) <= 0.3);
         }
@@ -63,7 +63,7 @@ fn a_cap_holds_while_a_crowd_passes_on_records_and_reports() {
 }
 
 #[test]
-fn a_cap_holds_while_a_slow_radio_is_sounded() {
+fn a_cap_holds_while_a_slow_radio_is_probed() {
     capped("kind = 'channel'\nrate = '200kbps'", 2, 0.3, &[small_release("150kB")]);
 }
 

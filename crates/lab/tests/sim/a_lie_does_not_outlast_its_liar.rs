@@ -41,7 +41,7 @@ fn recovers(radio: &str, tactic: &str, seeds: u64) {
 }
 
 #[test]
-fn a_false_beat_ends() {
+fn a_false_schedule_ends() {
     recovers(RADIOS[0], "usurp", 16);
 }
 
@@ -51,7 +51,7 @@ fn edge_values_in_any_field_are_forgotten() {
 }
 
 #[test]
-fn a_false_beat_does_not_break_the_cap() {
+fn a_false_schedule_does_not_break_the_cap() {
     for seed in 1..=8 {
         let report = play(seed, "kind = 'channel'\nshare = 0.3", "2MB", "usurp", "");
         assert!(report.passed(), "seed {seed}: {report:#?}");
@@ -59,7 +59,7 @@ fn a_false_beat_does_not_break_the_cap() {
 }
 
 #[test]
-fn a_false_beat_does_not_hold_up_a_rollback() {
+fn a_false_schedule_does_not_hold_up_a_rollback() {
     let more = event("at = '40s'", "rollback", "version = 2") + "[expect]\nrollback_heard_within = '10s'";
     for seed in 1..=16 {
         let report = play(seed, RADIOS[0], "20MB", "usurp", &more);

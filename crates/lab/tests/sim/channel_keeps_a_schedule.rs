@@ -36,7 +36,7 @@ fn last(outcome: &Outcome, but: &str) -> f64 {
 }
 
 #[test]
-fn the_beat_fits_itself_to_a_radio_that_it_was_told_nothing_about() {
+fn the_schedule_fits_itself_to_a_radio_that_it_was_told_nothing_about() {
     let radios = [
         ("", 1.4),
         ("loss = 0.0", 1.1),
@@ -58,13 +58,13 @@ fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
 }
 
 #[test]
-fn bad_weather_far_from_the_conductor_costs_little_more_than_its_loss() {
+fn bad_weather_far_from_the_coordinator_costs_little_more_than_its_loss() {
     let took = last(&play("", "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.33\nboats = 'group:east'\n"), "");
     assert!(took < 1.4 * 0.8 / 0.67, "{took}");
 }
 
 #[test]
-fn the_beat_outlives_a_relay_and_a_pause_of_its_conductor() {
+fn the_schedule_outlives_a_relay_and_a_pause_of_its_coordinator() {
     let events = "[[event]]\nat = '40s'\ndo = 'kill'\nboats = 'boat5'\n\
                   [[event]]\nat = '50s'\ndo = 'pause'\nboats = 'shore'\n\
                   [[event]]\nat = '55s'\ndo = 'resume'\nboats = 'shore'\n";
