@@ -86,10 +86,10 @@ tuning! {
     unseen_harm: f64 = 1.0,
     /// Whether positions, rather than shared neighbours, tell how near an interferer is [62].
     interferers_by_distance: bool = true,
-    /// Whether a boat that has had more than its share of turns waits for a round in which it jams nobody [39].
+    /// Whether a boat that has repeated too many chunks waits for a round in which nobody is jammed [58].
     duty_cycle: bool = true,
-    /// That share. A chunk takes about three rounds, so a relay that sends each chunk once has a third [39].
-    share_of_turns: f64 = 0.35,
+    /// The repeats that each new chunk allows it. Once through costs 1.4 copies, and a link may carry two [58].
+    repeats_a_chunk: f64 = 0.2,
 
     // Beacons in one control slot. Most are for a whole neighbourhood together.
 

@@ -114,7 +114,7 @@ impl Member {
             worst_delivery: WorstDelivery::default(),
             interferers: Interferers::default(),
 interference: Interference::default(),
-            duty_cycle: DutyCycle::new(config.share_of_turns, is_coordinator),
+            duty_cycle: DutyCycle::default(),
             since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
             deadline: cx.now,
             volunteers_for: 0,
@@ -268,7 +268,10 @@ interference: Interference::default(),
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
         self.interference.begin_round(winners.into_iter().chain(self.has_won.then_some((cx.id, self.election.own))));
-        self.duty_cycle.begin_round(self.has_won);
+        if self.has_won {
+            let share = f64::from(self.plan.main.frames) / f64::from(self.timing.round.slots);
+            self.duty_cycle.sends(&self.config, self.plan.main.chunk, share);
+        }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
         self.suspect =
             self.has_won.then(|| self.election.likeliest_interferer(&self.config, topology, &self.interferers)).flatten();

@@ -7,13 +7,13 @@
 //!
 //! **The duty cycle.** No link may carry a delta twice, and once through costs 1.4. The election cares only for time,
 //! and on a thin fleet one relay can end up sending every chunk twice, once to each half of its listeners. So a boat
-//! that has had more than its share of turns waits for a round in which they can all hear it.
+//! that has repeated too many chunks waits for a round in which they can all hear it.
 
 use std::collections::BTreeMap;
 
 use driftnet_base::{BitSet, BoatId, Fraction};
 
-use super::OverlapLimit;
+use super::{Config, OverlapLimit};
 
 /// The overlap at one range is about this, so a higher limit is none.
 const FIRST_LIMIT: f64 = 0.4;
@@ -24,7 +24,7 @@ const EASE: f64 = 0.25;
 /// A limit that is this many rounds old gives way to one heard at second hand.
 const STALE: u8 = 3;
 
-/// In turns beyond a boat's share: how many are let pass, and the most that are held against it.
+/// In repeats beyond a boat's allowance: how many are let pass, and the most that are held against it.
 const FREE_TURNS: f64 = 1.5;
 const MOST_TURNS: f64 = 5.0;
 /// The most of its utility that other winners may then jam, even weaker ones.
@@ -93,21 +93,18 @@ impl Interferers {
     }
 }
 
+#[derive(Default)]
 pub(super) struct DutyCycle {
-    share: f64,
-    /// Turns beyond the share.
+    sent: BitSet,
+    /// Turns spent on chunks that it had sent before, beyond its allowance.
     excess: f64,
 }
 
 impl DutyCycle {
-    /// A coordinator has no turns free. It has sent a chunk in its probe, and is the likeliest of all to be jammed by
-    /// a weaker sender.
-    pub fn new(share: f64, is_coordinator: bool) -> Self {
-        Self { share, excess: if is_coordinator { FREE_TURNS + 2.0 * share } else { 0.0 } }
-    }
-
-    pub fn begin_round(&mut self, wins: bool) {
-        self.excess = (self.excess + f64::from(wins) - self.share).clamp(0.0, MOST_TURNS);
+    /// This boat is about to send so much of a round of this chunk.
+    pub fn sends(&mut self, config: &Config, chunk: u16, share: f64) {
+        let cost = if self.sent.insert(chunk) { -config.repeats_a_chunk } else { share };
+        self.excess = (self.excess + cost).min(MOST_TURNS);
     }
 
     /// The share of this boat's utility that other winners may jam, if there is a limit.
