@@ -56,6 +56,8 @@ tuning! {
     lag: f64 = 0.9,
     /// Whether a boat weighs more for the boats that are fed through it [39].
     subtree_weights: bool = true,
+    /// It weighs their number to this power [58].
+    subtree_power: f64 = 0.5,
     /// The margin for part of a chunk is this power of the part. Chance alone would make it a half, but a top-up
     /// that falls short holds the chunk back for three more rounds [53].
     top_up_margin_power: f64 = 0.2,

@@ -147,7 +147,7 @@ impl Topology {
         self.position = cx.position.filter(|_| config.learn_interference || config.interferers_by_distance);
         let distances = self.delegates().filter_map(|peer| Some(peer.position?.distance_to(&self.position?)));
         self.range = super::samples::quantile(distances, 0.95).unwrap_or(0.0);
-        self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
+        self.subtree = Subtree::count(config, cx.neighbours, &self.delegates().collect::<Vec<_>>());
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
         self.role.review(cx, config, list.iter().map(BoatId));
         if cx.now >= self.list_at && self.role.is_delegate {
