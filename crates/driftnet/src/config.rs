@@ -43,6 +43,9 @@ pub struct Config {
     pub log: Log,
     #[serde(default)]
     pub web: Web,
+    /// Only shore uses it.
+    #[serde(default)]
+    pub notify: crate::notify::Settings,
 }
 
 fn default_data() -> PathBuf {

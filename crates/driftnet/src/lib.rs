@@ -16,6 +16,7 @@ mod process_group;
 
 mod bundle;
 mod lock;
+mod notify;
 mod probe;
 mod secrets;
 mod status;

@@ -4,6 +4,7 @@ mod amend;
 mod carry;
 mod enrol;
 mod fleet;
+mod notify;
 mod publish;
 mod rollout;
 mod stage;
@@ -71,6 +72,8 @@ enum Command {
     Status(station::Status),
     /// Print the address of shore's dashboard, with the token that lets it act
     Dashboard(StationArgs),
+    /// Send a test through the command and the webhook by which shore wakes someone
+    TestNotify(StationArgs),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
     Recover(StationArgs),
     /// Check a station's config, keys, disk and radio
@@ -102,6 +105,7 @@ impl Cli {
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
             Command::Dashboard(station) => station::dashboard(&station.config()?, format),
+            Command::TestNotify(station) => notify::test(&station.config()?, format),
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),

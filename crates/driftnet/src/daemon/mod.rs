@@ -45,6 +45,7 @@ use crate::{
     config::{self, Config},
     data::Data,
     identity::{self, Nameplate},
+    notify,
     probe::{Listener, ProbeKey},
     web,
 };
@@ -72,6 +73,9 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         (result, _) => result.context("cannot make the control socket in the data folder")?,
     }
     serve_web(config, role);
+    if role == Role::Shore {
+        notify::start(config)?;
+    }
 
     let clock = Clock::start();
     let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();

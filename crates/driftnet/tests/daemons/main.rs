@@ -18,5 +18,6 @@ mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;
 mod releases_travel_by_hand;
 mod rollouts_run_themselves;
+mod someone_is_woken;
 mod stations_can_be_watched;
 mod stations_survive;

@@ -1,0 +1,70 @@
+//! The notifications that a route has not yet delivered, and when to try each again.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::Notification;
+
+/// Beyond this the oldest is dropped. The audit log and `status` still have what it said.
+const CAPACITY: usize = 200;
+/// The wait after a failure doubles from the first of these to the second.
+const RETRY: Duration = Duration::from_secs(2);
+const LONGEST_RETRY: Duration = Duration::from_secs(120);
+
+/// Oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Queue(Vec<Pending>);
+
+/// After a restart, each is due at once.
+#[derive(Serialize, Deserialize)]
+struct Pending {
+    notification: Notification,
+    #[serde(skip)]
+    failures: u32,
+    #[serde(skip)]
+    retry_at: Option<Instant>,
+}
+
+impl Queue {
+    pub fn extend(&mut self, new: Vec<Notification>) {
+        self.0.extend(new.into_iter().map(|notification| Pending {
+            notification,
+            failures: 0,
+            retry_at: None,
+        }));
+        self.0.drain(..self.0.len().saturating_sub(CAPACITY));
+    }
+
+    /// Returns whether any was due. The least tried goes first, so one that is always refused holds up no other.
+    pub fn try_next(&mut self, now: Instant, send: impl FnOnce(&Notification) -> bool) -> bool {
+        let due = self.0.iter_mut().enumerate().filter(|(_, it)| it.retry_at.is_none_or(|at| now >= at));
+        let Some((at, pending)) = due.min_by_key(|(_, pending)| pending.failures) else { return false };
+        if send(&pending.notification) {
+            self.0.remove(at);
+        } else {
+            let wait = RETRY.saturating_mul(2u32.saturating_pow(pending.failures)).min(LONGEST_RETRY);
+            (pending.failures, pending.retry_at) = (pending.failures + 1, Some(now + wait));
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Kind, *};
+
+    #[test]
+    fn one_that_is_always_refused_holds_up_no_other_and_is_never_given_up() {
+        let (mut queue, start, mut tries) = (Queue::default(), Instant::now(), Vec::new());
+        queue.extend(["refused", "taken"].map(|text| Notification::new(Kind::Test, 0, text.into())).into());
+        for second in 0..3600 {
+            queue.try_next(start + Duration::from_secs(second), |notification| {
+                tries.push(notification.text.clone());
+                notification.text == "taken"
+            });
+        }
+        assert_eq!(tries[..3], ["refused", "taken", "refused"]);
+        assert!((30..40).contains(&tries.len()), "{}", tries.len());
+    }
+}

@@ -1,0 +1,196 @@
+//! Finds, in shore's view of the fleet, what nobody has been told yet.
+//!
+//! What shore did comes from its audit log, so a restart hides none of it. What boats suffer comes from their reports.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use driftnet_release::{BoatId, State, Waiting};
+use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
+use serde::{Deserialize, Serialize};
+
+use super::{Kind, Notification};
+use crate::status::words;
+
+/// Every change of version leaves a boat's model unconfirmed for a moment. For this long, it has none.
+const UNCONFIRMED_FOR: Duration = Duration::from_secs(300);
+/// Boats often fail together. After one notification of a kind, the rest wait this long and go as one.
+const GATHER: Duration = Duration::from_secs(60);
+const NAMES_SHOWN: usize = 10;
+
+#[derive(Serialize, Deserialize)]
+pub struct Triggers {
+    /// Of the last entry that was read. Either can go back: the time with the clock, and the serial if a save failed.
+    serial: Option<u64>,
+    unix_s: u64,
+    /// The boats whose trouble has been told, until they report that it is over.
+    told: BTreeSet<(Kind, BoatId)>,
+    #[serde(skip)]
+    unconfirmed_since: BTreeMap<BoatId, Instant>,
+    #[serde(skip)]
+    told_at: BTreeMap<Kind, Instant>,
+}
+
+impl Triggers {
+    /// For a route that is new. What came before `unix_s` is history.
+    pub fn since(unix_s: u64) -> Self {
+        Self {
+            serial: None,
+            unix_s: unix_s.saturating_sub(1),
+            told: BTreeSet::new(),
+            unconfirmed_since: BTreeMap::new(),
+            told_at: BTreeMap::new(),
+        }
+    }
+
+    pub fn look(&mut self, fleet: &FleetView, now: Instant, unix_s: u64) -> Vec<Notification> {
+        let is_new = |entry: &&Entry| {
+            self.serial.is_some_and(|last| entry.serial > last) || entry.unix_s > self.unix_s
+        };
+        let mut found: Vec<_> =
+            fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet)).collect();
+        self.serial = Some(fleet.audit.last().map_or(0, |last| last.serial));
+        self.unix_s = fleet.audit.iter().map(|entry| entry.unix_s).fold(self.unix_s, u64::max);
+        found.extend(self.of_boats(fleet, now, unix_s));
+        found
+    }
+
+    fn of_boats(&mut self, fleet: &FleetView, now: Instant, unix_s: u64) -> Vec<Notification> {
+        let mut untold = BTreeMap::<_, Vec<_>>::new();
+        for boat in &fleet.boats {
+            let Some(report) = &boat.report else { continue };
+            if let Some(kind) = self.trouble(boat.id, &report.state, now)
+                && !self.told.contains(&(kind, boat.id))
+            {
+                untold.entry(kind).or_default().push(boat);
+            }
+        }
+        untold.retain(|kind, _| self.told_at.get(kind).is_none_or(|&at| now - at >= GATHER));
+        let tell = |(kind, boats): (Kind, Vec<&BoatView>)| {
+            self.told.extend(boats.iter().map(|boat| (kind, boat.id)));
+            self.told_at.insert(kind, now);
+            let names: Vec<_> = boats.iter().take(NAMES_SHOWN).map(|boat| boat.name.as_str()).collect();
+            let more =
+                (boats.len() > NAMES_SHOWN).then(|| format!(" and {} more", boats.len() - NAMES_SHOWN));
+            let what = match kind {
+                Kind::CouldNotRevert => "Could not revert, and may still run a rolled-back version",
+                _ => "Running no model",
+            };
+            let text = format!("{what}: {}{}.", names.join(", "), more.unwrap_or_default());
+            Notification::new(kind, unix_s, text + " `driftnet status --boats` says why.")
+        };
+        untold.into_iter().map(tell).collect()
+    }
+
+    fn trouble(&mut self, boat: BoatId, state: &State, now: Instant) -> Option<Kind> {
+        if state.running.is_some() {
+            self.unconfirmed_since.remove(&boat);
+            self.told.retain(|&(_, other)| other != boat);
+            return None;
+        }
+        let since = *self.unconfirmed_since.entry(boat).or_insert(now);
+        match state.waiting {
+            Some(Waiting::StopFailed) => Some(Kind::CouldNotRevert),
+            Some(Waiting::Stopped) => Some(Kind::NoModel),
+            _ => (now - since >= UNCONFIRMED_FOR).then_some(Kind::NoModel),
+        }
+    }
+}
+
+fn of_entry(entry: &Entry, fleet: &FleetView) -> Option<Notification> {
+    let kind = match &entry.action {
+        AuditAction::RolledBack { by } if *by != Author::Operator => Kind::Recalled,
+        AuditAction::Ended(Ending::Complete) => Kind::RolloutComplete,
+        AuditAction::Judged { finding, .. } if finding.alert => Kind::InDoubt,
+        AuditAction::Alerted(Alert::SecondShore { .. }) => Kind::SecondShore,
+        AuditAction::Alerted(Alert::Twins(_)) => Kind::Twins,
+        AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
+        _ => return None,
+    };
+    let mut text = words::action(&entry.action);
+    if !matches!(entry.action, AuditAction::Alerted(_)) {
+        text = format!("Version {}: {text}", entry.version);
+    }
+    let is_grounds = |other: &&Entry| {
+        other.version == entry.version
+            && other.serial < entry.serial
+            && matches!(other.action, AuditAction::Judged { .. })
+    };
+    if let Some(judged) = fleet.audit.iter().rfind(is_grounds).filter(|_| kind == Kind::Recalled) {
+        text = format!("{text}. The last verdict, {}", words::action(&judged.action));
+    }
+    Some(Notification::new(kind, entry.unix_s, text))
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_release::{Health, Report, Stamp, Version};
+    use driftnet_shore::{Doubt, Evidence, Finding, Verdict};
+
+    use super::*;
+
+    fn fleet(actions: Vec<AuditAction>, boats: &[(Option<u32>, Option<Waiting>)]) -> FleetView {
+        let entry = |(serial, action)| Entry { serial, unix_s: 99 + serial, version: Version(2), action };
+        let boat = |(number, &(running, waiting)): (u16, &(Option<u32>, _))| {
+            let (boat, running) = (BoatId(number), running.map(Version));
+            let report = Report {
+                boat,
+                boot: 0,
+                serial: 0,
+                state: State { running, newest: Version(2), held_percent: 0, waiting, refused: None },
+                health: Health::default(),
+                hops: 1,
+                neighbours: Vec::new(),
+                stamp: Stamp::default(),
+            };
+            let name = format!("b{number}");
+            BoatView { id: boat, name, staged: false, report: Some(report), heard_s_ago: Some(0) }
+        };
+        let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
+        FleetView { recovered: true, alerts: Vec::new(), rollout: None, trial: None, boats, audit }
+    }
+
+    fn kinds(found: Vec<Notification>) -> Vec<Kind> {
+        found.iter().map(|notification| notification.kind).collect()
+    }
+
+    #[test]
+    fn each_entry_that_matters_is_told_once_and_history_is_not() {
+        let judged = |alert| {
+            let verdict = Verdict::NotEnoughEvidence(Doubt::Suspect);
+            let finding = Finding { verdict, alert, p_value: 1.0, evidence: Evidence::default() };
+            AuditAction::Judged { percent: 3.0, finding }
+        };
+        let actions = vec![
+            AuditAction::Ended(Ending::Complete),
+            judged(false),
+            judged(true),
+            AuditAction::RolledBack { by: Author::Operator },
+            AuditAction::RolledBack { by: Author::Shore },
+            AuditAction::Alerted(Alert::SecondShore { standing_by: false }),
+        ];
+        let (fleet, mut triggers) = (fleet(actions, &[]), Triggers::since(101));
+        let found = triggers.look(&fleet, Instant::now(), 200);
+        assert_eq!(kinds(found), [Kind::InDoubt, Kind::Recalled, Kind::SecondShore]);
+        assert_eq!(triggers.look(&fleet, Instant::now(), 200), []);
+    }
+
+    #[test]
+    fn boats_that_fail_together_are_told_together_and_once() {
+        let (mut triggers, start) = (Triggers::since(0), Instant::now());
+        let mut look = |seconds, boats: &[_]| {
+            triggers.look(&fleet(Vec::new(), boats), start + Duration::from_secs(seconds), seconds)
+        };
+        let (stopped, running) = ((None, Some(Waiting::Stopped)), (Some(1), None));
+        assert_eq!(kinds(look(0, &[stopped])), [Kind::NoModel]);
+        assert_eq!(look(2, &[stopped; 900]), []);
+        assert!(look(60, &[stopped; 900])[0].text.contains("b11 and 889 more"));
+        assert_eq!(look(200, &[stopped; 900]), []);
+        assert_eq!(kinds(look(202, &[(None, Some(Waiting::StopFailed))])), [Kind::CouldNotRevert]);
+        assert_eq!(look(300, &[running]), []);
+        assert_eq!(look(400, &[(None, None)]), []);
+        assert_eq!(kinds(look(700, &[(None, None)])), [Kind::NoModel]);
+    }
+}

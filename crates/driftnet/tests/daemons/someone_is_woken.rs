@@ -1,0 +1,89 @@
+use std::{
+    fs,
+    io::{BufRead, BufReader, Read, Write},
+    net::TcpListener,
+};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::harbour::Harbour;
+
+/// Notes each notification in `woken`, but only while the link is up.
+const COMMAND: &str = r#"command = 'test ! -e down && echo "$DRIFTNET_KIND $DRIFTNET_TEXT" >> woken'"#;
+
+fn wait_woken(harbour: &Harbour, text: &str) {
+    harbour.wait_until(&format!("someone is told {text}"), || harbour.read("shore/woken").contains(text));
+}
+
+/// Takes one request, and returns its body.
+fn answer(listener: &TcpListener, status: &str) -> Value {
+    let mut request = BufReader::new(listener.accept().unwrap().0);
+    let head: Vec<_> =
+        request.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
+    let len = head.iter().find_map(|line| line.strip_prefix("Content-Length: ")).unwrap();
+    let mut body = vec![0; len.parse().unwrap()];
+    request.read_exact(&mut body).unwrap();
+    write!(request.get_mut(), "HTTP/1.1 {status}\r\nContent-Length: 0\r\n\r\n").unwrap();
+    serde_json::from_slice(&body).unwrap()
+}
+
+#[test]
+fn a_recall_waits_for_no_link_and_is_told_after_a_kill() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    // It takes connections and answers none, so the webhook hangs from the first notification on.
+    let deaf = TcpListener::bind("127.0.0.1:0").unwrap();
+    let webhook = format!("webhook = 'http://{}/'", deaf.local_addr().unwrap());
+    harbour.configure("shore", &format!("[notify]\nlimit = '1h'\n{COMMAND}\n{webhook}"));
+    for boat in ["auk", "brant"] {
+        let health = "health = '[ $DRIFTNET_VERSION != 3 ] && echo 0.95'\nhealth_every = '1s'";
+        harbour.configure(boat, &format!("[detector]\n{health}"));
+    }
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100 --soak 2s");
+    wait_woken(&harbour, "rollout_complete Version 2");
+
+    fs::write(harbour.path("shore/down"), "").unwrap();
+    harbour.publish(3);
+    harbour.at_shore("rollout 3 --stages 50,100 --soak 6s --exclude auk");
+    harbour.wait_for("brant", "heard_rollback", 3);
+    harbour.wait_until("a try has failed", || !harbour.events("shore", "notify_failed").is_empty());
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_file(harbour.path("shore/down")).unwrap();
+    harbour.start("shore");
+    wait_woken(&harbour, "recalled Version 3: rolled back by shore. The last verdict, at 50%, sick");
+    assert_eq!(harbour.read("shore/woken").matches("rollout_complete").count(), 1);
+}
+
+#[test]
+fn a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let webhook = format!("webhook = 'http://{}/'", listener.local_addr().unwrap());
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}\n{webhook}"));
+    harbour.configure("auk", "[detector]\nactivate = 'test ! -e broken'\nstop = 'test -e stoppable'");
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    fs::write(harbour.path("auk/broken"), "").unwrap();
+    harbour.at_shore("rollback 2");
+    wait_woken(&harbour, "could_not_revert Could not revert, and may still run a rolled-back version: auk.");
+
+    let first = answer(&listener, "503 Service Unavailable");
+    assert_eq!(first["kind"], "could_not_revert");
+    assert_eq!(answer(&listener, "200 OK"), first);
+    fs::write(harbour.path("auk/stoppable"), "").unwrap();
+    wait_woken(&harbour, "no_model Running no model: auk.");
+}
+
+#[test]
+fn the_routes_can_be_tried_by_hand() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.refused("test-notify --config shore/driftnet.toml", &["nobody would be woken"]);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    harbour.at_shore("test-notify");
+    assert!(harbour.read("shore/woken").starts_with("test "));
+    fs::write(harbour.path("shore/down"), "").unwrap();
+    harbour.refused("test-notify --config shore/driftnet.toml", &["the command failed"]);
+}

@@ -1,0 +1,66 @@
+# Prometheus alert rules for a shore station that is scraped as the job `driftnet-shore`. See docs/monitoring.md.
+groups:
+  - name: driftnet
+    rules:
+      - alert: DriftnetShoreDown
+        expr: up{job="driftnet-shore"} == 0 or absent(up{job="driftnet-shore"})
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Shore does not answer, so nothing would recall a sick release.
+      - alert: DriftnetShoreHearsNoBoat
+        expr: driftnet_neighbours{job="driftnet-shore"} == 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: Shore has no boat in range. Run `driftnet doctor` there.
+      - alert: DriftnetRecalled
+        expr: driftnet_alerts{reason="recalled"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: A release was recalled. `driftnet status --audit` says why.
+      - alert: DriftnetSecondShore
+        expr: driftnet_alerts{reason="second_shore"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: A second shore is running. Stop one, and rotate the rollout key if the other is not yours.
+      - alert: DriftnetOtherAlert
+        expr: driftnet_alerts{reason!~"recalled|second_shore"} > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Shore has raised the alert `{{ $labels.reason }}`. `driftnet status` says more."
+      - alert: DriftnetVerdictInDoubt
+        expr: driftnet_trial_verdict{verdict="alert"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: Shore cannot decide whether a release is healthy. Promote it or abort it.
+      - alert: DriftnetBoatCouldNotRevert
+        expr: driftnet_fleet_waiting{reason="stop_failed"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: A boat may still run a rolled-back version. `driftnet status --boats` names it.
+      - alert: DriftnetBoatStopped
+        expr: driftnet_fleet_waiting{reason="stopped"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: A boat found no fallback after a rollback, and runs no model. `driftnet status --boats` names it.
+      # Every change of version leaves a boat's model unconfirmed for a moment.
+      - alert: DriftnetBoatHasNoModel
+        expr: driftnet_fleet_unconfirmed > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: A boat's detector confirms no model. `driftnet status --boats` names it.
+      - alert: DriftnetBoatCannotLoad
+        expr: driftnet_fleet_waiting{reason="load_failed"} > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: A boat's detector will not load the newest version. `driftnet status --boats` names it.
+      # The share is a guess. Fit it to how much of your fleet is usually out of range.
+      - alert: DriftnetFleetOutOfContact
+        expr: driftnet_fleet_silent / driftnet_fleet_boats > 0.25
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: Over a quarter of the fleet is out of contact.
