@@ -57,6 +57,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A boat's detector will not load the newest version. `driftnet status --boats` names it.
+      - alert: DriftnetBoatInTrouble
+        expr: driftnet_fleet_trouble{reason!="command_failed"} > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A boat reports `{{ $labels.reason }}`. `driftnet status` names it."
       # The share is a guess. Fit it to how much of your fleet is usually out of range.
       - alert: DriftnetFleetOutOfContact
         expr: driftnet_fleet_silent / driftnet_fleet_boats > 0.25

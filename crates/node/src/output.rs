@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
+pub use driftnet_release::Hook;
 use driftnet_release::{BoatId, Record, Verified, Version};
 use driftnet_store::Job;
 use serde::{Deserialize, Serialize};
@@ -124,33 +125,6 @@ pub struct DetectorCall {
     pub version: Version,
     /// Relative to the data folder.
     pub folder: PathBuf,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Hook {
-    /// Is this built model fit to load?
-    Check,
-    /// `current` points at it. Load it, and confirm that it loaded.
-    Activate,
-    /// The disk will not move `current`. Load it from its own folder, and confirm that it loaded.
-    ActivateFolder,
-    /// How well is it doing?
-    Health,
-    /// Run nothing: this version is rolled back, and you have confirmed no other in time.
-    Stop,
-}
-
-impl Hook {
-    pub fn loads(self) -> bool {
-        matches!(self, Self::Activate | Self::ActivateFolder)
-    }
-
-    /// The answer if there is no such command. A detector without `activate` follows `current` by itself, but none
-    /// leaves `current`, or stops, without being told.
-    pub fn passes_unset(self) -> bool {
-        matches!(self, Self::Check | Self::Activate)
-    }
 }
 
 /// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, which

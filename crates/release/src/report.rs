@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Licence, Roster, Secret, Stamp, Trust, Verified, VerifyError, Version, role,
+    BoatId, Diagnosis, Licence, Roster, Secret, Stamp, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
@@ -28,6 +28,7 @@ pub struct Report {
     pub neighbours: Vec<BoatId>,
     /// The latest missing-report list that it had heard, which proves the report to be no older than that.
     pub stamp: Stamp,
+    pub diagnosis: Diagnosis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,8 +135,11 @@ impl Report {
         self.health.is_unhealthy(&self.state)
     }
 
+    /// Cuts the diagnosis's line, if the report would be too large with all of it.
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
-        signed::sign(self, key, trust.fleet())
+        let mut report = self.clone();
+        report.diagnosis.shorten(signed::size(self).saturating_sub(MAX_REPORT_SIZE));
+        signed::sign(&report, key, trust.fleet())
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.

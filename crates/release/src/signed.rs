@@ -72,6 +72,11 @@ pub(crate) fn sign<T: Statement>(statement: &T, key: &Secret<T::Signer>, fleet: 
     bytes.into()
 }
 
+/// In bytes, once it is signed.
+pub(crate) fn size<T: Statement>(statement: &T) -> usize {
+    encode(statement).len() + SIGNATURE_SIZE
+}
+
 /// Returns the statement and its name, which is the hash that was signed.
 pub(crate) fn verify<T: Statement>(
     bytes: &[u8],

@@ -3,7 +3,7 @@
 use std::{ops::Deref, time::Duration};
 
 use driftnet_node::{BundlePart, Frame, Hook, Node, Output, Settings, Ticket, Time};
-use driftnet_release::Version;
+use driftnet_release::{Diagnosis, Version};
 use driftnet_store::{Contents, Done};
 
 use crate::{Credentials, Event, FleetView, Order, Refusal, Shore};
@@ -50,6 +50,10 @@ impl Station {
 
     pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
         self.drive(now, |node| node.handle_sample(now, score));
+    }
+
+    pub fn set_diagnosis(&mut self, now: Time, diagnosis: Diagnosis) {
+        self.drive(now, |node| node.set_diagnosis(diagnosis));
     }
 
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {

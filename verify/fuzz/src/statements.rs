@@ -65,6 +65,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         hops: 1,
         neighbours: vec![],
         stamp: Stamp::default(),
+        diagnosis: Default::default(),
     };
     let changes = [
         Change::Enrol { boats: roster().boats, frame_key: None },

@@ -17,7 +17,7 @@ use driftnet_store::CURRENT;
 use super::inbox::{Input, Post};
 use crate::{
     config::{self, CommandLine, Config},
-    supervisor::{Supervisor, kill_tagged},
+    supervisor::{Failure, Supervisor, kill_tagged},
 };
 
 /// Killing takes milliseconds, unless a process is stuck on the disk.
@@ -50,7 +50,7 @@ pub struct Exit {
     pub call: DetectorCall,
     serial: u64,
     /// Why it failed, or else the end of what `health` printed.
-    result: Result<String, String>,
+    pub result: Result<String, Failure>,
 }
 
 impl Detector {
@@ -99,7 +99,7 @@ impl Detector {
     /// The answer for the node, unless the command was aborted.
     pub fn finish(&mut self, exit: &Exit) -> Option<bool> {
         self.running.take_if(|_| exit.serial == self.serial)?;
-        Some(exit.result.as_ref().inspect_err(|reason| complain(&exit.call, reason)).is_ok())
+        Some(exit.result.as_ref().inspect_err(|reason| complain(&exit.call, &reason.to_string())).is_ok())
     }
 
     /// The last word that `health` printed, if it succeeded and that is a score.
@@ -148,7 +148,7 @@ impl Runner {
         }
     }
 
-    fn run(&mut self, Task { call, serial, line, limit, sockets }: Task) -> Result<String, String> {
+    fn run(&mut self, Task { call, serial, line, limit, sockets }: Task) -> Result<String, Failure> {
         let station = format!("{} in {}, run ", self.boat, self.data.display());
         let this_run = format!("{station}{}, ", process::id());
         if serial == 1 && call.hook != Hook::Health {
@@ -183,7 +183,7 @@ impl Runner {
             self.end(supervisor);
         }
         if may_be_undone {
-            return Err("a process of an earlier command still runs, and cannot be killed".into());
+            return Err("a process of an earlier command still runs, and cannot be killed".to_owned().into());
         }
         outcome.result
     }

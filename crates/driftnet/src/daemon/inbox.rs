@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use driftnet_release::Diagnosis;
 use driftnet_store::Done;
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
@@ -21,6 +22,7 @@ const CAPACITY: usize = 64;
 pub enum Input {
     Done(Done),
     Detector(Exit),
+    Diagnosis(Diagnosis),
     Operator(Call),
     Stop,
 }

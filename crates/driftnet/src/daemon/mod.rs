@@ -9,6 +9,7 @@
 //! There is no shutdown to get right. The store is safe against a kill at any moment, so stopping is just leaving.
 
 mod detector;
+mod diagnosis;
 mod inbox;
 pub mod lease;
 mod log;
@@ -35,6 +36,7 @@ use signal_hook::{
 pub use self::udp::bind;
 use self::{
     detector::Detector,
+    diagnosis::Symptoms,
     inbox::{Input, Post},
     operator::Operator,
     station::{Clock, Station},
@@ -88,6 +90,10 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
         clock,
         udp,
         workers: Workers::start(store, &post)?,
+        symptoms: match role {
+            Role::Boat => Symptoms::start(&config.data, post.clone())?,
+            Role::Shore => Symptoms::default(),
+        },
         detector: Detector::new(config, &name, post.clone())?,
         sampler: Detector::new(config, &name, post)?,
         operator: Operator::new(name.clone()),

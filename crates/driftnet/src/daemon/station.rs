@@ -5,11 +5,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use driftnet_node::{Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{Event, Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 
 use super::{
     detector::{Detector, Exit},
+    diagnosis::{Symptom, Symptoms},
     inbox::{Inbox, Input},
     log,
     operator::Operator,
@@ -28,6 +29,7 @@ pub struct Station {
     pub detector: Detector,
     /// For the `health` command, which must never stand in a revert's way.
     pub sampler: Detector,
+    pub symptoms: Symptoms,
     pub operator: Operator,
     pub probes: Listener,
 }
@@ -48,6 +50,7 @@ impl Station {
                 match input {
                     Input::Done(done) => self.node.handle_done(self.clock.now(), done),
                     Input::Detector(exit) => self.finish_command(exit),
+                    Input::Diagnosis(diagnosis) => self.node.set_diagnosis(self.clock.now(), diagnosis),
                     Input::Operator(call) => {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
@@ -90,18 +93,26 @@ impl Station {
             self.node.handle_sample(now, self.sampler.score(&exit));
         } else if let Some(ok) = self.detector.finish(&exit) {
             self.node.handle_detector(now, hook, ok);
+        } else {
+            return;
         }
+        self.symptoms.note(Symptom::Ended(exit.call, exit.result.err()));
     }
 
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
+            if let Output::Event(driftnet_shore::Event::Node(Event::DiskError { error })) = &output {
+                self.symptoms.note(Symptom::DiskError(error.clone()));
+            }
             match output {
                 Output::Send { to, datagram } => self.udp.send(to, &datagram),
                 Output::Job(job) => self.workers.run(job),
                 Output::Detector(call) => {
-                    let hook = call.hook;
-                    if let Some(ok) = self.detector.start(call) {
-                        self.node.handle_detector(self.clock.now(), hook, ok);
+                    if let Some(ok) = self.detector.start(call.clone()) {
+                        self.node.handle_detector(self.clock.now(), call.hook, ok);
+                        let failure =
+                            (!ok).then(|| "it is not set, or could not be started".to_owned().into());
+                        self.symptoms.note(Symptom::Ended(call, failure));
                     }
                 }
                 Output::Sample(call) => {

@@ -144,6 +144,7 @@ mod tests {
                 hops: 1,
                 neighbours: Vec::new(),
                 stamp: Stamp::default(),
+                diagnosis: Default::default(),
             };
             let name = format!("b{number}");
             BoatView { id: boat, name, staged: false, report: Some(report), heard_s_ago: Some(0) }

@@ -10,10 +10,16 @@ use driftnet_release::BoatId;
 use driftnet_shore::{Entry, FleetView, Rollout, TrialView};
 use humantime::format_rfc3339_seconds;
 
-use super::words::{self, grounds, or_dash, stages, state, verdict};
+use super::{
+    diagnosis::{daemon, why},
+    words::{self, grounds, or_dash, stages, state, verdict},
+};
 
 /// The end of the year 9999. A clock that was set later than that cannot be printed.
 const LAST_DATE_S: u64 = 253_402_300_799;
+
+/// The summary gives the trouble of this many boats.
+const TROUBLES_SHOWN: usize = 10;
 
 /// The rollout, its verdict, and how many boats are in each state.
 pub struct Summary<'a>(pub &'a FleetView);
@@ -44,6 +50,14 @@ impl Display for Summary<'_> {
                 }
             }
         }
+        let troubles: Vec<_> = fleet.boats.iter().filter_map(|boat| Some((&boat.name, why(boat)?))).collect();
+        troubles
+            .iter()
+            .take(TROUBLES_SHOWN)
+            .try_for_each(|(name, why)| writeln!(f, "Boat {name}: {why}."))?;
+        if troubles.len() > TROUBLES_SHOWN {
+            writeln!(f, "{} more report trouble: see `--boats`.", troubles.len() - TROUBLES_SHOWN)?;
+        }
         let mut counts = BTreeMap::<_, usize>::new();
         fleet.boats.iter().for_each(|boat| *counts.entry(state(boat)).or_default() += 1);
         write!(f, "BOATS  STATE")?;
@@ -54,19 +68,21 @@ impl Display for Summary<'_> {
 impl Display for Boats<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let width = self.0.boats.iter().map(|boat| boat.name.len()).fold(4, usize::max);
-        write!(f, "{:width$}  {:>10}  HOPS  HELD  HEALTH  STATE", "BOAT", "HEARD")?;
+        write!(f, "{:width$}  {:>10}  DAEMON  HOPS  HELD  HEALTH  STATE", "BOAT", "HEARD")?;
         for boat in &self.0.boats {
             let report = boat.report.as_ref();
             let heard = or_dash(boat.heard_s_ago.map(|ago| format!("{ago} s ago")));
+            let daemon = or_dash(daemon(boat));
             let hops = or_dash(report.map(|report| report.hops));
             let held = or_dash(report.map(|report| format!("{}%", report.state.held_percent)));
             let score = or_dash(report.and_then(|report| report.health.score));
             write!(
                 f,
-                "\n{:width$}  {heard:>10}  {hops:>4}  {held:>4}  {score:>6}  {}",
+                "\n{:width$}  {heard:>10}  {daemon:>6}  {hops:>4}  {held:>4}  {score:>6}  {}",
                 boat.name,
                 state(boat)
             )?;
+            why(boat).iter().try_for_each(|why| write!(f, "; {why}"))?;
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! A station's status, as `driftnet status` prints it.
 
+pub mod diagnosis;
 mod fleet;
 pub mod words;
 

@@ -9,10 +9,12 @@
 //!
 //! This file is the daemon's side, and `serve` is the supervisor's.
 
+mod last_line;
 mod processes;
 mod serve;
 
 use std::{
+    fmt,
     io::{self, BufRead, BufReader, ErrorKind},
     net::Shutdown,
     os::{
@@ -36,9 +38,33 @@ const PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 pub struct Outcome {
     /// Why the command failed, or else the end of what it printed, if that was asked for.
-    pub result: Result<String, String>,
+    pub result: Result<String, Failure>,
     /// Whether any process that it started may still run.
     pub left_running: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Failure {
+    /// As a shell gives it. `None` if the command hung, or could not be run.
+    pub exit_status: Option<u8>,
+    /// The last that it printed, or else why it has no exit status.
+    pub line: String,
+}
+
+impl From<String> for Failure {
+    fn from(line: String) -> Self {
+        Self { exit_status: None, line }
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.exit_status {
+            Some(status) if self.line.is_empty() => write!(f, "exit status: {status}"),
+            Some(status) => write!(f, "exit status: {status}, after {:?}", self.line),
+            None => f.write_str(&self.line),
+        }
+    }
 }
 
 pub struct Supervisor {
@@ -83,7 +109,7 @@ impl Supervisor {
                 Err(_) => "its supervisor was killed".to_owned(),
             },
         };
-        Outcome { result: Err(failure), left_running: true }
+        Outcome { result: Err(failure.into()), left_running: true }
     }
 
     /// Kills all that is left of the command. Returns whether that is done.

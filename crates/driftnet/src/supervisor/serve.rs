@@ -3,7 +3,7 @@
 use std::{
     env,
     ffi::OsString,
-    io::{self, Read, Write},
+    io::{self, PipeWriter, Read, Write},
     os::{
         fd::AsFd,
         unix::{
@@ -26,7 +26,8 @@ use signal_hook::{
 };
 
 use super::{
-    Outcome,
+    Failure, Outcome,
+    last_line::LastLine,
     processes::{TAG, kill_descendants},
 };
 
@@ -53,7 +54,8 @@ impl Supervise {
     pub fn run(self) -> Result<()> {
         // Only an emulator lacks this, and there the tag must do.
         let is_reaper = set_child_subreaper(Some(getpid())).is_ok();
-        let watched = Watch::new().and_then(|mut watch| self.supervise(&mut watch));
+        let (last_line, output) = LastLine::start()?;
+        let watched = Watch::new().and_then(|mut watch| self.supervise(&mut watch, &last_line, output));
         if has_children() && !kill_descendants() {
             // The daemon believes no other command until this one is gone.
             while let Ok(_) | Err(Errno::INTR) = wait(WaitOptions::empty()) {}
@@ -61,22 +63,30 @@ impl Supervise {
         if let (false, Ok(own)) = (is_reaper, env::var(TAG_TO_GIVE)) {
             super::kill_tagged(|tag| tag == own);
         }
+        last_line.wait();
         Ok(watched?)
     }
 
-    fn supervise(&self, watch: &mut Watch) -> io::Result<()> {
+    fn supervise(&self, watch: &mut Watch, last_line: &LastLine, output: PipeWriter) -> io::Result<()> {
         if !watch.sleep(Some(&Timespec::default()))? {
             return Ok(());
         }
-        let result = match self.command().spawn() {
+        let spawned = self.command(output)?.spawn();
+        let result = match spawned {
             Ok(mut child) => {
                 watch.capture(child.stdout.take())?;
                 let Some(status) = watch.until_exit(Some(Pid::from_child(&child)))? else { return Ok(()) };
                 watch.read_output();
                 let printed = String::from_utf8_lossy(&watch.printed).into_owned();
-                if status.success() { Ok(printed) } else { Err(status.to_string()) }
+                let exit_status =
+                    status.code().or(status.signal().map(|signal| 128 + signal)).map(|code| code as u8);
+                if status.success() {
+                    Ok(printed)
+                } else {
+                    Err(Failure { exit_status, line: last_line.wait() })
+                }
             }
-            Err(error) => Err(format!("cannot run {}: {error}", self.program.display())),
+            Err(error) => Err(format!("cannot run {}: {error}", self.program.display()).into()),
         };
         let (spares, left_running) = (self.spare && result.is_ok(), has_children());
         let line = serde_json::to_string(&Outcome { result, left_running })? + "\n";
@@ -86,15 +96,13 @@ impl Supervise {
         Ok(())
     }
 
-    fn command(&self) -> Command {
+    fn command(&self, output: PipeWriter) -> io::Result<Command> {
         let mut command = Command::new(&self.program);
         // In a group of its own, so that `kill 0` in a script spares the supervisor.
         command.args(&self.arguments).stdin(Stdio::null()).process_group(0);
         command.env(TAG, env::var_os(TAG_TO_GIVE).unwrap_or_default()).env_remove(TAG_TO_GIVE);
-        if self.capture {
-            command.stdout(Stdio::piped());
-        }
-        command
+        command.stdout(if self.capture { Stdio::piped() } else { output.try_clone()?.into() }).stderr(output);
+        Ok(command)
     }
 }
 

@@ -151,6 +151,7 @@ mod tests {
                 hops: 1,
                 neighbours: Vec::new(),
                 stamp: Stamp::default(),
+                diagnosis: Default::default(),
             }),
             heard_s_ago: Some(0),
         };

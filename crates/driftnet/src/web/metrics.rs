@@ -7,6 +7,7 @@ use std::{
 };
 
 use driftnet_node::{ReleaseStatus, Status, Stop};
+use driftnet_release::{Diagnosis, DiskTrouble};
 use driftnet_shore::{Alert, FleetView, TrialView, Verdict};
 use prometheus_client::{
     encoding::{EncodeGaugeValue, text},
@@ -19,7 +20,10 @@ use prometheus_client::{
 };
 
 use super::delivery::{Delivery, is_silent};
-use crate::{control::Traffic, status::StationStatus};
+use crate::{
+    control::Traffic,
+    status::{StationStatus, diagnosis},
+};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -34,6 +38,7 @@ pub fn render(
     if let Some(fleet) = fleet {
         alerts(out, &fleet.alerts);
         boats(out, fleet, delivery);
+        troubles(out, fleet);
         rollout(out, fleet);
     }
     let mut page = String::new();
@@ -109,6 +114,22 @@ fn boats(out: &mut Metrics, fleet: &FleetView, delivery: Option<&Delivery>) {
     out.gauge("fleet_unconfirmed", "Boats whose detector had confirmed no version", unknown as u64);
     out.gauges("fleet_running", "Boats, by the version that they last reported", "version", running);
     out.gauges("fleet_waiting", "Boats, by why they do not run the newest version", "reason", waiting);
+}
+
+fn troubles(out: &mut Metrics, fleet: &FleetView) {
+    let reports = || fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
+    let count =
+        |has: fn(&Diagnosis) -> bool| reports().filter(|report| has(&report.diagnosis)).count() as u64;
+    let reasons = [
+        ("disk_full", count(|it| it.disk == Some(DiskTrouble::Full))),
+        ("disk_read_only", count(|it| it.disk == Some(DiskTrouble::ReadOnly))),
+        ("disk_failing", count(|it| it.disk == Some(DiskTrouble::Failing))),
+        ("restarting", count(|it| it.short_runs >= diagnosis::MANY_RESTARTS)),
+        ("command_failed", count(|it| it.failure.is_some())),
+    ];
+    out.gauges("fleet_trouble", "Boats, by what they report to be wrong", "reason", reasons);
+    let daemons = tally(fleet.boats.iter().filter_map(diagnosis::daemon));
+    out.gauges("fleet_daemons", "Boats, by the version of their daemon", "version", daemons);
 }
 
 fn rollout(out: &mut Metrics, fleet: &FleetView) {

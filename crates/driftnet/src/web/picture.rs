@@ -6,7 +6,7 @@ use driftnet_shore::{BoatView, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
 use super::delivery::{Delivery, is_silent};
-use crate::status::words;
+use crate::status::{diagnosis, words};
 
 #[derive(Serialize)]
 pub struct Picture<'a> {
@@ -28,6 +28,8 @@ struct Boat<'a> {
     name: &'a str,
     staged: bool,
     state: String,
+    why: Option<String>,
+    daemon: Option<String>,
     heard_s_ago: Option<u64>,
     silent: bool,
     #[serde(flatten)]
@@ -82,6 +84,8 @@ impl<'a> Boat<'a> {
             name: &boat.name,
             staged: boat.staged,
             state: words::state(boat),
+            why: diagnosis::why(boat),
+            daemon: diagnosis::daemon(boat),
             heard_s_ago: boat.heard_s_ago,
             silent: is_silent(boat, delivery),
             said: boat.report.as_ref().map(|report| Said {

@@ -169,6 +169,7 @@ impl ShoreAlone {
             hops: 2,
             neighbours: vec![BoatId(if boat == strait { 0 } else { strait })],
             stamp: self.missing_list.stamp,
+            diagnosis: Default::default(),
         }
     }
 

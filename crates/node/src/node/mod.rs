@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{Radio, Time, seconds};
-use driftnet_release::{BoatId, FrameKey, Part, Record, Secret, Verified, Version, role};
+use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
@@ -272,6 +272,13 @@ impl Node {
             reporter.handle_sample(now, &self.activator, score);
         }
         self.review();
+    }
+
+    /// What this boat's reports are to say of why it is stuck. Only its driver can know that.
+    pub fn set_diagnosis(&mut self, diagnosis: Diagnosis) {
+        if let Some(reporter) = &mut self.reporter {
+            reporter.diagnosis = diagnosis;
+        }
     }
 
     /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.

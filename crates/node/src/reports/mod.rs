@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{Time, backoff, seconds};
-use driftnet_release::{Health, Report, Secret, Stage, State, Version, Waiting, role};
+use driftnet_release::{Diagnosis, Health, Report, Secret, Stage, State, Version, Waiting, role};
 use driftnet_store::version_folder;
 
 pub use self::cusum::Cusum;
@@ -38,6 +38,8 @@ const FIRST_REPEAT: Duration = seconds(60);
 pub const HEARTBEAT: Duration = seconds(600);
 /// A score is reported for this long after its last sample, or for three periods if they are longer.
 const SCORE_LIFE: Duration = seconds(30);
+/// A change in the diagnosis alone brings a report forward at most this often, since a command may fail by turns.
+const DIAGNOSE_EVERY: Duration = seconds(300);
 /// The boats of a stage this small may report while a release is moving.
 pub const MOST_CANARIES: usize = 64;
 
@@ -63,6 +65,9 @@ pub(crate) struct Reporter {
     due: (Time, Priority),
     repeat: Duration,
     flood_timer: FloodTimer,
+    pub diagnosis: Diagnosis,
+    /// That of the last report, without its line, and when another may next bring a report forward.
+    diagnosed: (Diagnosis, Time),
 }
 
 /// Shore is told whenever any of this changes.
@@ -98,6 +103,8 @@ impl Reporter {
             due: (Time::NEVER, Priority::Whenever),
             repeat: HEARTBEAT,
             flood_timer: FloodTimer::default(),
+            diagnosis: Diagnosis::default(),
+            diagnosed: (Diagnosis::default(), now),
         }
     }
 
@@ -171,15 +178,24 @@ impl Reporter {
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
             self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
+        let gist = self.diagnosis.clone().without_line();
+        if gist != self.diagnosed.0 && link.now >= self.diagnosed.1 && self.due.0 > link.now + LATEST {
+            self.due = (link.between(SOONEST, LATEST), self.due.1.min(Priority::Soon));
+            self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
+        }
         if link.now >= self.due.0 && router.has_way(link, self.due.1) {
-            let report = self.write(link, ledger, state, router);
+            // A verdict may wait on hundreds of alarms at once, so the line is left to their first repeat.
+            let is_brief = self.due.1 == Priority::Alarm && !canary && self.repeat == FIRST_REPEAT;
+            let diagnosis = if is_brief { gist.clone() } else { self.diagnosis.clone() };
+            self.diagnosed.0 = gist.clone();
+            let report = self.write(link, ledger, state, diagnosis, router);
             router.post(link, report, self.due.1);
             let priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
             self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
             self.repeat = backoff(self.repeat, (!canary).into(), HEARTBEAT);
         }
         if self.flood_timer.runs_out(link, priority, &state) {
-            let report = self.write(link, ledger, state, router);
+            let report = self.write(link, ledger, state, gist, router);
             router.flooded_report(
                 link,
                 ledger.trust(),
@@ -195,13 +211,21 @@ impl Reporter {
         Health { score: health.score.filter(|_| current), ..health }
     }
 
-    fn write(&mut self, link: &mut Link, ledger: &Ledger, state: State, router: &Router) -> Bytes {
+    fn write(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        state: State,
+        diagnosis: Diagnosis,
+        router: &Router,
+    ) -> Bytes {
         self.serial += 1;
         self.has_reported |= router.missing_list().is_some();
         let (hops, neighbours) = router.whereabouts(link);
         let stamp = router.missing_list().map(|missing_list| missing_list.stamp).unwrap_or_default();
         let (boot, serial, health) = (self.boot, self.serial, self.health(link.now, &state));
-        let report = Report { boat: link.id, boot, serial, state, health, hops, neighbours, stamp };
+        let report =
+            Report { boat: link.id, boot, serial, state, health, hops, neighbours, stamp, diagnosis };
         report.sign(&self.key, ledger.trust())
     }
 }

@@ -35,6 +35,17 @@ fn report() -> Report {
         hops: 5,
         neighbours: vec![BoatId(2), BoatId(900)],
         stamp: STAMP,
+        diagnosis: Diagnosis {
+            daemon: [1, 2, 3],
+            short_runs: 4,
+            disk: Some(DiskTrouble::ReadOnly),
+            failure: Some(HookFailure {
+                hook: Hook::Activate,
+                version: Version(3),
+                exit_status: Some(7),
+                line: Line::new("no memory"),
+            }),
+        },
     }
 }
 

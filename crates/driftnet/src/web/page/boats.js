@@ -10,11 +10,13 @@ const WORRY = ["trouble", "silent", "older", "fetching", "holding", "newest", "u
 const COLUMNS = [
   { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(tone(boat, fleet)), boat.name] },
   { name: "State", key: (boat) => WORRY.indexOf(tone(boat, fleet)), cell: state },
+  { name: "Why", key: (boat) => boat.why ?? "~", cell: why },
   { name: "Holds", key: (boat) => held(boat, fleet), cell: (boat) => bar(held(boat, fleet), "holding") },
   { name: "Staged", key: (boat) => !boat.staged, cell: (boat) => (boat.staged ? "Yes" : "–") },
   { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },
   { name: "Hops", key: (boat) => boat.hops ?? Infinity, cell: (boat) => boat.hops ?? "–" },
   { name: "Heard", key: (boat) => -(boat.heard_s_ago ?? Infinity), cell: heard },
+  { name: "Daemon", key: (boat) => boat.daemon ?? "~", cell: (boat) => boat.daemon ?? "–" },
 ];
 
 const [search, scroller] = [$("#boats input"), $("#boats .scroll")];
@@ -27,13 +29,18 @@ function state(boat) {
   return sentence(boat.newest < newestLive(fleet) ? `${boat.state}; no word of ${newestLive(fleet)} yet` : boat.state);
 }
 
+/** It may be wider than its column, so it is the cell's tooltip too. */
+function why(boat) {
+  return boat.why ? Object.assign(el("span.warning", sentence(boat.why)), { title: boat.why }) : "–";
+}
+
 export function heard(boat) {
   return boat.heard_s_ago == null ? "Never" : `${span(boat.heard_s_ago)} ago`;
 }
 
 /** Whether the search finds this boat. */
 export function matches(boat) {
-  const text = `${boat.name} ${state(boat)}`.toLowerCase();
+  const text = `${boat.name} ${state(boat)} ${boat.why ?? ""}`.toLowerCase();
   return search.value.toLowerCase().split(",").some((phrase) => text.includes(phrase.trim()));
 }
 

@@ -1,0 +1,42 @@
+//! Why a boat is stuck, in words.
+
+use driftnet_node::Hook;
+use driftnet_release::{DiskTrouble, HookFailure};
+use driftnet_shore::BoatView;
+
+/// One or two restarts are an upgrade, or a flat battery.
+pub const MANY_RESTARTS: u8 = 3;
+
+/// `None` if the boat has reported nothing wrong.
+pub fn why(boat: &BoatView) -> Option<String> {
+    let diagnosis = &boat.report.as_ref()?.diagnosis;
+    let disk = diagnosis.disk.map(|trouble| match trouble {
+        DiskTrouble::Full => "its disk is full".into(),
+        DiskTrouble::ReadOnly => "its disk is read-only".into(),
+        DiskTrouble::Failing => "its disk gives errors".into(),
+    });
+    let restarts = (diagnosis.short_runs >= MANY_RESTARTS)
+        .then(|| format!("its daemon has restarted {} times in a row", diagnosis.short_runs));
+    let reasons: Vec<_> =
+        [disk, restarts, diagnosis.failure.as_ref().map(failure)].into_iter().flatten().collect();
+    (!reasons.is_empty()).then(|| reasons.join("; "))
+}
+
+pub fn daemon(boat: &BoatView) -> Option<String> {
+    let [major, minor, patch] = boat.report.as_ref()?.diagnosis.daemon;
+    Some(format!("{major}.{minor}.{patch}"))
+}
+
+/// The boat's own words are quoted and escaped, so that they cannot pass for shore's.
+fn failure(HookFailure { hook, version, exit_status, line }: &HookFailure) -> String {
+    let hook = match hook {
+        Hook::Check => "check",
+        Hook::Activate => "activate",
+        Hook::ActivateFolder => "activate_folder",
+        Hook::Health => "health",
+        Hook::Stop => "stop",
+    };
+    let ending = exit_status.map_or("failed".into(), |status| format!("exited with status {status}"));
+    let line = if line.as_str().is_empty() { String::new() } else { format!(": {:?}", line.as_str()) };
+    format!("`{hook}` of version {version} {ending}{line}")
+}

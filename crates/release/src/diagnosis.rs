@@ -1,0 +1,81 @@
+//! The part of a report that says why a boat is stuck. It is for people: no verdict rests on it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Hook, Version};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnosis {
+    /// The daemon's own version: major, minor and patch.
+    pub daemon: [u8; 3],
+    /// How many runs of the daemon in a row, just before this one, were short.
+    pub short_runs: u8,
+    pub disk: Option<DiskTrouble>,
+    /// The detector's last, unless it has done better since.
+    pub failure: Option<HookFailure>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskTrouble {
+    Full,
+    ReadOnly,
+    /// It gives other errors.
+    Failing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HookFailure {
+    pub hook: Hook,
+    pub version: Version,
+    /// As a shell gives it: 128 and its number for a signal. `None` if the command hung, or could not be run.
+    pub exit_status: Option<u8>,
+    /// The last that it printed, or else why it has no exit status.
+    pub line: Line,
+}
+
+/// Text from a boat, which may be captured. It is short, and printable ASCII, so it cannot steer a terminal or begin
+/// a line of a log. Any other is refused when it is read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Line(String);
+
+impl Line {
+    const LONGEST: usize = 80;
+
+    /// Keeps the start of `text`, with `?` for what is not allowed.
+    pub fn new(text: &str) -> Self {
+        Self(text.chars().take(Self::LONGEST).map(|c| if is_printable(c) { c } else { '?' }).collect())
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Line {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let is_allowed = text.len() <= Self::LONGEST && text.chars().all(is_printable);
+        is_allowed.then_some(Self(text)).ok_or("a line is short, and printable ASCII")
+    }
+}
+
+fn is_printable(c: char) -> bool {
+    matches!(c, ' '..='~')
+}
+
+impl Diagnosis {
+    /// Takes this many bytes off the end of its line, or all that there are.
+    pub fn shorten(&mut self, bytes: usize) {
+        if let Some(HookFailure { line: Line(text), .. }) = &mut self.failure {
+            text.truncate(text.len().saturating_sub(bytes));
+        }
+    }
+
+    pub fn without_line(mut self) -> Self {
+        self.shorten(Line::LONGEST);
+        self
+    }
+}
