@@ -107,7 +107,7 @@ class Thief:
             manifest = statement[1:33] if record[0] == wire.STAGE else bytes(32)
             version, rest = wire.take_varint(statement[33:] if record[0] == wire.STAGE else statement[1:])
             number = wire.varint(version) + rest[:1]
-            for_all = bytes([wire.STAGE]) + manifest + number + struct.pack("<d", 100) + b"\0\1\1"
+            for_all = bytes([wire.STAGE]) + manifest + number + struct.pack("<d", 100) + b"\0\1\1\0"
             statement = self.dice.choice([for_all, bytes([wire.ROLLBACK]) + number])
         else:
             statement = statement[:1] + bytes([statement[1] ^ 64]) + statement[2:]

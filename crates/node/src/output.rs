@@ -140,6 +140,11 @@ pub enum Event {
         percent: f64,
         included: bool,
     },
+    /// The operator has ordered some boats to try this version again.
+    HeardRetry {
+        version: Version,
+        included: bool,
+    },
     HeardRollback {
         version: Version,
     },
@@ -168,6 +173,10 @@ pub enum Event {
     LoadFailed {
         version: Version,
         hook: Hook,
+    },
+    /// The detector was down when this version failed, and is back, so the version gets another try.
+    Retrying {
+        version: Version,
     },
     /// Bytes of this version are corrupt on disk.
     Damaged {

@@ -169,6 +169,7 @@ fn a_rotation_fits_whatever_a_thief_of_the_rollout_key_has_signed_and_clears_it_
             percent: 100.0,
             boats: Some(BitSet::full(900)),
             watch,
+            retry: 0,
         };
         let rollback = keys
             .rollback(&keys.sign(&Manifest { version: Version(serial + 3), ..(*second.release).clone() }).0);

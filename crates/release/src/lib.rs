@@ -43,7 +43,7 @@ pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Releas
 pub use math::{Direct, Math};
 pub use missing_list::{MAX_LISTED, MissingList, Signer, Stamp};
 pub use planes::Width;
-pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, Rollback, Stage};
+pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, RetryOrder, Rollback, Stage};
 pub use report::{Health, MAX_REPORT_SIZE, Report, Score, State, Waiting, Watch};
 pub use roster::{Member, Roster};
 pub use signed::{Signature, Verified, VerifyError};

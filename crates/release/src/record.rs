@@ -29,9 +29,20 @@ pub struct Stage {
     /// By boat number. `None` is every boat, those enrolled later too.
     pub boats: Option<BitSet>,
     pub watch: Watch,
+    /// Unless it is zero, this is the operator's order that these boats, which are staged already, try the release once
+    /// more if it has failed. Within an epoch, each order for a release has a higher number.
+    pub retry: u16,
 }
 
+/// Names one order to try a release again. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RetryOrder(Epoch, u16);
+
 impl Stage {
+    pub fn retry_order(&self) -> Option<RetryOrder> {
+        (self.retry > 0).then_some(RetryOrder(self.epoch, self.retry))
+    }
+
     pub fn includes(&self, boat: BoatId) -> bool {
         boat != BoatId::SHORE && self.boats.as_ref().is_none_or(|boats| boats.contains(boat.0))
     }

@@ -57,6 +57,11 @@ pub enum AuditAction {
     },
     Alerted(Alert),
     Cleared(Alert),
+    /// This many boats were ordered to try the version again.
+    Retried {
+        boats: u32,
+        by: Author,
+    },
 }
 
 /// The first entry of each volume but the first.

@@ -108,6 +108,10 @@ impl Shore {
         for (count, record) in (1..).zip(records) {
             let action = match &record.content {
                 Content::Release(_) => AuditAction::Published { by },
+                Content::Stage(stage) if stage.retry > 0 => AuditAction::Retried {
+                    boats: stage.boats.as_ref().map_or(0, |boats| boats.len() as u32),
+                    by,
+                },
                 Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
                 Content::Rollback(_) => AuditAction::RolledBack { by },
                 Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },

@@ -45,6 +45,7 @@ impl Shore {
             Decision::Write(version, action) => self.audit(version, action, Some(ticket)),
             Decision::Stage(staging) => self.orders.push_back((ticket, staging, self.now + ORDER_TIMEOUT)),
             Decision::RollBack(version) => self.roll_back(ticket, version, Author::Operator)?,
+            Decision::Retry(version, boats) => self.retry(ticket, version, &boats)?,
         }
         Ok(())
     }

@@ -8,7 +8,7 @@
 //! - `report_table`, `boots`, `restarts`, `missing_lists`, `cohort`: what the boats have reported, telling them so, and
 //!   which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
-//! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
+//! - `orders`, `retry`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `audit_writer`, `view`: the record of it all, and the picture for the operator.
 //! - `alerts`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
@@ -26,6 +26,7 @@ mod poll;
 mod refusal;
 mod report_table;
 mod restarts;
+mod retry;
 mod rules;
 mod second_shore;
 mod shore;

@@ -21,6 +21,8 @@ pub enum Order {
     Promote(Version),
     /// Roll it back.
     Abort(Version),
+    /// Have the boats of these names try it once more.
+    Retry(Version, Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +37,7 @@ pub(crate) enum Decision {
     Write(Version, AuditAction),
     Stage(Staging),
     RollBack(Version),
+    Retry(Version, Vec<String>),
 }
 
 impl Order {
@@ -59,6 +62,7 @@ impl Order {
                 Decision::Stage(under_way(version)?.next(staged).ok_or(Refusal::LastStage(version))?)
             }
             Self::Abort(version) => Decision::RollBack(version),
+            Self::Retry(version, boats) => Decision::Retry(version, boats),
         })
     }
 }

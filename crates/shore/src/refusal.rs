@@ -29,6 +29,10 @@ pub enum Refusal {
     Superseded { version: Version, newer: Version },
     #[error("no boat is named {0:?}; `driftnet status --boats` lists them")]
     NoSuchBoat(String),
+    #[error("no stage of version {version} includes {name}, so it has not tried it")]
+    NotStaged { version: Version, name: String },
+    #[error("name the boats that are to try again")]
+    NobodyToRetry,
     #[error("{0} cannot be both pinned and excluded")]
     PinnedAndExcluded(String),
     #[error("the stage has room for {size} boats, but {chosen} are pinned or staged; pin fewer, or widen it")]

@@ -102,6 +102,9 @@ impl Shore {
             Notice::HandedIn(records, ticket) => self.audit_records(&records, Author::Operator, ticket),
             Notice::Saved(record) => {
                 let Content::Stage(stage) = &record.content else { return };
+                if stage.retry > 0 {
+                    return;
+                }
                 let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
                 let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
                 self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });

@@ -48,8 +48,15 @@ impl Credentials {
         let earlier = earlier.flat_map(|stage| &stage.boats).flat_map(|boats| boats.iter()).collect();
         let draw = Draw { release: release.id(), roster: &self.roster(ledger), reports, now };
         let boats = (percent < 100.0).then(|| draw.cohort(percent, earlier, picks)).transpose()?;
-        let stage =
-            Stage { release: release.id(), version, epoch: ledger.trust().epoch(), percent, boats, watch };
+        let stage = Stage {
+            release: release.id(),
+            version,
+            epoch: ledger.trust().epoch(),
+            percent,
+            boats,
+            watch,
+            retry: 0,
+        };
         Ok(stage.sign(self.key(ledger)?, ledger.trust())?)
     }
 }

@@ -1,7 +1,7 @@
 //! What a store holds when it is opened.
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, Record, Release, Trust, Verified};
+use driftnet_release::{BitSet, Record, Release, RetryOrder, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
@@ -31,4 +31,6 @@ pub enum Mark {
     Failed,
     /// It has been given to the detector in this many runs of the daemon, and none lived to hear the answer.
     Tried(u8),
+    /// The same as `Failed`, but since this order to try again, so only a later order counts.
+    FailedAfter(RetryOrder),
 }

@@ -6,6 +6,7 @@ mod enrol;
 mod fleet;
 mod notify;
 mod publish;
+mod retry;
 mod rollout;
 mod stage;
 mod station;
@@ -62,6 +63,8 @@ enum Command {
     Stage(stage::Stage),
     /// Forbid a version for good, and return its boats to their last good one
     Rollback(stage::Rollback),
+    /// Order boats to try once more a version that they could not load
+    Retry(retry::Retry),
     /// Write a station's records and releases to a file, to carry by hand
     Export(carry::Export),
     /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
@@ -98,6 +101,7 @@ impl Cli {
             Command::Rollout(command) => command.run(format),
             Command::Stage(command) => command.run(format),
             Command::Rollback(command) => command.run(format),
+            Command::Retry(command) => command.run(format),
             Command::Rotate(command) => command.run(format),
             Command::Revoke(command) => command.run(format),
             Command::Export(command) => command.run(format),

@@ -29,6 +29,9 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
         AuditAction::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),
         AuditAction::Ended(Ending::Twins) => "rollout ended, since two releases have this number".into(),
+        AuditAction::Retried { boats, by } => {
+            format!("{boats} of the boats told to try again by {}", author(by))
+        }
         AuditAction::Published { by } => format!("published by {}", author(by)),
         AuditAction::Amended { number, by } => {
             format!("amendment {number} to the keys or boats, from {}", author(by))

@@ -22,7 +22,8 @@ fn by_signing_many_large_stages() {
         BundleWriter::new(BufWriter::new(File::create(harbour.path("stages")).unwrap()), &ledger).unwrap();
     for soak_s in 0..9500 {
         let (boats, watch) = (boats.clone(), Watch { soak_s, ..Watch::default() });
-        let stage = Stage { release, version: Version(2), epoch: Epoch::FIRST, percent: 1.0, boats, watch };
+        let stage =
+            Stage { release, version: Version(2), epoch: Epoch::FIRST, percent: 1.0, boats, watch, retry: 0 };
         bundle.record(&stage.sign(&key, ledger.trust()).unwrap()).unwrap();
     }
     drop(bundle.finish().unwrap());

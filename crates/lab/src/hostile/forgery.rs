@@ -47,8 +47,10 @@ pub(super) fn record(ledger: &Ledger, dice: &mut Dice) -> Option<Verified<Record
     match dice.random_range(0..3) {
         0 => Manifest { version: Version(version.0 + 1), epoch, ..(**newest).clone() }
             .sign(&release_key, &trust),
-        1 => Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default() }
-            .sign(&rollout_key, &trust),
+        1 => {
+            Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default(), retry: 0 }
+                .sign(&rollout_key, &trust)
+        }
         _ => Rollback { version, epoch }.sign(&rollout_key, &trust),
     }
     .ok()

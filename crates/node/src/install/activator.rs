@@ -145,6 +145,11 @@ impl Activator {
         self.detector.stop()
     }
 
+    /// Whether the detector has refused a version that it once ran, and loaded nothing since.
+    pub fn refuses_any(&self) -> bool {
+        self.refuses.is_some()
+    }
+
     pub fn refuses(&self, release: &Release) -> bool {
         self.refuses == Some(release.version)
     }
@@ -413,8 +418,7 @@ impl Activator {
         if forward && self.refuses.is_some() {
             self.advance_at = self.rest(now);
         } else if forward {
-            installed.mark(&release, Mark::Failed);
-            out.job(Job::Mark(release, Mark::Failed));
+            installed.give_up(out, release);
         } else if self.detector.is_reverting() && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
             installed.pass_over(&release);

@@ -8,7 +8,7 @@ use std::{
 };
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, Release, ReleaseId, Version};
+use driftnet_release::{BoatId, Release, ReleaseId, RetryOrder, Stage, Version};
 use driftnet_store::{Contents, Job, Mark};
 
 use crate::{
@@ -25,7 +25,10 @@ pub(crate) struct Installed {
     built: BTreeMap<(Version, ReleaseId), Built>,
     /// Builds that were begun, and may have left an index or loose blocks.
     unfinished: Vec<Release>,
-    failed: BTreeSet<ReleaseId>,
+    failed: BTreeMap<ReleaseId, Failed>,
+    latest_failure: Option<Release>,
+    /// For each release, the latest order that names this boat.
+    orders: BTreeMap<ReleaseId, RetryOrder>,
     /// How many earlier runs of the daemon ended while the detector had this version.
     tried: BTreeMap<ReleaseId, u8>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
@@ -34,6 +37,14 @@ pub(crate) struct Installed {
     waiting: Option<Release>,
     /// Removals that have not ended.
     removing: usize,
+}
+
+#[derive(Default)]
+struct Failed {
+    /// The latest order that was known when it failed.
+    after: Option<RetryOrder>,
+    /// The fault was the detector's.
+    excused: bool,
 }
 
 struct Built {
@@ -69,8 +80,37 @@ impl Installed {
         self.built.get(&key(release)).is_some_and(|built| built.damaged)
     }
 
+    /// Its last try failed. It may yet have another.
     pub fn has_failed(&self, release: &Release) -> bool {
-        self.failed.contains(&release.id())
+        self.failed.contains_key(&release.id())
+    }
+
+    pub fn is_given_up(&self, release: &Release) -> bool {
+        let order = self.orders.get(&release.id()).copied();
+        self.failed.get(&release.id()).is_some_and(|failed| !failed.excused && failed.after >= order)
+    }
+
+    pub fn give_up(&mut self, out: &mut Outputs, release: Release) {
+        let mark = self.orders.get(&release.id()).map_or(Mark::Failed, |&order| Mark::FailedAfter(order));
+        self.mark(&release, mark);
+        out.job(Job::Mark(release.clone(), mark));
+        self.latest_failure = Some(release);
+    }
+
+    pub fn take_latest_failure(&mut self) -> Option<Release> {
+        self.latest_failure.take()
+    }
+
+    pub fn excuse(&mut self, release: &Release) {
+        self.failed.entry(release.id()).and_modify(|failed| failed.excused = true);
+    }
+
+    /// Takes every stage, and keeps what is an order for this boat to try again.
+    pub fn note_order(&mut self, stage: &Stage, boat: BoatId) {
+        if let Some(order) = stage.retry_order().filter(|_| stage.includes(boat)) {
+            let latest = self.orders.entry(stage.release).or_insert(order);
+            *latest = order.max(*latest);
+        }
     }
 
     pub fn has_loaded(&self, release: &Release) -> bool {
@@ -101,7 +141,7 @@ impl Installed {
     pub fn targets<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
         let floor = self.last_known_good(ledger).map(|release| release.version);
         let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
-        newer.filter(move |release| ledger.allows(release, boat) && !self.has_failed(release))
+        newer.filter(move |release| ledger.allows(release, boat) && !self.is_given_up(release))
     }
 
     /// The newest model that the boat may run but passed by, as a base or a proxy fetch, since it last loaded one that
@@ -111,7 +151,7 @@ impl Installed {
         live.take_while(|built| !(built.loaded && ledger.staged_percent(&built.release) == 100.0))
             .filter(|built| !built.loaded && !built.damaged)
             .map(|built| &built.release)
-            .find(|model| ledger.allows(model, boat) && !self.has_failed(model) && !goals.contains(model))
+            .find(|model| ledger.allows(model, boat) && !self.is_given_up(model) && !goals.contains(model))
     }
 
     /// Fallbacks that need repairing, oldest first, since the older may be an ingredient of the newer.
@@ -171,10 +211,14 @@ impl Installed {
 
     pub fn mark(&mut self, release: &Release, mark: Mark) {
         match mark {
-            Mark::Failed => _ = self.failed.insert(release.id()),
+            Mark::Failed => _ = self.failed.insert(release.id(), Failed::default()),
+            Mark::FailedAfter(order) => {
+                _ = self.failed.insert(release.id(), Failed { after: Some(order), excused: false })
+            }
             Mark::Tried(times) => _ = self.tried.insert(release.id(), times),
             // The detector works, so this version and those before it are worth falling back to again.
             Mark::Loaded => {
+                self.failed.remove(&release.id());
                 self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = false)
             }
         }
@@ -226,7 +270,8 @@ impl Installed {
 
     pub fn forget_all_but(&mut self, known: &[Release]) {
         let is_known = |id: &ReleaseId| known.iter().any(|release| release.id() == *id);
-        self.failed.retain(is_known);
+        self.failed.retain(|id, _| is_known(id));
+        self.orders.retain(|id, _| is_known(id));
         self.tried.retain(|id, _| is_known(id));
     }
 

@@ -7,6 +7,7 @@ mod goals;
 mod installed;
 mod read_errors;
 mod relay_set;
+mod retries;
 mod route;
 mod scrubber;
 mod search;
@@ -18,6 +19,7 @@ pub(crate) use self::{
     goals::Goals,
     installed::Installed,
     read_errors::{LASTING, ReadErrors},
+    retries::Retries,
     route::is_at_hand,
     scrubber::{BUSY_FOR, Scrubber},
     search::Search,

@@ -18,7 +18,7 @@ impl<'a> RelaySet<'a> {
         let Stock { ledger, in_demand, .. } = *stock;
         let mut due = Vec::new();
         for staged in
-            ledger.live().filter(|live| !ledger.stages(live).is_empty() && !installed.has_failed(live))
+            ledger.live().filter(|live| !ledger.stages(live).is_empty() && !installed.is_given_up(live))
         {
             let route = Route::to(staged, installed, stock);
             due.extend(route.chain.iter().map(|&(release, _)| release).filter(|_| !route.by_blocks));

@@ -75,8 +75,9 @@ impl Ledger {
                 of_release.push((stage, record.id));
             }
         }
-        let width =
-            |stage: &Stage| (stage.boats.as_ref().map_or(usize::MAX, BitSet::len), stage.percent.to_bits());
+        let width = |stage: &Stage| {
+            (stage.retry == 0, stage.boats.as_ref().map_or(usize::MAX, BitSet::len), stage.percent.to_bits())
+        };
         let mut ranked = Vec::new();
         for mut of_release in stages.into_values().rev() {
             of_release.sort_by_cached_key(|(stage, _)| Reverse(width(stage)));

@@ -179,7 +179,8 @@ impl Ledger {
 
     /// The newest live release that has a stage, and its widest. This is the one whose health is watched.
     pub fn on_trial(&self) -> Option<(&Release, &Stage)> {
-        let rank = |stage: &Stage| (stage.percent.to_bits(), stage.watch.soak_s, stage.watch.drop);
+        let rank =
+            |stage: &Stage| (stage.retry == 0, stage.percent.to_bits(), stage.watch.soak_s, stage.watch.drop);
         self.live().find_map(|release| Some((release, self.stages(release).iter().max_by_key(|s| rank(s))?)))
     }
 

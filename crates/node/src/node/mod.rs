@@ -18,7 +18,7 @@ pub use self::status::{ReleaseStatus, Status};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     install::{
-        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, ReadErrors, Scrubber, Search, Stock,
+        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, ReadErrors, Retries, Scrubber, Search, Stock,
         is_at_hand,
     },
     ledger::Ledger,
@@ -69,6 +69,7 @@ pub struct Node {
     builder: Builder,
     search: Search,
     activator: Activator,
+    retries: Retries,
     scrubber: Scrubber,
     /// Errors that the disk gave while the activator verified a version.
     read_errors: ReadErrors,
@@ -114,6 +115,7 @@ impl Node {
             installed,
             builder: Builder::new(now, &settings.radio),
             search: Search::default(),
+            retries: Retries::default(),
             scrubber: Scrubber::new(now, settings.retention.scrub_bytes_per_second),
             read_errors: ReadErrors::default(),
             retention: settings.retention,
@@ -131,6 +133,7 @@ impl Node {
             ledger,
             table,
         };
+        contents.records.iter().for_each(|record| node.note_order(record));
         node.rekey();
         node.review();
         node
@@ -249,7 +252,7 @@ impl Node {
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
-            Done::Mark(_, Mark::Failed | Mark::Tried(_), result)
+            Done::Mark(_, Mark::Failed | Mark::FailedAfter(_) | Mark::Tried(_), result)
             | Done::RemoveDelta(_, result)
             | Done::Forget(result) => {
                 result.unwrap_or_else(|error| out.disk_error(&error));
@@ -268,6 +271,10 @@ impl Node {
     /// The `health` command has ended, with a score unless it failed or hung.
     pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
         self.link.now = now;
+        // A sample that a change of version broke into says nothing about the detector.
+        if !self.activator.is_changing() {
+            self.retries.unscored = score.is_none();
+        }
         if let Some(reporter) = &mut self.reporter {
             reporter.handle_sample(now, &self.activator, score);
         }
@@ -327,6 +334,7 @@ impl Node {
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.link.id == BoatId::SHORE && !self.submissions.is_idle();
         if self.unheard.is_empty() && !publishing {
+            self.retries.review(self.link.now, &mut self.out, &mut self.installed, &self.activator);
             self.review_versions();
             self.forget_the_past();
         }

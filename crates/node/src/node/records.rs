@@ -58,6 +58,7 @@ impl Node {
         if new {
             self.lapsed.extend(before.into_iter().filter(|old| self.ledger.record(old.id.into()).is_none()));
             self.rekey();
+            self.note_order(record);
             self.gossip.learnt(&mut self.link, &self.ledger, record);
             self.activator.command(self.link.now, &mut self.out, &self.ledger);
             self.unheard.push(record.clone());
@@ -66,6 +67,12 @@ impl Node {
             }
         }
         new
+    }
+
+    pub(super) fn note_order(&mut self, record: &Record) {
+        if let Content::Stage(stage) = &record.content {
+            self.installed.note_order(stage, self.link.id);
+        }
     }
 
     pub(super) fn rekey(&mut self) {
@@ -135,6 +142,9 @@ pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: Verified<Record>
     out.notice(Notice::Saved(record.clone()));
     out.event(match &record.content {
         Content::Release(release) => Event::HeardRelease { version: release.version },
+        Content::Stage(stage) if stage.retry > 0 => {
+            Event::HeardRetry { version: stage.version, included: stage.includes(boat) }
+        }
         Content::Stage(stage) => Event::HeardStage {
             version: stage.version,
             percent: stage.percent,

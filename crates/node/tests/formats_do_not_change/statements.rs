@@ -60,6 +60,7 @@ fn every_kind_of_signed_statement() {
         percent: 3.0,
         boats: Some([1, 9].into_iter().collect()),
         watch: Watch { soak_s: 300, drop: Score::new(0.03) },
+        retry: 0,
     };
     let stage = stage.sign(&fleet.rollout_key, &fleet.trust).unwrap();
     let auk = Secret::from_seed([11; 32]);

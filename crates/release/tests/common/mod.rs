@@ -71,6 +71,7 @@ impl Fleet {
             epoch: self.trust.epoch(),
             percent,
             boats: None,
+            retry: 0,
         };
         stage.sign(&self.rollout_key, &self.trust).unwrap()
     }
