@@ -179,13 +179,15 @@ impl Reporter {
             self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
         let gist = self.diagnosis.clone().without_line();
-        if gist != self.diagnosed.0 && link.now >= self.diagnosed.1 && self.due.0 > link.now + LATEST {
+        // A verdict may wait on hundreds of alarms at once. So a diagnosis adds none, and its line waits for a repeat.
+        let in_a_crowd = news.unhealthy && !canary;
+        let is_news = gist != self.diagnosed.0 && link.now >= self.diagnosed.1 && !in_a_crowd;
+        if is_news && self.due.0 > link.now + LATEST {
             self.due = (link.between(SOONEST, LATEST), self.due.1.min(Priority::Soon));
             self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
         }
         if link.now >= self.due.0 && router.has_way(link, self.due.1) {
-            // A verdict may wait on hundreds of alarms at once, so the line is left to their first repeat.
-            let is_brief = self.due.1 == Priority::Alarm && !canary && self.repeat == FIRST_REPEAT;
+            let is_brief = in_a_crowd && self.repeat == FIRST_REPEAT;
             let diagnosis = if is_brief { gist.clone() } else { self.diagnosis.clone() };
             self.diagnosed.0 = gist.clone();
             let report = self.write(link, ledger, state, diagnosis, router);

@@ -5,12 +5,12 @@ import { $, bar, count, dot, el, fill, held, newestLive, score, sentence, span, 
 /** As in style.css. */
 const ROW_PX = 28;
 const SPARE_ROWS = 10;
+const TROUBLES_SHOWN = 3;
 const WORRY = ["trouble", "silent", "older", "fetching", "holding", "newest", "unheard"];
 
 const COLUMNS = [
   { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(tone(boat, fleet)), boat.name] },
   { name: "State", key: (boat) => WORRY.indexOf(tone(boat, fleet)), cell: state },
-  { name: "Why", key: (boat) => boat.why ?? "~", cell: why },
   { name: "Holds", key: (boat) => held(boat, fleet), cell: (boat) => bar(held(boat, fleet), "holding") },
   { name: "Staged", key: (boat) => !boat.staged, cell: (boat) => (boat.staged ? "Yes" : "–") },
   { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },
@@ -29,9 +29,15 @@ function state(boat) {
   return sentence(boat.newest < newestLive(fleet) ? `${boat.state}; no word of ${newestLive(fleet)} yet` : boat.state);
 }
 
-/** It may be wider than its column, so it is the cell's tooltip too. */
-function why(boat) {
-  return boat.why ? Object.assign(el("span.warning", sentence(boat.why)), { title: boat.why }) : "–";
+/** Why the first few boats of the table are stuck. A row has no room for it. */
+function showTroubles() {
+  const troubled = rows.filter((boat) => boat.why);
+  const more = troubled.length - TROUBLES_SHOWN;
+  fill(
+    $("#troubles"),
+    troubled.slice(0, TROUBLES_SHOWN).map((boat) => el("p", el("b.warning", boat.name), ` ${boat.why}`)),
+    more > 0 && el("p.faint", `${count(more)} more report trouble. Search for a boat to see why.`),
+  );
 }
 
 export function heard(boat) {
@@ -55,6 +61,7 @@ function arrange() {
   const arrow = (column) => column === order.column && (direction > 0 ? " ↓" : " ↑");
   fill($("thead"), el("tr", COLUMNS.map((column) => el("th", el("button", column.name, arrow(column))))));
   fill($("#matches"), search.value && `${count(rows.length)} of ${count(fleet.boats.length)}`);
+  showTroubles();
   showRows();
 }
 
