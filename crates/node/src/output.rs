@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
+pub use driftnet_release::Hook;
 use driftnet_release::{BoatId, Record, Verified, Version};
 use driftnet_store::Job;
 use serde::{Deserialize, Serialize};
@@ -126,33 +127,6 @@ pub struct DetectorCall {
     pub folder: PathBuf,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Hook {
-    /// Is this built model fit to load?
-    Check,
-    /// `current` points at it. Load it, and confirm that it loaded.
-    Activate,
-    /// The disk will not move `current`. Load it from its own folder, and confirm that it loaded.
-    ActivateFolder,
-    /// How well is it doing?
-    Health,
-    /// Run nothing: this version is rolled back, and you have confirmed no other in time.
-    Stop,
-}
-
-impl Hook {
-    pub fn loads(self) -> bool {
-        matches!(self, Self::Activate | Self::ActivateFolder)
-    }
-
-    /// The answer if there is no such command. A detector without `activate` follows `current` by itself, but none
-    /// leaves `current`, or stops, without being told.
-    pub fn passes_unset(self) -> bool {
-        matches!(self, Self::Check | Self::Activate)
-    }
-}
-
 /// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, which
 /// is before anything is done about it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -164,6 +138,11 @@ pub enum Event {
     HeardStage {
         version: Version,
         percent: f64,
+        included: bool,
+    },
+    /// The operator has ordered some boats to try this version again.
+    HeardRetry {
+        version: Version,
         included: bool,
     },
     HeardRollback {
@@ -194,6 +173,10 @@ pub enum Event {
     LoadFailed {
         version: Version,
         hook: Hook,
+    },
+    /// The detector was down when this version failed, and is back, so the version gets another try.
+    Retrying {
+        version: Version,
     },
     /// Bytes of this version are corrupt on disk.
     Damaged {

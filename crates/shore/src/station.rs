@@ -3,7 +3,7 @@
 use std::{ops::Deref, time::Duration};
 
 use driftnet_node::{BundlePart, Frame, Hook, Node, Output, Position, Settings, Ticket, Time};
-use driftnet_release::Version;
+use driftnet_release::{Diagnosis, Version};
 use driftnet_store::{Contents, Done};
 
 use crate::{Credentials, Event, FleetView, Order, Refusal, Shore};
@@ -57,6 +57,10 @@ impl Station {
             Self::Boat(node) => node.handle_position(now, position),
             Self::Shore(shore) => shore.node.handle_position(now, position),
         }
+    }
+
+    pub fn set_diagnosis(&mut self, now: Time, diagnosis: Diagnosis) {
+        self.drive(now, |node| node.set_diagnosis(diagnosis));
     }
 
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {

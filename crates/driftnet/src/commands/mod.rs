@@ -4,7 +4,9 @@ mod amend;
 mod carry;
 mod enrol;
 mod fleet;
+mod notify;
 mod publish;
+mod retry;
 mod rollout;
 mod stage;
 mod station;
@@ -61,6 +63,8 @@ enum Command {
     Stage(stage::Stage),
     /// Forbid a version for good, and return its boats to their last good one
     Rollback(stage::Rollback),
+    /// Order boats to try once more a version that they could not load
+    Retry(retry::Retry),
     /// Write a station's records and releases to a file, to carry by hand
     Export(carry::Export),
     /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
@@ -71,6 +75,8 @@ enum Command {
     Status(station::Status),
     /// Print the address of shore's dashboard, with the token that lets it act
     Dashboard(StationArgs),
+    /// Send a test through the command and the webhook by which shore wakes someone
+    TestNotify(StationArgs),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
     Recover(StationArgs),
     /// Check a station's config, keys, disk and radio
@@ -95,6 +101,7 @@ impl Cli {
             Command::Rollout(command) => command.run(format),
             Command::Stage(command) => command.run(format),
             Command::Rollback(command) => command.run(format),
+            Command::Retry(command) => command.run(format),
             Command::Rotate(command) => command.run(format),
             Command::Revoke(command) => command.run(format),
             Command::Export(command) => command.run(format),
@@ -102,6 +109,7 @@ impl Cli {
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
             Command::Dashboard(station) => station::dashboard(&station.config()?, format),
+            Command::TestNotify(station) => notify::test(&station.config()?, format),
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),

@@ -8,6 +8,7 @@ use std::{
 };
 
 use driftnet_node::Position;
+use driftnet_release::Diagnosis;
 use driftnet_store::Done;
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
@@ -22,6 +23,7 @@ const CAPACITY: usize = 64;
 pub enum Input {
     Done(Done),
     Detector(Exit),
+    Diagnosis(Diagnosis),
     Operator(Call),
     Position(Position),
     Stop,

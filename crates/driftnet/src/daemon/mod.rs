@@ -9,6 +9,7 @@
 //! There is no shutdown to get right. The store is safe against a kill at any moment, so stopping is just leaving.
 
 mod detector;
+mod diagnosis;
 mod inbox;
 pub mod lease;
 mod log;
@@ -37,6 +38,7 @@ use signal_hook::{
 pub use self::udp::bind;
 use self::{
     detector::Detector,
+    diagnosis::Symptoms,
     inbox::{Inbox, Input, Post},
     operator::Operator,
     station::{Clock, Station},
@@ -47,6 +49,7 @@ use crate::{
     config::{self, Config},
     data::Data,
     identity::{self, Nameplate},
+    notify,
     probe::{Listener, ProbeKey},
     supervisor, web,
 };
@@ -85,6 +88,9 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox, Fil
     }
     serve_web(config, role);
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
+    if role == Role::Shore {
+        notify::start(config)?;
+    }
 
     let clock = Clock::start();
     let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -97,6 +103,10 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox, Fil
         clock,
         udp,
         workers: Workers::start(store, &post)?,
+        symptoms: match role {
+            Role::Boat => Symptoms::start(&config.data, post.clone())?,
+            Role::Shore => Symptoms::default(),
+        },
         detector: Detector::new(config, &name, post.clone())?,
         sampler: Detector::new(config, &name, post)?,
         operator: Operator::new(name.clone()),

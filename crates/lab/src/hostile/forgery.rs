@@ -47,8 +47,10 @@ pub(super) fn record(ledger: &Ledger, dice: &mut Dice) -> Option<Verified<Record
     match dice.random_range(0..3) {
         0 => Manifest { version: Version(version.0 + 1), epoch, ..(**newest).clone() }
             .sign(&release_key, &trust),
-        1 => Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default() }
-            .sign(&rollout_key, &trust),
+        1 => {
+            Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default(), retry: 0 }
+                .sign(&rollout_key, &trust)
+        }
         _ => Rollback { version, epoch }.sign(&rollout_key, &trust),
     }
     .ok()
@@ -71,7 +73,17 @@ pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, stamp: Stamp, s
         watched_s: stage.watch.soak_s + serial,
         fell_at_s: (score < WELL).then_some(1),
     };
-    Some(Report { boat, boot: 0, serial, state, health, hops: 1, neighbours: Vec::new(), stamp })
+    Some(Report {
+        boat,
+        boot: 0,
+        serial,
+        state,
+        health,
+        hops: 1,
+        neighbours: Vec::new(),
+        stamp,
+        diagnosis: Default::default(),
+    })
 }
 
 /// The message with a few of its bytes changed, if that is still a message.

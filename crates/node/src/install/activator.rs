@@ -150,6 +150,11 @@ impl Activator {
         self.detector.stop()
     }
 
+    /// Whether the detector has refused a version that it once ran, and loaded nothing since.
+    pub fn refuses_any(&self) -> bool {
+        self.refuses.is_some()
+    }
+
     pub fn refuses(&self, release: &Release) -> bool {
         self.refuses == Some(release.version)
     }
@@ -296,8 +301,7 @@ impl Activator {
             && self.is_damaged_too_often(&release)
         {
             out.event(Event::LoadFailed { version: release.version, hook: Hook::Activate });
-            installed.mark(&release, Mark::Failed);
-            out.job(Job::Mark(release, Mark::Failed));
+            installed.give_up(out, release);
         }
     }
 
@@ -441,8 +445,7 @@ impl Activator {
         if forward && self.refuses.is_some() {
             self.advance_at = self.rest(now);
         } else if forward {
-            installed.mark(&release, Mark::Failed);
-            out.job(Job::Mark(release, Mark::Failed));
+            installed.give_up(out, release);
         } else if self.detector.is_reverting() && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
             installed.pass_over(&release);

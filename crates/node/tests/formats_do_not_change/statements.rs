@@ -35,6 +35,17 @@ fn report() -> Report {
         hops: 5,
         neighbours: vec![BoatId(2), BoatId(900)],
         stamp: STAMP,
+        diagnosis: Diagnosis {
+            daemon: [1, 2, 3],
+            short_runs: 4,
+            disk: Some(DiskTrouble::ReadOnly),
+            failure: Some(HookFailure {
+                hook: Hook::Activate,
+                version: Version(3),
+                exit_status: Some(7),
+                line: Line::new("no memory"),
+            }),
+        },
     }
 }
 
@@ -49,6 +60,7 @@ fn every_kind_of_signed_statement() {
         percent: 3.0,
         boats: Some([1, 9].into_iter().collect()),
         watch: Watch { soak_s: 300, drop: Score::new(0.03) },
+        retry: 0,
     };
     let stage = stage.sign(&fleet.rollout_key, &fleet.trust).unwrap();
     let auk = Secret::from_seed([11; 32]);

@@ -5,6 +5,7 @@ import { $, bar, count, dot, el, fill, held, newestLive, score, sentence, span, 
 /** As in style.css. */
 const ROW_PX = 28;
 const SPARE_ROWS = 10;
+const TROUBLES_SHOWN = 3;
 const WORRY = ["trouble", "silent", "older", "fetching", "holding", "newest", "unheard"];
 
 const COLUMNS = [
@@ -15,6 +16,7 @@ const COLUMNS = [
   { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },
   { name: "Hops", key: (boat) => boat.hops ?? Infinity, cell: (boat) => boat.hops ?? "–" },
   { name: "Heard", key: (boat) => -(boat.heard_s_ago ?? Infinity), cell: heard },
+  { name: "Daemon", key: (boat) => boat.daemon ?? "~", cell: (boat) => boat.daemon ?? "–" },
 ];
 
 const [search, scroller] = [$("#boats input"), $("#boats .scroll")];
@@ -27,13 +29,24 @@ function state(boat) {
   return sentence(boat.newest < newestLive(fleet) ? `${boat.state}; no word of ${newestLive(fleet)} yet` : boat.state);
 }
 
+/** Why the first few boats of the table are stuck. A row has no room for it. */
+function showTroubles() {
+  const troubled = rows.filter((boat) => boat.why);
+  const more = troubled.length - TROUBLES_SHOWN;
+  fill(
+    $("#troubles"),
+    troubled.slice(0, TROUBLES_SHOWN).map((boat) => el("p", el("b.warning", boat.name), ` ${boat.why}`)),
+    more > 0 && el("p.faint", `${count(more)} more report trouble. Search for a boat to see why.`),
+  );
+}
+
 export function heard(boat) {
   return boat.heard_s_ago == null ? "Never" : `${span(boat.heard_s_ago)} ago`;
 }
 
 /** Whether the search finds this boat. */
 export function matches(boat) {
-  const text = `${boat.name} ${state(boat)}`.toLowerCase();
+  const text = `${boat.name} ${state(boat)} ${boat.why ?? ""}`.toLowerCase();
   return search.value.toLowerCase().split(",").some((phrase) => text.includes(phrase.trim()));
 }
 
@@ -48,6 +61,7 @@ function arrange() {
   const arrow = (column) => column === order.column && (direction > 0 ? " ↓" : " ↑");
   fill($("thead"), el("tr", COLUMNS.map((column) => el("th", el("button", column.name, arrow(column))))));
   fill($("#matches"), search.value && `${count(rows.length)} of ${count(fleet.boats.length)}`);
+  showTroubles();
   showRows();
 }
 
