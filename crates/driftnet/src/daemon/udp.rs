@@ -136,6 +136,11 @@ impl Udp {
             return;
         }
         self.failed = Some(Instant::now());
+        if error.kind() == io::ErrorKind::WouldBlock || error.raw_os_error() == Some(libc::ENOBUFS) {
+            return tracing::warn!(
+                "frames are being lost because the send buffer is full; is the radio slower than `rate`, or are listed neighbours off?"
+            );
+        }
         tracing::warn!(%error, "frames are being lost before the radio; is its interface up?");
         // A radio that was unplugged returns as a new interface with the old name, which needs a new socket.
         // While the interface is still the same, the old socket holds the port and this fails.

@@ -1,5 +1,6 @@
 //! `driftnet doctor`: is this station fit to go to sea? It works whether or not the daemon is running.
 
+mod interface;
 mod radio;
 mod speed;
 mod survey;

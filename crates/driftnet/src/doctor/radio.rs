@@ -1,6 +1,4 @@
-//! Judges the radio by what a [`Survey`] found: does it reach anyone, how fast is it, and does it flood?
-
-use std::fs;
+//! Judges the radio by what a [`Survey`] found: whom it reaches, with what loss, how fast, and whether it floods.
 
 use anyhow::{Result, bail, ensure};
 use driftnet_node::wire::MAX_DATAGRAM;
@@ -8,10 +6,15 @@ use driftnet_release::BoatId;
 
 use super::{
     Findings, Grade,
+    interface::Interface,
     survey::{Path, Survey, TRAIN},
 };
 use crate::{config::Config, identity, probe::ProbeKey};
 
+/// In percent. The promised times allow for 20, and a train at that loss shows more than this once in a hundred.
+const HIGH_LOSS: f64 = 35.0;
+/// Beyond this, most of the air is wasted.
+const SEVERE_LOSS: f64 = 50.0;
 /// Wi-Fi's own headers and gaps cost up to a tenth, so only a radio under this share of its rate is slow.
 const SLOW: f64 = 0.8;
 /// A frame that was sent twice costs one airtime more than one sent once. This much of that is taken as proof.
@@ -25,8 +28,13 @@ const FLOOD_ADVICE: &str =
 
 pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<()> {
     if let Some(name) = &config.radio.interface {
-        let driver = fs::read_to_string(format!("/sys/class/net/{name}/uevent")).unwrap_or_default();
-        ensure!(!driver.contains("DEVTYPE=batadv"), "{name} is batman-adv, which floods: {FLOOD_ADVICE}");
+        match is_fit_to_probe(name, config.radio.broadcast().is_some(), findings) {
+            Ok(true) => {}
+            Ok(false) => return Ok(()),
+            Err(error) => {
+                findings.add("interface", Grade::Warning, format!("{name} is not checked: {error:#}"))
+            }
+        }
     }
     let key = ProbeKey::new(&identity::read_frame_key(&config.identity)?);
     let (answered, paths) = Survey::open(&config.radio, key, own)?.run(&config.radio)?;
@@ -38,14 +46,38 @@ pub fn examine(config: &Config, own: BoatId, findings: &mut Findings) -> Result<
         findings.add("radio", Grade::Warning, problem);
         return Ok(());
     }
-    let heard: f64 = paths.iter().map(|path| f64::from(path.train.heard)).sum();
-    let loss = 100.0 - 100.0 * heard / paths.len() as f64 / f64::from(TRAIN);
-    findings.add("radio", Grade::Ok, format!("stations that answered: {answered}; frames lost: {loss:.0}%"));
+    let (grade, loss) = loss(&paths);
+    findings.add("radio", grade, format!("stations that answered: {answered}; {loss}"));
     let radio = config.radio.nominal();
     let airtime = radio.bare_airtime(MAX_DATAGRAM).as_micros() as f64;
     findings.check("rate", rate(&paths, airtime, radio.bits_per_second as f64));
     findings.check("flooding", flooding(&paths, airtime));
     Ok(())
+}
+
+/// Notes what the kernel already knows to be wrong, which probes would miss or blame on something else.
+fn is_fit_to_probe(name: &str, broadcasts: bool, findings: &mut Findings) -> Result<bool> {
+    let interface = Interface::read(name)?;
+    let Some(detail) = findings.need("interface", interface.carries_full_frames()) else { return Ok(false) };
+    let layer = if broadcasts { interface.flooding_layer()? } else { None };
+    findings.add("interface", Grade::Ok, detail);
+    if let Some(layer) = layer {
+        findings.add("flooding", Grade::Problem, format!("{name} is {layer}, which floods: {FLOOD_ADVICE}"));
+    }
+    Ok(layer.is_none())
+}
+
+/// Graded by the station that hears best, since one at the edge of range is no fault of this radio.
+fn loss(paths: &[Path]) -> (Grade, String) {
+    let losses = || paths.iter().map(|path| 100.0 - 100.0 * f64::from(path.train.heard) / f64::from(TRAIN));
+    let measured = format!("frames lost: {:.0}%", losses().sum::<f64>() / paths.len() as f64);
+    let least = losses().fold(f64::INFINITY, f64::min);
+    if least <= HIGH_LOSS {
+        return (Grade::Ok, measured);
+    }
+    let advice = "releases will be late; check the antenna, and test again nearer to a station or while no release is moving";
+    let grade = if least > SEVERE_LOSS { Grade::Problem } else { Grade::Warning };
+    (grade, format!("{measured}, and {least:.0}% at best, so {advice}"))
 }
 
 fn frame_time(path: &Path) -> Option<f64> {

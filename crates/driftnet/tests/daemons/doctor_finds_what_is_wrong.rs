@@ -36,6 +36,11 @@ type Radio = mpsc::Sender<(Instant, Vec<u8>)>;
 
 /// Shore's radio reaches `direct`, and another radio repeats each frame to `repeated`. Returns the findings.
 fn examine(rate: &str, direct: &[&str], repeated: &[&str]) -> Value {
+    examine_with_loss(rate, direct, repeated, 0)
+}
+
+/// Of every ten full frames that the doctor sends, the first `tenths` are lost.
+fn examine_with_loss(rate: &str, direct: &[&str], repeated: &[&str], tenths: usize) -> Value {
     let mut harbour = Harbour::new(&["near", "far"]);
     let relay = UdpSocket::bind((*harbour.address("shore").ip(), 0)).unwrap();
     let addresses =
@@ -48,10 +53,11 @@ fn examine(rate: &str, direct: &[&str], repeated: &[&str]) -> Value {
     ["near", "far"].iter().for_each(|boat| harbour.start(boat));
     thread::spawn(move || {
         let (mut buffer, mut doctor) = ([0; 1500], None);
+        let mut is_lost = (0..10).map(|place| place < tenths).cycle();
         while let Ok((len, from)) = relay.recv_from(&mut buffer) {
             if boats.contains(&from) {
                 doctor.iter().for_each(|doctor| _ = relay.send_to(&buffer[..len], doctor));
-            } else {
+            } else if len < 1000 || is_lost.next() == Some(false) {
                 doctor = Some(from);
                 first.send((Instant::now(), buffer[..len].to_vec())).unwrap();
             }
@@ -89,6 +95,18 @@ fn a_sound_radio_passes() {
 #[test]
 fn a_radio_that_is_slower_than_configured_is_noticed() {
     assert_says(&examine("600kbps", &["near"], &[]), "rate", "problem: the radio is slower than configured");
+}
+
+#[test]
+fn loss_beyond_what_is_promised_is_noticed() {
+    for (tenths, grade) in [(2, "ok: "), (4, "warning: "), (7, "problem: ")] {
+        let findings = examine_with_loss("300kbps", &["near"], &[], tenths);
+        assert_says(
+            &findings,
+            "radio",
+            &format!("{grade}stations that answered: 1; frames lost: {tenths}0%"),
+        );
+    }
 }
 
 #[test]
