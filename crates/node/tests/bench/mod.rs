@@ -130,7 +130,8 @@ impl Bench {
             delay: 30_000,
             delivery: Fraction(204),
             frames: 400,
-            overhead: 0, duty: Fraction::ONE,
+            overhead: 0,
+            duty: Fraction::ONE,
         };
         let expires = self.now.0 + 60_000_000;
         let schedule =
@@ -138,7 +139,8 @@ impl Bench {
         let beacon = Beacon {
             tag: schedule.tag(),
             clock: self.now.0 / Beacon::TICK,
-            is_delegate: true, ttl: 2,
+            is_delegate: true,
+            ttl: 2,
             idle: 0,
             delivery,
             worst_delivery: Fraction::ONE,

@@ -25,6 +25,7 @@ fn beacon() -> Beacon {
         chunk: 6,
         xor: [5, 8].into_iter().collect(),
         state: ClaimState { revision: 0, is_claimed: true },
+        position: Some([1, 2, 3, 4, 5, 6].into()),
     };
     let params = Params {
         from: 1_000_000,
@@ -32,12 +33,14 @@ fn beacon() -> Beacon {
         delay: 40_000,
         delivery: Fraction(204),
         frames: 600,
-        overhead: 350, duty: Fraction::ONE,
+        overhead: 350,
+        duty: Fraction::ONE,
     };
     Beacon {
         tag: 1,
         clock: 70_000,
-        is_delegate: true, ttl: 2,
+        is_delegate: true,
+        ttl: 2,
         idle: 0,
         delivery: Fraction(200),
         worst_delivery: Fraction(170),
@@ -105,7 +108,18 @@ fn messages() -> Vec<(&'static str, Message)> {
             "shout",
             Message::FloodedReport(FloodedReport { licence: "licence".into(), report: "report".into() }),
         ),
-        ("delegate", tdma::Message::Delegate(Some(tdma::Delegate { subtree: Subtree { share: 400, importance: 50 }, parents: vec![TO] })).into()),
+        (
+            "greeting",
+            tdma::Message::Greeting {
+                reach: 300,
+                delegate: Some(tdma::Delegate {
+                    subtree: Subtree { share: 400, importance: 50 },
+                    parents: vec![TO],
+                    position: None,
+                }),
+            }
+            .into(),
+        ),
         ("shelved", Message::Shelved(vec![Version(2), Version(300)])),
         ("contention", pull::Message::Contention { senders: 3 }.into()),
         ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),

@@ -37,7 +37,8 @@ impl Role {
 
     /// The neighbours to name: those that can feed the most boats at once. One that is a delegate already is preferred.
     pub fn parents(&self, config: &Config, is_delegate: impl Fn(BoatId) -> bool) -> Vec<BoatId> {
-        let worth = |boat| f64::from(self.reaches[&boat]) * if is_delegate(boat) { config.incumbency } else { 1.0 };
+        let worth =
+            |boat| f64::from(self.reaches[&boat]) * if is_delegate(boat) { config.incumbency } else { 1.0 };
         let mut parents: Vec<_> = self.reaches.keys().copied().collect();
         parents.sort_by_cached_key(|&boat| (Reverse(worth(boat) as u32), !is_delegate(boat), rank(boat)));
         parents.truncate(config.parents);
@@ -54,8 +55,15 @@ impl Role {
 
 /// The chance that a boat which `needs` these chunks begins to volunteer, or `None` if it has no reason to. `speakers`
 /// are the boats that it would be served along with, and are a sample of a `crowd`.
-pub(super) fn chance_to_volunteer(config: &Config, id: BoatId, needs: &BitSet, speakers: &[&Peer], crowd: usize) -> Option<f64> {
-    let speaks_for_us = |peer: &&Peer| peer.needs.chunks == *needs && (peer.is_delegate || rank(peer.id) < rank(id));
+pub(super) fn chance_to_volunteer(
+    config: &Config,
+    id: BoatId,
+    needs: &BitSet,
+    speakers: &[&Peer],
+    crowd: usize,
+) -> Option<f64> {
+    let speaks_for_us =
+        |peer: &&Peer| peer.needs.chunks == *needs && (peer.is_delegate || rank(peer.id) < rank(id));
     let needier = speakers.iter().filter(|peer| peer.needs.chunks.len() > needs.len()).count();
     let has_reason = !needs.is_empty() && needier < config.volunteers && !speakers.iter().any(speaks_for_us);
     // The share of the sample that is needier tells how many others have as good a reason.

@@ -39,7 +39,8 @@ impl Interference {
         for peer in peers.iter().filter(|peer| peer.silent == 0 && peer.was_due) {
             let Some(at) = peer.position else { continue };
             let is_heard = |boat| boat == id || peer.hears(boat);
-            let (heard, others): (Vec<_>, Vec<_>) = self.senders.iter().partition(|(boat, _)| is_heard(*boat));
+            let (heard, others): (Vec<_>, Vec<_>) =
+                self.senders.iter().partition(|(boat, _)| is_heard(*boat));
             let [(_, sender)] = heard[..] else { continue };
             let other = others.iter().map(|(_, other)| at.distance_to(other)).fold(f64::MAX, f64::min);
             let (received, tried) = match cell(at.distance_to(&sender), other) {
@@ -52,8 +53,14 @@ impl Interference {
     }
 
     /// The chance that a `listener` receives from `sender` while `other` sends from out of its range.
-    pub fn survives(&self, listener: Option<Position>, sender: Option<Position>, other: Option<Position>) -> f64 {
-        let look_up = || self.table.get(&cell(listener?.distance_to(&sender?), listener?.distance_to(&other?))?);
+    pub fn survives(
+        &self,
+        listener: Option<Position>,
+        sender: Option<Position>,
+        other: Option<Position>,
+    ) -> f64 {
+        let look_up =
+            || self.table.get(&cell(listener?.distance_to(&sender?), listener?.distance_to(&other?))?);
         let base = (self.alone.0 + PRIOR) / (self.alone.1 + PRIOR);
         look_up().map_or(1.0, |(received, tried)| ((received / base + PRIOR) / (tried + PRIOR)).min(1.0))
     }

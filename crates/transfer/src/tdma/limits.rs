@@ -46,8 +46,10 @@ impl Limits {
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
-        let duty = Fraction::floor(if radio.is_capped() { radio.share * config.cap_fill } else { 1.0 }).max(Fraction(1));
-        let lease = seconds(config.lease_s).max((nominal * u32::from(symbols) * LEASE_IN_CHUNKS).div_f64(duty.get()));
+        let duty = Fraction::floor(if radio.is_capped() { radio.share * config.cap_fill } else { 1.0 })
+            .max(Fraction(1));
+        let lease =
+            seconds(config.lease_s).max((nominal * u32::from(symbols) * LEASE_IN_CHUNKS).div_f64(duty.get()));
         Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
     }
 

@@ -6,10 +6,10 @@ use super::{
     Beacon, Config, Message,
     arrivals::Arrivals,
     beacons::BeaconTimer,
+    delegates,
     delivery::WorstDelivery,
     election::{Election, Situation},
     guard::{self, PromiseCheck},
-    delegates,
     interference::Interference,
     peer::Peer,
     plan::Plan,
@@ -113,7 +113,7 @@ impl Member {
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
             interferers: Interferers::default(),
-interference: Interference::default(),
+            interference: Interference::default(),
             duty_cycle: DutyCycle::default(),
             since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
             deadline: cx.now,
@@ -267,14 +267,17 @@ interference: Interference::default(),
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
-        self.interference.begin_round(winners.into_iter().chain(self.has_won.then_some((cx.id, self.election.own))));
+        self.interference
+            .begin_round(winners.into_iter().chain(self.has_won.then_some((cx.id, self.election.own))));
         if self.has_won {
             let share = f64::from(self.plan.main.frames) / f64::from(self.timing.round.slots);
             self.duty_cycle.sends(&self.config, self.plan.main.chunk, share);
         }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
-        self.suspect =
-            self.has_won.then(|| self.election.likeliest_interferer(&self.config, topology, &self.interferers)).flatten();
+        self.suspect = self
+            .has_won
+            .then(|| self.election.likeliest_interferer(&self.config, topology, &self.interferers))
+            .flatten();
         let is_timed = self.timing.coordinator.is_some();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
 
@@ -289,12 +292,15 @@ interference: Interference::default(),
     /// Call as an election closes, when the others' needs are fresh.
     fn consider_volunteering(&mut self, cx: &mut Context, topology: &Topology) {
         // Boats further out are often needier, and are served by other senders.
-        let is_beside_us = |peer: &&Peer| !cx.neighbours.is_further_out(peer.id) && !peer.is_deaf(&self.utility);
+        let is_beside_us =
+            |peer: &&Peer| !cx.neighbours.is_further_out(peer.id) && !peer.is_deaf(&self.utility);
         let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
         let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
         let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
         self.volunteers_for = self.volunteers_for.saturating_sub(1);
-        if !topology.role.is_delegate && chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance) {
+        if !topology.role.is_delegate
+            && chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance)
+        {
             note!(cx, "volunteer", "");
             self.volunteers_for = VOLUNTEER_FOR;
         }
@@ -400,7 +406,8 @@ interference: Interference::default(),
             let quota = (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons);
             return topology.part_of(config, quota);
         }
-        let at_most_one = |has_reason, quota| if has_reason { topology.part_of(config, quota).min(1.0) } else { 0.0 };
+        let at_most_one =
+            |has_reason, quota| if has_reason { topology.part_of(config, quota).min(1.0) } else { 0.0 };
         let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS };
         (self.election.beacons(config, topology, &self.prediction.needs.chunks))
             .max(at_most_one(self.needs_changed, config.changed_needs_beacons))
@@ -416,7 +423,15 @@ interference: Interference::default(),
         let (plan, utility, interferers) = (&self.plan, &self.utility, &self.interferers);
         let most_jammed = self.duty_cycle.most_jammed().filter(|_| self.config.duty_cycle);
         let had_claimed = self.election.own.state.is_claimed;
-        self.election.decide(Situation { topology, plan, utility, interferers, interference: &self.interference, most_jammed, may_claim });
+        self.election.decide(Situation {
+            topology,
+            plan,
+            utility,
+            interferers,
+            interference: &self.interference,
+            most_jammed,
+            may_claim,
+        });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)

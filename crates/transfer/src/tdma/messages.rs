@@ -11,7 +11,10 @@ pub enum Message {
     /// The delegates that I hear, as the gaps between their rising numbers.
     Neighbours(Vec<u16>),
     /// With every hello. `reach` is the importance of all the delegates further from shore that I hear.
-    Greeting { reach: u16, delegate: Option<Delegate> },
+    Greeting {
+        reach: u16,
+        delegate: Option<Delegate>,
+    },
     /// Answer at once. The times are on each boat's own clock.
     Ping {
         to: BoatId,

@@ -56,7 +56,9 @@ use self::{
 };
 pub use self::{
     config::Config,
-    messages::{Beacon, Claim, ClaimState, Delegate, Message, Needs, OverlapLimit, Params, Schedule, Subtree},
+    messages::{
+        Beacon, Claim, ClaimState, Delegate, Message, Needs, OverlapLimit, Params, Schedule, Subtree,
+    },
 };
 use crate::{
     Context, Input, Payload, Strategy, SymbolId,

@@ -43,7 +43,8 @@ impl Peer {
         Self {
             id,
             is_delegate: false,
- position: None, was_due: false,
+            position: None,
+            was_due: false,
             hears: BitSet::default(),
             doubted_list: None,
             subtree: Subtree::LEAF,
@@ -109,7 +110,13 @@ impl Peer {
 
     /// Forgets any earlier schedule. Until it speaks, and not for long, it is taken to lack these chunks.
     pub fn presume(&mut self, lacks: &BitSet, utility: &Utility) {
-        *self = Self { is_delegate: self.is_delegate, position: self.position, hears: std::mem::take(&mut self.hears), subtree: self.subtree, ..Self::new(self.id) };
+        *self = Self {
+            is_delegate: self.is_delegate,
+            position: self.position,
+            hears: std::mem::take(&mut self.hears),
+            subtree: self.subtree,
+            ..Self::new(self.id)
+        };
         (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
         self.weigh(utility);
     }

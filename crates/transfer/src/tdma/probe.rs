@@ -102,7 +102,8 @@ impl Probe {
     ) -> Option<Self> {
         let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, chunk.stream)?);
         let nominal = coordinator.limits.nominal;
-        let only_pings = cached.is_some() || cx.radio.is_capped() && nominal * BATCH.into() > LONGEST_CAPPED_BATCH;
+        let only_pings =
+            cached.is_some() || cx.radio.is_capped() && nominal * BATCH.into() > LONGEST_CAPPED_BATCH;
         if only_pings {
             // The estimate may be false, and a schedule that is too quick cannot find that out.
             let frame_time = cached.map_or(0, |params| params.frame_time).max(nominal.as_micros() as u32);
@@ -169,7 +170,8 @@ impl Probe {
             cx.broadcast(&Message::TimeBatch { last: batch.end - 1 });
         }
         // If the radio is slower than we thought, earlier batches are still in its queue.
-        let time_for = |frames: usize| self.coordinator.frame_time().mul_f64(frames as f64 * 1.01 * cx.radio.slowdown());
+        let time_for =
+            |frames: usize| self.coordinator.frame_time().mul_f64(frames as f64 * 1.01 * cx.radio.slowdown());
         self.wake_at = (cx.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
         self.sent = batch.end;
     }

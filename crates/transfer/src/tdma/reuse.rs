@@ -122,7 +122,9 @@ mod tests {
     fn a_sender_that_slowed_us_and_others_as_near_are_avoided_for_a_while() {
         let topology = topology([peer(1, &[7, 8], &[]), peer(2, &[], &[])]);
         let mut interferers = Interferers::default();
-        let avoided = |it: &Interferers| [7, 8, 9].map(|boat| it.contains(BoatId(boat), &topology));
+        let avoided = |it: &Interferers| {
+            [7, 8, 9].map(|boat| it.contains(BoatId(boat), || topology.overlap(BoatId(boat))))
+        };
         interferers.slowed_by(Interferer { boat: BoatId(7), overlap: 0.5, is_stronger: true });
         assert_eq!(avoided(&interferers), [true, true, false]);
         (0..11).for_each(|_| interferers.end_round(None, 10.0));
@@ -130,10 +132,12 @@ mod tests {
     }
 
     #[test]
-    fn one_turn_in_three_is_free_and_every_other_is_not() {
-        for (every, is_held_back) in [(3, false), (2, true)] {
-            let mut duty = DutyCycle::new(0.35, false);
-            (0..30).for_each(|round| duty.begin_round(round % every == 0));
+    fn a_boat_may_repeat_one_chunk_in_five_and_not_every_other() {
+        for (every, is_held_back) in [(5, false), (2, true)] {
+            let (mut duty, config) = (DutyCycle::default(), Config::default());
+            for chunk in 0..30 {
+                (0..=u16::from(chunk % every == 0)).for_each(|_| duty.sends(&config, chunk, 1.0));
+            }
             assert_eq!(duty.most_jammed().is_some(), is_held_back);
         }
     }

@@ -48,7 +48,8 @@ impl Round {
         let few = u64::from(params.delay).div_ceil(frame) as u32;
         let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
         let duty = params.duty.get();
-        let run_ms = if duty < 1.0 { config.capped_period_ms as f64 * duty } else { config.open_slot_every_ms as f64 };
+        let run_ms =
+            if duty < 1.0 { config.capped_period_ms as f64 * duty } else { config.open_slot_every_ms as f64 };
         let parts = body.min((f64::from(body) * frame as f64 / (run_ms * 1000.0)).ceil() as u32);
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
         let frames_of = |step| if step == 0 { config.first_step_frames } else { config.step_frames };
@@ -57,9 +58,11 @@ impl Round {
         for (slots_before, frames) in open.chain(election) {
             let begins = start + u64::from(slots_before) * frame + silent;
             let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
-            let run = f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;
+            let run =
+                f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;
             let rest = run * (1.0 / duty - 1.0);
-            let length = if slots_before >= body { air / duty + rest } else { air.max(rest) } as u64 + 2 * config.guard_us;
+            let length = if slots_before >= body { air / duty + rest } else { air.max(rest) } as u64
+                + 2 * config.guard_us;
             silent += length;
             control.push(ControlSlot { span: begins..begins + length, slots_before });
         }

@@ -50,7 +50,11 @@ mod tests {
             peers.push(Peer::new(BoatId(boat)));
         }
         peers.iter_mut().for_each(|peer| peer.subtree.share = 39 * 16);
-        let subtree = Subtree::count(&Config { subtree_power: 0.5, ..Config::default() }, &neighbours, &peers.iter().collect::<Vec<_>>());
+        let subtree = Subtree::count(
+            &Config { subtree_power: 0.5, ..Config::default() },
+            &neighbours,
+            &peers.iter().collect::<Vec<_>>(),
+        );
         assert_eq!((subtree.share, subtree.importance()), (20 * 16, 10.0));
     }
 }

@@ -158,7 +158,8 @@ pub(super) fn check_pace(
     let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
     let (due, slot) = (round.slot_at(left_the_air), round.slot_of(number, code_length));
     // Measured in time, since a symbol that spills into a rest would otherwise never seem late.
-    let late = (left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time)).saturating_sub(1);
+    let late = (left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time))
+        .saturating_sub(1);
     let late = if round.params.duty < Fraction::ONE { late as u32 } else { due.saturating_sub(slot + 1) };
     if (BACKLOG..MAX_BACKLOG).contains(&late) && cx.speaks(COMPLAINERS) {
         cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late: late as u8 + 1 });

@@ -125,7 +125,12 @@ impl Election {
     }
 
     /// The winner that is likeliest to slow us: the nearest that has not been cleared, even if we share no neighbour.
-    pub fn likeliest_interferer(&self, config: &Config, topology: &Topology, interferers: &Interferers) -> Option<Interferer> {
+    pub fn likeliest_interferer(
+        &self,
+        config: &Config,
+        topology: &Topology,
+        interferers: &Interferers,
+    ) -> Option<Interferer> {
         let far = self.known.iter().filter(|known| known.stands && !known.is_neighbour);
         let suspects = far.map(|known| Interferer {
             boat: known.boat,
@@ -143,14 +148,22 @@ impl Election {
         let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
-        let echo = if echoes { topology.part_of(config, config.echo_beacons).min(crowd::share(config.echo_beacons, speakers).max(1.0)) } else { 0.0 };
+        let echo = if echoes {
+            topology
+                .part_of(config, config.echo_beacons)
+                .min(crowd::share(config.echo_beacons, speakers).max(1.0))
+        } else {
+            0.0
+        };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
         let witnesses = clash
             .and_then(|(a, b)| Some(topology.get(a.boat)?.hears.count_common(&topology.get(b.boat)?.hears)));
         // We are one ourselves, so none means that a list is missing.
-        own.max(echo).max(witnesses.map_or(0.0, |witnesses| crowd::share(config.clash_beacons, if witnesses == 0 { speakers } else { witnesses })))
+        own.max(echo).max(witnesses.map_or(0.0, |witnesses| {
+            crowd::share(config.clash_beacons, if witnesses == 0 { speakers } else { witnesses })
+        }))
     }
 
     /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears.
@@ -188,7 +201,10 @@ impl Election {
             Some("nothing_to_give")
         } else if stronger.iter().any(|known| known.is_neighbour) {
             Some("a_neighbour_won")
-        } else if stronger.iter().any(|known| interferers.contains(known.boat, || topology.nearness(&utility.config, known.boat, known.claim.position))) {
+        } else if stronger.iter().any(|known| {
+            interferers
+                .contains(known.boat, || topology.nearness(&utility.config, known.boat, known.claim.position))
+        }) {
             Some("an_interferer_won")
         } else if !is_worth_it(situation, &stronger) {
             Some("it_would_collide")
@@ -237,13 +253,18 @@ fn score(Situation { topology, plan, utility, .. }: Situation) -> u16 {
 }
 
 /// We would serve the neighbours that hear no stronger sender, and jam those that hear exactly one.
-fn is_worth_it(Situation { topology, plan, utility, interference, .. }: Situation, stronger: &[&Known]) -> bool {
+fn is_worth_it(
+    Situation { topology, plan, utility, interference, .. }: Situation,
+    stronger: &[&Known],
+) -> bool {
     let (mut served, mut spoilt) = (0.0, 0.0);
     for (peer, gain) in topology.peers.iter().zip(&plan.gains) {
         let mut heard = stronger.iter().filter(|known| peer.hears(known.boat));
         match (heard.next(), heard.next()) {
             (None, _) => {
-                let survives = |other: &&Known| interference.survives(peer.position, topology.position, other.claim.position);
+                let survives = |other: &&Known| {
+                    interference.survives(peer.position, topology.position, other.claim.position)
+                };
                 let chance = stronger.iter().map(survives).fold(1.0, f64::min);
                 served += gain * chance;
                 spoilt += gain * (1.0 - chance) * utility.config.unseen_harm;
