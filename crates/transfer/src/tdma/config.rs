@@ -109,6 +109,9 @@ tuning! {
     /// From all the boats that hear two claims which clash [12].
     clash_beacons: f64 = 3.0,
 
+    /// The most claims of others that one beacon repeats [58].
+    repeated_claims: usize = 8,
+
     // The guard.
 
     /// Whether a schedule is believed only once two beacons agree on it [27].

@@ -404,10 +404,10 @@ impl Member {
         }
         if self.election.step == 0 {
             let quota = (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons);
-            return topology.part_of(config, quota);
+            return topology.part_of(quota);
         }
         let at_most_one =
-            |has_reason, quota| if has_reason { topology.part_of(config, quota).min(1.0) } else { 0.0 };
+            |has_reason, quota| if has_reason { topology.part_of(quota).min(1.0) } else { 0.0 };
         let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS };
         (self.election.beacons(config, topology, &self.prediction.needs.chunks))
             .max(at_most_one(self.needs_changed, config.changed_needs_beacons))
@@ -452,7 +452,7 @@ impl Member {
         // One strait that misses a change of parameters cuts off all that is behind it.
         let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
         let describes = self.timing.is_news() || warns || is_first_step && topology.speaks(cx, DESCRIPTIONS);
-        let [one_hop, two_hop] = self.election.claims_to_repeat(topology);
+        let [one_hop, two_hop] = self.election.claims_to_repeat(&self.config, topology);
         let beacon = Beacon {
             tag: self.timing.schedule.tag(),
             clock: self.timing.clock.read(cx.now) / Beacon::TICK,
@@ -470,7 +470,9 @@ impl Member {
         };
         self.needs_changed = false;
         let class = if is_first_step { Class::Beacon } else { Class::Control };
-        cx.air.send(class, None, vec![Payload::new(&Message::Beacon(Box::new(beacon)))]);
+        let beacon = Payload::new(&Message::Beacon(Box::new(beacon)));
+        note!(cx, "beacon", "", step = self.election.step, bytes = beacon.frame_len(), speakers = topology.speakers().count());
+        cx.air.send(class, None, vec![beacon]);
     }
 
     fn hear_beacon(&mut self, cx: &mut Context, topology: &mut Topology, from: BoatId, beacon: &Beacon) {

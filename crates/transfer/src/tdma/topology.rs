@@ -30,7 +30,8 @@ const REFRESH_AFTER: u8 = 16;
 pub(super) struct Topology {
     pub role: Role,
     /// This boat's own.
-    pub subtree: Subtree,
+    subtree: Subtree,
+    voice: f64,
     pub position: Option<Position>,
     /// In metres: about as far as a boat can be heard.
     range: f64,
@@ -77,9 +78,8 @@ impl Topology {
 
     /// This boat's part of a `quota` of beacons that every speaker has a reason to send. Few boats can pass word through
     /// a strait, and they are those with large subtrees. So they have a larger part.
-    pub fn part_of(&self, config: &Config, quota: f64) -> f64 {
-        let parts = self.subtree.importance().powf(config.relay_voice).max(1.0);
-        crowd::share(quota * parts, self.speakers().count())
+    pub fn part_of(&self, quota: f64) -> f64 {
+        (quota * self.voice).min(crowd::share(quota, self.speakers().count()).max(1.0) * 2.0)
     }
 
     pub fn greeting(&self, config: &Config, neighbours: &Neighbours) -> Message {
@@ -148,6 +148,9 @@ impl Topology {
         let distances = self.delegates().filter_map(|peer| Some(peer.position?.distance_to(&self.position?)));
         self.range = super::samples::quantile(distances, 0.95).unwrap_or(0.0);
         self.subtree = Subtree::count(config, cx.neighbours, &self.delegates().collect::<Vec<_>>());
+        let parts = |subtree: Subtree| subtree.importance().powf(config.relay_voice).max(1.0);
+        let others: f64 = self.speakers().map(|peer| parts(peer.subtree)).sum();
+        self.voice = parts(self.subtree) / (others + parts(self.subtree));
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
         self.role.review(cx, config, list.iter().map(BoatId));
         if cx.now >= self.list_at && self.role.is_delegate {

@@ -30,7 +30,6 @@ const SAME_SCORE: u16 = 3;
 const NEWS_FOR: usize = 3;
 /// The most that an honest claim's revision can rise in one step.
 const REVISIONS_A_STEP: usize = 2;
-const MAX_REPEATED: usize = 8;
 const MAX_KNOWN: usize = 64;
 
 /// All that a boat's decision rests on, besides the claims that it has heard.
@@ -149,9 +148,7 @@ impl Election {
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
         let echo = if echoes {
-            topology
-                .part_of(config, config.echo_beacons)
-                .min(crowd::share(config.echo_beacons, speakers).max(1.0))
+            topology.part_of(config.echo_beacons)
         } else {
             0.0
         };
@@ -167,13 +164,13 @@ impl Election {
     }
 
     /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears.
-    pub fn claims_to_repeat(&self, topology: &Topology) -> [Vec<(BoatId, Claim)>; 2] {
+    pub fn claims_to_repeat(&self, config: &Config, topology: &Topology) -> [Vec<(BoatId, Claim)>; 2] {
         let matters = |it: &&Known| it.is_neighbour || topology.peers.iter().any(|peer| peer.hears(it.boat));
         let mut known: Vec<_> = self.known.iter().filter(matters).collect();
         known.sort_by_key(|it| {
             Reverse((it.is_neighbour && it.stands, it.is_neighbour && self.is_news(it.changed), it.changed))
         });
-        known.truncate(MAX_REPEATED);
+        known.truncate(config.repeated_claims);
         let claims =
             |near| known.iter().filter(|it| it.is_neighbour == near).map(|it| (it.boat, it.claim)).collect();
         [claims(true), claims(false)]
