@@ -58,6 +58,8 @@ tuning! {
     subtree_weights: bool = true,
     /// It weighs their number to this power [58].
     subtree_power: f64 = 0.5,
+    /// A delegate's needs count for this many rounds after its last beacon [58].
+    needs_last_rounds: u8 = 1,
     /// The margin for part of a chunk is this power of the part. Chance alone would make it a half, but a top-up
     /// that falls short holds the chunk back for three more rounds [53].
     top_up_margin_power: f64 = 0.2,

@@ -12,6 +12,8 @@ use driftnet_base::{BitSet, BoatId, Neighbours, Time, seconds};
 use super::{Config, peer::Peer};
 use crate::Context;
 
+/// A delegate stays one until it is over the limit by one part in this many, so that lost beacons do not change roles.
+const STICKINESS: usize = 4;
 /// A few hellos in a row.
 const NAMED_FOR: Duration = seconds(90);
 
@@ -49,7 +51,8 @@ impl Role {
         let Context { now, id, neighbours, .. } = *cx;
         self.reaches.retain(|&boat, _| neighbours.is_nearer(boat));
         let lower = delegates.filter(|&other| rank(other) < rank(id)).count();
-        self.is_delegate = lower < config.delegates || now < self.named_until || id == BoatId::SHORE;
+        let most = config.delegates + if self.is_delegate { config.delegates / STICKINESS } else { 0 };
+        self.is_delegate = lower < most || now < self.named_until || id == BoatId::SHORE;
     }
 }
 

@@ -43,7 +43,7 @@ const HUNGRY_AFTER: f64 = 4.0;
 /// takes only one turn in so many, since a boat that has a turn answers no pull.
 const EMPTY_TURNS: u8 = 3;
 const TURNS_LET_PASS: u8 = 8;
-/// A volunteer speaks once more after its reason has gone, so that no sender goes on serving it.
+/// A volunteer goes on for this many elections, and so does a delegate that steps down, so that the rest know.
 const VOLUNTEER_FOR: u8 = 2;
 /// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
 const STALLED_AFTER: u8 = 3;
@@ -293,13 +293,14 @@ impl Member {
     fn consider_volunteering(&mut self, cx: &mut Context, topology: &Topology) {
         // Boats further out are often needier, and are served by other senders.
         let is_beside_us =
-            |peer: &&Peer| !cx.neighbours.is_further_out(peer.id) && !peer.is_deaf(&self.utility);
+            |peer: &&Peer| !cx.neighbours.is_further_out(peer.id) && peer.silent == 0 && !peer.is_deaf(&self.utility);
         let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
         let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
         let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
         self.volunteers_for = self.volunteers_for.saturating_sub(1);
-        if !topology.role.is_delegate
-            && chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance)
+        if topology.role.is_delegate {
+            self.volunteers_for = VOLUNTEER_FOR;
+        } else if chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance)
         {
             note!(cx, "volunteer", "");
             self.volunteers_for = VOLUNTEER_FOR;

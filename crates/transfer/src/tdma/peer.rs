@@ -10,9 +10,8 @@ const DEAF_BELOW: f64 = 0.45;
 const DEAF_WEIGHT: f64 = 0.3;
 /// A boat that does not hear us weighs this much less again, so that a sender which it does hear wins.
 const OUT_OF_REACH: f64 = 0.1;
-/// After this many rounds without a beacon, a delegate is taken to need nothing. A volunteer is sooner.
+/// After this many rounds without a beacon, a delegate is taken to have gone.
 const GONE_AFTER: u8 = 6;
-const VOLUNTEER_GONE_AFTER: u8 = 2;
 /// A list of neighbours that drops more than this share of the last may have been altered.
 const MOST_DROPPED: f64 = 0.15;
 
@@ -96,7 +95,7 @@ impl Peer {
     }
 
     pub fn is_gone(&self) -> bool {
-        self.silent > if self.is_delegate { GONE_AFTER } else { VOLUNTEER_GONE_AFTER }
+        self.silent > if self.is_delegate { GONE_AFTER } else { 1 }
     }
 
     pub fn is_waiting(&self, utility: &Utility) -> bool {
@@ -117,7 +116,7 @@ impl Peer {
             subtree: self.subtree,
             ..Self::new(self.id)
         };
-        (self.needs.chunks, self.silent) = (lacks.clone(), GONE_AFTER / 2);
+        (self.needs.chunks, self.silent) = (lacks.clone(), 0);
         self.weigh(utility);
     }
 
@@ -158,7 +157,9 @@ impl Peer {
         self.was_due = false;
         self.delivery.end_round();
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
-        if self.is_gone() {
+        // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
+        // a volunteer hears, so its needs cannot be followed at all.
+        if !self.is_delegate || self.silent > utility.config.needs_last_rounds {
             (self.needs, self.weight) = (Needs::default(), 0.0);
         }
     }
