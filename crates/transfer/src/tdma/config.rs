@@ -40,11 +40,11 @@ tuning! {
     // Who takes part.
 
     /// A boat is a delegate while fewer than this many delegates around it have a lower rank [58].
-    delegates: usize = 40,
+    delegates: usize = 24,
     /// A delegate names this many neighbours that are nearer to shore, which makes them delegates too [58].
-    parents: usize = 4,
+    parents: usize = 3,
     /// A parent that is a delegate already counts as if it had this many times its reach [58].
-    incumbency: f64 = 1.2,
+    incumbency: f64 = 2.0,
     /// Any other boat volunteers only while fewer than this many of those who speak need more [58].
     volunteers: usize = 12,
     /// And about this many of them send a beacon in each round for no reason, to carry their hellos [58].
@@ -59,7 +59,7 @@ tuning! {
     /// It weighs their number to this power [58].
     subtree_power: f64 = 0.5,
     /// A delegate's needs count for this many rounds after its last beacon [58].
-    needs_last_rounds: u8 = 1,
+    needs_last_rounds: u8 = 2,
     /// The margin for part of a chunk is this power of the part. Chance alone would make it a half, but a top-up
     /// that falls short holds the chunk back for three more rounds [53].
     top_up_margin_power: f64 = 0.2,
@@ -99,7 +99,7 @@ tuning! {
 
     /// The fewest and the most in the election's first step. In between, each boat sends one [12].
     fewest_first_beacons: f64 = 36.0,
-    most_first_beacons: f64 = 90.0,
+    most_first_beacons: f64 = 60.0,
     /// In a later step, from all the boats whose needs have changed [12].
     changed_needs_beacons: f64 = 22.0,
     /// A relay has a larger part of those quotas: its importance, to this power [58].

@@ -50,6 +50,8 @@ pub(super) struct Election {
     id: BoatId,
     pub step: usize,
     pub own: Claim,
+    /// The score in our last beacon.
+    pub bid: u16,
     /// The step in which our own claim last changed, or needed saying again.
     own_changed: usize,
     /// Why this boat has no claim.
@@ -69,7 +71,7 @@ struct Known {
 
 impl Election {
     pub fn new(id: BoatId) -> Self {
-        Self { id, step: 0, own: Claim::default(), own_changed: 0, obstacle: None, known: Vec::new() }
+        Self { id, step: 0, own: Claim::default(), bid: 0, own_changed: 0, obstacle: None, known: Vec::new() }
     }
 
     /// Takes a boat's claim, at first or second hand.
@@ -147,11 +149,7 @@ impl Election {
         let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
-        let echo = if echoes {
-            topology.part_of(config.echo_beacons)
-        } else {
-            0.0
-        };
+        let echo = if echoes { topology.part_of(config.echo_beacons) } else { 0.0 };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
@@ -222,7 +220,10 @@ impl Election {
             !stronger.iter().any(|known| peer.hears(known.boat))
                 && self.known.iter().all(|it| it.boat != peer.id)
         };
-        let rivals = topology.peers.iter().filter(|peer| (peer.bid, peer.id) > self.rank()).filter(is_free);
+        // News raises every score above the bids that were heard. So our bid is compared with theirs, or all would claim.
+        let bid = self.own.score.min(self.bid);
+        let rivals =
+            topology.peers.iter().filter(|peer| (peer.bid, peer.id) > (bid, self.id)).filter(is_free);
         let (gone, left) = (self.step as i32 - 1, config.steps as i32 - 1 - self.step as i32);
         (rivals.count() as f64) < config.impatience.powi(gone).min(config.sorted_a_step.powi(left))
     }

@@ -51,8 +51,9 @@ fn winners(fleet: &[(u16, u16)]) -> Vec<usize> {
     let mut boats: Vec<_> = (0..fleet.len()).map(new).collect();
     for step in 0..Config::default().steps {
         boats.iter_mut().for_each(|boat| _ = boat.decide(step, None));
-        let beacon =
-            |boat: &Boat| (boat.election.own, boat.election.claims_to_repeat(&boat.topology).concat());
+        let beacon = |boat: &Boat| {
+            (boat.election.own, boat.election.claims_to_repeat(&Config::default(), &boat.topology).concat())
+        };
         for (from, (own, repeated)) in boats.iter().map(beacon).collect::<Vec<_>>().into_iter().enumerate() {
             for Boat { topology, election, .. } in boats
                 .iter_mut()
