@@ -10,7 +10,7 @@ const WIDEST_FACTOR: f64 = 100.0;
 /// `[transfer.NAME]`, in a boat's config or in a scenario.
 macro_rules! tuning {
     ($($(#[$doc:meta])* $field:ident: $type:ty = $default:expr,)*) => {
-        /// This strategy's tuning. A number in brackets is the journal entry that set the field.
+        /// This strategy's tuning. Each field names the journal entry that set it.
         #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
         #[serde(default, deny_unknown_fields)]
         pub struct Config {

@@ -3,137 +3,139 @@
 tuning! {
     // The round's layout.
 
-    /// Control slots in an election [14].
+    /// Control slots in an election (journal 14).
     steps: usize = 12,
-    /// The length of the first of them, of each later one, and of a slot outside the election, in frame times [14].
+    /// The length of the first of them, of each later one, and of a slot outside the election, in frame times (journal 14).
     first_step_frames: f64 = 6.8,
     step_frames: f64 = 1.5,
     open_slot_frames: f64 = 0.8,
-    /// Slots outside the election are at most this far apart. It is the longest that a rollback waits for one [12].
+    /// Slots outside the election are at most this far apart. It is the longest that a rollback waits for one (journal 12).
     open_slot_every_ms: u64 = 1500,
-    /// At each end of a control slot, for late timers and clocks that disagree [14].
+    /// At each end of a control slot, for late timers and clocks that disagree (journal 14).
     guard_us: u64 = 1600,
 
-    /// Under a cap, a run of symbols and the rest after it take at most this long together [59].
+    /// Under a cap, a run of symbols and the rest after it take at most this long together (journal 59).
     capped_period_ms: u64 = 400,
-    /// Runs take this much of what the cap allows. The remainder is for talk, and for runs that end late [59].
-    cap_fill: f64 = 0.89,
+    /// Runs take this much of what the cap allows, less this many frames in each round. That leaves room for talk, and
+    /// for senders whose radios defer to each other, until one of them stops (journal 59).
+    cap_fill: f64 = 0.95,
+    cap_spare_frames: f64 = 30.0,
 
     // The coordinator.
 
-    /// Standard deviations of loss that a round allows for, from chance alone [14].
+    /// Standard deviations of loss that a round allows for, from chance alone (journal 14).
     chance_margin: f64 = 3.0,
-    /// The same for uneven links and fades. It is quicker to top some listeners up than to wait for all [12].
+    /// The same for uneven links and fades. It is quicker to top some listeners up than to wait for all (journal 12).
     uneven_margin: f64 = 1.2,
-    /// Frames to spare even with no loss: a sender may start late, and a listener must decode before its turn [12].
+    /// Frames to spare even with no loss: a sender may start late, and a listener must decode before its turn (journal 12).
     spare_frames: f64 = 14.0,
-    /// Whether rounds are lengthened for the worst delivery ratio anywhere in the fleet [40].
+    /// Whether rounds are lengthened for the worst delivery ratio anywhere in the fleet (journal 40).
     follow_worst_delivery: bool = true,
-    /// It counts once it is under this share of the coordinator's own, and never as less than the second share [40].
+    /// It counts once it is under this share of the coordinator's own, and never as less than the second share (journal 40).
     worst_delivery_threshold: f64 = 0.92,
     worst_delivery_floor: f64 = 0.7,
-    /// Whether a link probe starts from the last schedule's estimate, and so need not time symbols in noise [45].
+    /// Whether a link probe starts from the last schedule's estimate, and so need not time symbols in noise (journal 45).
     cached_estimate: bool = true,
-    /// How long a schedule lasts after its coordinator renews it, unless 16 chunks take longer to send [53].
+    /// How long a schedule lasts after its coordinator renews it, unless 16 chunks take longer to send (journal 53).
     lease_s: u64 = 80,
 
     // Who takes part.
 
-    /// A boat is a delegate while fewer than this many delegates around it have a lower rank [58].
+    /// A boat is a delegate while fewer than this many delegates around it have a lower rank (journal 58).
     delegates: usize = 24,
-    /// A delegate names this many neighbours that are nearer to shore, which makes them delegates too [58].
+    /// A delegate names this many neighbours that are nearer to shore, which makes them delegates too (journal 58).
     parents: usize = 3,
-    /// A parent that is a delegate already counts as if it had this many times its reach [58].
+    /// A parent that is a delegate already counts as if it had this many times its reach (journal 58).
     incumbency: f64 = 2.0,
-    /// Any other boat volunteers only while fewer than this many of those who speak need more [58].
+    /// Any other boat volunteers only while fewer than this many of those who speak need more (journal 58).
     volunteers: usize = 12,
-    /// And about this many of them send a beacon in each round for no reason, to carry their hellos [58].
+    /// And about this many of them send a beacon in each round for no reason, to carry their hellos (journal 58).
     idle_beacons: f64 = 6.0,
 
     // The utility of a plan.
 
-    /// A boat that lacks `n` chunks weighs `e^(lag × n) × (1 + n)`, since the last boat is the one that counts [14].
+    /// A boat that lacks `n` chunks weighs `e^(lag × n) × (1 + n)`, since the last boat is the one that counts (journal 14).
     lag: f64 = 0.9,
-    /// Whether a boat weighs more for the boats that are fed through it [39].
+    /// Whether a boat weighs more for the boats that are fed through it (journal 39).
     subtree_weights: bool = true,
-    /// It weighs their number to this power [58].
+    /// It weighs their number to this power (journal 58).
     subtree_power: f64 = 0.5,
-    /// A delegate's needs count for this many rounds after its last beacon [58].
+    /// A delegate's needs count for this many rounds after its last beacon (journal 58).
     needs_last_rounds: u8 = 2,
     /// The margin for part of a chunk is this power of the part. Chance alone would make it a half, but a top-up
-    /// that falls short holds the chunk back for three more rounds [53].
+    /// that falls short holds the chunk back for three more rounds (journal 53).
     top_up_margin_power: f64 = 0.2,
-    /// Whether a sender XORs several chunks together, for listeners that lack different ones [13].
+    /// Whether a sender XORs several chunks together, for listeners that lack different ones (journal 13).
     xor_coding: bool = true,
-    /// A chunk is XORed in if it brings this many times the utility that it spoils [13].
+    /// A chunk is XORed in if it brings this many times the utility that it spoils (journal 13).
     xor_gain: f64 = 4.0,
 
     // The election.
 
-    /// The power to which a score favours a sender that suits all of its neighbours, since it silences them all [39].
+    /// The power to which a score favours a sender that suits all of its neighbours, since it silences them all (journal 39).
     tidiness: f64 = 2.0,
-    /// A claim must bring this many times the utility that it spoils [39].
+    /// A claim must bring this many times the utility that it spoils (journal 39).
     least_gain: f64 = 2.0,
-    /// And this share of the utility that it would have alone [39].
+    /// And this share of the utility that it would have alone (journal 39).
     least_share: f64 = 0.2,
-    /// For each step gone, the points by which a new claim must beat an older one. Late changes go unheard [12].
+    /// For each step gone, the points by which a new claim must beat an older one. Late changes go unheard (journal 12).
     stickiness: u16 = 4,
-    /// A boat claims in step `s` once fewer than `impatience^(s - 1)` free neighbours have bid more [12].
+    /// A boat claims in step `s` once fewer than `impatience^(s - 1)` free neighbours have bid more (journal 12).
     impatience: f64 = 2.0,
-    /// A late withdrawal frees a whole crowd. So that limit is also at most this, to the power of the steps left [42].
+    /// A late withdrawal frees a whole crowd. So that limit is also at most this, to the power of the steps left (journal 42).
     sorted_a_step: f64 = 3.0,
-    /// Whether a sender learns which far senders its radio defers to, and keeps out of their rounds [39].
+    /// Whether a sender learns which far senders its radio defers to, and keeps out of their rounds (journal 39).
     learn_interferers: bool = true,
-    /// Whether boats tell their positions, and learn from them which senders drown which listeners [62].
+    /// Whether boats tell their positions, and learn from them which senders drown which listeners (journal 62).
     learn_interference: bool = true,
-    /// The harm that a far sender does to our listeners, times this, is taken for the harm that we do to its [62].
+    /// The harm that a far sender does to our listeners, times this, is taken for the harm that we do to its (journal 62).
     unseen_harm: f64 = 1.0,
-    /// Whether positions, rather than shared neighbours, tell how near an interferer is [62].
+    /// Whether positions, rather than shared neighbours, tell how near an interferer is (journal 62).
     interferers_by_distance: bool = true,
-    /// Whether a boat that has repeated too many chunks waits for a round in which nobody is jammed [58].
+    /// Whether a boat that has repeated too many chunks waits for a round in which nobody is jammed (journal 58).
     duty_cycle: bool = true,
-    /// The repeats that each new chunk allows it. Once through costs 1.4 copies, and a link may carry two [58].
+    /// The repeats that each new chunk allows it. Once through costs 1.4 copies, and a link may carry two (journal 58).
     repeats_a_chunk: f64 = 0.2,
 
     // Beacons in one control slot. Most are for a whole neighbourhood together.
 
-    /// The fewest and the most in the election's first step. In between, each boat sends one [12].
+    /// The fewest and the most in the election's first step. In between, each boat sends one (journal 12).
     fewest_first_beacons: f64 = 36.0,
     most_first_beacons: f64 = 60.0,
-    /// In a later step, from all the boats whose needs have changed [12].
+    /// In a later step, from all the boats whose needs have changed (journal 12).
     changed_needs_beacons: f64 = 22.0,
-    /// A relay has a larger part of those quotas: its importance, to this power [58].
+    /// A relay has a larger part of those quotas: its importance, to this power (journal 58).
     relay_voice: f64 = 2.0,
-    /// From a boat whose own claim has changed [12].
+    /// From a boat whose own claim has changed (journal 12).
     own_claim_beacons: f64 = 1.5,
-    /// From all of its neighbours [14].
+    /// From all of its neighbours (journal 14).
     echo_beacons: f64 = 4.0,
-    /// From all the boats that hear two claims which clash [12].
+    /// From all the boats that hear two claims which clash (journal 12).
     clash_beacons: f64 = 3.0,
 
-    /// The most claims of others that one beacon repeats [58].
+    /// The most claims of others that one beacon repeats (journal 58).
     repeated_claims: usize = 8,
 
     // The guard.
 
-    /// Whether a schedule is believed only once two beacons agree on it [27].
+    /// Whether a schedule is believed only once two beacons agree on it (journal 27).
     confirm_schedules: bool = true,
-    /// Whether beacons may put the clock forward only a little in each round [27].
+    /// Whether beacons may put the clock forward only a little in each round (journal 27).
     limit_clock_slew: bool = true,
-    /// Whether a boat that is sent chunks and gains none weighs less, and is then passed over [27].
+    /// Whether a boat that is sent chunks and gains none weighs less, and is then passed over (journal 27).
     progress_check: bool = true,
-    /// It weighs less once it has wasted this many chunks, and is passed over after this many [43].
+    /// It weighs less once it has wasted this many chunks, and is passed over after this many (journal 43).
     slow_after_chunks: f64 = 3.0,
     greedy_after_chunks: f64 = 4.5,
-    /// It also weighs less once this boat has gained this many chunks without it [43].
+    /// It also weighs less once this boat has gained this many chunks without it (journal 43).
     left_behind_chunks: f64 = 6.0,
-    /// Whether a boat that wins rounds and sends nothing loses its say until it is heard to send [43].
+    /// Whether a boat that wins rounds and sends nothing loses its say until it is heard to send (journal 43).
     promise_check: bool = true,
 
     // Pulling beside a schedule.
 
-    /// Whether a boat that the schedule leaves hungry pulls as well [12].
+    /// Whether a boat that the schedule leaves hungry pulls as well (journal 12).
     pull_when_starved: bool = true,
-    /// The most of the air that pulls get where a schedule is at work [27].
+    /// The most of the air that pulls get where a schedule is at work (journal 27).
     pull_share: f64 = 0.1,
 }

@@ -25,6 +25,8 @@ use crate::{Class, Context, Payload};
 /// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
 const DESCRIPTIONS: f64 = 8.0;
 const NEWS_BEACONS: f64 = 2.0;
+/// News of a change must cross every strait before it is due, and a boat believes it only from two beacons.
+const CHANGE_BEACONS: f64 = 6.0;
 /// A new schedule is announced this many times.
 const ANNOUNCEMENTS: u64 = 4;
 /// Boats that have finished stay in the schedule, to pass on its lease, until it has been idle everywhere for this
@@ -47,6 +49,7 @@ const TURNS_LET_PASS: u8 = 8;
 const VOLUNTEER_FOR: u8 = 2;
 /// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
 const STALLED_AFTER: u8 = 3;
+const STOPS_UNDER_A_CAP: f64 = 0.7;
 /// From this step on few claims change, so a boat that has one gets its symbols ready.
 const PREPARE_FROM: usize = 4;
 /// A round that we reach this late, in microseconds, was slept through.
@@ -407,11 +410,12 @@ impl Member {
             let quota = (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons);
             return topology.part_of(quota);
         }
-        let at_most_one = |has_reason, quota| if has_reason { topology.part_of(quota).min(1.0) } else { 0.0 };
-        let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS };
+        let part = |has_reason, quota, most: f64| if has_reason { topology.part_of(quota).min(most) } else { 0.0 };
+        let news = if self.timing.schedule.next.is_some() { CHANGE_BEACONS } else { NEWS_BEACONS };
+        let news = if self.timing.coordinator.is_some() { f64::MAX } else { news };
         (self.election.beacons(config, topology, &self.prediction.needs.chunks))
-            .max(at_most_one(self.needs_changed, config.changed_needs_beacons))
-            .max(at_most_one(self.timing.is_news(), news))
+            .max(part(self.needs_changed, config.changed_needs_beacons, 1.0))
+            .max(part(self.timing.is_news(), news, 2.0))
     }
 
     /// Brings the prediction, the plan and the claim up to date.
@@ -532,7 +536,8 @@ impl Member {
     }
 
     /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole chunk is
-    /// better than two halves, so the weaker stops. If neither knows which that is, they share the round.
+    /// better than two halves, so the weaker stops. If neither knows which that is, they share the round. Under a
+    /// cap they cannot, so each stops by chance.
     fn hear_backlog(&mut self, cx: &mut Context, slot: u32, late: u32) {
         if !self.turn.as_mut().is_some_and(|turn| turn.back_off(&self.timing.round, slot, late)) {
             return;
@@ -543,6 +548,8 @@ impl Member {
                 self.interferers.slowed_by(interferer);
             }
             self.turn.take_if(|_| interferer.is_stronger);
+        } else if cx.radio.is_capped() && cx.rng.f64() < STOPS_UNDER_A_CAP {
+            self.turn = None;
         }
     }
 

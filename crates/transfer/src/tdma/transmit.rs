@@ -23,6 +23,9 @@ const UNHEARD: f64 = 1.3;
 const BACKLOG: u32 = 4;
 const MAX_BACKLOG: u32 = 128;
 const COMPLAINERS: f64 = 0.5;
+/// Under a cap a run is only a few symbols long, and every late one counts against the cap.
+const CAPPED_BACKLOG: u32 = 1;
+const CAPPED_COMPLAINERS: f64 = 1.5;
 
 pub(super) struct Turn {
     stream: StreamId,
@@ -72,7 +75,8 @@ impl Turn {
         }
         self.slot += late;
         self.resumed = self.slot;
-        f64::from(late) > SHARING * f64::from(since)
+        // A rest empties the queue, so under a cap a backlog never has long to grow.
+        round.params.duty < Fraction::ONE || f64::from(late) > SHARING * f64::from(since)
     }
 
     /// A neighbour's frame took so many slots of the air. Leaving as many empty keeps the radio's queue short.
@@ -157,11 +161,14 @@ pub(super) fn check_pace(
     let round = &timing.round;
     let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
     let (due, slot) = (round.slot_at(left_the_air), round.slot_of(number, code_length));
-    // Measured in time, since a symbol that spills into a rest would otherwise never seem late.
-    let late = (left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time))
-        .saturating_sub(1);
-    let late = if round.params.duty < Fraction::ONE { late as u32 } else { due.saturating_sub(slot + 1) };
-    if (BACKLOG..MAX_BACKLOG).contains(&late) && cx.speaks(COMPLAINERS) {
+    let (late, tolerated, complainers) = if round.params.duty < Fraction::ONE {
+        // Slots stand still in a rest, so a symbol that spills into one is judged by the time.
+        let late = left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time);
+        (late.saturating_sub(1) as u32, CAPPED_BACKLOG, CAPPED_COMPLAINERS)
+    } else {
+        (due.saturating_sub(slot + 1), BACKLOG, COMPLAINERS)
+    };
+    if (tolerated..MAX_BACKLOG).contains(&late) && cx.speaks(complainers) {
         cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late: late as u8 + 1 });
     }
     slot <= due + u32::from(BATCH) + 4 * BACKLOG
