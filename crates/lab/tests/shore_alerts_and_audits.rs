@@ -74,6 +74,38 @@ fn of_two_shores_the_one_in_use_leads_and_both_alert_until_one_stops() {
     }
 }
 
+/// The one that leads comes first.
+fn two_with_one_rollout() -> [ShoreAlone; 2] {
+    let mut shores = two_shores();
+    for shore in &mut shores {
+        shore.hear(1..=BOATS, well);
+        assert_eq!(shore.order(Order::Begin(NEW, Plan::default())), Some(Ok(())));
+    }
+    run_together(&mut shores, 60);
+    shores.sort_by_key(|shore| shore.view().alerts == [Alert::SecondShore { standing_by: true }]);
+    shores
+}
+
+#[test]
+fn a_shore_that_stands_by_refuses_what_it_cannot_do() {
+    let [mut leader, mut standby] = two_with_one_rollout();
+    let begin = Order::Begin(NEW, Plan::default());
+    for order in [Order::Pause(NEW), Order::Resume(NEW), Order::Promote(NEW), begin] {
+        assert!(standby.order(order).unwrap().unwrap_err().contains("another shore leads"));
+    }
+    assert_eq!(standby.order(Order::Abort(NEW)), Some(Ok(())));
+    assert_eq!(leader.order(Order::Pause(NEW)), Some(Ok(())));
+}
+
+#[test]
+fn a_rollout_that_was_paused_does_not_go_on_when_the_other_shore_takes_over() {
+    let [mut leader, mut standby] = two_with_one_rollout();
+    assert_eq!(leader.order(Order::Pause(NEW)), Some(Ok(())));
+    standby.wait(125);
+    standby.hear(1..=BOATS, well);
+    assert_eq!(standby.percent(), 3.0);
+}
+
 #[test]
 fn missing_lists_from_before_a_restart_are_no_second_shore() {
     let (mut shore, mut recorded) = (ShoreAlone::new(), Vec::new());

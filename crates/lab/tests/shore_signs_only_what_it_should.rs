@@ -507,3 +507,22 @@ fn a_power_cut_in_any_job_costs_only_time() {
         }
     }
 }
+
+/// Their scores are as good as any, but they may have been far better.
+#[test]
+fn canaries_that_have_lost_their_baselines_never_promote() {
+    let mut shore = rolling_out(Plan::default());
+    shore.hear(canaries(&shore), |report| report.health.baseline = None);
+    shore.wait(60);
+    assert_eq!(shore.percent(), 4.5);
+}
+
+#[test]
+fn the_earlier_stages_falling_late_is_no_recall_if_the_last_is_in_the_same_storm_unheard() {
+    let mut shore = rolling_out(Plan::default());
+    (0..3).for_each(|_| shore.hear(1..=BOATS, well));
+    shore.reports.values_mut().for_each(storm);
+    shore.hear(shore.cohorts[1].1.clone().iter().map(|boat| boat.0), storm);
+    shore.wait(120);
+    assert!(!shore.is_rolled_back());
+}

@@ -11,6 +11,14 @@ fn in_its_first_seeds() {
     assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
 }
 
+/// Only these can have a pirate that usurps or spoils.
+#[test]
+fn in_the_seeds_after_those() {
+    let seeds = swarm::PINNED..swarm::PINNED + 60;
+    let failures = swarm::search(seeds, std::thread::available_parallelism().unwrap()).unwrap();
+    assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
+}
+
 /// They are kept as files, since a seed means something else once the swarm changes. Any change to the protocol
 /// moves a long story off its bug, so the later ones also have a short file, named for the cause. journal/bugs.md
 /// tells of each.

@@ -68,7 +68,8 @@ pub struct Health {
     pub baseline: Option<Score>,
     /// How long its samples of the running version cover.
     pub watched_s: u32,
-    /// If its score has fallen: what `watched_s` was when it fell. Zero if it fell on an earlier version.
+    /// If its score has fallen: what `watched_s` was when it fell, or just more than a soak that it had ended well
+    /// before a restart. Zero if it fell on an earlier version.
     pub fell_at_s: Option<u32>,
 }
 

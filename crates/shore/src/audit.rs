@@ -90,6 +90,8 @@ pub enum Ending {
     Superseded,
     /// Another release turned out to have the same number.
     Twins,
+    /// Another shore leads, and any rollout is that one's.
+    SecondShore,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -40,6 +40,9 @@ impl Shore {
     }
 
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
+        if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(version)) {
+            return Err(Refusal::StandingBy);
+        }
         let ledger = self.node.ledger();
         match order.decide(ledger, &self.credentials.roster(ledger), self.writer.audit.rollout.as_ref())? {
             Decision::Write(version, action) => self.audit(version, action, Some(ticket)),
@@ -124,6 +127,7 @@ impl Shore {
             _ if release.is_none() => Ending::RolledBack,
             _ if release.is_some_and(|release| has_twin(self.node.ledger(), release)) => Ending::Twins,
             _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
+            _ if self.second_shore.is_in_charge_of(version) => Ending::SecondShore,
             None if verdict == Some(Verdict::Healthy) => Ending::Complete,
             Some(next) if !rollout.paused && (percent == 0.0 || has_passed) => {
                 return self.advance(&next);

@@ -35,9 +35,10 @@ impl Observation {
             || self.report.is_some_and(|(state, health)| health.is_unhealthy(&state))
     }
 
-    fn has_soaked(&self, version: Version, watch: Watch, needs_baseline: bool) -> bool {
+    /// Other boats' scores can show that one without a baseline has fallen, but not that it has not.
+    fn has_soaked(&self, version: Version, watch: Watch) -> bool {
         let covers = |(state, health): (State, Health)| {
-            let telling = health.score.is_some() && (health.baseline.is_some() || !needs_baseline);
+            let telling = health.score.is_some() && health.baseline.is_some();
             state.running == Some(version) && telling && health.watched_s >= watch.soak_s
         };
         self.heard == Heard::Lately && !self.silent && self.report.is_some_and(covers)
@@ -102,14 +103,13 @@ impl Evidence {
         let outside =
             observations.iter().filter(|observation| observation.membership == Membership::Outside).count();
         let mut evidence = Self { included: observations.len() - outside, outside, ..Self::default() };
-        let earlier = earlier_scores(version, observations);
-        let (corroborated, floor) = (earlier.len() > 1, floor(watch, earlier, observations.len()));
+        let floor = floor(watch, earlier_scores(version, observations), observations.len());
         let (mut staged, mut others) = (Vec::new(), Vec::new());
         for observation in observations {
             let report = observation.report.filter(|_| observation.heard != Heard::Never);
             let low =
                 report.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some() && it.score < floor);
-            let fell = |health: Health| health.fell_at_s.is_some() || low && corroborated;
+            let fell = |health: Health| health.fell_at_s.is_some() || low;
             let unhealthy = report.is_some_and(|(_, health)| {
                 health.trial == Some(version) && fell(health) || observation.restarting != Restarting::No
             });
@@ -123,10 +123,7 @@ impl Evidence {
             }
             let blamed = report
                 .is_some_and(|report| evidence.count_staged(version, watch, observation, report, unhealthy));
-            // A score says nothing if it cannot be found low, or is low by one boat's word. That matters
-            // while there are boats left to spare.
-            let needs_baseline = outside > 0 && (floor.is_none() || low && !corroborated);
-            let answered = blamed || observation.has_soaked(version, watch, needs_baseline);
+            let answered = blamed || observation.has_soaked(version, watch);
             evidence.count_answer(observation, answered);
             let is_silent = observation.silent && !blamed;
             evidence.silent += usize::from(is_silent);
@@ -151,12 +148,12 @@ impl Evidence {
         // A boat that keeps restarting may seldom get as far as to say what it runs.
         let restarting = observation.restarting != Restarting::No && (runs || state.running.is_none());
         let blamed = refused || restarting || runs && unhealthy;
-        // Without a baseline the boat has restarted since it switched, and this is not its first soak.
+        // A boat without a baseline has no checkpoint, so this may not be its first soak.
         let fell_early =
             health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
         let in_soak = blamed && (refused || fell_early || observation.restarting == Restarting::FromTheStart);
-        let proven =
-            observation.membership == Membership::Earlier && runs && health.watched_s >= watch.soak_s;
+        let has_been_through = health.watched_s >= watch.soak_s || health.fell_at_s > Some(watch.soak_s);
+        let proven = observation.membership == Membership::Earlier && runs && has_been_through;
 
         self.staged.count(blamed);
         self.unhealthy_in_soak += usize::from(in_soak);
@@ -206,10 +203,10 @@ fn earlier_scores(version: Version, observations: &[Observation]) -> Vec<Score> 
     heard.filter_map(|observation| earlier(observation.report?)).collect()
 }
 
-/// A boat that restarted has lost its own earlier scores. It is unhealthy if it scores a drop below what nine boats
-/// in ten scored on older versions.
+/// A boat that never scored an older version, or has lost its disk, has no baseline. It is unhealthy if it scores a
+/// drop below what nine boats in ten scored on older versions. One boat's word is not enough for that.
 fn floor(watch: Watch, earlier: Vec<Score>, fleet: usize) -> Option<Score> {
-    let enough = earlier.len() >= FEWEST_PEERS.min(fleet / 2);
+    let enough = earlier.len() >= (fleet / 2).clamp(2, FEWEST_PEERS);
     Some(Score::new(quantile(earlier, 10).filter(|_| enough)?.value() - watch.drop.value()))
 }
 

@@ -5,7 +5,7 @@
 
 use driftnet_release::{BoatId, MAX_LISTED, Stamp};
 
-use crate::{Membership, Observation, ReportTable};
+use crate::{Evidence, Membership, Observation, ReportTable};
 
 /// Three in four must say that they are well, which leaves room for a few that are captured or dead.
 pub(crate) const ASKED: usize = 12;
@@ -17,11 +17,18 @@ pub(crate) struct Poll {
 }
 
 impl Poll {
-    pub fn begin(observations: &[Observation], after: Stamp, rng: &mut driftnet_base::Rng) -> Self {
+    /// It asks the boats that the accusers are compared with. At 100% those are the last stage's, if the accusers
+    /// are mostly of the earlier ones.
+    pub fn begin(
+        observations: &[Observation],
+        evidence: &Evidence,
+        after: Stamp,
+        rng: &mut driftnet_base::Rng,
+    ) -> Self {
+        let fell_late = evidence.outside == 0 && evidence.proven_fell_later * 2 > evidence.staged.unhealthy;
+        let asked = if fell_late { Membership::Newcomer } else { Membership::Outside };
         let seems_well = |observation: &&Observation| {
-            observation.membership == Membership::Outside
-                && observation.boat < MAX_LISTED
-                && !observation.is_unhealthy()
+            observation.membership == asked && observation.boat < MAX_LISTED && !observation.is_unhealthy()
         };
         let mut others: Vec<_> = observations.iter().filter(seems_well).collect();
         rng.shuffle(&mut others);

@@ -44,6 +44,8 @@ pub enum Refusal {
          check its radio, and try again"
     )]
     NotRecovered,
+    #[error("another shore leads, and this one stands by; give the order there, or stop that shore first")]
+    StandingBy,
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]

@@ -1,6 +1,6 @@
 //! Whether a boat keeps restarting on the version that it runs.
 //!
-//! A restart wipes all that the boat has measured, so shore keeps this count, from the boot that each report names.
+//! A boat does not count its restarts, so shore keeps this count, from the boot that each report names.
 //! Boats do lose power. So it takes several restarts in a row, much faster than on the boat's last version, and
 //! it counts against the version only as any other boat that is unhealthy does.
 

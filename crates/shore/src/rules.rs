@@ -32,6 +32,8 @@ pub(crate) struct Rules<'a> {
     pub widening: Widening,
     /// Shore has waited long enough for the stage's own boats to settle it.
     pub overdue: bool,
+    /// The doubt has lasted long enough to alert the operator.
+    pub has_lasted: bool,
 }
 
 impl Rules<'_> {
@@ -70,7 +72,7 @@ impl Rules<'_> {
         let level = if self.is_soak_over(self.evidence.silent) { AFTER_SOAK } else { DURING_SOAK };
         let beyond_chance = self.is_quorum(staged) && self.chance(staged, others) <= level;
         let most = self.is_majority(staged) && others.boats > 0 && !self.others_are_in_a_storm();
-        beyond_chance || most || if self.is_alone() { self.is_sick_in_last_soak() } else { self.is_island() }
+        beyond_chance || most || if self.is_alone() { self.is_sick_when_alone() } else { self.is_island() }
     }
 
     fn is_island(&self) -> bool {
@@ -83,25 +85,30 @@ impl Rules<'_> {
     }
 
     /// Hardly a boat is left on an old version, but some have run the new one much longer than the rest. Weather
-    /// harms both kinds alike, so it is the version if either kind is worse off. A fall during a boat's soak counts
-    /// however late shore hears of it.
-    fn is_sick_in_last_soak(&self) -> bool {
-        let Evidence {
-            unhealthy_in_soak, unhealthy_before, proven, proven_unhealthy, proven_fell_later, ..
-        } = *self.evidence;
-        let (staged, proven_boats) = (self.staged(), Tally::new(proven_unhealthy, proven));
-        let many_fell = self.is_worse_than_usual(Tally::new(unhealthy_in_soak, staged.boats));
-        if proven < FEWEST_CANARIES {
+    /// harms both kinds alike, so it is the version if either kind is worse off.
+    fn is_sick_when_alone(&self) -> bool {
+        self.earlier_stages_fell() || self.last_stage_fell()
+    }
+
+    /// A sickness that takes its time shows in the canaries first, however long that is. All of the earlier stages'
+    /// boats are counted, so that a few liars cannot pose as the only ones that have run it for long.
+    fn earlier_stages_fell(&self) -> bool {
+        let Evidence { included, newcomers, proven_unhealthy, .. } = *self.evidence;
+        let (earlier, rest) = (Tally::new(proven_unhealthy, included - newcomers), self.unproven());
+        let most = earlier.exceeds_one_in(2) && rest.boats > 0 && !self.is_storm(rest, OTHERS_IN_STORM);
+        self.is_quorum(earlier) && (most || self.chance(earlier, rest) <= DURING_SOAK)
+    }
+
+    /// A fall during a boat's soak counts however late shore hears of it.
+    fn last_stage_fell(&self) -> bool {
+        let Evidence { unhealthy_in_soak, proven, proven_unhealthy, proven_fell_later, .. } = *self.evidence;
+        let is_the_version = if proven < FEWEST_CANARIES {
             // They are too few for the test, but they can show that a storm has harmed them too.
-            let harmed_too = Tally::new(proven_fell_later, proven).plus(self.others());
-            return many_fell && !is_storm(harmed_too, STAGED_IN_STORM);
-        }
-        let rest = Tally::new(
-            staged.unhealthy + unhealthy_before - proven_unhealthy,
-            self.evidence.staged.boats - proven,
-        );
-        let is_worse = |these, those| self.chance(these, those) <= DURING_SOAK;
-        !self.is_soak_over(0) && is_worse(proven_boats, rest) || many_fell && is_worse(rest, proven_boats)
+            !self.is_storm(Tally::new(proven_fell_later, proven).plus(self.others()), STAGED_IN_STORM)
+        } else {
+            self.chance(self.unproven(), Tally::new(proven_unhealthy, proven)) <= DURING_SOAK
+        };
+        is_the_version && self.is_worse_than_usual(Tally::new(unhealthy_in_soak, self.staged().boats))
     }
 
     /// More are unhealthy than the others' rate explains. Only boats that have answered earn a margin for liars.
@@ -153,7 +160,15 @@ impl Rules<'_> {
     }
 
     fn others_are_in_a_storm(&self) -> bool {
-        is_storm(self.others(), OTHERS_IN_STORM)
+        self.is_storm(self.others(), OTHERS_IN_STORM)
+    }
+
+    /// More than one in `parts` are unhealthy. That takes two boats, since one may be faulty or captured. If there is
+    /// only one, it is believed until the doubt has lasted, unless it has no score to tell of the weather with.
+    fn is_storm(&self, boats: Tally, parts: usize) -> bool {
+        let has_no_score = self.evidence.others.unhealthy > 0 && self.evidence.others.score.is_none();
+        let one_is_enough = boats.boats == 1 && !self.has_lasted && !has_no_score;
+        boats.exceeds_one_in(parts) && (boats.unhealthy > 1 || one_is_enough)
     }
 
     /// Too few other boats are left for the test.
@@ -170,6 +185,12 @@ impl Rules<'_> {
         Tally::new(self.evidence.staged.unhealthy, self.evidence.included - self.evidence.silent)
     }
 
+    /// The staged boats that have been heard and are not proven, whether or not they have switched.
+    fn unproven(&self) -> Tally {
+        let Evidence { staged, unhealthy_before, proven, proven_unhealthy, .. } = *self.evidence;
+        Tally::new(staged.unhealthy + unhealthy_before - proven_unhealthy, staged.boats - proven)
+    }
+
     fn others(&self) -> Tally {
         Tally::new(self.evidence.others.unhealthy, self.evidence.others.boats)
     }
@@ -177,11 +198,6 @@ impl Rules<'_> {
     fn usual(&self) -> Tally {
         Tally::new(self.evidence.included / USUALLY_UNHEALTHY, self.evidence.included)
     }
-}
-
-/// More than one in `parts` are unhealthy, and that is not just one boat's word against another's.
-fn is_storm(boats: Tally, parts: usize) -> bool {
-    boats.exceeds_one_in(parts) && boats.unhealthy >= boats.boats.min(2)
 }
 
 /// How many of so many boats are not believed if they say that they are unhealthy.

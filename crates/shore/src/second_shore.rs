@@ -4,6 +4,7 @@
 //!   missing-report list that names this one was signed while this shore ran. No replay, and no missing-report list
 //!   from before a restart, can do that.
 //! - The shore of lower rank stands by. It takes no reports and judges nothing, so the other hears the whole fleet.
+//!   Orders do not pass between shores. So it gives up its own rollout, and refuses what only the leader can do.
 //! - Each forgets the other once no new missing-report list of its has come for a while.
 
 use std::time::Duration;
@@ -55,7 +56,13 @@ impl SecondShore {
         self.running.is_some()
     }
 
-    /// The shore that the operator is using leads. Otherwise chance decides, in the same way at both.
+    /// Whether the other shore leads, and would even if this one were told to stage that version.
+    pub fn is_in_charge_of(&self, version: Version) -> bool {
+        self.leads() && self.running.is_some_and(|(other, _)| other.staging >= Some(version))
+    }
+
+    /// Whether the other shore leads. The one that the operator is using does. Otherwise chance decides, in the same
+    /// way at both.
     pub fn leads(&self) -> bool {
         let rank = |signer: Signer| (signer.staging, signer.boot);
         self.running.is_some_and(|(other, _)| rank(other) > rank(self.own))

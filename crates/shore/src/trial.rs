@@ -63,7 +63,7 @@ impl Trial {
         let finding = self.judge.look(now, watch, evidence, Circumstances { checked, widening });
         let finding = self.finding.insert(finding);
         if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
-            self.poll.get_or_insert_with(|| Poll::begin(observations, stamp, rng));
+            self.poll.get_or_insert_with(|| Poll::begin(observations, &finding.evidence, stamp, rng));
         } else {
             self.poll = None;
         }

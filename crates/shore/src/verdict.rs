@@ -21,6 +21,8 @@ pub(crate) const FLOODED: Duration = seconds(240);
 /// Doubt alerts the operator after this long. It is the time that a release may take to arrive, so a soak that
 /// is this late is not waiting for the radio.
 const LASTING: Duration = seconds(900);
+/// Doubt is over only once it has been gone for this long, which is ample time to log a verdict and act on it.
+const LULL: Duration = seconds(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -81,9 +83,9 @@ pub struct Judge {
     began: Since,
     sick: Since,
     /// The stage's own boats should have settled it by now, and have not.
-    stalled: Since,
+    stalled: Spell,
     /// It has had no verdict though one was due, here or at the stage that this one widens.
-    undecided: Since,
+    undecided: Spell,
     clear_at: Option<Time>,
     accused: bool,
 }
@@ -111,8 +113,9 @@ impl Judge {
         let Circumstances { checked, widening } = circumstances;
         let looked = self.began.lasted(true, now);
         let is_due = evidence.soaked > 0 || looked >= watch.soak();
+        let has_lasted = self.undecided.since.is_some_and(|since| now - since >= LASTING);
         // Judged without the leniency that waiting brings, or the wait would begin again once it had paid off.
-        let strict = Rules { evidence: &evidence, widening, overdue: false };
+        let strict = Rules { evidence: &evidence, widening, overdue: false, has_lasted };
         let at_once = strict.verdict();
         // A version that looks sick by turns is stalled too, or one boat could put off every verdict by wavering.
         let is_stalled = matches!(at_once, Verdict::Sick | Unsure(Suspect))
@@ -136,7 +139,7 @@ impl Judge {
         };
 
         // A late soak is no news to an operator who signs the stages.
-        let is_late = (is_due || self.undecided.0.is_some()) && widening != Widening::Manual;
+        let is_late = (is_due || self.undecided.since.is_some()) && widening != Widening::Manual;
         let is_undecided = matches!(verdict, Unsure(doubt) if doubt != Soaking || is_late);
         let alert = self.undecided.lasted(is_undecided, now) >= LASTING
             || verdict == Unsure(FleetWideDrop)
@@ -153,5 +156,21 @@ impl Since {
     pub fn lasted(&mut self, holds: bool, now: Time) -> Duration {
         self.0 = holds.then(|| self.0.unwrap_or(now));
         self.0.map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
+/// Like [`Since`], but a break shorter than [`LULL`] does not set it back.
+#[derive(Clone, Copy, Default)]
+struct Spell {
+    since: Option<Time>,
+    lull: Since,
+}
+
+impl Spell {
+    fn lasted(&mut self, holds: bool, now: Time) -> Duration {
+        if self.lull.lasted(!holds, now) >= LULL {
+            self.since = None;
+        }
+        if holds { now - *self.since.get_or_insert(now) } else { Duration::ZERO }
     }
 }

@@ -1,7 +1,9 @@
 //! What a store holds when it is opened.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use driftnet_release::{BitSet, Record, Release, Trust, Verified};
+use driftnet_release::{BitSet, Record, Release, ReleaseId, Score, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
@@ -19,6 +21,7 @@ pub struct Contents {
     pub unfinished: Vec<Release>,
     /// Oldest version first.
     pub marks: Vec<(Release, Mark)>,
+    pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
 }
@@ -31,4 +34,15 @@ pub enum Mark {
     Failed,
     /// It has been given to the detector in this many runs of the daemon, and none lived to hear the answer.
     Tried(u8),
+}
+
+/// What a boat has measured of a staged version, and could not measure again after a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// How long it had run the version when it first ended a soak in good health, or zero. It is the first field,
+    /// so that the later of two checkpoints is the greater.
+    pub soaked_s: u32,
+    /// Its mean score on an older version, and how many samples that was of.
+    pub baseline: Score,
+    pub samples: u8,
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified, XorSet};
 
-use crate::{Mark, Past, Volume};
+use crate::{Checkpoint, Mark, Past, Volume};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -46,11 +46,13 @@ pub enum Job {
     Swap(Release),
     /// Needs no new space.
     Mark(Release, Mark),
+    /// Needs no new space. It shares a lane with `Swap`, so it is saved before the version runs.
+    SaveCheckpoint(Release, Checkpoint),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
     RemoveDelta(Release),
-    /// Shortens the log. The marks of a release go with its manifest.
+    /// Shortens the log. The marks and checkpoints of a release go with its manifest.
     Forget(Past),
     Scrub(Scrub),
 }
@@ -96,6 +98,7 @@ impl Job {
             | Self::VerifyFactory
             | Self::Swap(_)
             | Self::Mark(..)
+            | Self::SaveCheckpoint(..)
             | Self::RemoveVersion(_) => Lane::Swaps,
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
@@ -124,6 +127,7 @@ pub enum Done {
     VerifyFactory(Result<Repairs, JobError>),
     Swap(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
+    SaveCheckpoint(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),

@@ -26,7 +26,7 @@ mod versions;
 mod watched;
 
 pub use archive::Volume;
-pub use contents::{Contents, Mark};
+pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use files::ModelFiles;
 pub use forget::Past;

@@ -1,4 +1,4 @@
-//! What the log holds: signed records, this boat's marks, and shore's notes. All must be saved on a full disk.
+//! What the log holds: signed records, this boat's marks and checkpoints, and shore's notes. All must be saved on a full disk.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftnet_release::{Record, ReleaseId, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Mark, durable::Drafts, log::Log};
+use crate::{Checkpoint, Disk, Mark, durable::Drafts, log::Log};
 
 /// New kinds go at the end. An entry that this program does not know is kept, and otherwise ignored.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,8 @@ enum Entry {
         mark: Option<Mark>,
     },
     Note(Bytes),
+    /// A release's greatest wins.
+    Checkpoint(ReleaseId, Checkpoint),
 }
 
 pub(crate) struct Records {
@@ -30,18 +32,27 @@ pub(crate) struct Records {
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
 }
 
+/// What the log held when it was opened, besides the marks.
+pub(crate) struct Opened {
+    pub records: Vec<Verified<Record>>,
+    pub notes: Vec<Bytes>,
+    pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
+}
+
 impl Records {
     /// Brings `trust` up to date with the amendments in the log.
-    pub fn open(
-        disk: Arc<dyn Disk>,
-        trust: &mut Trust,
-    ) -> io::Result<(Self, Vec<Verified<Record>>, Vec<Bytes>)> {
+    pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust) -> io::Result<(Self, Opened)> {
         let (log, entries) = Log::open(disk)?;
         let (mut records, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let mut checkpoints = BTreeMap::new();
         for entry in entries.iter().filter_map(|entry| postcard::from_bytes(entry).ok()) {
             match entry {
                 Entry::Record(bytes) => records.push(bytes),
                 Entry::Note(note) => notes.push(note),
+                Entry::Checkpoint(release, checkpoint) => {
+                    let kept = checkpoints.entry(release).or_insert(checkpoint);
+                    *kept = checkpoint.max(*kept);
+                }
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -51,7 +62,7 @@ impl Records {
         }
         let (mut records, mut seen) = (trust.replay(records), BTreeSet::new());
         records.retain(|record| seen.insert(record.id));
-        Ok((Self { log, marks }, records, notes))
+        Ok((Self { log, marks }, Opened { records, notes, checkpoints }))
     }
 
     pub fn save(&mut self, records: &[Verified<Record>]) -> io::Result<()> {
@@ -62,6 +73,10 @@ impl Records {
         self.append([Entry::Note(note)].into_iter())
     }
 
+    pub fn save_checkpoint(&mut self, release: ReleaseId, checkpoint: Checkpoint) -> io::Result<()> {
+        self.append([Entry::Checkpoint(release, checkpoint)].into_iter())
+    }
+
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = notes.iter().collect();
         self.log.retain(drafts, |entry| match postcard::from_bytes(entry) {
@@ -70,7 +85,7 @@ impl Records {
         })
     }
 
-    /// Drops these records, their releases' marks, and every mark that a newer one has replaced.
+    /// Drops these records, their releases' marks and checkpoints, and every mark that a newer one has replaced.
     pub fn forget(&mut self, records: &[Verified<Record>], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = records.iter().map(|record| &record.bytes).collect();
         let gone: BTreeSet<_> =
@@ -81,6 +96,7 @@ impl Records {
                 !gone.contains(&release)
                     && self.marks.get(&release).is_some_and(|(newest, _)| *newest == serial)
             }
+            Ok(Entry::Checkpoint(release, _)) => !gone.contains(&release),
             Ok(Entry::Note(_)) | Err(_) => true,
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.

@@ -14,7 +14,7 @@ use crate::{
     chunks::numbers,
     durable::{Drafts, file_len, or_later, tidy},
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
-    records::Records,
+    records::{Opened, Records},
     watched::Watched,
 };
 
@@ -53,7 +53,7 @@ impl Store {
         or_later(repair_charter(&*disk, &drafts, &charter));
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
-        let (mut log, records, notes) = Records::open(disk.clone(), &mut trust)?;
+        let (mut log, Opened { records, notes, checkpoints }) = Records::open(disk.clone(), &mut trust)?;
 
         let factory = trust.factory().clone();
         let mut contents = Contents {
@@ -62,6 +62,7 @@ impl Store {
             built: vec![factory.clone()],
             unfinished: Vec::new(),
             marks: vec![(factory.clone(), Mark::Loaded)],
+            checkpoints,
             records,
             notes,
         };
@@ -138,6 +139,9 @@ impl Store {
                 let result = self.records().set_mark(release.id(), Some(mark));
                 Done::Mark(release, mark, result.map_err(Into::into))
             }
+            Job::SaveCheckpoint(release, checkpoint) => Done::SaveCheckpoint(
+                self.records().save_checkpoint(release.id(), checkpoint).map_err(Into::into),
+            ),
             Job::RemoveVersion(release) => {
                 Done::RemoveVersion(release.clone(), self.remove_version(&release))
             }

@@ -54,6 +54,7 @@ impl Station {
             built: vec![FLEET.factory.release.clone()],
             marks: vec![(FLEET.factory.release.clone(), Mark::Loaded)],
             unfinished: Vec::new(),
+            checkpoints: Default::default(),
             notes: Vec::new(),
         };
         Self::start(id, kind, contents)

@@ -28,6 +28,7 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Ended(Ending::Complete) => "rollout complete".into(),
         AuditAction::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
         AuditAction::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),
+        AuditAction::Ended(Ending::SecondShore) => "rollout ended here, since another shore leads".into(),
         AuditAction::Ended(Ending::Twins) => "rollout ended, since two releases have this number".into(),
         AuditAction::Published { by } => format!("published by {}", author(by)),
         AuditAction::Amended { number, by } => {
@@ -60,7 +61,8 @@ fn trouble(alert: &Alert) -> String {
         Alert::Twins(version) => format!("two releases are numbered {version}"),
         Alert::SecondShore { standing_by: false } => "a second shore is running".into(),
         Alert::SecondShore { standing_by: true } => {
-            "a second shore is running, and this one leaves the reports and the verdict to it".into()
+            "a second shore is running, and this one leaves the reports, the verdict and the rollout to it"
+                .into()
         }
         Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
     }

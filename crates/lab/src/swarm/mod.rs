@@ -14,12 +14,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use rand::RngExt;
 use rayon::prelude::*;
 
 use crate::{
     checker::Violation,
     director::Outcome,
     history::{Happening, Line},
+    hostile::Tactic,
     scenario::{Chart, FACTORY, Rot, Scenario},
     seed::dice,
     sim,
@@ -28,6 +30,8 @@ use crate::{
 
 /// A fleet that needs more than this share of its time is shown, since the next like it may fail.
 const NEAR_MISS: f64 = 0.5;
+/// The tests have always played the seeds below this, so their stories stay as they are.
+pub const PINNED: u64 = 300;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -66,6 +70,13 @@ pub fn search(seeds: Range<u64>, threads: NonZero<usize>) -> Result<Vec<Failure>
     Ok(failures)
 }
 
+/// The tactic that takes the place of the first pirate's, in a third of the seeds that are not pinned.
+fn later_tactic(seed: u64) -> Option<Tactic> {
+    let mut dice = dice(seed, "swarm's later tactics", 0);
+    (seed >= PINNED && dice.random_ratio(1, 3))
+        .then(|| fleet::pick(&mut dice, &[Tactic::Usurp, Tactic::Spoil]))
+}
+
 struct Draw {
     seed: u64,
     scenario: String,
@@ -75,7 +86,7 @@ struct Draw {
 impl Draw {
     fn new(seed: u64) -> Self {
         let fleet = fleet::Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
-        let story = story::tell(&fleet, dice(seed, "swarm's story", 0));
+        let story = story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed));
         let scenario =
             format!("seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\n{}", fleet.settings);
         Self { seed, scenario, positions: fleet.positions }

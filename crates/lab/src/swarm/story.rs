@@ -57,11 +57,11 @@ struct Story<'a> {
 }
 
 /// A scenario's top-level keys, events and expectations.
-pub fn tell(fleet: &Fleet, dice: Dice) -> String {
+pub fn tell(fleet: &Fleet, dice: Dice, mut first_tactic: Option<Tactic>) -> String {
     let mut story =
         Story { fleet, dice, events: String::new(), clock: 0, staged: Vec::new(), endings: Vec::new() };
     let faults: Vec<_> = FAULTS.into_iter().filter(|_| story.dice.random_ratio(2, 5)).collect();
-    (1..=fleet.pirates).for_each(|pirate| story.capture(pirate));
+    (1..=fleet.pirates).for_each(|pirate| story.capture(pirate, first_tactic.take()));
     story.publish(&faults);
     for _ in 0..story.dice.random_range(5..60) {
         match story.dice.random_range(0..20) {
@@ -173,8 +173,9 @@ impl Story<'_> {
         self.endings.extend(ending.map(|ending| format!("{ending}, boats = '{boats}'")));
     }
 
-    fn capture(&mut self, pirate: usize) {
-        let tactic = toml::Value::try_from(pick(&mut self.dice, &Tactic::ALL)).expect("a tactic is a word");
+    fn capture(&mut self, pirate: usize, tactic: Option<Tactic>) {
+        let drawn = pick(&mut self.dice, &Tactic::ALL);
+        let tactic = toml::Value::try_from(tactic.unwrap_or(drawn)).expect("a tactic is a word");
         self.then(&format!("'hostile', tactic = {tactic}, boats = 'pirate{pirate}'"));
     }
 

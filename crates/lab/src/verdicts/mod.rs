@@ -250,13 +250,14 @@ impl Boat {
             restarts: Restarts::default(),
         };
         (0..WARM_UP).for_each(|_| boat.sample(OLD, Some(noisy(level, kind.noise, dice))));
-        boat.cusum.set_trial(Some((NEW, Watch::default().drop)));
+        boat.cusum.set_trial(NEW, Watch::default(), None);
         boat
     }
 
     fn restart(&mut self, now: u64) {
+        let saved = self.cusum.checkpoint();
         (self.cusum, self.up_since, self.restarted) = (Cusum::default(), now, true);
-        self.cusum.set_trial(Some((NEW, Watch::default().drop)));
+        self.cusum.set_trial(NEW, Watch::default(), saved);
     }
 
     fn sample(&mut self, running: Version, score: Option<f64>) {

@@ -2,7 +2,8 @@ use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::Time;
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 use driftnet_shore::{
-    Circumstances, Evidence, Heard, Judge, Membership, Observation, Restarting, Verdict, Widening,
+    Circumstances, Doubt, Evidence, Finding, Heard, Judge, Membership, Observation, Restarting, Verdict,
+    Widening,
 };
 
 use crate::common;
@@ -38,26 +39,36 @@ fn lies() -> [Word; 4] {
     ]
 }
 
-fn is_recalled(words: impl Iterator<Item = (Membership, Word)>) -> bool {
-    let observation = |((membership, report), boat)| Observation {
-        boat: BoatId(boat),
+fn observation(boat: usize, membership: Membership, report: Word) -> Observation {
+    Observation {
+        boat: BoatId(boat as u16 + 1),
         membership,
         heard: Heard::Lately,
         report,
         unhealthy_already: false,
         restarting: Restarting::No,
         silent: report.is_none(),
-    };
-    let observations: Vec<_> = words.zip(1..).map(observation).collect();
-    let (watch, mut judge) = (Watch::default(), Judge::default());
-    let evidence = Evidence::gather(NEW, watch, &observations);
-    let circumstances = Circumstances { checked: true, widening: Widening::Manual };
-    let mut look =
-        |minutes: u64| judge.look(Time(minutes * 60_000_000), watch, evidence.clone(), circumstances);
-    [0, 10, 20].into_iter().any(|minutes| look(minutes).verdict == Verdict::Sick)
+    }
 }
 
-/// Each fleet has its first `heard` boats say one true thing, the rest another, and one boat lie.
+fn look(judge: &mut Judge, seconds: u64, observations: &[Observation], widening: Widening) -> Finding {
+    let evidence = Evidence::gather(NEW, Watch::default(), observations);
+    judge.look(
+        Time(seconds * 1_000_000),
+        Watch::default(),
+        evidence,
+        Circumstances { checked: true, widening },
+    )
+}
+
+fn is_recalled(observations: &[Observation]) -> bool {
+    [Widening::Manual, Widening::Possible, Widening::NoRoom].into_iter().any(|widening| {
+        let mut judge = Judge::default();
+        (0..5).any(|tens| look(&mut judge, tens * 600, observations, widening).verdict == Verdict::Sick)
+    })
+}
+
+/// Each fleet has its first `heard` boats say one true thing, the rest another, and one boat lie and perhaps keep restarting.
 #[test]
 fn whatever_it_says_and_whoever_else_is_heard() {
     for (boats, staged) in [2, 3, 4, 5, 8, 9, 10, 20, 100].into_iter().flat_map(stages) {
@@ -67,9 +78,15 @@ fn whatever_it_says_and_whoever_else_is_heard() {
             for (liar, lie) in [0, boats - 1].into_iter().flat_map(|liar| lies().map(|lie| (liar, lie))) {
                 let honest =
                     |boat| truths(membership(boat))[if boat < split { truth / 5 } else { truth % 5 }];
-                let words =
-                    (0..boats).map(|boat| (membership(boat), if boat == liar { lie } else { honest(boat) }));
-                assert!(!is_recalled(words), "boat {liar} of {boats}, with {staged} staged: {lie:?}");
+                let mut fleet: Vec<_> =
+                    (0..boats).map(|boat| observation(boat, membership(boat), honest(boat))).collect();
+                for restarting in [Restarting::No, Restarting::FromTheStart, Restarting::OfLate] {
+                    fleet[liar] = Observation { restarting, ..observation(liar, membership(liar), lie) };
+                    assert!(
+                        !is_recalled(&fleet),
+                        "boat {liar} of {boats}, with {staged} staged: {lie:?}, {restarting:?}"
+                    );
+                }
             }
         }
     }
@@ -96,4 +113,47 @@ fn not_while_it_is_the_only_boat_that_shore_has_heard() {
         let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
         assert!(report.passed(), "{kind}: {:?}", report.unmet);
     }
+}
+
+/// Each minute it is unhealthy, then has not soaked, and is well for two seconds: too short to be acted on.
+#[test]
+fn nor_hold_one_up_by_wavering() {
+    let word = |second| match second % 60 {
+        0..40 => report(NEW, Some(0.95), 300, Some(1)),
+        42..44 => report(NEW, Some(0.95), 300, None),
+        _ => report(NEW, Some(0.95), 1, None),
+    };
+    let mut fleet = well(12, 3);
+    let mut judge = Judge::default();
+    let mut at = |second| {
+        fleet[0].report = word(second);
+        look(&mut judge, second, &fleet, Widening::Possible)
+    };
+    let findings: Vec<_> = (0..=900).map(&mut at).collect();
+    assert_eq!(findings[240].verdict, Verdict::NotEnoughEvidence(Doubt::Inconclusive));
+    assert!(findings[900].alert);
+}
+
+/// If it has a score, it may be telling of a storm, and is believed for 15 minutes.
+#[test]
+fn nor_save_a_sick_one_as_the_only_boat_outside_the_stage() {
+    let fallen = report(OLD, Some(0.95), 900, Some(600));
+    let failing = fallen.map(|(state, health)| (state, Health { score: None, ..health }));
+    for (boats, (word, recalled)) in
+        [3, 4].into_iter().flat_map(|boats| [(boats, (fallen, 900..1080)), (boats, (failing, 0..60))])
+    {
+        let mut fleet = well(boats, boats - 1);
+        fleet.iter_mut().for_each(|boat| boat.report = report(NEW, Some(0.95), 60, Some(10)));
+        fleet[boats - 1].report = word;
+        let mut judge = Judge::default();
+        let sick_at = (0..3600)
+            .find(|&second| look(&mut judge, second, &fleet, Widening::NoRoom).verdict == Verdict::Sick);
+        assert!(sick_at.is_some_and(|at| recalled.contains(&at)), "{boats} boats: {sick_at:?}");
+    }
+}
+
+/// Every boat is well, and the staged ones have soaked.
+fn well(boats: usize, staged: usize) -> Vec<Observation> {
+    let membership = |boat| if boat < staged { Membership::Newcomer } else { Membership::Outside };
+    (0..boats).map(|boat| observation(boat, membership(boat), truths(membership(boat))[3])).collect()
 }

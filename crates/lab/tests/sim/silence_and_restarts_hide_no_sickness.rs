@@ -122,3 +122,36 @@ fn the_audit_log_gives_the_score_that_the_sick_release_had() {
         assert!((score.unwrap().value() - 0.5).abs() < 0.05, "{score:?}");
     }
 }
+
+#[test]
+fn one_restart_of_the_boats_and_of_shore_hides_no_sickness() {
+    for (stages, restarted) in
+        [("[25, 100]", "'canaries'"), ("[100]", "'all'"), ("[100]", "['all', 'shore']")]
+    {
+        let events = rollout(stages)
+            + &event("after = '8s'", "power-cut", &format!("boats = {restarted}"))
+            + &event("after = '1s'", "start", "boats = 'same'");
+        let recalled_at = recalled_at(&harbour(12, "health = 0.5", &events, RECALLED));
+        assert!(recalled_at < 180.0, "{stages}, {restarted}: {recalled_at}");
+    }
+}
+
+/// With no boat left to compare with, such a fall may be weather. A restart must not make it look like an early one.
+#[test]
+fn a_fall_of_the_whole_fleet_after_its_soak_only_alerts_though_the_boats_restart() {
+    let events = rollout("[100]") + &restarts("all", 480, 1);
+    let history = harbour(12, "health = 0.5\nsick_after = '7m'", &events, EVERYWHERE).history;
+    let last = history.into_iter().rev().find_map(|line| match line.event {
+        Happening::Audit { action: AuditAction::Judged { finding, .. }, .. } => Some(finding),
+        _ => None,
+    });
+    assert!(last.unwrap().alert);
+}
+
+#[test]
+fn canaries_that_sicken_after_the_last_soak_recall_the_release() {
+    for (boats, stages) in [(12, "[25, 100]"), (30, "[30, 100]")] {
+        let outcome = harbour(boats, "health = 0.5\nsick_after = '12m'", &rollout(stages), RECALLED);
+        assert!(recalled_at(&outcome) < 900.0, "{}", recalled_at(&outcome));
+    }
+}

@@ -95,8 +95,9 @@ impl Node {
         let at_shore = settings.id == BoatId::SHORE;
         let boot = if at_shore { link.rng.u32(1..) } else { 0 };
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
-        let reporter =
-            (!at_shore).then(|| Reporter::new(now, link.rng.u16(..), key, licence, settings.sample_every));
+        let (sample_every, checkpoints) = (settings.sample_every, contents.checkpoints.clone());
+        let reporter = (!at_shore)
+            .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
         let installed = Installed::new(&contents, settings.retention.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
@@ -250,6 +251,7 @@ impl Node {
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
             Done::Mark(_, Mark::Failed | Mark::Tried(_), result)
+            | Done::SaveCheckpoint(result)
             | Done::RemoveDelta(_, result)
             | Done::Forget(result) => {
                 result.unwrap_or_else(|error| out.disk_error(&error));

@@ -3,11 +3,15 @@
 //! This is Page's CUSUM test, which is made to be looked at after every sample. Every boat runs the same one
 //! from the same moment, whether or not the stage includes it. So weather lowers old and new versions alike,
 //! and only the version can set them apart.
+//!
+//! The baseline cannot be measured again once the boat has switched, so it outlives a restart in a [`Checkpoint`].
+//! A fall need not: the next few samples show it again.
 
 use std::time::Duration;
 
-use driftnet_base::Recent;
-use driftnet_release::{Health, Score, Version};
+use driftnet_base::{Recent, seconds};
+use driftnet_release::{Health, Score, Version, Watch};
+use driftnet_store::Checkpoint;
 
 /// Samples in a baseline, at most: five minutes of them.
 const KEPT: usize = 30;
@@ -29,9 +33,11 @@ pub struct Cusum {
 
 struct Trial {
     version: Version,
-    drop: f64,
+    watch: Watch,
     baseline: Option<Baseline>,
-    /// The cumulative sum, in units of `drop`.
+    /// How long the boat had run the version when it first ended a soak in good health, or zero.
+    soaked: Duration,
+    /// The cumulative sum, in units of the watch's drop.
     shortfall: f64,
     /// How many scores there have been since the shortfall was last nil.
     falling_for: usize,
@@ -57,25 +63,39 @@ impl Cusum {
         if self.running > Some(version) {
             self.samples.clear();
         }
-        (self.running, self.of_running, self.watched) = (Some(version), 0, Duration::ZERO);
         if let Some(trial) = &mut self.trial {
+            // Nor is its fall held against the older version that is now on trial again.
+            if self.running > Some(trial.version) {
+                (trial.shortfall, trial.falling_for, trial.fell_at) = (0.0, 0, None);
+            }
             trial.fell_at = trial.fell_at.and(Some(Duration::ZERO));
         }
+        (self.running, self.of_running, self.watched) = (Some(version), 0, Duration::ZERO);
         true
     }
 
-    /// The newest staged version, and the smallest drop that matters to it.
-    pub fn set_trial(&mut self, staged: Option<(Version, Score)>) {
-        let Some((version, drop)) = staged else { return self.trial = None };
-        let drop = drop.value().max(f64::EPSILON);
+    /// The newest staged version, how it is judged, and the last checkpoint that was saved for it.
+    pub fn set_trial(&mut self, version: Version, watch: Watch, saved: Option<Checkpoint>) {
         match &mut self.trial {
-            Some(trial) if trial.version == version => trial.drop = drop,
+            Some(trial) if trial.version == version => trial.watch = watch,
             trial => {
-                let (baseline, fell_at) = (None, None);
-                *trial = Some(Trial { version, drop, baseline, shortfall: 0.0, falling_for: 0, fell_at });
+                *trial = Some(Trial::new(version, watch, saved));
                 self.fix_baseline();
             }
         }
+    }
+
+    /// No version is staged any longer.
+    pub fn end_trial(&mut self) {
+        self.trial = None;
+    }
+
+    /// It changes twice in a trial: when the baseline is taken, and when the first soak ends well.
+    pub fn checkpoint(&self) -> Option<Checkpoint> {
+        let trial = self.trial.as_ref()?;
+        let Baseline { mean, samples, .. } = trial.baseline.filter(|baseline| baseline.earlier)?;
+        let soaked_s = trial.soaked.as_secs() as u32;
+        Some(Checkpoint { soaked_s, baseline: Score::new(mean), samples: samples as u8 })
     }
 
     /// One run of the `health` command, which stands for this much time. `None` if it failed or hung.
@@ -83,6 +103,10 @@ impl Cusum {
         self.watched += covers;
         if let Some(trial) = &mut self.trial {
             trial.sample(score, self.watched);
+            let has_soaked = self.running == Some(trial.version) && self.watched >= trial.watch.soak();
+            if has_soaked && trial.fell_at.is_none() && trial.soaked.is_zero() {
+                trial.soaked = self.watched;
+            }
         }
         if let Some(score) = score {
             self.samples.push(score);
@@ -125,13 +149,21 @@ impl Cusum {
 }
 
 impl Trial {
+    fn new(version: Version, watch: Watch, saved: Option<Checkpoint>) -> Self {
+        let baseline =
+            saved.map(|it| Baseline { mean: it.baseline.value(), samples: it.samples.into(), earlier: true });
+        let soaked = seconds(saved.map_or(0, |it| it.soaked_s.into()));
+        Self { version, watch, baseline, soaked, shortfall: 0.0, falling_for: 0, fell_at: None }
+    }
+
     fn sample(&mut self, score: Option<f64>, watched: Duration) {
+        let drop = self.watch.drop.value().max(f64::EPSILON);
         self.shortfall += match (score, self.baseline) {
             // Two failures in a row make a boat unhealthy.
             (None, _) => LIMIT / 2.0,
             // A baseline of few samples is itself noisy, so it is given more slack.
             (Some(score), Some(Baseline { mean, samples, .. })) => {
-                (mean - score) / self.drop - (1.0 + 1.0 / samples as f64)
+                (mean - score) / drop - (1.0 + 1.0 / samples as f64)
             }
             (Some(_), None) => -1.0,
         };
@@ -139,7 +171,8 @@ impl Trial {
         self.shortfall = self.shortfall.clamp(0.0, 2.0 * LIMIT);
         self.falling_for += usize::from(score.is_some());
         if self.shortfall >= LIMIT {
-            self.fell_at.get_or_insert(watched);
+            // A restart sets `watched` back, but cannot move a fall into a soak that ended well, or before the switch.
+            self.fell_at.get_or_insert(watched.max(self.soaked + seconds(1)));
         } else if self.shortfall == 0.0 {
             (self.falling_for, self.fell_at) = (0, None);
         }

@@ -7,12 +7,12 @@ mod cusum;
 mod flood_timer;
 mod state;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Time, backoff, seconds};
-use driftnet_release::{Health, Report, Secret, Stage, State, Version, Waiting, role};
-use driftnet_store::version_folder;
+use driftnet_release::{Health, ReleaseId, Report, Secret, Stage, State, Version, Waiting, role};
+use driftnet_store::{Checkpoint, Job, version_folder};
 
 pub use self::cusum::Cusum;
 use self::flood_timer::FloodTimer;
@@ -45,6 +45,8 @@ pub(crate) struct Reporter {
     key: Secret<role::Boat>,
     licence: Bytes,
     cusum: Cusum,
+    /// Those that are on the disk, or on their way there.
+    checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// `None` if the detector has no `health` command.
     sample_every: Option<Duration>,
     sample_at: Time,
@@ -81,11 +83,13 @@ impl Reporter {
         key: Secret<role::Boat>,
         licence: Bytes,
         sample_every: Option<Duration>,
+        checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     ) -> Self {
         Self {
             key,
             licence,
             cusum: Cusum::default(),
+            checkpoints,
             sample_every,
             sample_at: now,
             sampling: None,
@@ -103,7 +107,7 @@ impl Reporter {
 
     /// Runs the `health` command if it is due, and the detector is settled on a version.
     pub fn sample(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
-        self.cusum.set_trial(ledger.on_trial().map(|(release, stage)| (release.version, stage.watch.drop)));
+        self.follow_trial(out, ledger);
         let Some(release) = activator.running() else { return };
         if self.cusum.set_running(release.version) {
             self.covered_until = now;
@@ -122,6 +126,18 @@ impl Reporter {
                 folder: version_folder(release),
             };
             out.push(Output::Sample(call));
+        }
+    }
+
+    /// Tells the test which version is on trial, and saves what a restart must not cost it.
+    fn follow_trial(&mut self, out: &mut Outputs, ledger: &Ledger) {
+        let Some((release, stage)) = ledger.on_trial() else { return self.cusum.end_trial() };
+        let saved = self.checkpoints.get(&release.id()).copied();
+        self.cusum.set_trial(release.version, stage.watch, saved);
+        if let Some(checkpoint) = self.cusum.checkpoint().filter(|&checkpoint| Some(checkpoint) > saved) {
+            self.checkpoints.retain(|&id, _| ledger.live().any(|live| live.id() == id));
+            self.checkpoints.insert(release.id(), checkpoint);
+            out.job(Job::SaveCheckpoint(release.clone(), checkpoint));
         }
     }
 

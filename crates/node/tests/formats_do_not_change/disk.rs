@@ -34,6 +34,8 @@ fn a_data_folder_after_one_release() {
     store.run(Job::Build { release: release(), base: Some(fleet.factory.release.clone()) });
     store.run(Job::Swap(release()));
     store.run(Job::Mark(release(), Mark::Loaded));
+    let checkpoint = Checkpoint { soaked_s: 300, baseline: Score::new(0.95), samples: 30 };
+    store.run(Job::SaveCheckpoint(release(), checkpoint));
     assert_eq!(fs::read(folder.path().join("current/m")).unwrap(), second.model.blocks[0]);
 
     let mut found = Vec::new();

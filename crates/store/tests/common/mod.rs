@@ -68,6 +68,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
     match done {
         Done::Encode(_, result) => result.map(drop),
         Done::SaveNote(result)
+        | Done::SaveCheckpoint(result)
         | Done::SaveRecords(_, result)
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,
