@@ -62,3 +62,33 @@ Stories whose attackers stay had been cut short twice, each time to keep them fr
 event, and ten minutes more for a `when`. They must still settle within 45 minutes, which is stricter than the first form's 60. So seed 504385 fails on the old code (3,272 s), and is kept in `found/`.
 
 Seeds 0 to 299 passed on the final code. Seeds 504,000 to 504,799 passed just before the wait after a storm was extended to fleets with no boat to compare with.
+
+## After an independent check
+
+A second check, on real daemons and in `sim`, found four more ways in which a verdict was wrong or never came.
+
+**One restart hid a sick release.** Twelve boats fell from 0.90 to 0.50 and restarted once, and shore called the version healthy. A restart wiped
+the baseline, and shore let the other boats' scores stand in for it: one boat that always scored low was enough to acquit.
+
+| Option | What goes wrong |
+|---|---|
+| Shore remembers each boat's baseline | It forgets when it restarts too, and may never have heard it |
+| A boat without a baseline covers no soak | Needed, and done. Alone it only holds the rollout, and the sick version stays on the canaries |
+| **The boat saves its baseline** (chosen) | Two more entries in its log for each staged release |
+
+The second entry says that a soak ended well. Without it, a restart in a storm weeks later would look like a fall in the first soak. We also found that a
+fall at the first sample after a start was dated 0 s, which means "on an earlier version", so it did not count at 100%.
+
+**One wavering canary held a rollout for ever, with no alert.** It was well for two seconds in each minute. That set the judge's clocks back, but was too short to be logged and
+acted on. Acting on every healthy verdict at once would still lose to a slow disk. So a break of under 30 s no longer sets those clocks back. In `sim`, 12 boats
+now reach 100% after 1,092 s, as they do with a steady liar. They had not after two hours.
+
+**The only boat outside a stage could block a recall.** Our fix for storms in a fleet of three, above, took one boat's word for a storm if there was no other.
+A storm and a lie look the same there, so one of the two errors has to be chosen. Never believing it brings back the recalls in storms. Now it is believed for
+15 minutes, and not at all if it has no score. The lab's storms last ten, so the table does not show the price: a longer one recalls a good release in such a fleet.
+
+**A late sickness was never recalled.** The earlier stages were compared with the last only until the last soak ended. That limit is gone, and a majority of
+them now counts as it does at any other stage, since three canaries are too few for the test. Two things had been safe only because the time was short. Liars could pose as the only
+boats that had run the version for long, so all of the earlier stages are now counted. And nobody was polled at 100%, so now the last stage's boats are.
+
+The docs also said that a soak does not wait for one boat in a stage of five. It does, until shore has added two more boats.

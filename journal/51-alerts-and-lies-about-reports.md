@@ -94,3 +94,14 @@ The figures are from `lies_about_reports_are_bounded.rs`, in which a lie lasts 3
 letters behind it. And a letter that was put back in the bag became young again, so junk never went stale. Now such a batch gives way, and letters keep their age.
 
 **Not bounded here.** False names also stretch the period of hellos, and so how soon a boat's count of its neighbours is put right.
+
+## After an independent check
+
+`pause` at the shore that stood by succeeded, and its status said "paused" while the other shore signed 100%. Both were copies of one disk, so both had the rollout.
+
+| Option | Why not, or why |
+|---|---|
+| Send orders between shores | A second protocol, for a state that the operator is told to end at once |
+| A paused shore outranks the other | `resume` and a new plan would each need a rank too |
+| Refuse the order | Needed. But if the leader is paused and then stopped, the other takes over with its own copy, and goes on |
+| **Refuse the order, and end the rollout at the shore that stands by** (chosen) | After it takes over it judges and recalls, but signs no stage until `rollout` is given again |
