@@ -87,8 +87,9 @@ now reach 100% after 1,092 s, as they do with a steady liar. They had not after 
 A storm and a lie look the same there, so one of the two errors has to be chosen. Never believing it brings back the recalls in storms. Now it is believed for
 15 minutes, and not at all if it has no score. The lab's storms last ten, so the table does not show the price: a longer one recalls a good release in such a fleet.
 
-**A late sickness was never recalled.** The earlier stages were compared with the last only until the last soak ended. That limit is gone, and a majority of
-them now counts as it does at any other stage, since three canaries are too few for the test. Two things had been safe only because the time was short. Liars could pose as the only
+**A late sickness was never recalled.** The earlier stages were compared with the last only until the last soak ended. We first just removed that limit,
+and 2 good releases in 1,000 with noisy scores were recalled at 100%, where none had been. That was in half an hour of watching, and shore watches for weeks: no level of the test survives that.
+So after the soak it takes a majority, of the first stage or of all the earlier ones. Two things had been safe only because the time was short. Liars could pose as the only
 boats that had run the version for long, so all of the earlier stages are now counted. And nobody was polled at 100%, so now the last stage's boats are.
 
 The docs also said that a soak does not wait for one boat in a stage of five. It does, until shore has added two more boats.

@@ -526,3 +526,17 @@ fn the_earlier_stages_falling_late_is_no_recall_if_the_last_is_in_the_same_storm
     shore.wait(120);
     assert!(!shore.is_rolled_back());
 }
+
+/// Shore looks for as long as the version is the newest, so sooner or later chance alone puts a few falls together.
+#[test]
+fn after_the_last_soak_it_takes_most_of_the_canaries_or_of_the_earlier_stages() {
+    for (of_canaries, of_second, is_recalled) in [(4, 12, false), (5, 0, true), (0, 26, true)] {
+        let mut shore = rolling_out(Plan::default());
+        (0..3).for_each(|_| shore.hear(1..=BOATS, well));
+        let (first, second) = (&shore.cohorts[0].1, &shore.cohorts[1].1);
+        let fallen = first.iter().take(of_canaries).chain(second.difference(first).take(of_second));
+        shore.hear(fallen.map(|boat| boat.0).collect::<Vec<_>>(), storm);
+        shore.wait(40);
+        assert_eq!(shore.is_rolled_back(), is_recalled, "{of_canaries} and {of_second}");
+    }
+}

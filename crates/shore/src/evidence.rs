@@ -51,6 +51,9 @@ pub enum Membership {
     Outside,
     /// The widest stage added it, and so its soak is the one that is waited for.
     Newcomer,
+    /// It is of the first stage, and there has been a wider one.
+    Canary,
+    /// It is of a stage between those two.
     Earlier,
 }
 
@@ -76,6 +79,9 @@ pub struct Evidence {
     pub proven: usize,
     pub proven_unhealthy: usize,
     pub proven_fell_later: usize,
+    /// The boats of the first stage, once there is a wider one, and how many of them are proven and unhealthy.
+    pub canaries: usize,
+    pub canaries_unhealthy: usize,
     /// Staged boats that are unhealthy and have not switched yet, so that the version is not to blame.
     pub unhealthy_before: usize,
     /// Staged boats that are unhealthy on the version, and were before it came to them.
@@ -153,7 +159,7 @@ impl Evidence {
             health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
         let in_soak = blamed && (refused || fell_early || observation.restarting == Restarting::FromTheStart);
         let has_been_through = health.watched_s >= watch.soak_s || health.fell_at_s > Some(watch.soak_s);
-        let proven = observation.membership == Membership::Earlier && runs && has_been_through;
+        let proven = observation.membership != Membership::Newcomer && runs && has_been_through;
 
         self.staged.count(blamed);
         self.unhealthy_in_soak += usize::from(in_soak);
@@ -161,6 +167,8 @@ impl Evidence {
         self.restarting += usize::from(restarting);
         self.proven += usize::from(proven);
         self.proven_unhealthy += usize::from(proven && blamed);
+        self.canaries_unhealthy +=
+            usize::from(proven && blamed && observation.membership == Membership::Canary);
         self.proven_fell_later += usize::from(proven && blamed && !in_soak);
         self.unhealthy_before += usize::from(unhealthy && !blamed);
         self.unhealthy_already += usize::from(unhealthy && runs && observation.unhealthy_already);
@@ -173,6 +181,7 @@ impl Evidence {
     fn count_answer(&mut self, observation: &Observation, answered: bool) {
         let is_new = observation.membership == Membership::Newcomer;
         self.answered += usize::from(answered);
+        self.canaries += usize::from(observation.membership == Membership::Canary);
         self.newcomers += usize::from(is_new);
         self.soaked += usize::from(is_new && answered);
         if !answered {

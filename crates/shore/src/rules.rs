@@ -90,13 +90,17 @@ impl Rules<'_> {
         self.earlier_stages_fell() || self.last_stage_fell()
     }
 
-    /// A sickness that takes its time shows in the canaries first, however long that is. All of the earlier stages'
-    /// boats are counted, so that a few liars cannot pose as the only ones that have run it for long.
+    /// A sickness that takes its time shows in the canaries first, however long that is. But any test would be passed
+    /// by chance if it were looked at for ever, so after the last soak only a majority counts. Boats that are not
+    /// proven count as well, so that a few liars cannot pose as the only ones that have run the version for long.
     fn earlier_stages_fell(&self) -> bool {
-        let Evidence { included, newcomers, proven_unhealthy, .. } = *self.evidence;
+        let Evidence { included, newcomers, proven_unhealthy, canaries, canaries_unhealthy, .. } =
+            *self.evidence;
         let (earlier, rest) = (Tally::new(proven_unhealthy, included - newcomers), self.unproven());
-        let most = earlier.exceeds_one_in(2) && rest.boats > 0 && !self.is_storm(rest, OTHERS_IN_STORM);
-        self.is_quorum(earlier) && (most || self.chance(earlier, rest) <= DURING_SOAK)
+        let most_fell = |boats: Tally| self.is_quorum(boats) && boats.exceeds_one_in(2);
+        let most = most_fell(Tally::new(canaries_unhealthy, canaries)) || most_fell(earlier);
+        most && rest.boats > 0 && !self.is_storm(rest, OTHERS_IN_STORM)
+            || !self.is_soak_over(0) && self.is_quorum(earlier) && self.chance(earlier, rest) <= DURING_SOAK
     }
 
     /// A fall during a boat's soak counts however late shore hears of it.

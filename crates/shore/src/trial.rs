@@ -93,12 +93,14 @@ pub(crate) fn observations(
         let including = stages.iter().filter(|stage| stage.includes(boat));
         including.map(|stage| stage.percent).min_by(f64::total_cmp)
     };
+    let first = boats().filter_map(joined_at).min_by(f64::total_cmp);
     let last = boats().filter_map(joined_at).max_by(f64::total_cmp);
     let observation = |boat| Observation {
         boat,
         membership: match joined_at(boat) {
             None => Membership::Outside,
             joined if joined == last => Membership::Newcomer,
+            joined if joined == first => Membership::Canary,
             Some(_) => Membership::Earlier,
         },
         heard: reports.heard(boat, now),

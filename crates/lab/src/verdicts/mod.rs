@@ -197,6 +197,8 @@ impl Rollout {
             if observation.membership == Membership::Outside {
                 boat.switch_at = now + self.dice.random_range(switch.clone());
                 observation.membership = Membership::Newcomer;
+            } else if boat.rank < cohort_size(self.kind.boats, self.kind.stages[0]) {
+                observation.membership = Membership::Canary;
             } else {
                 observation.membership = Membership::Earlier;
             }
