@@ -29,7 +29,12 @@ static MATH: LazyLock<Arc<SharedMath>> = LazyLock::new(Arc::default);
 static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let (second, third) = (&SECOND.release, &THIRD.release);
     let forgotten = vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)];
+    let baseline = driftnet_release::Score::new(0.9);
     let rest = vec![
+        Job::SaveCheckpoint(
+            second.clone(),
+            driftnet_store::Checkpoint { soaked_s: 300, baseline, samples: 30 },
+        ),
         Job::SaveRecords(forgotten.clone()),
         Job::SaveDelta(third.clone(), THIRD.chunks.clone()),
         build(&THIRD, Some(&SECOND)),
@@ -146,6 +151,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Assemble(chunk, _) => held(&chunk.release).contains(chunk.number),
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
+        Job::SaveCheckpoint(release, it) => contents.checkpoints.get(&release.id()) == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),
