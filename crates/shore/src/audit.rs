@@ -36,7 +36,7 @@ pub enum AuditAction {
     Resumed,
     Judged {
         percent: f64,
-        finding: Finding,
+        finding: Box<Finding>,
     },
     Staged {
         percent: f64,

@@ -71,7 +71,7 @@ impl Trial {
         let is_news = |(logged, at)| news != logged && (finding.verdict == Verdict::Sick || now - at >= REST);
         self.logged.is_none_or(is_news).then(|| {
             self.logged = Some((news, now));
-            AuditAction::Judged { percent, finding: finding.clone() }
+            AuditAction::Judged { percent, finding: Box::new(finding.clone()) }
         })
     }
 
