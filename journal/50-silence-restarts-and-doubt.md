@@ -92,4 +92,7 @@ and 2 good releases in 1,000 with noisy scores were recalled at 100%, where none
 So after the soak it takes a majority, of the first stage or of all the earlier ones. Two things had been safe only because the time was short. Liars could pose as the only
 boats that had run the version for long, so all of the earlier stages are now counted. And nobody was polled at 100%, so now the last stage's boats are.
 
+On seed 3, four rows of the table moved, and one for the worse: among 12 boats that each lose power every 20 minutes, 2 good releases in 1,000 are now recalled at 100%, where
+none was. The three canaries can all be restarting at once.
+
 The docs also said that a soak does not wait for one boat in a stage of five. It does, until shore has added two more boats.
