@@ -63,7 +63,7 @@ impl Trial {
         let finding = self.judge.look(now, watch, evidence, Circumstances { checked, widening });
         let finding = self.finding.insert(finding);
         if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
-            self.poll.get_or_insert_with(|| Poll::begin(observations, stamp, rng));
+            self.poll.get_or_insert_with(|| Poll::begin(observations, &finding.evidence, stamp, rng));
         } else {
             self.poll = None;
         }
@@ -71,7 +71,7 @@ impl Trial {
         let is_news = |(logged, at)| news != logged && (finding.verdict == Verdict::Sick || now - at >= REST);
         self.logged.is_none_or(is_news).then(|| {
             self.logged = Some((news, now));
-            AuditAction::Judged { percent, finding: finding.clone() }
+            AuditAction::Judged { percent, finding: Box::new(finding.clone()) }
         })
     }
 
@@ -93,12 +93,14 @@ pub(crate) fn observations(
         let including = stages.iter().filter(|stage| stage.includes(boat));
         including.map(|stage| stage.percent).min_by(f64::total_cmp)
     };
+    let first = boats().filter_map(joined_at).min_by(f64::total_cmp);
     let last = boats().filter_map(joined_at).max_by(f64::total_cmp);
     let observation = |boat| Observation {
         boat,
         membership: match joined_at(boat) {
             None => Membership::Outside,
             joined if joined == last => Membership::Newcomer,
+            joined if joined == first => Membership::Canary,
             Some(_) => Membership::Earlier,
         },
         heard: reports.heard(boat, now),
