@@ -41,15 +41,16 @@ pub(crate) enum Decision {
 }
 
 impl Order {
-    /// The version whose stages it is about. A rollback or a retry is about none, and any shore can sign it.
+    /// The version whose stages it is about. A rollback is about none, and any shore can sign it.
     pub(crate) fn steers(&self) -> Option<Version> {
         match *self {
             Self::Stage(Staging { version, .. })
             | Self::Begin(version, _)
             | Self::Pause(version)
             | Self::Resume(version)
-            | Self::Promote(version) => Some(version),
-            Self::Abort(_) | Self::Retry(..) => None,
+            | Self::Promote(version)
+            | Self::Retry(version, _) => Some(version),
+            Self::Abort(_) => None,
         }
     }
 
