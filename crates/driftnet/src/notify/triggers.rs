@@ -162,7 +162,7 @@ mod tests {
         let judged = |alert| {
             let verdict = Verdict::NotEnoughEvidence(Doubt::Suspect);
             let finding = Finding { verdict, alert, p_value: 1.0, evidence: Evidence::default() };
-            AuditAction::Judged { percent: 3.0, finding }
+            AuditAction::Judged { percent: 3.0, finding: Box::new(finding) }
         };
         let actions = vec![
             AuditAction::Ended(Ending::Complete),
