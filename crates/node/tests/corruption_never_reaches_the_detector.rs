@@ -128,3 +128,26 @@ fn an_unsigned_file_is_gone_before_a_check_and_before_a_revert() {
     assert!(hook(&bench) == Some((Hook::Activate, 1)) && !strays[1].exists());
     assert!(bench.events.contains(&Event::Tampered { version: Version::FACTORY }));
 }
+
+/// Nothing can see corruption that comes after the last read, so no other work may lengthen that time.
+#[test]
+fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
+    let (bench, second) = running_second();
+    let mut bench = bench.restart_sampling(Duration::from_secs(60));
+    bench.pass(30);
+    bench.node.handle_sample(bench.now, Some(0.9));
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&[Lane::Records]);
+
+    // A new trial begins while the fallback is being verified.
+    let third = publish(3, &FLEET.factory);
+    bench.hear(&third.records[0]);
+    bench.hear(&FLEET.stage(&third.release, 100.0));
+    bench.work(&[Lane::Records]);
+    for _verify_then_swap in 0..2 {
+        assert!(bench.run_job(Lane::Swaps));
+        bench.report_jobs();
+    }
+    assert_eq!(hook(&bench), Some((Hook::Activate, 1)));
+    assert!(bench.run_job(Lane::Swaps), "the checkpoint is saved all the same");
+}

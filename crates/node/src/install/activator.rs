@@ -181,6 +181,12 @@ impl Activator {
         self.change.is_some()
     }
 
+    /// While it is, no other job may join its lane. The job would run between the last read and the load, and so leave
+    /// more time for corruption that nothing can see.
+    pub fn is_verifying(&self) -> bool {
+        self.change.as_ref().is_some_and(|change| change.step.verifies())
+    }
+
     /// The version whose `check` is running, which may take minutes.
     pub fn checking(&self) -> Option<&Release> {
         self.change.as_ref().filter(|change| change.step == Step::Check).map(|change| &change.release)

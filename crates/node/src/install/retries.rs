@@ -45,6 +45,9 @@ impl Retries {
         if !installed.is_given_up(release) || tries == MOST_TRIES || down_at.is_none() && now - *at > WITHIN {
             self.latest = None;
         } else if self.unscored || activator.refuses_any() {
+            if down_at.is_none() && activator.is_verifying() {
+                return;
+            }
             // The cure may well be a restart, so the disk must not go on saying that the version failed.
             if down_at.replace(now).is_none() {
                 out.job(Job::Mark(

@@ -116,7 +116,7 @@ impl Reporter {
 
     /// Runs the `health` command if it is due, and the detector is settled on a version.
     pub fn sample(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
-        self.follow_trial(out, ledger);
+        self.follow_trial(out, ledger, activator);
         let Some(release) = activator.running() else { return };
         if self.cusum.set_running(release.version) {
             self.covered_until = now;
@@ -139,11 +139,13 @@ impl Reporter {
     }
 
     /// Tells the test which version is on trial, and saves what a restart must not cost it.
-    fn follow_trial(&mut self, out: &mut Outputs, ledger: &Ledger) {
+    fn follow_trial(&mut self, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
         let Some((release, stage)) = ledger.on_trial() else { return self.cusum.end_trial() };
         let saved = self.checkpoints.get(&release.id()).copied();
         self.cusum.set_trial(release.version, stage.watch, saved);
-        if let Some(checkpoint) = self.cusum.checkpoint().filter(|&checkpoint| Some(checkpoint) > saved) {
+        if let Some(checkpoint) = self.cusum.checkpoint().filter(|&checkpoint| Some(checkpoint) > saved)
+            && !activator.is_verifying()
+        {
             self.checkpoints.retain(|&id, _| ledger.live().any(|live| live.id() == id));
             self.checkpoints.insert(release.id(), checkpoint);
             out.job(Job::SaveCheckpoint(release.clone(), checkpoint));
