@@ -164,3 +164,25 @@ fn a_pause_in_the_asking_does_not_lose_a_proxy_fetch_to_earlier_ones() {
     }
     assert_eq!(versions.each_ref().map(|v| bench.holds(version_folder(&v.release), v)), [false, true, true]);
 }
+
+/// A delta gets a schedule, which leaves a model's blocks a tenth of the air.
+#[test]
+fn spare_deltas_wait_for_a_model_that_has_been_found_unless_it_never_comes() {
+    let (mut bench, spare) = (Bench::new(), publish(3, &FLEET.factory));
+    let goal = publish(4, &publish(2, &FLEET.factory));
+    for record in [&spare.records[0], &goal.records[0], &FLEET.stage(&goal.release, 100.0)] {
+        bench.hear(record);
+        bench.work(&Lane::ALL);
+    }
+    let mut takes_the_spare_after = |seconds: u64| {
+        for _ in 0..seconds / 10 {
+            tell(&mut bench, BoatId(3), vec![RouteAdvert { hops: Some(0), ..route_advert(&goal) }]);
+            bench.pass(10);
+        }
+        bench.hear_part(&spare, Part::Delta);
+        bench.work(&Lane::ALL);
+        bench.node.status().releases.iter().any(|it| it.version == spare.release.version && it.held_bytes > 0)
+    };
+    assert!(!takes_the_spare_after(60));
+    assert!(takes_the_spare_after(200));
+}

@@ -53,7 +53,8 @@ impl Store {
         or_later(repair_charter(&*disk, &drafts, &charter));
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
-        let (log, Found { records, withdrawn, notes, checkpoints }) = Records::open(disk.clone(), &mut trust)?;
+        let (log, Found { records, withdrawn, notes, checkpoints }) =
+            Records::open(disk.clone(), &mut trust)?;
 
         let factory = trust.factory().clone();
         let mut contents = Contents {

@@ -113,13 +113,19 @@ impl Builder {
         let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
         let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
         self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
+        let is_on_its_way = |want: &Want| want.part != Part::Delta && stock.search.is_promised(&want.release);
+        let expects_blocks = plan.wants.iter().any(is_on_its_way);
 
         let RelaySet { due, spare } = RelaySet::of(installed, stock);
         plan.wants.extend(due.iter().map(|release| delta(stock.table, release)));
         self.fetch_by_proxy(installed, stock, &mut plan);
         self.due = plan.wants.iter().map(|want| want.release.id()).collect();
         plan.wants.extend(last_resort);
-        plan.wants.extend(spare.iter().map(|release| Want { can_wait: true, ..delta(stock.table, release) }));
+        // A spare delta would take the air from those blocks before the first of them came. It is only kept meanwhile.
+        plan.wants.extend(spare.iter().map(|release| {
+            let chunks = if expects_blocks { BitSet::default() } else { stock.table.lacking(release) };
+            Want { chunks, can_wait: true, ..delta(stock.table, release) }
+        }));
 
         plan.ingredients.extend(installed.runner_up(stock.ledger, stock.boat, &goals.to_build).cloned());
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));

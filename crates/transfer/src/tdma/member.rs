@@ -292,16 +292,16 @@ impl Member {
     /// Call as an election closes, when the others' needs are fresh.
     fn consider_volunteering(&mut self, cx: &mut Context, topology: &Topology) {
         // Boats further out are often needier, and are served by other senders.
-        let is_beside_us =
-            |peer: &&Peer| !cx.neighbours.is_further_out(peer.id) && peer.silent == 0 && !peer.is_deaf(&self.utility);
+        let is_beside_us = |peer: &&Peer| {
+            !cx.neighbours.is_further_out(peer.id) && peer.silent == 0 && !peer.is_deaf(&self.utility)
+        };
         let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
         let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
         let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
         self.volunteers_for = self.volunteers_for.saturating_sub(1);
         if topology.role.is_delegate {
             self.volunteers_for = VOLUNTEER_FOR;
-        } else if chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance)
-        {
+        } else if chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance) {
             note!(cx, "volunteer", "");
             self.volunteers_for = VOLUNTEER_FOR;
         }
@@ -407,8 +407,7 @@ impl Member {
             let quota = (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons);
             return topology.part_of(quota);
         }
-        let at_most_one =
-            |has_reason, quota| if has_reason { topology.part_of(quota).min(1.0) } else { 0.0 };
+        let at_most_one = |has_reason, quota| if has_reason { topology.part_of(quota).min(1.0) } else { 0.0 };
         let news = if self.timing.coordinator.is_some() { f64::MAX } else { NEWS_BEACONS };
         (self.election.beacons(config, topology, &self.prediction.needs.chunks))
             .max(at_most_one(self.needs_changed, config.changed_needs_beacons))
@@ -472,7 +471,14 @@ impl Member {
         self.needs_changed = false;
         let class = if is_first_step { Class::Beacon } else { Class::Control };
         let beacon = Payload::new(&Message::Beacon(Box::new(beacon)));
-        note!(cx, "beacon", "", step = self.election.step, bytes = beacon.frame_len(), speakers = topology.speakers().count());
+        note!(
+            cx,
+            "beacon",
+            "",
+            step = self.election.step,
+            bytes = beacon.frame_len(),
+            speakers = topology.speakers().count()
+        );
         cx.air.send(class, None, vec![beacon]);
     }
 

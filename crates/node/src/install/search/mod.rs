@@ -59,6 +59,11 @@ impl Search {
         self.routes.get(&key(release)).is_some_and(|route| route.in_vain)
     }
 
+    /// Whether it has been found, and not asked for in vain.
+    pub fn is_promised(&self, release: &Release) -> bool {
+        self.hops_to(release).is_some() && !self.is_in_vain(release)
+    }
+
     /// Two at most of these `models`, which come best first. A liar may be all that has the best. So each that is
     /// asked for in vain brings in the next, and stays a while to try another next hop. After the last they take turns.
     pub fn worth_asking_for<'a>(

@@ -147,11 +147,7 @@ impl Election {
         let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
-        let echo = if echoes {
-            topology.part_of(config.echo_beacons)
-        } else {
-            0.0
-        };
+        let echo = if echoes { topology.part_of(config.echo_beacons) } else { 0.0 };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
