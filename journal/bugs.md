@@ -439,6 +439,17 @@ Each was read by someone who had not made it.
 | From the third check: a rollback is demanded only if some surviving disk saw it | Yes |
 | From the third check: `capped` was given a lighter load | **No.** The heavy load is back with its limit, and the light one is `capped-light` |
 
+## Two kept scenarios, once boats saved checkpoints
+
+| Scenario | Cause | Fix | Test |
+|---|---|---|---|
+| 3041: a boat loaded a corrupt factory model | A checkpoint that was queued during a verification ran before the swap, and the corruption fell in that gap | No checkpoint or mark is queued during a verification | `a_checkpoint_does_not_come_between_a_verification_and_the_load` |
+| 107179: not settled in 30 minutes | Until a model's blocks began to move, boats asked for spare deltas, whose schedules leave pulls a tenth of the air. The model's index alone took some 800 s | Spare deltas wait while a model that the boat needs has been found, and not asked for in vain | `spare_deltas_wait_for_a_model_that_has_been_found_unless_it_never_comes` |
+
+With the second fix 107179 settles in 719 s. Under seeds 1 to 6 it took 559, 558, 685, 764, 1,004 and 600 s before, and 497, 687, 806, 483, 508 and 555 s after.
+A boat that waits also drops what it overhears of a spare delta. One suspicion was not tested: a holder advertises only eight streams, and those in demand in
+order of their numbers, so that a stream may go unadvertised while many are wanted.
+
 ## Open faults in the outside check
 
 In both, a boat's detector refuses the newest version, and the older model that it then needs is too slow to come. It runs a sound, older version meanwhile.
