@@ -468,7 +468,7 @@ impl Member {
             overlap_limit: self.interferers.limit(),
             schedule: describes.then_some(self.timing.schedule),
         };
-        self.needs_changed = false;
+        (self.needs_changed, self.election.bid) = (false, own.score);
         let class = if is_first_step { Class::Beacon } else { Class::Control };
         let beacon = Payload::new(&Message::Beacon(Box::new(beacon)));
         note!(
