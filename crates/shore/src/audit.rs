@@ -36,7 +36,7 @@ pub enum AuditAction {
     Resumed,
     Judged {
         percent: f64,
-        finding: Finding,
+        finding: Box<Finding>,
     },
     Staged {
         percent: f64,
@@ -95,6 +95,8 @@ pub enum Ending {
     Superseded,
     /// Another release turned out to have the same number.
     Twins,
+    /// Another shore leads, and any rollout is that one's.
+    SecondShore,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -197,6 +197,8 @@ impl Rollout {
             if observation.membership == Membership::Outside {
                 boat.switch_at = now + self.dice.random_range(switch.clone());
                 observation.membership = Membership::Newcomer;
+            } else if boat.rank < cohort_size(self.kind.boats, self.kind.stages[0]) {
+                observation.membership = Membership::Canary;
             } else {
                 observation.membership = Membership::Earlier;
             }
@@ -250,13 +252,14 @@ impl Boat {
             restarts: Restarts::default(),
         };
         (0..WARM_UP).for_each(|_| boat.sample(OLD, Some(noisy(level, kind.noise, dice))));
-        boat.cusum.set_trial(Some((NEW, Watch::default().drop)));
+        boat.cusum.set_trial(NEW, Watch::default(), None);
         boat
     }
 
     fn restart(&mut self, now: u64) {
+        let saved = self.cusum.checkpoint();
         (self.cusum, self.up_since, self.restarted) = (Cusum::default(), now, true);
-        self.cusum.set_trial(Some((NEW, Watch::default().drop)));
+        self.cusum.set_trial(NEW, Watch::default(), saved);
     }
 
     fn sample(&mut self, running: Version, score: Option<f64>) {
