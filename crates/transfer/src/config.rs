@@ -66,7 +66,10 @@ pub(crate) fn check<C: Serialize + Default>(strategy: &str, config: &C) -> Resul
         let Some(default) = defaults[&field].as_f64().filter(|&default| default > 0.0) else { continue };
         let (least, most) = (default / WIDEST_FACTOR, default * WIDEST_FACTOR);
         if !value.as_f64().is_some_and(|value| (least..=most).contains(&value)) {
-            return Err(format!("transfer.{strategy}.{field} must be from {least} to {most}"));
+            return Err(format!(
+                "transfer.{strategy}.{field} must be from {} to {}",
+                least as f32, most as f32
+            ));
         }
     }
     Ok(())

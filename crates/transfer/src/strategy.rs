@@ -100,7 +100,9 @@ pub trait Air {
     fn prepare(&mut self, symbol: SymbolId) -> bool;
 
     /// Sends a symbol at once, if it is ready. Returns the frames that took: none, one, or two with a voucher.
-    /// The radio queues only 64 frames, so pace symbols by [`idle_at`](Self::idle_at).
+    ///
+    /// The node does not hold a symbol back. The strategy must wait for [`idle_at`](Self::idle_at), which keeps the
+    /// radio's queue short and allows for any cap, and for [`clear_at`](Self::clear_at), which lets a rollback through.
     fn send_symbol(&mut self, to: Option<BoatId>, symbol: SymbolId) -> u32;
 
     /// When the radio's queue, which nobody can see, should be empty.

@@ -65,7 +65,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
             delegate: Some(tdma::Delegate {
                 subtree: Subtree { share: 400, importance: 50 },
                 parents: vec![us],
-                position: None,
             }),
         }
         .into(),
@@ -129,13 +128,8 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
     };
     let schedule =
         Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };
-    let own = Claim {
-        score: 9,
-        chunk: 4,
-        xor: XorSet::NONE,
-        state: ClaimState { revision: 0, is_claimed: true },
-        position: None,
-    };
+    let own =
+        Claim { score: 9, chunk: 4, xor: XorSet::NONE, state: ClaimState { revision: 0, is_claimed: true } };
     tdma::Message::Beacon(Box::new(Beacon {
         tag: schedule.tag(),
         clock: milliseconds * 1000 / Beacon::TICK,

@@ -25,7 +25,6 @@ fn beacon() -> Beacon {
         chunk: 6,
         xor: [5, 8].into_iter().collect(),
         state: ClaimState { revision: 0, is_claimed: true },
-        position: Some([1, 2, 3, 4, 5, 6].into()),
     };
     let params = Params {
         from: 1_000_000,
@@ -115,7 +114,6 @@ fn messages() -> Vec<(&'static str, Message)> {
                 delegate: Some(tdma::Delegate {
                     subtree: Subtree { share: 400, importance: 50 },
                     parents: vec![TO],
-                    position: None,
                 }),
             }
             .into(),

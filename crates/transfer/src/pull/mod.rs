@@ -69,6 +69,8 @@ pub(crate) struct Shared {
     pub is_paused: bool,
     /// Whether the other takes most of the air here.
     pub is_busy: bool,
+    /// Whether the other leaves no air for an answer just now, so that an ask gets its sender nothing.
+    pub is_full: bool,
 }
 
 impl Shared {
@@ -132,7 +134,7 @@ impl Pull {
                         self.hear_advert(cx, from, advert);
                     }
                 }
-                &Message::Ask(ask) => return self.hear_ask(cx, from, ask).then_some((from, ask)),
+                &Message::Ask(ask) => return self.hear_ask(cx, from, ask, shared).then_some((from, ask)),
                 other => self.contention.hear(cx, from, other),
             },
         }
@@ -202,7 +204,7 @@ impl Pull {
 
     /// One small frame draws a whole chunk, which keeps the neighbourhood waiting. So every boat that hears an ask
     /// checks the asker's progress. Returns whether the ask counts.
-    fn hear_ask(&mut self, cx: &mut Context, from: BoatId, ask: Ask) -> bool {
+    fn hear_ask(&mut self, cx: &mut Context, from: BoatId, ask: Ask, shared: Shared) -> bool {
         let Some(code) = cx.chunks.code(ask.chunk) else { return false };
         let (stream, needed) = (ask.chunk.stream, f64::from(code.needed));
         let free = self.config.free_answers;
@@ -216,7 +218,7 @@ impl Pull {
         );
         let counts = !(self.config.progress_check && progress.is_passed_over(cx.now));
         if counts {
-            progress.serve(cx.now, 1.0, rule);
+            progress.serve(cx.now, f64::from(!shared.is_full), rule);
             self.adverts.note_demand(cx, stream);
             self.adverts.hasten(cx);
             self.hear_traffic(cx, ask.chunk);

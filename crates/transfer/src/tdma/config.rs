@@ -55,11 +55,9 @@ tuning! {
     // The utility of a plan.
 
     /// A boat that lacks `n` chunks weighs `e^(lag × n) × (1 + n)`, since the last boat is the one that counts (journal 14).
-    lag: f64 = 0.9,
+    lag: f64 = 1.1,
     /// Whether a boat weighs more for the boats that are fed through it (journal 39).
     subtree_weights: bool = true,
-    /// It weighs their number to this power (journal 58).
-    subtree_power: f64 = 0.5,
     /// A delegate's needs count for this many rounds after its last beacon (journal 58).
     needs_last_rounds: u8 = 2,
     /// The margin for part of a chunk is this power of the part. Chance alone would make it a half, but a top-up
@@ -86,12 +84,6 @@ tuning! {
     sorted_a_step: f64 = 3.0,
     /// Whether a sender learns which far senders its radio defers to, and keeps out of their rounds (journal 39).
     learn_interferers: bool = true,
-    /// Whether boats tell their positions, and learn from them which senders drown which listeners (journal 62).
-    learn_interference: bool = true,
-    /// The harm that a far sender does to our listeners, times this, is taken for the harm that we do to its (journal 62).
-    unseen_harm: f64 = 1.0,
-    /// Whether positions, rather than shared neighbours, tell how near an interferer is (journal 62).
-    interferers_by_distance: bool = true,
     /// Whether a boat that has repeated too many chunks waits for a round in which nobody is jammed (journal 58).
     duty_cycle: bool = true,
     /// The repeats that each new chunk allows it. Once through costs 1.4 copies, and a link may carry two (journal 58).

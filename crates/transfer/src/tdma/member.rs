@@ -10,7 +10,6 @@ use super::{
     delivery::WorstDelivery,
     election::{Election, Situation},
     guard::{self, PromiseCheck},
-    interference::Interference,
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
@@ -62,7 +61,6 @@ pub(super) struct Member {
     promises: PromiseCheck,
     worst_delivery: WorstDelivery,
     interferers: Interferers,
-    interference: Interference,
     duty_cycle: DutyCycle,
     since: Since,
     pub deadline: Time,
@@ -116,7 +114,6 @@ impl Member {
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
             interferers: Interferers::default(),
-            interference: Interference::default(),
             duty_cycle: DutyCycle::default(),
             since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
             deadline: cx.now,
@@ -270,17 +267,13 @@ impl Member {
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
-        self.interference
-            .begin_round(winners.into_iter().chain(self.has_won.then_some((cx.id, self.election.own))));
         if self.has_won {
             let share = f64::from(self.plan.main.frames) / f64::from(self.timing.round.slots);
             self.duty_cycle.sends(&self.config, self.plan.main.chunk, share);
         }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
-        self.suspect = self
-            .has_won
-            .then(|| self.election.likeliest_interferer(&self.config, topology, &self.interferers))
-            .flatten();
+        self.suspect =
+            self.has_won.then(|| self.election.likeliest_interferer(topology, &self.interferers)).flatten();
         let is_timed = self.timing.coordinator.is_some();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
 
@@ -314,9 +307,6 @@ impl Member {
     fn end_round(&mut self, cx: &mut Context, topology: &mut Topology, arrivals: &mut Arrivals) {
         note!(cx, "round", self.outcome(topology), micros = self.timing.round.length());
         self.promises.end_round(cx.now, topology, arrivals, self.timing.round.slots);
-        if self.config.learn_interference {
-            self.interference.end_round(cx.id, &topology.peers, self.timing.round.params.delivery.get());
-        }
         self.utility.now = cx.now;
         topology
             .peers
@@ -410,7 +400,8 @@ impl Member {
             let quota = (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons);
             return topology.part_of(quota);
         }
-        let part = |has_reason, quota, most: f64| if has_reason { topology.part_of(quota).min(most) } else { 0.0 };
+        let part =
+            |has_reason, quota, most: f64| if has_reason { topology.part_of(quota).min(most) } else { 0.0 };
         let news = if self.timing.schedule.next.is_some() { CHANGE_BEACONS } else { NEWS_BEACONS };
         let news = if self.timing.coordinator.is_some() { f64::MAX } else { news };
         (self.election.beacons(config, topology, &self.prediction.needs.chunks))
@@ -427,15 +418,7 @@ impl Member {
         let (plan, utility, interferers) = (&self.plan, &self.utility, &self.interferers);
         let most_jammed = self.duty_cycle.most_jammed().filter(|_| self.config.duty_cycle);
         let had_claimed = self.election.own.state.is_claimed;
-        self.election.decide(Situation {
-            topology,
-            plan,
-            utility,
-            interferers,
-            interference: &self.interference,
-            most_jammed,
-            may_claim,
-        });
+        self.election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)

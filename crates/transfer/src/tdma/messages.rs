@@ -1,6 +1,6 @@
 //! What boats say to keep a schedule and elect its senders. Times are in microseconds. New kinds go at the end.
 
-use driftnet_base::{BitSet, BoatId, Fraction, Position, StreamId, XorSet};
+use driftnet_base::{BitSet, BoatId, Fraction, StreamId, XorSet};
 use serde::{Deserialize, Serialize};
 
 use crate::Protocol;
@@ -107,8 +107,6 @@ pub struct Claim {
     pub chunk: u16,
     pub xor: XorSet,
     pub state: ClaimState,
-    /// Only in one that is claimed.
-    pub position: Option<Position>,
 }
 
 /// It takes one byte on the air.
@@ -137,7 +135,6 @@ pub struct Delegate {
     pub subtree: Subtree,
     /// Neighbours nearer to shore, which are to be delegates too.
     pub parents: Vec<BoatId>,
-    pub position: Option<Position>,
 }
 
 /// The delegates that are fed through the sender, itself included. Both figures are in sixteenths.

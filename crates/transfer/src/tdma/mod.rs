@@ -21,7 +21,6 @@ mod delegates;
 mod delivery;
 mod election;
 mod guard;
-mod interference;
 mod latency;
 mod limits;
 mod member;
@@ -178,6 +177,7 @@ impl Tdma {
             stream: self.member.as_ref().map(Member::stream),
             is_paused: self.probe.is_some() || now < self.quiet_until,
             is_busy: self.is_engaged(),
+            is_full: self.is_engaged() && now < self.air_for_pulls.ready_at(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! What the election knows of one neighbour: whom it hears, what it needs, and how much that matters.
 
-use driftnet_base::{BitSet, BoatId, Position, XorSet};
+use driftnet_base::{BitSet, BoatId, XorSet};
 
 use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, utility::Utility};
 
@@ -18,8 +18,6 @@ const MOST_DROPPED: f64 = 0.15;
 pub(super) struct Peer {
     pub id: BoatId,
     pub is_delegate: bool,
-    pub position: Option<Position>,
-    pub was_due: bool,
     pub hears: BitSet,
     /// The length of a list of neighbours that was not believed.
     doubted_list: Option<usize>,
@@ -42,8 +40,7 @@ impl Peer {
         Self {
             id,
             is_delegate: false,
-            position: None,
-            was_due: false,
+
             hears: BitSet::default(),
             doubted_list: None,
             subtree: Subtree::LEAF,
@@ -111,7 +108,7 @@ impl Peer {
     pub fn presume(&mut self, lacks: &BitSet, utility: &Utility) {
         *self = Self {
             is_delegate: self.is_delegate,
-            position: self.position,
+
             hears: std::mem::take(&mut self.hears),
             subtree: self.subtree,
             ..Self::new(self.id)
@@ -139,7 +136,6 @@ impl Peer {
         let missing = self.missing(chunk, utility);
         let brought = missing.min((f64::from(frames) * self.delivery.median().unwrap_or(1.0)) as u16);
         self.delivery.is_clear |= by.is_none() && frames > u32::from(utility.symbols);
-        self.was_due |= missing == utility.symbols;
         self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(utility.symbols);
         self.needs.partial.retain(|partial| partial.0 != chunk);
         match missing - brought {
@@ -154,7 +150,6 @@ impl Peer {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.progress.serve(chunks, utility);
         }
-        self.was_due = false;
         self.delivery.end_round();
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom

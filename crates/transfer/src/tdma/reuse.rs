@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use driftnet_base::{BitSet, BoatId, Fraction};
 
-use super::{Config, OverlapLimit};
+use super::{Config, OverlapLimit, topology::Topology};
 
 /// The overlap at one range is about this, so a higher limit is none.
 const FIRST_LIMIT: f64 = 0.4;
@@ -56,8 +56,8 @@ impl Default for Interferers {
 
 impl Interferers {
     /// Whether to leave the round to this sender, if it is stronger.
-    pub fn contains(&self, boat: BoatId, nearness: impl FnOnce() -> f64) -> bool {
-        self.near.contains_key(&boat) || !self.is_clear_of(boat) && nearness() > self.limit
+    pub fn contains(&self, boat: BoatId, topology: &Topology) -> bool {
+        self.near.contains_key(&boat) || !self.is_clear_of(boat) && topology.overlap(boat) > self.limit
     }
 
     pub fn is_clear_of(&self, boat: BoatId) -> bool {
@@ -122,9 +122,7 @@ mod tests {
     fn a_sender_that_slowed_us_and_others_as_near_are_avoided_for_a_while() {
         let topology = topology([peer(1, &[7, 8], &[]), peer(2, &[], &[])]);
         let mut interferers = Interferers::default();
-        let avoided = |it: &Interferers| {
-            [7, 8, 9].map(|boat| it.contains(BoatId(boat), || topology.overlap(BoatId(boat))))
-        };
+        let avoided = |it: &Interferers| [7, 8, 9].map(|boat| it.contains(BoatId(boat), &topology));
         interferers.slowed_by(Interferer { boat: BoatId(7), overlap: 0.5, is_stronger: true });
         assert_eq!(avoided(&interferers), [true, true, false]);
         (0..11).for_each(|_| interferers.end_round(None, 10.0));

@@ -7,7 +7,7 @@
 
 use driftnet_base::Neighbours;
 
-use super::{Config, Subtree, peer::Peer};
+use super::{Subtree, peer::Peer};
 
 /// A boat counts for the root of its subtree, and for less in a crowd, where many others count too. A leaf with this
 /// many neighbours counts for one.
@@ -19,11 +19,11 @@ impl Subtree {
     pub(super) const LEAF: Self = Self { share: 0, importance: SIXTEENTHS as u8 };
 
     /// This boat's own.
-    pub(super) fn count(config: &Config, neighbours: &Neighbours, peers: &[&Peer]) -> Self {
+    pub(super) fn count(neighbours: &Neighbours, peers: &[&Peer]) -> Self {
         let further_out = peers.iter().filter(|peer| neighbours.is_further_out(peer.id));
         let boats = 1.0 + further_out.map(|peer| f64::from(peer.subtree.share)).sum::<f64>() / SIXTEENTHS;
         let share = boats / peers.iter().filter(|peer| neighbours.is_nearer(peer.id)).count().max(1) as f64;
-        let importance = boats.powf(config.subtree_power) * (USUAL_CROWD / peers.len().max(1) as f64).sqrt();
+        let importance = (boats * USUAL_CROWD / peers.len().max(1) as f64).sqrt();
         Self {
             share: (share * SIXTEENTHS).round() as u16,
             importance: (importance * SIXTEENTHS).round() as u8,
@@ -50,11 +50,7 @@ mod tests {
             peers.push(Peer::new(BoatId(boat)));
         }
         peers.iter_mut().for_each(|peer| peer.subtree.share = 39 * 16);
-        let subtree = Subtree::count(
-            &Config { subtree_power: 0.5, ..Config::default() },
-            &neighbours,
-            &peers.iter().collect::<Vec<_>>(),
-        );
+        let subtree = Subtree::count(&neighbours, &peers.iter().collect::<Vec<_>>());
         assert_eq!((subtree.share, subtree.importance()), (20 * 16, 10.0));
     }
 }

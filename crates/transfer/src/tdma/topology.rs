@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId, Neighbours, Position, Time, crowd, seconds};
+use driftnet_base::{BitSet, BoatId, Neighbours, Time, crowd, seconds};
 
 use super::{Config, Delegate, Message, Subtree, delegates::Role, peer::Peer};
 use crate::{Class, Context, Payload};
@@ -31,10 +31,8 @@ pub(super) struct Topology {
     pub role: Role,
     /// This boat's own.
     subtree: Subtree,
+    /// This boat's part of all that the speakers around it say.
     voice: f64,
-    pub position: Option<Position>,
-    /// In metres: about as far as a boat can be heard.
-    range: f64,
     /// By rising number.
     pub peers: Vec<Peer>,
     /// Our own list when it last changed, and the periods since.
@@ -86,11 +84,10 @@ impl Topology {
         let is_delegate = |boat| self.get(boat).is_some_and(|peer| peer.is_delegate && !peer.is_gone());
         let further_out = self.delegates().filter(|peer| neighbours.is_further_out(peer.id));
         let reach = further_out.map(|peer| u16::from(peer.subtree.importance)).fold(0, u16::saturating_add);
-        let delegate = self.role.is_delegate.then(|| Delegate {
-            subtree: self.subtree,
-            parents: self.role.parents(config, is_delegate),
-            position: self.position,
-        });
+        let delegate = self
+            .role
+            .is_delegate
+            .then(|| Delegate { subtree: self.subtree, parents: self.role.parents(config, is_delegate) });
         Message::Greeting { reach, delegate }
     }
 
@@ -98,14 +95,6 @@ impl Topology {
     pub fn are_adjacent(&self, a: BoatId, b: BoatId) -> bool {
         let hears = |one, other| self.get(one).is_some_and(|one| one.hears(other));
         hears(a, b) || hears(b, a)
-    }
-
-    /// How near another sender is: 0.4 at one range, and nothing at three.
-    pub fn nearness(&self, config: &Config, other: BoatId, position: Option<Position>) -> f64 {
-        match self.position.zip(position).filter(|_| config.interferers_by_distance && self.range > 0.0) {
-            Some((own, other)) => (0.4 * (own.distance_to(&other) / self.range).powi(-2)).min(1.0),
-            None => self.overlap(other),
-        }
     }
 
     /// The share of our neighbours that hear this boat.
@@ -124,7 +113,7 @@ impl Topology {
             }
             (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
-                (peer.is_delegate, peer.subtree, peer.position) = (true, delegate.subtree, delegate.position);
+                (peer.is_delegate, peer.subtree) = (true, delegate.subtree);
                 if delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id) {
                     self.role.name(cx.now);
                 }
@@ -144,10 +133,7 @@ impl Topology {
             peer.silent = if in_schedule { peer.silent } else { 0 };
             cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_AFTER
         });
-        self.position = cx.position.filter(|_| config.learn_interference || config.interferers_by_distance);
-        let distances = self.delegates().filter_map(|peer| Some(peer.position?.distance_to(&self.position?)));
-        self.range = super::samples::quantile(distances, 0.95).unwrap_or(0.0);
-        self.subtree = Subtree::count(config, cx.neighbours, &self.delegates().collect::<Vec<_>>());
+        self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
         let parts = |subtree: Subtree| subtree.importance().powf(config.relay_voice).max(1.0);
         let others: f64 = self.speakers().map(|peer| parts(peer.subtree)).sum();
         self.voice = parts(self.subtree) / (others + parts(self.subtree));

@@ -13,7 +13,6 @@ use driftnet_base::{BitSet, BoatId, crowd};
 
 use super::{
     Claim, ClaimState, Config,
-    interference::Interference,
     peer::Peer,
     plan::Plan,
     reuse::{Interferer, Interferers},
@@ -39,7 +38,6 @@ pub(super) struct Situation<'a> {
     pub plan: &'a Plan,
     pub utility: &'a Utility,
     pub interferers: &'a Interferers,
-    pub interference: &'a Interference,
     /// From the [duty cycle](super::reuse): the share of the plan's utility that other winners may jam.
     pub most_jammed: Option<f64>,
     /// Whether a new claim may be made now.
@@ -115,7 +113,6 @@ impl Election {
         let is_claimed = self.obstacle.is_none();
         if is_claimed != had_claimed || is_claimed && self.own != before {
             self.own.state = ClaimState { revision: before.state.revision + 1, is_claimed };
-            self.own.position = situation.topology.position.filter(|_| is_claimed);
             self.own_changed = self.step;
         }
     }
@@ -126,16 +123,11 @@ impl Election {
     }
 
     /// The winner that is likeliest to slow us: the nearest that has not been cleared, even if we share no neighbour.
-    pub fn likeliest_interferer(
-        &self,
-        config: &Config,
-        topology: &Topology,
-        interferers: &Interferers,
-    ) -> Option<Interferer> {
+    pub fn likeliest_interferer(&self, topology: &Topology, interferers: &Interferers) -> Option<Interferer> {
         let far = self.known.iter().filter(|known| known.stands && !known.is_neighbour);
         let suspects = far.map(|known| Interferer {
             boat: known.boat,
-            overlap: topology.nearness(config, known.boat, known.claim.position),
+            overlap: topology.overlap(known.boat),
             is_stronger: (known.claim.score, known.boat) > self.rank(),
         });
         let suspicion = |it: &Interferer| it.overlap + f64::from(!interferers.is_clear_of(it.boat));
@@ -196,10 +188,7 @@ impl Election {
             Some("nothing_to_give")
         } else if stronger.iter().any(|known| known.is_neighbour) {
             Some("a_neighbour_won")
-        } else if stronger.iter().any(|known| {
-            interferers
-                .contains(known.boat, || topology.nearness(&utility.config, known.boat, known.claim.position))
-        }) {
+        } else if stronger.iter().any(|known| interferers.contains(known.boat, topology)) {
             Some("an_interferer_won")
         } else if !is_worth_it(situation, &stronger) {
             Some("it_would_collide")
@@ -251,22 +240,12 @@ fn score(Situation { topology, plan, utility, .. }: Situation) -> u16 {
 }
 
 /// We would serve the neighbours that hear no stronger sender, and jam those that hear exactly one.
-fn is_worth_it(
-    Situation { topology, plan, utility, interference, .. }: Situation,
-    stronger: &[&Known],
-) -> bool {
+fn is_worth_it(Situation { topology, plan, utility, .. }: Situation, stronger: &[&Known]) -> bool {
     let (mut served, mut spoilt) = (0.0, 0.0);
     for (peer, gain) in topology.peers.iter().zip(&plan.gains) {
         let mut heard = stronger.iter().filter(|known| peer.hears(known.boat));
         match (heard.next(), heard.next()) {
-            (None, _) => {
-                let survives = |other: &&Known| {
-                    interference.survives(peer.position, topology.position, other.claim.position)
-                };
-                let chance = stronger.iter().map(survives).fold(1.0, f64::min);
-                served += gain * chance;
-                spoilt += gain * (1.0 - chance) * utility.config.unseen_harm;
-            }
+            (None, _) => served += gain,
             (Some(Known { claim, .. }), None) => {
                 spoilt +=
                     peer.decodes(claim.chunk, claim.xor).map_or(0.0, |it| peer.gain(it, u32::MAX, utility));

@@ -21,15 +21,7 @@ impl Boat {
         let Self { topology, plan, election } = self;
         let (utility, interferers) = (&utility(), &Interferers::default());
         election.step = step;
-        election.decide(Situation {
-            interference: &Default::default(),
-            topology,
-            plan,
-            utility,
-            interferers,
-            most_jammed,
-            may_claim: step > 0,
-        });
+        election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim: step > 0 });
         election.obstacle
     }
 
