@@ -14,6 +14,7 @@ mod attackers_only_slow_their_neighbours;
 mod boats_outlive_their_disks;
 mod boats_recover_from_faults;
 mod channel_keeps_a_schedule;
+mod each_switch_earns_its_place;
 mod health_decides_a_rollout;
 mod keys_change_over_the_mesh;
 mod lies_do_not_hold_up_a_crowd;

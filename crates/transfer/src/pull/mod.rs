@@ -218,7 +218,8 @@ impl Pull {
         );
         let counts = !(self.config.progress_check && progress.is_passed_over(cx.now));
         if counts {
-            progress.serve(cx.now, f64::from(!shared.is_full), rule);
+            // A stream that nothing else will bring must not be lost to asks that nobody could answer.
+            progress.serve(cx.now, f64::from(!shared.is_full || shared.rests(stream)), rule);
             self.adverts.note_demand(cx, stream);
             self.adverts.hasten(cx);
             self.hear_traffic(cx, ask.chunk);

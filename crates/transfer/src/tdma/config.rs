@@ -86,8 +86,8 @@ tuning! {
     learn_interferers: bool = true,
     /// Whether a boat that has repeated too many chunks waits for a round in which nobody is jammed (journal 58).
     duty_cycle: bool = true,
-    /// The repeats that each new chunk allows it. Once through costs 1.4 copies, and a link may carry two (journal 58).
-    repeats_a_chunk: f64 = 0.2,
+    /// The repeats that it is allowed for each chunk of the delta. Once through costs 1.4 copies of two (journal 58).
+    repeats_a_chunk: f64 = 0.25,
 
     // Beacons in one control slot. Most are for a whole neighbourhood together.
 

@@ -78,3 +78,32 @@ pub(super) fn chance_to_volunteer(
 fn rank(boat: BoatId) -> u16 {
     boat.0.wrapping_mul(40503)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tdma::testing::peer;
+
+    fn chance(needs: &[u16], speakers: &[Peer]) -> Option<f64> {
+        let (needs, speakers) = (needs.iter().copied().collect(), speakers.iter().collect::<Vec<_>>());
+        chance_to_volunteer(&Config::default(), BoatId(99), &needs, &speakers, 900)
+    }
+
+    #[test]
+    fn a_boat_volunteers_only_if_nobody_speaks_for_it_and_few_need_more() {
+        let speakers: Vec<_> = (1..=24).map(|boat| peer(boat, &[], &[4, 5])).collect();
+        assert_eq!(chance(&[4, 5], &speakers), None);
+        assert_eq!(chance(&[3], &speakers), None);
+        assert_eq!(chance(&[], &[]), None);
+        assert_eq!(chance(&[3, 4, 5], &speakers), Some(1.0 / 3.0));
+    }
+
+    #[test]
+    fn parents_are_those_of_greatest_reach_and_a_delegate_keeps_its_place() {
+        let reaches =
+            [(1, 10), (2, 50), (3, 40), (4, 30), (5, 20)].map(|(boat, reach)| (BoatId(boat), reach));
+        let role = Role { reaches: reaches.into(), ..Role::default() };
+        assert_eq!(role.parents(&Config::default(), |_| false), [2, 3, 4].map(BoatId));
+        assert_eq!(role.parents(&Config::default(), |boat| boat.0 == 5), [2, 5, 3].map(BoatId));
+    }
+}

@@ -267,9 +267,8 @@ impl Member {
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
-        if self.has_won {
-            let share = f64::from(self.plan.main.frames) / f64::from(self.timing.round.slots);
-            self.duty_cycle.sends(&self.config, self.plan.main.chunk, share);
+        for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
+            self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
         }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
         self.suspect =
@@ -416,7 +415,7 @@ impl Member {
         self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
         self.prediction = prediction;
         let (plan, utility, interferers) = (&self.plan, &self.utility, &self.interferers);
-        let most_jammed = self.duty_cycle.most_jammed().filter(|_| self.config.duty_cycle);
+        let most_jammed = self.duty_cycle.most_jammed(&self.config, utility.layout.chunks);
         let had_claimed = self.election.own.state.is_claimed;
         self.election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim });
         match (had_claimed, self.election.obstacle) {

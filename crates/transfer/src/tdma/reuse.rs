@@ -24,9 +24,8 @@ const EASE: f64 = 0.25;
 /// A limit that is this many rounds old gives way to one heard at second hand.
 const STALE: u8 = 3;
 
-/// In repeats beyond a boat's allowance: how many are let pass, and the most that are held against it.
-const FREE_TURNS: f64 = 1.5;
-const MOST_TURNS: f64 = 5.0;
+/// When the limit begins, listeners already lack about this many chunks that must be repeated.
+const STILL_TO_COME: f64 = 3.3;
 /// The most of its utility that other winners may then jam, even weaker ones.
 const TOLERATED: f64 = 0.1;
 
@@ -96,20 +95,20 @@ impl Interferers {
 #[derive(Default)]
 pub(super) struct DutyCycle {
     sent: BitSet,
-    /// Turns spent on chunks that it had sent before, beyond its allowance.
-    excess: f64,
+    /// Rounds spent on chunks that this boat had sent before.
+    repeats: f64,
 }
 
 impl DutyCycle {
     /// This boat is about to send so much of a round of this chunk.
-    pub fn sends(&mut self, config: &Config, chunk: u16, share: f64) {
-        let cost = if self.sent.insert(chunk) { -config.repeats_a_chunk } else { share };
-        self.excess = (self.excess + cost).min(MOST_TURNS);
+    pub fn sends(&mut self, chunk: u16, share: f64) {
+        self.repeats += if self.sent.insert(chunk) { 0.0 } else { share };
     }
 
-    /// The share of this boat's utility that other winners may jam, if there is a limit.
-    pub fn most_jammed(&self) -> Option<f64> {
-        (self.excess > FREE_TURNS).then_some(TOLERATED)
+    /// The share of this boat's utility that other winners may jam, if there is a limit. The delta has so many `chunks`.
+    pub fn most_jammed(&self, config: &Config, chunks: u16) -> Option<f64> {
+        let allowed = (config.repeats_a_chunk * f64::from(chunks) - STILL_TO_COME).max(1.0);
+        (config.duty_cycle && self.repeats > allowed).then_some(TOLERATED)
     }
 }
 
@@ -130,13 +129,13 @@ mod tests {
     }
 
     #[test]
-    fn a_boat_may_repeat_one_chunk_in_five_and_not_every_other() {
-        for (every, is_held_back) in [(5, false), (2, true)] {
+    fn a_boat_may_repeat_one_chunk_in_ten_and_not_every_other() {
+        for (every, is_held_back) in [(10, false), (2, true)] {
             let (mut duty, config) = (DutyCycle::default(), Config::default());
             for chunk in 0..30 {
-                (0..=u16::from(chunk % every == 0)).for_each(|_| duty.sends(&config, chunk, 1.0));
+                (0..=u16::from(chunk % every == 0)).for_each(|_| duty.sends(chunk, 1.0));
             }
-            assert_eq!(duty.most_jammed().is_some(), is_held_back);
+            assert_eq!(duty.most_jammed(&config, 30).is_some(), is_held_back);
         }
     }
 }

@@ -22,6 +22,7 @@ impl Boat {
         let (utility, interferers) = (&utility(), &Interferers::default());
         election.step = step;
         election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim: step > 0 });
+        election.bid = election.own.score;
         election.obstacle
     }
 
