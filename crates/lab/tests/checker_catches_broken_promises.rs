@@ -134,3 +134,36 @@ fn only_a_detector_that_misbehaves_in_a_revert_excuses_falling_past_a_version() 
     let no_revert = "9 shore rollback 2; 10 a heard_rollback 2; 11 a load_failed 3; 12 a running 1";
     assert_eq!(broken(&format!("{on_third}; {no_revert}")), [4]);
 }
+
+const ON_SECOND: &str = "1 a running 2; 1 a activated 2";
+const THIRD_ROLLED_BACK: &str = "9 shore rollback 3; 10 a heard_rollback 3";
+
+#[test]
+fn a_rollback_of_a_version_that_never_loaded_is_no_lasting_excuse() {
+    let news = format!("{ON_SECOND}; {THIRD_ROLLED_BACK}");
+    let fall = "900 a load_failed 2; 901 a running 1";
+    assert_eq!(broken(&format!("{news}; 500 a detector refuses; 501 a detector none; {fall}")), [4]);
+    assert_eq!(broken(&format!("{news}; 11 a detector refuses; {fall}")), [4]);
+    // The detector may have been offered version 3, and then these are true reverts.
+    assert_eq!(broken(&format!("{news}; 11 a detector refuses; 12 a load_failed 2; 13 a running 1")), NONE);
+    assert_eq!(broken(&format!("{news}; 11 a detector hangs; 36 a stopped; {fall}")), NONE);
+}
+
+#[test]
+fn a_refusal_is_no_excuse_once_a_version_is_activated() {
+    let refused = format!(
+        "{ON_SECOND}; 2 a running 3; 2 a activated 3; 5 a detector refuses; {THIRD_ROLLED_BACK}; 11 a load_failed 2"
+    );
+    let loaded = "12 a detector none; 13 a running 2; 13 a activated 2";
+    assert_eq!(broken(&format!("{refused}; {loaded}")), NONE);
+    assert_eq!(broken(&format!("{refused}; {loaded}; 900 a running 1")), [4]);
+}
+
+#[test]
+fn a_detector_that_loads_only_current_is_an_excuse_only_on_a_read_only_disk() {
+    let on_third = format!("{ON_SECOND}; 2 a running 3; 2 a activated 3; 5 a detector only-current");
+    let revert = format!("{THIRD_ROLLED_BACK}; 11 a load_failed 2; 12 a running 1");
+    assert_eq!(broken(&format!("{on_third}; {revert}")), [4]);
+    assert_eq!(broken(&format!("{on_third}; 6 a read-only; {revert}")), NONE);
+    assert_eq!(broken(&format!("{on_third}; 6 a read-only; 7 a writable; {revert}")), [4]);
+}

@@ -8,6 +8,12 @@ from .story import corrupts_model, is_hook, only, promise, sees_rollback, uptime
 REVERT_LIMIT = 30
 # Removing a version takes a rename and a few syncs, so this is generous.
 REMOVAL_LIMIT = 5
+# "If its start hangs, after 20 s", and the command needs a moment to begin.
+START_LIMIT = 20 + 2
+# The runbook's terms for trying a version again. A boat's clock and its log may differ by a moment.
+DOWN_WITHIN = 60 + 1
+BACK_FOR = 10 - 1
+MOST_RETRIES = 3
 # "The newest three are kept built, and the factory version."
 KEPT = 3
 # Besides those: the version that it builds, the one that it builds from, an anchor and two proxy fetches.
@@ -128,16 +134,28 @@ def there_is_always_a_whole_model(story, lines):
 @promise
 def the_detector_is_stopped_only_as_a_last_resort(story, lines):
     """That it is stopped in time is checked with every other revert. A daemon that starts in the middle of a revert
-    cannot know how much time is left, so its first command may be `stop`."""
-    banned, first = set(), False
-    for (line, wrecked), over in zip(wrecks(lines), reverts_that_are_over(lines)):
+    cannot know how much time is left, so its first command may be `stop`. Only a version that the detector may have
+    been given is a reason: `current` can move as soon as `check` has passed."""
+    banned, offered, first = set(), set(), False
+    for (line, wrecked), (_, up_since), over in zip(
+        wrecks(lines), uptimes(lines), reverts_that_are_over(lines)
+    ):
         if sees_rollback(line):
             banned.add(line["version"])
+        elif is_offer(line):
+            offered.add(line["version"])
         elif line["what"] == "halted":
-            cut_short = first and line["version"] not in over
-            if not ((wrecked or cut_short) and line["version"] in banned):
+            cut_short = first and line["t"] <= up_since + START_LIMIT and line["version"] not in over
+            if line["version"] not in offered:
+                yield line, "the detector never had its version"
+            elif not ((wrecked or cut_short) and line["version"] in banned):
                 yield line, "its version is not rolled back, or it has a fallback"
-        first = line["what"] == "start" or first and line["what"] not in ("called", "halted")
+        first = line["what"] == "start" or first and line["what"] not in ("called", "activated", "halted")
+
+
+def is_offer(line):
+    passed = is_hook(line, "answered", "check") and line["ok"]
+    return passed or is_hook(line, "called", "activate") or line["what"] == "activated"
 
 
 def reverts_that_are_over(lines):
@@ -152,7 +170,7 @@ def reverts_that_are_over(lines):
             running, since = line["version"], line["t"]
         elif line["what"] == "restore":
             heard, over, running = {}, set(), None
-        elif line["what"] in ("start", "called"):
+        elif line["what"] == "start" or is_hook(line, "called", "activate"):
             running = None
         up_since = next_up_since
         yield over
@@ -216,23 +234,50 @@ def only_a_stage_and_a_check_let_a_version_in(story, lines):
 
 @promise
 def the_detector_has_the_last_word(story, lines):
-    """What it refuses is not tried again, though a kill may come before the refusal is saved."""
-    answer, refused = None, {}
+    answer = None
     for line in lines:
         if line["what"] in ("called", "answered"):
             answer = line.get("ok") and (line["hook"], line["version"])
-        if line["what"] == "called" and line["version"] in refused:
-            yield line, "it was refused before"
         elif line["what"] == "activated" and answer != ("activate", line["version"]):
             yield line, "the detector did not confirm it"
-        elif line["what"] == "load_failed":
-            refused[line["version"]] = math.inf
-            if answer == (line["hook"], line["version"]):
-                yield line, "the detector accepted it"
-        elif line["what"] == "activated":
-            refused = dict.fromkeys(refused, 0)
-        elif line["what"] == "kill":
-            refused = {version: 0 for version, unsaved in refused.items() if not unsaved}
+        elif line["what"] == "load_failed" and answer == (line["hook"], line["version"]):
+            yield line, "the detector accepted it"
+
+
+@promise
+def a_refused_version_is_tried_again_only_if_the_detector_was_down(story, lines):
+    """It is down from when it fails to activate a version that has loaded here, until it activates one. A kill may
+    come before a refusal is saved. The documents give two more reasons, which no run here has: the operator never
+    orders a try, and where there is a `health` command the detector refuses no sound model."""
+    loaded, refused, unsaved, excused, tries = {1}, {}, set(), set(), collections.Counter()
+    down, confirmed_at, back_at = False, None, None
+    for line in lines:
+        what, version, t = line["what"], line.get("version"), line["t"]
+        if what == "called" and version in refused:
+            if version not in excused:
+                yield line, "it was refused before, and the detector was not down"
+                continue
+            if down or t < back_at + BACK_FOR:
+                yield line, "the detector has not been back for 10 s"
+            tries[version] += 1
+            if tries[version] > MOST_RETRIES:
+                yield line, "it has had its three tries in this run of the daemon"
+            del refused[version]
+            excused.remove(version)
+        elif is_hook(line, "load_failed", "activate") and version in loaded:
+            down = True
+            excused |= {it for it, at in refused.items() if t <= at + DOWN_WITHIN}
+        elif what == "load_failed" and not down:
+            refused[version] = t
+            unsaved.add(version)
+        elif is_hook(line, "answered", "activate") and line["ok"]:
+            confirmed_at = t
+        elif what == "activated":
+            loaded.add(version)
+            down, back_at, unsaved = False, (confirmed_at or t) if down else back_at, set()
+        elif what == "kill":
+            refused = {it: at for it, at in refused.items() if it not in unsaved | excused}
+            down, unsaved, excused, tries = False, set(), set(), collections.Counter()
 
 
 @promise

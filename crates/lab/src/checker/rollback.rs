@@ -9,7 +9,7 @@ use super::{Breach, Log};
 use crate::{history::Happening, misbehaviour::Misbehaviour, scenario::Version};
 
 /// Seconds of being up and not paused.
-const REVERT_LIMIT: f64 = 30.0;
+pub(super) const REVERT_LIMIT: f64 = 30.0;
 
 /// A boat learnt that the version it was on is rolled back.
 pub(crate) struct Revert {

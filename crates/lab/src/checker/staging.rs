@@ -6,6 +6,7 @@
 //!   before the boat said that it had synced the fact.
 //! - A boat may fall past a model that was corrupted, once.
 //! - In a revert, it may likewise fall past a model that would not load again, if the detector misbehaved meanwhile.
+//!   That excuse lasts until a version is activated.
 //! - A boat that lost its records may start on anything that a stage once allowed it.
 
 use std::collections::BTreeSet;
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 use super::{
     Breach, Log,
     log::{Entry, Signed},
+    rollback::REVERT_LIMIT,
 };
 use crate::{
     history::Happening,
@@ -42,9 +44,9 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
                 }
                 course.run(version, entry.awake);
             }
-            Happening::Activated { version } => _ = course.unfinished.take_if(|(new, ..)| *new == version),
+            Happening::Activated { version } => course.activate(version),
             Happening::LoadFailed { version } if revert.hindered == Some(true) => {
-                _ = course.corrupt.insert(version)
+                _ = course.refused.insert(version)
             }
             Happening::Rot { what: Rot::Running, ref versions } => course.corrupt.extend(versions),
             Happening::Kill | Happening::PowerCut => course.cut_short(entry.awake),
@@ -55,33 +57,53 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
 }
 
 /// A revert lasts from the first news of a rollback that concerns the detector until a version is activated.
+///
+/// A history does not show every version that the detector was offered, so the news may have begun no revert at all.
+/// One that is real shows itself: past its time limit, the detector is stopped or is still on a rolled-back version.
 #[derive(Default)]
 struct Revert {
     /// Set during a revert: whether the detector has been unable to load a fallback at any time in it.
     hindered: Option<bool>,
+    /// Seconds awake at the latest such news.
+    since: f64,
+    /// What the detector runs, unless it is stopped.
+    running: Option<Version>,
     misbehaviour: Misbehaviour,
+    read_only: bool,
     activated: Version,
     heard: BTreeSet<Version>,
 }
 
 impl Revert {
     fn follow(&mut self, entry: &Entry, is_included: impl Fn(Version) -> bool) {
+        let is_settled = self.running.is_some_and(|version| !self.heard.contains(&version));
+        if is_settled && entry.awake - self.since > REVERT_LIMIT {
+            self.hindered = None;
+        }
         match *entry.event {
-            _ if entry.forgets => *self = Self { misbehaviour: self.misbehaviour, ..Self::default() },
+            _ if entry.forgets => {
+                *self = Self { misbehaviour: self.misbehaviour, read_only: self.read_only, ..Self::default() }
+            }
             Happening::Detector { misbehaviour } => self.misbehaviour = misbehaviour,
+            Happening::ReadOnly => self.read_only = true,
+            Happening::Writable => self.read_only = false,
+            Happening::Running { version, .. } => self.running = Some(version),
+            Happening::Stopped => self.running = None,
             Happening::Activated { version } => (self.activated, self.hindered) = (version, None),
             // The detector has the version that was activated last, or a newer one that it has been offered since.
             Happening::HeardRollback { version }
                 if self.heard.insert(version) && version >= self.activated && is_included(version) =>
             {
                 self.hindered.get_or_insert(false);
+                self.since = entry.awake;
             }
             _ => {}
         }
-        let hinders = matches!(
-            self.misbehaviour,
-            Misbehaviour::Refuses | Misbehaviour::Hangs | Misbehaviour::OnlyCurrent
-        );
+        let hinders = match self.misbehaviour {
+            Misbehaviour::Refuses | Misbehaviour::Hangs => true,
+            Misbehaviour::OnlyCurrent => self.read_only,
+            _ => false,
+        };
         self.hindered = self.hindered.map(|hindered| hindered || hinders);
     }
 }
@@ -92,20 +114,33 @@ struct Course {
     loaded: BTreeSet<Version>,
     /// Those that were corrupted, until the boat has fallen past them.
     corrupt: BTreeSet<Version>,
+    /// Those that a misbehaving detector would not load in this revert.
+    refused: BTreeSet<Version>,
     /// A version that loaded for the first time, the one before it, and when; until the boat says `activated`.
     unfinished: Option<(Version, Version, f64)>,
 }
 
 impl Course {
     fn new() -> Self {
-        Self { running: FACTORY, loaded: [FACTORY].into(), corrupt: BTreeSet::new(), unfinished: None }
+        Self {
+            running: FACTORY,
+            loaded: [FACTORY].into(),
+            corrupt: BTreeSet::new(),
+            refused: BTreeSet::new(),
+            unfinished: None,
+        }
     }
 
     fn run(&mut self, version: Version, awake: f64) {
-        let passed = self.corrupt.split_off(&(version + 1));
+        let passed = &self.corrupt.split_off(&(version + 1)) | &self.refused.split_off(&(version + 1));
         self.loaded.retain(|loaded| !passed.contains(loaded));
         self.unfinished = self.loaded.insert(version).then_some((version, self.running, awake));
         self.running = version;
+    }
+
+    fn activate(&mut self, version: Version) {
+        self.unfinished.take_if(|(new, ..)| *new == version);
+        self.refused.clear();
     }
 
     fn cut_short(&mut self, awake: f64) {
@@ -121,7 +156,9 @@ impl Course {
     /// too, it may have to fall further than the next good version that it ever loaded.
     fn floor(&self, rolled_back: &BTreeSet<Version>) -> Option<Version> {
         let newest_two = self.loaded.iter().rev().take(2);
-        let good = |version: &&Version| !rolled_back.contains(version) && !self.corrupt.contains(version);
+        let good = |version: &&Version| {
+            [rolled_back, &self.corrupt, &self.refused].iter().all(|bad| !bad.contains(version))
+        };
         [&self.running].into_iter().chain(newest_two).find(good).copied()
     }
 }

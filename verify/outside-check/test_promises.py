@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Shows that the checks with the most exceptions still flag what is wrong."""
+
+import unittest
+
+from promises import boats
+
+
+def breaches(check, story):
+    """A story is `TIME WHAT [VERSION [HOOK]]`, separated by semicolons. Every answer is a pass."""
+    lines = []
+    for words in map(str.split, story.split(";")):
+        t, what, version, hook = words + ["0", "activate"][len(words) - 2 :]
+        lines.append({"t": float(t), "what": what, "version": int(version), "hook": hook, "ok": True})
+    return [line["t"] for line, _ in check(None, lines)]
+
+
+class LastResort(unittest.TestCase):
+    ROLLED_BACK = "0 start; 1 activated 3; 10 heard_rollback 3"
+
+    def flags(self, story, times):
+        self.assertEqual(breaches(boats.the_detector_is_stopped_only_as_a_last_resort, story), times)
+
+    def test_a_start_in_a_revert_may_stop_it_but_not_late(self):
+        self.flags(f"{self.ROLLED_BACK}; 11 halted 3", [11])
+        restart = f"{self.ROLLED_BACK}; 11 kill; 12 start"
+        self.flags(f"{restart}; 13 halted 3", [])
+        self.flags(f"{restart}; 40 halted 3", [40])
+        self.flags(f"{restart}; 13 pause; 39 resume; 40 halted 3", [])
+
+    def test_a_check_does_not_keep_a_revert_open(self):
+        reverted = (
+            f"{self.ROLLED_BACK}; 11 called 2; 12 activated 2; 14 called 4 check; 15 load_failed 4 check"
+        )
+        self.flags(f"{reverted}; 900 kill; 901 start; 902 halted 3", [902])
+
+    def test_the_detector_must_have_been_offered_the_version(self):
+        rest = "10 heard_rollback 3; 11 kill; 12 start; 13 halted 3"
+        self.flags(f"0 start; 1 activated 2; {rest}", [13])
+        self.flags(f"0 start; 1 activated 2; 8 called 3 check; {rest}", [13])
+        self.flags(f"0 start; 1 activated 2; 8 called 3 check; 9 answered 3 check; {rest}", [])
+
+
+class TryingAgain(unittest.TestCase):
+    REFUSED = "0 start; 1 activated 2; 5 called 3; 6 load_failed 3"
+
+    def flags(self, story, times):
+        check = boats.a_refused_version_is_tried_again_only_if_the_detector_was_down
+        self.assertEqual(breaches(check, story), times)
+
+    def test_not_if_the_detector_was_up(self):
+        self.flags(f"{self.REFUSED}; 7 activated 2; 30 called 3", [30])
+        self.flags(f"{self.REFUSED}; 7 activated 2; 8 kill; 9 start; 30 called 3", [30])
+        self.flags(f"{self.REFUSED}; 7 activated 2; 80 load_failed 2; 85 activated 2; 99 called 3", [99])
+
+    def test_if_the_refusal_was_not_saved(self):
+        self.flags(f"{self.REFUSED}; 6 kill; 9 start; 30 called 3", [])
+
+    def test_once_the_detector_is_back_or_after_a_restart(self):
+        down = f"{self.REFUSED}; 7 load_failed 2; 12 called 2"
+        self.flags(f"{down}; 30 called 3", [30])
+        back = f"{down}; 13 activated 2"
+        self.flags(f"{back}; 15 called 3", [15])
+        self.flags(f"{back}; 14 kill; 14 start; 15 called 3", [])
+        self.flags(f"{back}; 23 called 3 check; 24 called 3", [])
+        self.flags(f"{back}; 23 called 3; 24 load_failed 3; 25 activated 2; 99 called 3", [99])
+
+    def test_three_times_in_a_run(self):
+        tries = (
+            f"{t} called 3; {t} load_failed 3; {t} load_failed 2; {t} activated 2"
+            for t in range(100, 600, 100)
+        )
+        self.flags(f"0 start; 1 activated 2; {'; '.join(tries)}", [500])
+
+
+if __name__ == "__main__":
+    unittest.main()
