@@ -1,7 +1,7 @@
 //! Races variants of Driftnet over many fleets, radios and seeds in `sim`, and holds each run against the yardstick.
 //!
-//! A [`course`] is a fleet on a radio with one seed. A [`variant`] is a program and the settings that it changes.
-//! Every variant runs every course, as a process of its own, and the [`cache`] keeps each answer.
+//! A `course` is a fleet on a radio with one seed. A `variant` is a program and the settings that it changes.
+//! Every variant runs every course, as a process of its own, and the `cache` keeps each answer.
 
 mod cache;
 mod course;
