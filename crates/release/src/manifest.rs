@@ -5,7 +5,7 @@ use std::{fmt, ops::Deref, ops::Range, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, Code, Epoch, Hash, Verified, VerifyError, role,
+    BitSet, Code, Description, Epoch, Hash, Verified, VerifyError, role,
     signed::{Statement, kind},
 };
 
@@ -41,6 +41,7 @@ pub struct Manifest {
     pub model: Model,
     /// Absent only for the factory version.
     pub delta: Option<Delta>,
+    pub description: Description,
 }
 
 /// A model is its files end to end. Its index lists them and the hash of each block.
@@ -133,6 +134,7 @@ impl Manifest {
 
     pub(crate) fn validate(&self) -> Result<(), VerifyError> {
         self.model.validate()?;
+        self.description.validate()?;
         let Some(delta) = self.delta.as_ref().filter(|_| self.version > Version::FACTORY) else {
             return Err(VerifyError::Invalid("only the charter can name the factory version"));
         };

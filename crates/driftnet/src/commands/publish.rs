@@ -91,6 +91,7 @@ impl Publish {
             epoch: ledger.trust().epoch(),
             model: packed.model,
             delta: Some(packed.delta),
+            description: Default::default(),
         };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
 

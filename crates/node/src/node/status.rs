@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_release::{BoatId, Epoch, Part, Release, Version};
+use driftnet_release::{BoatId, Description, Epoch, Part, Release, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
@@ -37,6 +37,7 @@ pub struct ReleaseStatus {
     pub version: Version,
     /// The hash of its manifest.
     pub id: String,
+    pub description: Description,
     pub base: Option<Version>,
     pub model_bytes: u64,
     pub delta_bytes: u64,
@@ -59,6 +60,7 @@ impl Node {
             ReleaseStatus {
                 version: release.version,
                 id: release.id().0.to_string(),
+                description: release.description.clone(),
                 base: self.ledger.base_of(release).map(|base| base.version),
                 model_bytes: release.model.len,
                 delta_bytes,

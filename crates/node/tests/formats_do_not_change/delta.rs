@@ -42,6 +42,7 @@ pub fn second(fleet: &Fleet) -> Published {
     let (release, record) = fleet.sign(&Manifest {
         version: Version(2),
         epoch: Epoch::FIRST,
+        description: Default::default(),
         model: Index::of(&model, &Direct).unwrap().model(),
         delta: Some(Delta {
             base: fleet.factory.release.id(),
