@@ -18,7 +18,7 @@ use driftnet_release::Trust;
 use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{config::Config, status::StationStatus};
+use crate::{Who, config::Config, status::StationStatus};
 
 /// Time to sync the largest delta on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -28,9 +28,9 @@ const MISMATCH: &str = "the station runs another version of driftnet; restart it
 pub enum Request {
     Status,
     Records,
-    Order(Order),
+    Order(Order, Who),
     /// A bundle follows.
-    Submit,
+    Submit(Who),
     Hold(Duration),
     /// Of the records, only [`Ledger::outline`].
     Outline,
@@ -129,7 +129,11 @@ impl<'a> Client<'a> {
     }
 
     pub fn order(&self, order: Order) -> Result<FleetView> {
-        let Reply::Obeyed(fleet) = self.ask(&Request::Order(order))? else { bail!(MISMATCH) };
+        self.order_as(order, Who::of_this_process())
+    }
+
+    pub fn order_as(&self, order: Order, who: Who) -> Result<FleetView> {
+        let Reply::Obeyed(fleet) = self.ask(&Request::Order(order, who))? else { bail!(MISMATCH) };
         Ok(fleet)
     }
 
@@ -139,7 +143,9 @@ impl<'a> Client<'a> {
     }
 
     pub fn submit(&self, bundle: impl Read) -> Result<()> {
-        let Reply::Done = self.ask_with(&Request::Submit, bundle)? else { bail!(MISMATCH) };
+        let Reply::Done = self.ask_with(&Request::Submit(Who::of_this_process()), bundle)? else {
+            bail!(MISMATCH)
+        };
         Ok(())
     }
 

@@ -21,6 +21,7 @@ mod secrets;
 mod status;
 mod supervisor;
 mod web;
+mod who;
 
 pub use bundle::{BundleReader, BundleWriter};
 pub use commands::Cli;
@@ -31,3 +32,4 @@ pub use identity::Nameplate;
 pub use probe::{Listener, Probe, ProbeKey};
 pub use process_group::Group;
 pub use web::{Snapshots, Token};
+pub use who::Who;

@@ -4,7 +4,7 @@ use clap::Parser;
 
 fn main() -> ExitCode {
     match driftnet::Cli::parse().run() {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         Err(error) => {
             eprintln!("driftnet: {error:#}");
             ExitCode::FAILURE

@@ -110,7 +110,13 @@ impl Signer {
             |len| driftnet_node::cut(radio.kind, len),
             |_, _| {},
         )?;
-        let manifest = Manifest { version, epoch: self.trust().epoch(), model, delta: Some(delta), description: Default::default() };
+        let manifest = Manifest {
+            version,
+            epoch: self.trust().epoch(),
+            model,
+            delta: Some(delta),
+            description: Default::default(),
+        };
         let record = manifest.sign(&self.key(), self.trust())?;
         let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };
         self.models.insert(version, files);

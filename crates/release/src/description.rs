@@ -23,7 +23,9 @@ impl Description {
     pub fn validate(&self) -> Result<(), VerifyError> {
         let fits = |text: &str, most| text.len() <= most && !text.chars().any(char::is_control);
         (fits(&self.label, MAX_LABEL) && fits(&self.note, MAX_NOTE)).then_some(()).ok_or(
-            VerifyError::Invalid("a label has 64 bytes at most and a note 500, each as one line of plain text"),
+            VerifyError::Invalid(
+                "a label has 64 bytes at most and a note 500, each as one line of plain text",
+            ),
         )
     }
 

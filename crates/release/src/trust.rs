@@ -70,8 +70,13 @@ impl Trust {
         let claimed: Charter = signed::peek(&bytes)?;
         let (charter, name) = signed::verify::<Charter>(&bytes, &claimed.root, claimed.fleet())?;
         charter.factory.validate()?;
-        let manifest =
-            Manifest { version: Version::FACTORY, epoch: Epoch::FIRST, model: charter.factory, delta: None, description: Default::default() };
+        let manifest = Manifest {
+            version: Version::FACTORY,
+            epoch: Epoch::FIRST,
+            model: charter.factory,
+            delta: None,
+            description: Default::default(),
+        };
         Ok(Self {
             charter,
             factory: Release::new(ReleaseId(name), Verified(manifest)),

@@ -12,7 +12,7 @@ use driftnet_release::{Version, Watch};
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Finding, Picks};
+use crate::{Alert, Finding, Picks, Sample};
 
 /// Entries in a volume, unless more came at once. As many are shown.
 const VOLUME: usize = 500;
@@ -25,6 +25,10 @@ pub struct Entry {
     /// The newest that was known, if the action is about no version.
     pub version: Version,
     pub action: AuditAction,
+    /// The person or pipeline that asked for it, by their own word.
+    pub who: Option<String>,
+    /// With a rollback: the scores that led up to it.
+    pub scores: Vec<Sample>,
 }
 
 /// New kinds go at the end.

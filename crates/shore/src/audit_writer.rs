@@ -37,17 +37,23 @@ impl AuditWriter {
         self.saving.is_empty()
     }
 
-    pub fn write(
-        &mut self,
-        now: Time,
-        out: &mut Outbox,
-        version: Version,
-        action: AuditAction,
-        ticket: Option<Ticket>,
-    ) {
+    pub fn unix_s(&self, now: Time) -> u64 {
+        self.started.1 + (now - self.started.0).as_secs()
+    }
+
+    fn next_entry(&mut self, now: Time, version: Version, action: AuditAction) -> Entry {
         self.serial += 1;
-        let unix_s = self.started.1 + (now - self.started.0).as_secs();
-        let entry = Entry { serial: self.serial, unix_s, version, action };
+        Entry {
+            serial: self.serial,
+            unix_s: self.unix_s(now),
+            version,
+            action,
+            who: None,
+            scores: Vec::new(),
+        }
+    }
+
+    fn write(&mut self, out: &mut Outbox, entry: Entry, ticket: Option<Ticket>) {
         out.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
     }
@@ -59,7 +65,8 @@ impl AuditWriter {
             return;
         }
         if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
-            self.write(now, out, last.version, AuditAction::Heading(heading), None);
+            let entry = self.next_entry(now, last.version, AuditAction::Heading(heading));
+            self.write(out, entry, None);
         } else if self.archiving.is_none()
             && now >= self.archive_at
             && let Some(volume) = self.audit.to_archive()
@@ -100,7 +107,23 @@ impl AuditWriter {
 impl Shore {
     /// Adds an entry to the audit log. With a ticket, that is answered once the entry is synced.
     pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
-        self.writer.write(self.now, &mut self.out, version, action, ticket);
+        self.audit_for(ticket, version, action, ticket);
+    }
+
+    /// The same, in the name of whoever holds the ticket `asked`.
+    pub(crate) fn audit_for(
+        &mut self,
+        asked: Option<Ticket>,
+        version: Version,
+        action: AuditAction,
+        ticket: Option<Ticket>,
+    ) {
+        let mut entry = self.writer.next_entry(self.now, version, action);
+        entry.who = asked.and_then(|asked| self.callers.get(&asked).cloned());
+        if let AuditAction::RolledBack { .. } = entry.action {
+            entry.scores = self.scores.of(version);
+        }
+        self.writer.write(&mut self.out, entry, ticket);
     }
 
     /// Audits records that this shore did not sign. The ticket goes with the last.
@@ -114,7 +137,7 @@ impl Shore {
             };
             let version =
                 record.content.version().unwrap_or_else(|| self.node.ledger().releases()[0].version);
-            self.audit(version, action, ticket.filter(|_| count == records.len()));
+            self.audit_for(ticket, version, action, ticket.filter(|_| count == records.len()));
         }
     }
 

@@ -31,9 +31,10 @@ const ORDER_TIMEOUT: Duration = seconds(30);
 const REST: Duration = seconds(10);
 
 impl Shore {
-    pub(crate) fn order(&mut self, now: Time, order: Order) -> Ticket {
+    pub(crate) fn order(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
         self.now = now;
         let ticket = self.node.ticket();
+        self.callers.extend(who.map(|who| (ticket, who)));
         self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         self.drive(now, |node| node.review_now(now));
         ticket
@@ -70,6 +71,7 @@ impl Shore {
                 self.repeat_missing_list();
             } else {
                 self.judge();
+                self.note_scores();
                 self.call_missing_list();
             }
             self.log_alerts();
@@ -158,7 +160,12 @@ impl Shore {
         let record = self.credentials.stage(self.node.ledger(), staging, unsure, &self.reports, self.now)?;
         let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
         self.signed = Some((stage.clone(), self.now));
-        self.audit(staging.version, AuditAction::Staged { percent: staging.percent, by }, None);
+        self.audit_for(
+            Some(ticket),
+            staging.version,
+            AuditAction::Staged { percent: staging.percent, by },
+            None,
+        );
         self.out.job(self.node.submit_signed(ticket, record));
         Ok(())
     }
@@ -167,7 +174,7 @@ impl Shore {
         let ledger = self.node.ledger();
         let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
         self.out.job(self.node.submit_signed(ticket, record));
-        self.audit(version, AuditAction::RolledBack { by }, None);
+        self.audit_for(Some(ticket), version, AuditAction::RolledBack { by }, None);
         Ok(())
     }
 }

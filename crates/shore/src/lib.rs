@@ -9,7 +9,7 @@
 //!   which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
-//! - `audit`, `audit_writer`, `view`: the record of it all, and the picture for the operator.
+//! - `audit`, `audit_writer`, `scores`, `view`: the record of it all, and the picture for the operator.
 //! - `alerts`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
 mod alerts;
@@ -27,6 +27,7 @@ mod refusal;
 mod report_table;
 mod restarts;
 mod rules;
+mod scores;
 mod second_shore;
 mod shore;
 mod signing;
@@ -48,6 +49,7 @@ pub use self::{
     report_table::{Heard, LATELY},
     restarts::{Restarting, Restarts},
     rules::FEWEST_CANARIES,
+    scores::Sample,
     shore::Shore,
     signing::{Credentials, rollback},
     station::Station,

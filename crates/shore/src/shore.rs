@@ -1,6 +1,6 @@
 //! Shore's state, and how it listens to the node that it wraps.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use driftnet_node::{Node, Notice, Output, Settings, Ticket, Time};
 use driftnet_release::{Content, Report, Stage};
@@ -8,7 +8,7 @@ use driftnet_store::Contents;
 
 use crate::{
     Alert, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
-    missing_lists::MissingLists, second_shore::SecondShore, trial::Trial, verdict::Since,
+    missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial, verdict::Since,
 };
 
 pub struct Shore {
@@ -20,6 +20,9 @@ pub struct Shore {
     pub(crate) writer: AuditWriter,
     pub(crate) reports: ReportTable,
     pub(crate) trial: Option<Trial>,
+    pub(crate) scores: Scores,
+    /// Who is waiting for the answer to each ticket.
+    pub(crate) callers: BTreeMap<Ticket, String>,
     /// Whether it has compared records with a boat since the start.
     pub(crate) recovered: bool,
     pub(crate) second_shore: SecondShore,
@@ -54,6 +57,8 @@ impl Shore {
             credentials,
             writer,
             trial: None,
+            scores: Scores::default(),
+            callers: BTreeMap::new(),
             recovered: false,
             alerted: Vec::new(),
             met: Since::default(),

@@ -60,18 +60,36 @@ impl Station {
         self.drive(now, |node| node.submit(now, bundle))
     }
 
+    /// As [`Self::submit`]. Shore's audit log will say who handed it in.
+    pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: String) -> Ticket {
+        let ticket = self.submit(now, bundle);
+        if let Self::Shore(shore) = self {
+            shore.callers.insert(ticket, who);
+        }
+        ticket
+    }
+
     /// Takes an order from the operator, which [`Output::Submitted`] answers. A boat refuses every order.
     pub fn order(&mut self, now: Time, order: Order) -> Ticket {
+        self.order_as(now, order, None)
+    }
+
+    /// The same, with the name that the audit log is to give.
+    pub fn order_as(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
         match self {
             Self::Boat(node) => node.refuse(Refusal::NotShore.to_string()),
-            Self::Shore(shore) => shore.order(now, order),
+            Self::Shore(shore) => shore.order(now, order, who),
         }
     }
 
     pub fn poll_output(&mut self) -> Option<Output<Event>> {
         match self {
             Self::Boat(node) => Some(node.poll_output()?.map_event(Event::Node)),
-            Self::Shore(shore) => shore.out.0.pop_front(),
+            Self::Shore(shore) => shore.out.0.pop_front().inspect(|output| {
+                if let Output::Submitted { ticket, .. } = output {
+                    shore.callers.remove(ticket);
+                }
+            }),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet::Request;
+use driftnet::{Request, Who};
 use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Version, Watch};
 use driftnet_shore::{Order, Picks, Plan, Staging};
@@ -14,7 +14,7 @@ pub fn run(input: &[u8]) {
     for request in parts(input).filter_map(|part| postcard::from_bytes(part).ok()) {
         shore.meet_a_boat();
         match request {
-            Request::Order(order) => _ = shore.node.order(shore.now, order),
+            Request::Order(order, who) => _ = shore.node.order_as(shore.now, order, Some(who.name())),
             Request::Hold(lease) => _ = shore.node.hold(shore.now, lease),
             _ => _ = (shore.node.status(), shore.node.fleet(shore.now)),
         }
@@ -35,7 +35,7 @@ pub(crate) fn orders() -> [Order; 5] {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let requests =
-        orders().into_iter().map(Request::Order).chain([Request::Status, Request::Hold(Duration::MAX)]);
+        orders().into_iter().map(|order| Request::Order(order, Who::on_the_dashboard("ana"))).chain([Request::Status, Request::Hold(Duration::MAX)]);
     let requests: Vec<_> = requests.map(|request| postcard::to_stdvec(&request).unwrap()).collect();
     (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
 }

@@ -1,18 +1,22 @@
 //! The command line. A command that exits 0 has had its effect synced to disk.
 
 mod amend;
+mod backup;
 mod carry;
 mod enrol;
 mod fleet;
 mod publish;
+mod review;
 mod rollout;
 mod stage;
 mod station;
 mod terminal;
+mod wait;
 
 use std::{
     fmt::Display,
     path::{Path, PathBuf},
+    process::ExitCode,
 };
 
 use anyhow::{Context, Result, bail};
@@ -65,6 +69,10 @@ enum Command {
     Export(carry::Export),
     /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
     Import(carry::Import),
+    /// Copy all of shore to a folder, whether or not it is running
+    Backup(backup::Backup),
+    /// Make the shore station's folder from a backup
+    Restore(backup::Restore),
     /// Keep this boat on the model that it runs, for a while. A rollback overrides it
     Hold(station::Hold),
     /// Show what a running station knows, holds and runs; at shore, the whole fleet too
@@ -83,21 +91,23 @@ enum Command {
 }
 
 impl Cli {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self) -> Result<ExitCode> {
         let Self { command, format } = self;
-        match command {
+        let result = match command {
             Command::NewFleet(command) => command.run(format),
             Command::Enrol(command) => command.run(format),
             Command::NewShore(command) => command.run(format),
             Command::Boat(station) => daemon::run(&station.config()?, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config()?, Role::Shore),
             Command::Publish(command) => command.run(format),
-            Command::Rollout(command) => command.run(format),
+            Command::Rollout(command) => return command.run(format),
             Command::Stage(command) => command.run(format),
             Command::Rollback(command) => command.run(format),
             Command::Rotate(command) => command.run(format),
             Command::Revoke(command) => command.run(format),
             Command::Export(command) => command.run(format),
+            Command::Backup(command) => command.run(format),
+            Command::Restore(command) => command.run(format),
             Command::Hold(command) => command.run(format),
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
@@ -106,7 +116,8 @@ impl Cli {
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
             Command::Recover(station) => station::recover(&station.config()?, format),
-        }
+        };
+        result.map(|()| ExitCode::SUCCESS)
     }
 }
 

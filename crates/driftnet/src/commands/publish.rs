@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use driftnet_node::Ledger;
-use driftnet_release::{BoatId, Manifest, Release, Version, pack};
+use driftnet_release::{BoatId, Description, Manifest, Release, Version, pack};
 use driftnet_store::{ModelFiles, version_folder};
 use serde::Serialize;
 
@@ -19,6 +19,7 @@ use super::{
     Format, StationArgs,
     carry::{self, Destination},
     open_model, open_new_model,
+    review::{self, Listing},
     terminal::bar,
 };
 use crate::{BundleWriter, control::Client, forecast::Forecast, identity};
@@ -35,13 +36,22 @@ pub struct Publish {
     /// Higher than every version so far
     #[arg(long)]
     version: u32,
+    /// A short name, such as that of the training run. It is signed, and shown with the version
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
+    /// A line on what has changed. It is signed too
+    #[arg(long, value_name = "TEXT")]
+    note: Option<String>,
+    /// Do not ask about bytes that were rolled back, a missing file, or a version far ahead
+    #[arg(long)]
+    yes: bool,
     /// The version to send the differences from [default: the newest that is not rolled back]
     #[arg(long, value_name = "VERSION")]
     base: Option<u32>,
     /// The fleet's release.key
     #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
     key: Option<PathBuf>,
-    /// Show the delta's size and how long it would take to deliver, and sign nothing
+    /// Show the files, the delta's size and how long it would take to deliver, and sign nothing
     #[arg(long)]
     dry_run: bool,
     /// Sign with no station, going by this `driftnet export`. --config is then read only for its radio
@@ -58,6 +68,9 @@ pub struct Publish {
 
 impl Publish {
     pub fn run(self, format: Format) -> Result<()> {
+        let (label, note) = (self.label.clone().unwrap_or_default(), self.note.clone().unwrap_or_default());
+        let description = Description { label, note };
+        description.validate().context("boats would refuse this release")?;
         let config = self.station.config()?;
         let station = Client::new(&config);
         let ledger = self.ledger(&station)?;
@@ -83,22 +96,31 @@ impl Publish {
             .with_context(|| format!("cannot make a delta from version {}", base.version))?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio);
         forecast.warn_if_slow();
-        let Some(key) = key else { return format.print(&forecast) };
-        eprintln!("{forecast}");
+        let files = Listing::new(&base_model, &model).context("cannot compare the model with its base")?;
+        let concerns = review::concerns(&ledger, version, packed.model, &files);
+        let preview = Preview { forecast, description: description.clone(), files };
+        if key.is_some() {
+            eprintln!("{preview}");
+        }
+        concerns.iter().for_each(|concern| eprintln!("Warning: {concern}"));
+        let Some(key) = key else { return format.print(&preview) };
+        if !concerns.is_empty() && !self.yes {
+            review::confirm()?;
+        }
 
         let manifest = Manifest {
             version,
             epoch: ledger.trust().epoch(),
             model: packed.model,
             delta: Some(packed.delta),
-            description: Default::default(),
+            description,
         };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
 
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
         self.destination.deliver(&bundle.finish()?, &station)?;
-        format.print(&Published(forecast))
+        format.print(&Published(preview))
     }
 
     fn ledger(&self, station: &Client) -> Result<Ledger> {
@@ -128,11 +150,28 @@ fn wait_for_build(station: &Client, data: &Path, base: &Release) -> Result<Model
 }
 
 #[derive(Serialize)]
-struct Published(Forecast);
+struct Preview {
+    #[serde(flatten)]
+    forecast: Forecast,
+    description: Description,
+    files: Listing,
+}
+
+impl fmt::Display for Preview {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if !self.description.is_empty() {
+            writeln!(f, "{}", self.description)?;
+        }
+        write!(f, "{}{}", self.files, self.forecast)
+    }
+}
+
+#[derive(Serialize)]
+struct Published(Preview);
 
 impl fmt::Display for Published {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let version = self.0.version;
+        let version = self.0.forecast.version;
         write!(f, "Signed version {version}. No boat runs it until `driftnet rollout {version}`.")
     }
 }

@@ -1,15 +1,15 @@
 //! A rollout that runs itself, and the operator's hand on it.
 
-use std::time::Duration;
+use std::{num::ParseFloatError, process::ExitCode, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_release::{Score, Version, Watch};
 use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
 use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
-use super::{Format, StationArgs};
+use super::{Format, StationArgs, station::NOT_SHORE, wait::wait};
 use crate::control::Client;
 
 #[derive(Args)]
@@ -18,12 +18,18 @@ pub struct Rollout {
     /// What to do with the rollout that is under way [default: begin one]
     #[arg(conflicts_with_all = ["stages", "gate", "soak", "drop", "pin", "exclude"])]
     action: Option<Action>,
-    /// Shares of the fleet, in percent
-    #[arg(long, value_delimiter = ',', default_values_t = Plan::default().stages)]
+    /// Shares of the fleet, in percent, as in 3,25,100 or 3%,25%
+    #[arg(long, value_delimiter = ',', value_parser = percent, default_values_t = Plan::default().stages)]
     stages: Vec<f64>,
     /// After each stage, wait for `promote`
     #[arg(long)]
     gate: bool,
+    /// Show progress until it ends. Exits 0 if it is complete, 3 if recalled, 4 on --timeout and 5 if replaced
+    #[arg(long)]
+    wait: bool,
+    /// Stop waiting after this long. The rollout goes on
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    timeout: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
     #[command(flatten)]
@@ -39,6 +45,12 @@ enum Action {
     Promote,
     /// Roll the version back, for good
     Abort,
+    /// Order nothing, and wait as --wait does
+    Wait,
+}
+
+pub fn percent(text: &str) -> Result<f64, ParseFloatError> {
+    text.trim().trim_end_matches('%').parse()
 }
 
 /// Whom a stage includes, and how it is judged.
@@ -70,10 +82,23 @@ impl Rules {
 }
 
 impl Rollout {
-    pub fn run(self, format: Format) -> Result<()> {
-        let (version, config) = (Version(self.version), self.station.config()?);
+    pub fn run(self, format: Format) -> Result<ExitCode> {
+        let (version, config, timeout) = (Version(self.version), self.station.config()?, self.timeout);
+        let waits = self.wait || matches!(self.action, Some(Action::Wait));
+        ensure!(waits || timeout.is_none(), "--timeout goes with --wait");
         let shore = Client::new(&config);
+        let (fleet, text) = self.order(&shore, version)?;
+        if waits {
+            return wait(&shore, version, timeout, format);
+        }
+        format.tell(json!({ "version": version, "rollout": fleet.rollout }), text)?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Returns the fleet after the order, and what to tell the operator.
+    fn order(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
         let (order, outcome) = match self.action {
+            Some(Action::Wait) => return Ok((shore.status()?.fleet.context(NOT_SHORE)?, String::new())),
             Some(Action::Pause) => (Order::Pause(version), "is paused"),
             Some(Action::Resume) => (Order::Resume(version), "goes on"),
             Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),
@@ -85,14 +110,10 @@ impl Rollout {
                 warn_of_weak_evidence(&fleet, first);
                 warn_of_another_soak(&fleet, version, watch);
                 let next = "`driftnet status --watch` shows how it goes";
-                return format.tell(
-                    json!({ "version": version, "rollout": fleet.rollout }),
-                    format_args!("The rollout of version {version} has begun. {next}."),
-                );
+                return Ok((fleet, format!("The rollout of version {version} has begun. {next}.")));
             }
         };
-        let facts = json!({ "version": version, "rollout": shore.order(order)?.rollout });
-        format.tell(facts, format_args!("The rollout of version {version} {outcome}."))
+        Ok((shore.order(order)?, format!("The rollout of version {version} {outcome}.")))
     }
 }
 

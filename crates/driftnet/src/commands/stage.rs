@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{
     Format, StationArgs,
     carry::Destination,
-    rollout::{Rules, warn_of_weak_evidence},
+    rollout::{Rules, percent, warn_of_weak_evidence},
 };
 use crate::{BundleWriter, control::Client, identity};
 
@@ -23,7 +23,7 @@ const NAMES_SHOWN: usize = 30;
 pub struct Stage {
     version: u32,
     /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
-    #[arg(long)]
+    #[arg(long, value_parser = percent)]
     percent: f64,
     #[command(flatten)]
     rules: Rules,

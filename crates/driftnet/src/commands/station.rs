@@ -26,7 +26,7 @@ use crate::{
 
 const WATCH_EVERY: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
-const NOT_SHORE: &str = "only shore knows the fleet; name its config with --config";
+pub const NOT_SHORE: &str = "only shore knows the fleet; name its config with --config";
 
 #[derive(Args)]
 pub struct Hold {

@@ -23,7 +23,7 @@ use super::{
     lease,
 };
 use crate::{
-    BundleReader,
+    BundleReader, Who,
     control::{self, Reply, Request},
     files,
 };
@@ -45,8 +45,8 @@ pub enum VerifiedRequest {
     /// Of the records, only these.
     Outline,
     Amendments,
-    Order(Order),
-    Submit(BundlePart),
+    Order(Order, Who),
+    Submit(BundlePart, Who),
     Hold(Duration),
 }
 
@@ -115,18 +115,18 @@ impl Server {
             Request::Status => self.ask(VerifiedRequest::Status),
             Request::Records => self.ask(VerifiedRequest::Records),
             Request::Outline => self.ask(VerifiedRequest::Outline),
-            Request::Order(order) => self.ask(VerifiedRequest::Order(order)),
-            Request::Submit => self.submit(stream),
+            Request::Order(order, who) => self.ask(VerifiedRequest::Order(order, who)),
+            Request::Submit(who) => self.submit(stream, &who),
             Request::Hold(length) => self.hold(length),
         }
     }
 
     /// Each part of the bundle is synced before the next is read.
-    fn submit(&self, stream: &UnixStream) -> Result<Reply> {
+    fn submit(&self, stream: &UnixStream, who: &Who) -> Result<Reply> {
         let trust = control::ledger_from(self.ask(VerifiedRequest::Amendments)?)?.trust().clone();
         let mut bundle = BundleReader::new(stream, Some(trust))?;
         while let Some(part) = bundle.next_part()? {
-            self.ask(VerifiedRequest::Submit(part))?;
+            self.ask(VerifiedRequest::Submit(part, who.clone()))?;
         }
         Ok(Reply::Done)
     }

@@ -10,7 +10,10 @@ use driftnet_release::BoatId;
 use driftnet_shore::{Entry, FleetView, Rollout, TrialView};
 use humantime::format_rfc3339_seconds;
 
-use super::words::{self, grounds, or_dash, stages, state, verdict};
+use super::{
+    Recall,
+    words::{self, grounds, or_dash, stages, state, verdict},
+};
 
 /// The end of the year 9999. A clock that was set later than that cannot be printed.
 const LAST_DATE_S: u64 = 253_402_300_799;
@@ -24,6 +27,7 @@ impl Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self(fleet) = self;
         fleet.alerts.iter().try_for_each(|alert| writeln!(f, "{}.", words::alert(alert)))?;
+        Recall::latest(fleet).iter().try_for_each(|recall| writeln!(f, "{recall}"))?;
         if !fleet.recovered {
             writeln!(f, "Until it has compared records with a boat, shore signs only rollbacks.")?;
         }
@@ -75,9 +79,9 @@ impl Display for Boats<'_> {
 impl Display for AuditLog<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:20}  VERSION  ENTRY", "TIME")?;
-        for Entry { unix_s, version, action, .. } in &self.0.audit {
+        for entry @ Entry { unix_s, version, .. } in &self.0.audit {
             let time = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(LAST_DATE_S.min(*unix_s)));
-            write!(f, "\n{time}  {:7}  {}", version.0, words::action(action))?;
+            write!(f, "\n{time}  {:7}  {}", version.0, words::entry(entry))?;
         }
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! A station's status, as `driftnet status` prints it.
 
 mod fleet;
+mod recall;
 pub mod words;
 
 use std::fmt;
@@ -12,7 +13,10 @@ use driftnet_shore::FleetView;
 use serde::Serialize;
 
 use self::fleet::Summary;
-pub use self::fleet::{AuditLog, Boats};
+pub use self::{
+    fleet::{AuditLog, Boats},
+    recall::Recall,
+};
 use crate::control::Traffic;
 
 #[derive(Serialize)]
@@ -53,6 +57,9 @@ impl fmt::Display for StationStatus {
             let (version, model) = (release.version.0, ByteSize(release.model_bytes).display().si());
             let state = state(release, status);
             write!(f, "\n{version:7}  {base:>4}  {model:>9}  {delta:>9}  {held:>4}  {staged:>6}  {state}")?;
+            if !release.description.is_empty() {
+                write!(f, "\n{:9}{}", "", release.description)?;
+            }
         }
         fleet.iter().try_for_each(|fleet| write!(f, "\n\n{}", Summary(fleet)))
     }

@@ -4,8 +4,12 @@ use std::fmt::Display;
 
 use driftnet_node::Stop;
 use driftnet_release::{State, Waiting};
-use driftnet_shore::{Alert, AuditAction, Author, BoatView, Doubt, Ending, Finding, Group, Verdict};
+use driftnet_shore::{Alert, AuditAction, Author, BoatView, Doubt, Ending, Entry, Finding, Group, Verdict};
 use humantime::format_duration;
+
+pub fn entry(Entry { action: done, who, .. }: &Entry) -> String {
+    action(done) + &who.as_ref().map(|who| format!(" ({who})")).unwrap_or_default()
+}
 
 pub fn action(action: &AuditAction) -> String {
     let author = |by: &Author| match by {
@@ -140,6 +144,15 @@ pub fn unconfirmed(stop: Option<Stop>) -> &'static str {
 
 pub fn stages(percents: &[f64]) -> String {
     percents.iter().map(|percent| format!("{percent}%")).collect::<Vec<_>>().join(", ")
+}
+
+/// As exact as a forecast deserves, and as the dashboard writes it.
+pub fn span(seconds: u64) -> String {
+    match seconds {
+        ..120 => format!("{seconds} s"),
+        120..5400 => format!("{} min", (seconds + 30) / 60),
+        _ => format!("{:.1} h", seconds as f64 / 3600.0),
+    }
 }
 
 pub fn or_dash(value: Option<impl Display>) -> String {

@@ -22,7 +22,7 @@ use anyhow::{Context, Result};
 use axum::{
     Json, Router,
     extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
     middleware,
     response::IntoResponse,
     routing::{get, post},
@@ -34,19 +34,21 @@ use tokio::{sync::watch, task};
 
 pub use self::guard::Token;
 use self::{delivery::Delivery, picture::Picture};
-use crate::{config::Config, control::Client, files};
+use crate::{Who, config::Config, control::Client, files};
 
 /// In the data folder: the dashboard's address, with the token of this start.
 pub const LINK_FILE: &str = "dashboard.url";
 
 const REFRESH: Duration = Duration::from_secs(1);
 const SCRIPT: &str = "text/javascript";
-const PAGE: [(&str, &str, &str); 11] = [
+const PAGE: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/main.js", SCRIPT, include_str!("page/main.js")),
     ("/common.js", SCRIPT, include_str!("page/common.js")),
     ("/rollout.js", SCRIPT, include_str!("page/rollout.js")),
+    ("/chart.js", SCRIPT, include_str!("page/chart.js")),
+    ("/recall.js", SCRIPT, include_str!("page/recall.js")),
     ("/orders.js", SCRIPT, include_str!("page/orders.js")),
     ("/map.js", SCRIPT, include_str!("page/map.js")),
     ("/mesh.js", SCRIPT, include_str!("page/mesh.js")),
@@ -161,8 +163,10 @@ async fn serve_picture(State(site): State<Site>) -> impl IntoResponse {
 }
 
 /// Succeeds only once the order is synced.
-async fn obey(State(site): State<Site>, Json(order): Json<Order>) -> impl IntoResponse {
-    let obeyed = task::spawn_blocking(move || Client::at(&site.data).order(order)).await;
+async fn obey(State(site): State<Site>, headers: HeaderMap, Json(order): Json<Order>) -> impl IntoResponse {
+    let name = headers.get("driftnet-operator").map(|name| String::from_utf8_lossy(name.as_bytes()));
+    let who = Who::on_the_dashboard(&name.unwrap_or_default());
+    let obeyed = task::spawn_blocking(move || Client::at(&site.data).order_as(order, who)).await;
     let obeyed = obeyed.expect("a panic ends the daemon");
     obeyed.map(|_| StatusCode::NO_CONTENT).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }

@@ -2,11 +2,11 @@
 
 use driftnet_node::{ReleaseStatus, Status};
 use driftnet_release::{BoatId, Score, Version, Waiting};
-use driftnet_shore::{BoatView, FleetView, Rollout, TrialView};
+use driftnet_shore::{Alert, BoatView, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
 use super::delivery::{Delivery, is_silent};
-use crate::status::words;
+use crate::status::{Recall, words};
 
 #[derive(Serialize)]
 pub struct Picture<'a> {
@@ -16,6 +16,7 @@ pub struct Picture<'a> {
     rollout: &'a Option<Rollout>,
     trial: &'a Option<TrialView>,
     verdict: Option<String>,
+    recall: Option<Recall<'a>>,
     delivery: Option<&'a Delivery>,
     boats: Vec<Boat<'a>>,
     /// Newest first.
@@ -59,15 +60,19 @@ impl<'a> Picture<'a> {
         let audit = fleet.audit.iter().rev().map(|entry| Entry {
             unix_s: entry.unix_s,
             version: entry.version,
-            text: words::action(&entry.action),
+            text: words::entry(entry),
         });
+        let recall = Recall::latest(fleet);
+        let is_news =
+            |alert: &&Alert| recall.as_ref().is_none_or(|recall| **alert != Alert::Recalled(recall.version));
         Self {
             recovered: fleet.recovered,
-            alerts: fleet.alerts.iter().map(words::alert).collect(),
+            alerts: fleet.alerts.iter().filter(is_news).map(words::alert).collect(),
             releases: &status.releases,
             rollout: &fleet.rollout,
             trial: &fleet.trial,
             verdict: fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(words::verdict),
+            recall,
             delivery,
             boats: fleet.boats.iter().map(|boat| Boat::new(boat, delivery)).collect(),
             audit: audit.collect(),

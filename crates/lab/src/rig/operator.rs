@@ -158,7 +158,7 @@ impl<'a> Operator<'a> {
     pub fn pack(&self, version: Version, base: Version, model: &Model) -> Result<BundleFile> {
         let (name, version, base) = (format!("release-{version}"), version.to_string(), base.to_string());
         self.with_file(model, |file| {
-            let publish = ["publish", file, "--version", &version, "--base", &base];
+            let publish = ["publish", file, "--version", &version, "--base", &base, "--yes"];
             self.run_at(SHORE, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name]].concat())
         })?;
         Ok(BundleFile(name))

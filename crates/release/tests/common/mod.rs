@@ -52,8 +52,13 @@ impl Fleet {
         let Packed { model: named, delta, chunks } =
             pack(&base.release, &base.model, &model, hints, cut, |_, _| {}).unwrap();
         let version = Version(base.release.version.0.saturating_add(1));
-        let (release, record) =
-            self.sign(&Manifest { version, epoch: self.trust.epoch(), model: named, delta: Some(delta), description: Default::default() });
+        let (release, record) = self.sign(&Manifest {
+            version,
+            epoch: self.trust.epoch(),
+            model: named,
+            delta: Some(delta),
+            description: Default::default(),
+        });
         Published { release, model, records: vec![record], chunks }
     }
 

@@ -29,13 +29,21 @@ export function bar(share, tone) {
   return el(`span.bar.${tone}`, part);
 }
 
+export const TIME = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+
+/** A release's label and note, if it has either. */
+export function description(release) {
+  const { label, note } = release?.description ?? {};
+  return (label || note) && el("p.description", label && el("b", `${label} `), el("span.faint", note));
+}
+
 export const count = (number) => number.toLocaleString("en");
 export const boatCount = (number) => `${count(number)} ${number === 1 ? "boat" : "boats"}`;
 export const score = (steps) => (steps == null ? "–" : (steps / 10000).toFixed(3));
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 
 export function span(seconds) {
-  if (seconds < 90) return `${Math.round(seconds)} s`;
+  if (seconds < 120) return `${Math.round(seconds)} s`;
   if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
   return `${(seconds / 3600).toFixed(1)} h`;
 }

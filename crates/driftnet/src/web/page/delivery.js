@@ -1,17 +1,7 @@
 // The delivery curve: how many boats have said that they hold the newest release, and that they run it.
 
+import { axes, shape } from "./chart.js";
 import { $, count, dot, el, fill, held, span, title } from "./common.js";
-
-const MARGIN = { left: 40, bottom: 18, top: 6 };
-/** No multiple that is shown gets rounded by `span`. */
-const TICKS_S = [10, 20, 60, 120, 300, 600, 1200, 3600, 7200, 21600, 86400];
-
-function shape(tag, attributes, text = "") {
-  const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
-  node.textContent = text;
-  return node;
-}
 
 function forecast({ lacking, remaining_s }, holding, boats) {
   if (holding === boats) return "Delivered";
@@ -19,31 +9,20 @@ function forecast({ lacking, remaining_s }, holding, boats) {
   return remaining_s ? `About ${span(remaining_s)} left` : `Waiting for ${count(lacking)}`;
 }
 
-function chart({ points, elapsed_s, lacking, remaining_s }, boats, { width, height }) {
+function chart({ points, elapsed_s, lacking, remaining_s }, boats, size) {
   const last = points.at(-1);
   const ahead = lacking > 0 ? remaining_s : 0;
   // Once little changes, a long flat line would squeeze the curve out of sight.
   const now = ahead ? elapsed_s : Math.min(elapsed_s, 1.5 * last.at_s + 30);
   const end = Math.max(now + ahead, 30);
-  const x = (seconds) => MARGIN.left + ((width - MARGIN.left) * seconds) / end;
-  const y = (number) => MARGIN.top + (height - MARGIN.top - MARGIN.bottom) * (1 - number / boats);
-  const grid = [0, Math.round(boats / 2), boats].flatMap((number) => [
-    shape("line", { x1: x(0), x2: x(end), y1: y(number), y2: y(number) }),
-    shape("text", { x: x(0) - 8, y: y(number) + 4, "text-anchor": "end" }, count(number)),
-  ]);
-  const tick = TICKS_S.find((step) => end / step < 5) ?? end;
-  const times = Array.from({ length: Math.ceil((0.96 * end) / tick) }, (_, index) =>
-    shape("text", { x: x(index * tick), y: height - 2, "text-anchor": "middle" }, span(index * tick)));
+  const { x, y, steps, frame } = axes(size, end, [0, Math.round(boats / 2), boats], count);
   const curves = [["holding", "holding"], ["running", "newest"]].flatMap(([key, tone]) => {
-    const line = `M${points.map((point) => `${x(point.at_s)},${y(point[key])}`).map(step).join("")}H${x(now)}`;
+    const line = steps(points.map((point) => [point.at_s, point[key]]), now);
     return [shape("path", { class: `area ${tone}`, d: `${line}V${y(0)}H${x(0)}` }), shape("path", { class: tone, d: line })];
   });
   const guess = `M${x(now)},${y(last.holding)}L${x(end)},${y(last.holding + lacking)}`;
-  return [...grid, ...times, ...curves, ahead > 0 && shape("path", { class: "guess holding", d: guess })];
+  return [...frame, ...curves, ahead > 0 && shape("path", { class: "guess holding", d: guess })];
 }
-
-/** A count holds until the next one. */
-const step = (point, index) => (index ? `H${point.replace(",", "V")}` : point);
 
 const plot = shape("svg", { role: "img", "aria-label": "Boats that hold and run the release, over time" });
 const heading = el("div");

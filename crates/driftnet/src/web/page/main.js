@@ -1,15 +1,15 @@
 // Asks shore for the fleet once a second, and hands it to each panel.
 
 import { showBoats } from "./boats.js";
-import { $, count, el, fill, newestLive, sentence } from "./common.js";
+import { $, TIME, count, el, fill, newestLive, sentence } from "./common.js";
 import { showDelivery } from "./delivery.js";
 import { showMap } from "./map.js";
 import { showOrders } from "./orders.js";
+import { showRecall } from "./recall.js";
 import { showHealth, showRollout } from "./rollout.js";
 
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 5000;
-const TIME = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 
 function showTotals(fleet) {
   const total = (tone, test, text) => {
@@ -25,11 +25,12 @@ function showTotals(fleet) {
   );
 }
 
-function showAudit({ audit }) {
+function showAudit({ audit, releases }) {
   const line = ({ unix_s, version, text }) => {
     const [what, ...grounds] = sentence(text).split(". ");
     const detail = grounds.length > 0 && el("p.faint", grounds.join(". "));
-    return el("li", el("time.faint", TIME.format(1000 * unix_s)), el("div", el("b", `v${version} `), what, detail));
+    const label = releases.find((release) => release.version === version)?.description.label;
+    return el("li", el("time.faint", TIME.format(1000 * unix_s)), el("div", el("b", `v${version} `), label && el("span.faint", `${label} `), what, detail));
   };
   fill($("#audit ol"), audit.length ? audit.map(line) : el("p.faint", "Orders and verdicts will appear here."));
 }
@@ -50,7 +51,7 @@ async function refresh() {
   $("#link").className = `pill ${fleet ? "newest" : "trouble"}`;
   fill($("#link"), fleet ? "Live" : "Shore does not answer");
   if (!fleet) return;
-  const panels = [showTotals, showRollout, showOrders, showHealth, showDelivery, showMap, showBoats, showAudit];
+  const panels = [showTotals, showRecall, showRollout, showOrders, showHealth, showDelivery, showMap, showBoats, showAudit];
   panels.forEach((show) => show(fleet));
 }
 

@@ -1,7 +1,7 @@
 // Pause, promote and roll back. Each is confirmed first, and what is sent is exactly what was confirmed.
 
 import { $, boatCount, el, fill } from "./common.js";
-import { subject } from "./rollout.js";
+import { isFallback, subject } from "./rollout.js";
 
 let offered = [];
 
@@ -49,6 +49,10 @@ function rollBack({ version, rolled_back }) {
 /** Returns why it failed, or nothing. */
 async function send(order) {
   const headers = { "Authorization": `Bearer ${token()}`, "Content-Type": "application/json" };
+  const name = $("#operator").value.trim();
+  localStorage.setItem("operator", name);
+  // A header is bytes, so the name goes as UTF-8.
+  headers["Driftnet-Operator"] = String.fromCharCode(...new TextEncoder().encode(name));
   try {
     const reply = await fetch("order", { method: "POST", headers, body: JSON.stringify(order) });
     return reply.ok ? "" : `Refused: ${await reply.text()}.`;
@@ -76,7 +80,9 @@ export function showOrders(fleet) {
   const { release } = subject(fleet);
   // A newer release may be published while the one on trial still runs, and goes wrong.
   const onTrial = fleet.releases.find(({ version }) => version === fleet.trial?.version);
-  const rollbacks = [...new Set([onTrial ?? release, release])].map(rollBack);
+  // After a recall, a red button under it would be taken for the recalled version's, and forbid the good one.
+  const isSafeFrom = (it) => isFallback(fleet, it) && !fleet.trial?.finding?.alert;
+  const rollbacks = [...new Set([onTrial ?? release, release])].filter((it) => !isSafeFrom(it)).map(rollBack);
   offered = [...(fleet.rollout ? [pause(fleet.rollout), promote(fleet, release)] : []), ...rollbacks].filter(Boolean);
   const buttons = offered.map(({ label, tone }) => el(tone ? `button.${tone}` : "button", label));
   fill($("#orders"), token() ? buttons : el("span.faint", "View only. To act, open the address from: driftnet dashboard"));
@@ -85,4 +91,5 @@ export function showOrders(fleet) {
 $("#orders").onclick = ({ target }) => {
   if (target.matches("button")) confirmFirst(offered.find(({ label }) => label === target.textContent));
 };
+$("#operator").value = localStorage.getItem("operator") ?? "";
 $("#cancel").onclick = () => $("dialog").close();

@@ -1,23 +1,35 @@
 // The stage, the verdict, and the health that it rests on.
 
-import { $, bar, boatCount, count, el, fill, score, sentence, span, title } from "./common.js";
+import { $, bar, boatCount, count, description, el, fill, score, sentence, span, title } from "./common.js";
 
 const NAMES_SHOWN = 4;
 
-/** The release that the operator's mind is on: the one in a rollout, or else the newest. */
+/** The release that the operator's mind is on: the one in a rollout, or else the newest. After a recall, it is
+ * what the fleet has gone back to. */
 export function subject(fleet) {
-  const release = fleet.releases.find(({ version }) => version === fleet.rollout?.version) ?? fleet.releases[0];
+  const newest = fleet.releases.find(({ version, rolled_back }) => !rolled_back || !fleet.recall);
+  const release = fleet.releases.find(({ version }) => version === fleet.rollout?.version) ?? newest;
   const finding = fleet.trial?.version === release.version ? fleet.trial.finding : null;
   return { release, finding };
 }
 
-function standing({ rollout, verdict }, { release, finding }) {
+/** Nothing soaks until a staged boat runs the release. */
+function beforeTheSoak({ boats }, { version }) {
+  const staged = boats.filter((boat) => boat.staged);
+  if (staged.some((boat) => boat.running === version)) return null;
+  const held = staged.some((boat) => boat.newest === version && boat.held_percent === 100);
+  return held ? ["Installing", "The first staged boats hold it, and none runs it yet."] : ["Delivering", "No staged boat holds it yet."];
+}
+
+function standing(fleet, { release, finding }) {
+  const { rollout, verdict } = fleet;
   const doubt = finding?.verdict.not_enough_evidence;
   if (release.rolled_back) return ["trouble", "Rolled back", "No boat that has heard of it will run it again."];
-  if (release.version === 1) return ["newest", "Factory model", "Nothing is published yet. The command is: driftnet publish"];
+  if (release.version === 1) return ["newest", "Factory model", "To release a newer one: driftnet publish"];
   if (finding?.verdict === "sick" || doubt === "confirming") return ["trouble", "Sick", `${sentence(verdict)}.`];
   if (finding?.alert) return ["trouble", "Needs you", `${verdict}.`];
   if (rollout?.paused) return ["warning", "Paused", "No stage is signed, but a sick version is still rolled back."];
+  if (doubt === "soaking" && beforeTheSoak(fleet, release)) return ["holding", ...beforeTheSoak(fleet, release)];
   if (doubt === "soaking") return ["holding", "Soaking", "No verdict until this stage's boats have reported a whole soak."];
   if (doubt) return ["warning", "In doubt", `${sentence(verdict)}.`];
   if (!finding && !rollout) return ["holding", "Published", `No boat runs it until: driftnet rollout ${release.version}`];
@@ -40,6 +52,8 @@ function stage(percent, fleet, { release, finding }) {
   return item(soaked / (newcomers || 1), "holding", `${count(soaked)} of ${count(newcomers)} soaked${soak}`);
 }
 
+export const isFallback = ({ recall }, { version }) => version < recall?.version;
+
 export function showRollout(fleet) {
   const shown = subject(fleet);
   const { version, staged_percent } = shown.release;
@@ -47,7 +61,8 @@ export function showRollout(fleet) {
   const caveat = "Shore has met no boat since it started, and until then signs only rollbacks.";
   fill(
     $("#headline"),
-    el("h2", `Version ${version}`, el(`span.pill.${tone}`, word)),
+    el("h2.headline", `${isFallback(fleet, shown.release) ? "Back on version" : "Version"} ${version}`, el(`span.pill.${tone}`, word)),
+    description(shown.release),
     el("p.faint", fleet.recovered ? detail : caveat),
     fleet.alerts.map((alert) => el("p.alert", `${alert}.`)),
   );
@@ -68,19 +83,20 @@ function group(name, { boats, unhealthy, score: now, baseline }, tone) {
   );
 }
 
-function names(label, ids, fleet) {
+export function names(label, ids, fleet) {
   const all = fleet.boats.filter((boat) => ids.includes(boat.id)).map((boat) => boat.name);
   const more = all.length > NAMES_SHOWN ? " and others" : "";
   return all.length > 0 && el("p.faint", `${label} ${all.slice(0, NAMES_SHOWN).join(", ")}${more}`);
 }
 
 export function showHealth(fleet) {
-  if (!fleet.trial?.finding) return fill($("#health"), title("Health"), el("p.faint", "No version is on trial."));
-  const { version, finding: { evidence, p_value } } = fleet.trial;
+  const judged = fleet.recall?.finding ? fleet.recall : fleet.trial;
+  if (!judged?.finding) return fill($("#health"), title("Health"), el("p.faint", "No version is on trial."));
+  const { version, finding: { evidence, p_value } } = judged;
   const staged = group(`Staged for version ${version}`, evidence.staged, evidence.staged.unhealthy ? "warning" : "newest");
   fill(
     $("#health"),
-    title("Health against baseline", el("span.faint", `p = ${p_value.toPrecision(2)}`)),
+    title(judged === fleet.recall ? "Health at the last verdict before the recall" : "Health against baseline", el("span.faint", `p = ${p_value.toPrecision(2)}`)),
     el("div.groups", staged, group("On older versions", evidence.others, "older")),
     names("Unhealthy:", evidence.unhealthy, fleet) || names("Waiting for", evidence.awaited, fleet),
   );

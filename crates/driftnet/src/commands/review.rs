@@ -1,0 +1,133 @@
+//! A last look at a release before it is signed: what it ships, and what about it may be a slip.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    io::{self, IsTerminal},
+    ops::Range,
+};
+
+use anyhow::{Result, bail, ensure};
+use bytesize::ByteSize;
+use driftnet_node::Ledger;
+use driftnet_release::{BLOCK_SIZE, Model, ModelFile, ModelSource, Version};
+use serde::Serialize;
+
+/// Versions only rise, so a mistyped one cannot be taken back.
+const LONGEST_STEP: u32 = 100;
+/// The rest are counted. `--json` has them all.
+const FILES_SHOWN: usize = 20;
+
+/// Each file of the model and of its base, the changed ones first.
+#[derive(Serialize)]
+pub struct Listing(Vec<Line>);
+
+#[derive(Serialize)]
+struct Line {
+    path: String,
+    bytes: u64,
+    change: Change,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Change {
+    Missing,
+    New,
+    Changed,
+    Same,
+}
+
+impl Listing {
+    pub fn new(base: &impl ModelSource, model: &impl ModelSource) -> io::Result<Self> {
+        let line = |file: &ModelFile, change| Line { path: file.path.clone(), bytes: file.len, change };
+        let mut earlier: BTreeMap<_, _> = places(base).map(|place| (&place.0.path, place)).collect();
+        let mut lines = Vec::new();
+        for (file, range) in places(model) {
+            let change = match earlier.remove(&file.path) {
+                None => Change::New,
+                Some((old, was)) if old == file && are_equal(base, was.start, model, range)? => Change::Same,
+                Some(_) => Change::Changed,
+            };
+            lines.push(line(file, change));
+        }
+        lines.extend(earlier.into_values().map(|(file, _)| line(file, Change::Missing)));
+        lines.sort_by_key(|line| line.change);
+        Ok(Self(lines))
+    }
+}
+
+fn places(model: &impl ModelSource) -> impl Iterator<Item = (&ModelFile, Range<u64>)> {
+    model.files().iter().scan(0, |end, file| {
+        *end += file.len;
+        Some((file, *end - file.len..*end))
+    })
+}
+
+fn are_equal(
+    base: &impl ModelSource,
+    from: u64,
+    model: &impl ModelSource,
+    range: Range<u64>,
+) -> io::Result<bool> {
+    for start in range.clone().step_by(BLOCK_SIZE) {
+        let (len, old) = ((range.end - start).min(BLOCK_SIZE as u64), from + start - range.start);
+        if model.read(start..start + len)? != base.read(old..old + len)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+impl fmt::Display for Listing {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        for Line { path, bytes, change } in self.0.iter().take(FILES_SHOWN) {
+            let change = match change {
+                Change::Missing => "missing",
+                Change::New => "new",
+                Change::Changed => "changed",
+                Change::Same => "same",
+            };
+            writeln!(f, "  {change:7}  {:>9}  {path}", ByteSize(*bytes).display().si())?;
+        }
+        match self.0.len().saturating_sub(FILES_SHOWN) {
+            0 => Ok(()),
+            more => writeln!(f, "  and {more} more files"),
+        }
+    }
+}
+
+/// A sentence for each thing that the publisher may not have meant.
+pub fn concerns(ledger: &Ledger, version: Version, model: Model, listing: &Listing) -> Vec<String> {
+    let releases = ledger.releases();
+    let recalled = releases.iter().find(|release| release.model == model && ledger.is_rolled_back(release));
+    let recalled = recalled.map(|release| {
+        format!("These are the very bytes of version {}, which was rolled back.", release.version)
+    });
+    let missing = listing.0.iter().filter(|line| line.change == Change::Missing).map(|line| &line.path);
+    let missing = missing.clone().next().map(|_| {
+        format!(
+            "Files of the base version are missing, and boats will not have them: {}.",
+            super::list(missing)
+        )
+    });
+    let newest = releases[0].version;
+    let jump = (version.0.saturating_sub(newest.0) > LONGEST_STEP).then(|| {
+        format!(
+            "Version {version} is far ahead of version {newest}, and no lower number can be used after it."
+        )
+    });
+    [recalled, missing, jump].into_iter().flatten().collect()
+}
+
+/// Only a person can answer. A pipeline is refused.
+pub fn confirm() -> Result<()> {
+    if !io::stdin().is_terminal() {
+        bail!("nothing was signed, because of the warning above; if it is intended, add --yes");
+    }
+    eprint!("Publish it all the same? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was signed");
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! `rollout --wait`: follows a rollout to its end, and tells a pipeline by the exit code how it ended.
+//!
+//! It only looks. Shore goes on if it is interrupted or times out, and it goes on if shore restarts.
+
+use std::{
+    process::ExitCode,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use driftnet_release::Version;
+use driftnet_shore::{AuditAction, Ending, FleetView};
+use serde::Serialize;
+use serde_json::json;
+
+use super::Format;
+use crate::{
+    control::Client,
+    status::{Recall, StationStatus, words},
+};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Progress is printed when the stage or the verdict changes, and otherwise no more often than this.
+const REPEAT_AFTER: Duration = Duration::from_secs(10);
+
+/// Each number is an exit code. 1 is any error, and 2 a wrong command line.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Outcome {
+    Done = 0,
+    Recalled = 3,
+    TimedOut = 4,
+    /// A newer version, or another release with this number, has taken its place.
+    Replaced = 5,
+}
+
+pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format: Format) -> Result<ExitCode> {
+    let (start, mut progress) = (Instant::now(), Progress::default());
+    let (outcome, text) = loop {
+        match shore.status() {
+            Ok(station) => {
+                let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
+                if let Some(end) = ending(&station, fleet, version)? {
+                    break end;
+                }
+                progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));
+            }
+            Err(error) => {
+                progress.show(start.elapsed(), "Shore does not answer".into(), format!("{error:#}"))
+            }
+        }
+        if timeout.is_some_and(|timeout| start.elapsed() >= timeout) {
+            let text =
+                format!("The rollout of version {version} has not ended in time. Shore goes on with it.");
+            break (Outcome::TimedOut, text);
+        }
+        thread::sleep(LOOK_EVERY);
+    };
+    format.tell(json!({ "version": version, "outcome": outcome, "text": text }), &text)?;
+    Ok(ExitCode::from(outcome as u8))
+}
+
+fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Result<Option<(Outcome, String)>> {
+    // The signed records decide this, so that a rollback after a complete rollout is never taken for success.
+    if station.status.releases.iter().any(|release| release.version == version && release.rolled_back) {
+        let is_being_logged = is_under_way(fleet, version);
+        let text = Recall::of(fleet, version).map(|recall| recall.to_string());
+        let text = text.or_else(|| (!is_being_logged).then(|| format!("Version {version} is recalled.")));
+        return Ok(text.map(|text| (Outcome::Recalled, text)));
+    }
+    if is_under_way(fleet, version) {
+        return Ok(None);
+    }
+    let mut entries = fleet.audit.iter().rev().filter(|entry| entry.version == version);
+    let last = entries.find(|entry| matches!(entry.action, AuditAction::Began(_) | AuditAction::Ended(_)));
+    Ok(Some(match last.map(|entry| &entry.action) {
+        Some(AuditAction::Ended(Ending::Complete)) => (
+            Outcome::Done,
+            format!("The rollout of version {version} is complete: {}.", counts(fleet, version)),
+        ),
+        Some(AuditAction::Began(_)) => {
+            (Outcome::Replaced, format!("Another rollout has taken the place of version {version}'s."))
+        }
+        Some(ended) => (Outcome::Replaced, format!("Version {version}: {}.", words::action(ended))),
+        None => {
+            bail!("shore knows of no rollout of version {version}; `driftnet rollout {version}` begins one")
+        }
+    }))
+}
+
+fn is_under_way(fleet: &FleetView, version: Version) -> bool {
+    fleet.rollout.as_ref().is_some_and(|rollout| rollout.version == version)
+}
+
+fn standing(fleet: &FleetView, version: Version) -> String {
+    let paused = if fleet.rollout.as_ref().is_some_and(|rollout| rollout.paused) { " (paused)" } else { "" };
+    let trial = fleet.trial.as_ref().filter(|trial| trial.version == version);
+    let stage = trial.map_or("No stage is signed yet".into(), |trial| {
+        let verdict = trial.finding.as_ref().map_or("just signed".into(), words::verdict);
+        format!("At {}%: {verdict}", trial.percent)
+    });
+    stage + paused
+}
+
+fn counts(fleet: &FleetView, version: Version) -> String {
+    let reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
+    let running = reports.filter(|report| report.state.running == Some(version)).count();
+    let left: Option<u64> = None;
+    let left = left.map(|left_s| format!("; delivered in about {}", words::span(left_s))).unwrap_or_default();
+    format!("{running} of {} boats have said that they run it{left}", fleet.boats.len())
+}
+
+/// Whole lines on stderr, which suit a pipeline's log as well as a terminal.
+#[derive(Default)]
+struct Progress {
+    shown: (String, String),
+    at: Duration,
+}
+
+impl Progress {
+    fn show(&mut self, now: Duration, standing: String, detail: String) {
+        if standing != self.shown.0 || detail != self.shown.1 && now >= self.at + REPEAT_AFTER {
+            eprintln!("{:>5} s  {standing}; {detail}.", now.as_secs());
+            *self = Self { shown: (standing, detail), at: now };
+        }
+    }
+}

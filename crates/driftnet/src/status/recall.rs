@@ -1,0 +1,96 @@
+//! Why a version was rolled back, pieced together from the audit log.
+
+use std::fmt::{self, Display};
+
+use driftnet_release::Version;
+use driftnet_shore::{AuditAction, Author, Entry, Finding, FleetView, Group, Sample, Verdict};
+use serde::Serialize;
+
+use super::words;
+
+#[derive(Serialize)]
+pub struct Recall<'a> {
+    pub version: Version,
+    unix_s: u64,
+    /// Who rolled it back, and on what grounds.
+    why: String,
+    /// The last verdict before it.
+    finding: Option<&'a Finding>,
+    scores: &'a [Sample],
+    /// Boats whose latest report says so.
+    still_running: usize,
+}
+
+impl<'a> Recall<'a> {
+    /// The latest rollback, until a newer version is staged or its rollout begun.
+    pub fn latest(fleet: &'a FleetView) -> Option<Self> {
+        let under_way = fleet.rollout.as_ref().map(|rollout| rollout.version);
+        let newest = under_way.max(fleet.trial.as_ref().map(|trial| trial.version));
+        let entry = fleet.audit.iter().rfind(|entry| is_rollback(entry) && Some(entry.version) >= newest)?;
+        Self::of(fleet, entry.version)
+    }
+
+    pub fn of(fleet: &'a FleetView, version: Version) -> Option<Self> {
+        let entries = || fleet.audit.iter().filter(move |entry| entry.version == version);
+        let rollback = entries().find(|entry| is_rollback(entry))?;
+        let judged = entries().rev().filter(|entry| entry.serial < rollback.serial).find_map(|entry| {
+            let AuditAction::Judged { percent, finding } = &entry.action else { return None };
+            Some((*percent, finding))
+        });
+        let reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
+        Some(Self {
+            version,
+            unix_s: rollback.unix_s,
+            why: why(rollback, judged),
+            finding: judged.map(|(_, finding)| finding),
+            scores: &rollback.scores,
+            still_running: reports.filter(|report| report.state.running == Some(version)).count(),
+        })
+    }
+}
+
+fn is_rollback(entry: &Entry) -> bool {
+    matches!(entry.action, AuditAction::RolledBack { .. })
+}
+
+fn why(rollback: &Entry, judged: Option<(f64, &Finding)>) -> String {
+    let by_shore = rollback.action == AuditAction::RolledBack { by: Author::Shore };
+    match judged {
+        Some((percent, finding)) if by_shore && finding.verdict == Verdict::Sick => {
+            format!("Shore rolled it back at {percent}%, because {}", symptoms(finding))
+        }
+        Some((percent, finding)) => format!(
+            "It was {}. Shore's last verdict, at {percent}%, was: {}.",
+            words::entry(rollback),
+            words::verdict(finding)
+        ),
+        None => format!("It was {}. Shore had not judged it.", words::entry(rollback)),
+    }
+}
+
+fn symptoms(Finding { evidence, .. }: &Finding) -> String {
+    let (staged, others) = (evidence.staged, evidence.others);
+    let mut text = format!("{} of {} staged boats were unhealthy", staged.unhealthy, staged.boats);
+    if others.boats > 0 {
+        text += &format!(", against {} of {} on older versions", others.unhealthy, others.boats);
+    }
+    text += ".";
+    if let Group { score: Some(score), baseline: Some(baseline), .. } = staged {
+        text += &format!(" Their median score went from {baseline} to {score}.");
+    }
+    let causes = [
+        (evidence.refused, "could not load it"),
+        (evidence.restarting, "kept restarting"),
+        (evidence.silent, "stopped answering"),
+    ];
+    for (boats, cause) in causes.into_iter().filter(|&(boats, _)| boats > 0) {
+        text += &format!(" {boats} {cause}.");
+    }
+    text
+}
+
+impl Display for Recall<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Version {} is recalled. {}", self.version, self.why)
+    }
+}
