@@ -5,7 +5,10 @@ use std::{fmt, time::Duration};
 use bytesize::ByteSize;
 use driftnet_node::{Radio, RadioKind};
 use driftnet_release::{Delta, Version};
+use driftnet_shore::{Entry, forecast_s};
 use serde::Serialize;
+
+use crate::status::words::span;
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);
@@ -14,7 +17,7 @@ const PROMISED: Duration = Duration::from_secs(15 * 60);
 ///
 /// It is the airtime of some copies of the delta, and of some more chunks while the first ones cross the hops. Both
 /// counts are fitted to scenarios/kestrel-*.toml: see journal/28. A smaller fleet is quicker.
-pub fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
+fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
     let (copies, chunks) = match radio.kind {
         RadioKind::Channel => (3.6, 41.0),
         RadioKind::Links => (1.7, 150.0),
@@ -31,12 +34,22 @@ pub struct Forecast {
     delta_bytes: u64,
     chunks: usize,
     delivery_s: u64,
+    /// Whether that goes by this fleet's last releases, and not by [`delivery_time`].
+    from_history: bool,
 }
 
 impl Forecast {
-    pub fn new(version: Version, base: Version, delta: &Delta, radio: Radio) -> Self {
-        let delivery_s = delivery_time(delta.len, radio).as_secs();
-        Self { version, base, delta_bytes: delta.len, chunks: delta.chunks.len(), delivery_s }
+    pub fn new(version: Version, base: Version, delta: &Delta, radio: Radio, audit: &[Entry]) -> Self {
+        let learnt_s = forecast_s(audit.iter(), delta.len).map(|seconds| seconds.ceil() as u64);
+        let delivery_s = learnt_s.unwrap_or_else(|| delivery_time(delta.len, radio).as_secs());
+        Self {
+            version,
+            base,
+            delta_bytes: delta.len,
+            chunks: delta.chunks.len(),
+            delivery_s,
+            from_history: learnt_s.is_some(),
+        }
     }
 
     pub fn warn_if_slow(&self) {
@@ -57,6 +70,13 @@ impl fmt::Display for Forecast {
             "Version {version} is a delta of {} from version {base}.",
             ByteSize(delta_bytes).display().si()
         )?;
+        if self.from_history {
+            return write!(
+                f,
+                "Going by this fleet's last releases, it should arrive in about {}.",
+                span(delivery_s)
+            );
+        }
         write!(f, "It should reach 1,000 connected boats in about {} min.", delivery_s.div_ceil(60).max(1))
     }
 }

@@ -87,8 +87,17 @@ impl Line {
         let state =
             State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
         let health = Health::default();
-        let report =
-            Report { boat: CHILD, boot: 0, serial: 1, state, health, hops: 1, neighbours: vec![], stamp };
+        let report = Report {
+            boat: CHILD,
+            boot: 0,
+            serial: 1,
+            state,
+            download_ms: 0,
+            health,
+            hops: 1,
+            neighbours: vec![],
+            stamp,
+        };
         let licence = Licence { station: CHILD, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
         self.say(PARENT, missing_list(stamp.number));
         self.say(

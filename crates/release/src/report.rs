@@ -21,6 +21,8 @@ pub struct Report {
     /// Rises within one boot.
     pub serial: u32,
     pub state: State,
+    /// From when it heard of the newest release until it held as much as it does. Zero if it has gained none since it started.
+    pub download_ms: u32,
     pub health: Health,
     /// How far it is from shore.
     pub hops: u8,

@@ -12,7 +12,7 @@ use driftnet_release::{Version, Watch};
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Finding, Picks, Sample};
+use crate::{Alert, Finding, Picks, Sample, Timing};
 
 /// Entries in a volume, unless more came at once. As many are shown.
 const VOLUME: usize = 500;
@@ -61,6 +61,11 @@ pub enum AuditAction {
     },
     Alerted(Alert),
     Cleared(Alert),
+    /// Nearly every boat in contact has said that it holds the release.
+    Delivered {
+        delta_bytes: u64,
+        timing: Timing,
+    },
 }
 
 /// The first entry of each volume but the first.
@@ -160,6 +165,10 @@ impl Audit {
             _ => {}
         }
         self.entries.push_back(entry);
+    }
+
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.iter()
     }
 
     pub fn last(&self) -> Option<&Entry> {

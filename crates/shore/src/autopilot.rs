@@ -74,6 +74,7 @@ impl Shore {
                 self.note_scores();
                 self.call_missing_list();
             }
+            self.follow_delivery();
             self.log_alerts();
         }
         self.steer();

@@ -8,6 +8,7 @@
 //! - `report_table`, `boots`, `restarts`, `missing_lists`, `cohort`: what the boats have reported, telling them so, and
 //!   which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
+//! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `audit_writer`, `scores`, `view`: the record of it all, and the picture for the operator.
 //! - `alerts`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
@@ -18,10 +19,12 @@ mod audit_writer;
 mod autopilot;
 mod boots;
 mod cohort;
+mod delivery;
 mod evidence;
 mod missing_lists;
 mod orders;
 mod outbox;
+mod pace;
 mod poll;
 mod refusal;
 mod report_table;
@@ -42,9 +45,11 @@ pub use self::{
     alerts::Alert,
     audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, a_few_more, cohort_size},
+    delivery::{Delivery, Point, forecast_s},
     evidence::{Evidence, Group, Membership, Observation},
     orders::{Order, Staging},
     outbox::Event,
+    pace::Timing,
     refusal::Refusal,
     report_table::{Heard, LATELY},
     restarts::{Restarting, Restarts},

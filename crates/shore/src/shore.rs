@@ -8,7 +8,8 @@ use driftnet_store::Contents;
 
 use crate::{
     Alert, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
-    missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial, verdict::Since,
+    delivery::Tracker, missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial,
+    verdict::Since,
 };
 
 pub struct Shore {
@@ -20,6 +21,7 @@ pub struct Shore {
     pub(crate) writer: AuditWriter,
     pub(crate) reports: ReportTable,
     pub(crate) trial: Option<Trial>,
+    pub(crate) tracker: Option<Tracker>,
     pub(crate) scores: Scores,
     /// Who is waiting for the answer to each ticket.
     pub(crate) callers: BTreeMap<Ticket, String>,
@@ -57,6 +59,7 @@ impl Shore {
             credentials,
             writer,
             trial: None,
+            tracker: None,
             scores: Scores::default(),
             callers: BTreeMap::new(),
             recovered: false,

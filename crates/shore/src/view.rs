@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Report, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Entry, Finding, Rollout, Shore};
+use crate::{Alert, Delivery, Entry, Finding, Rollout, Shore};
 use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct FleetView {
     pub rollout: Option<Rollout>,
     /// The newest staged version, which shore watches whether or not a rollout is under way.
     pub trial: Option<TrialView>,
+    /// Of the newest live release, unless that is the factory's.
+    pub delivery: Option<Delivery>,
     /// The whole roster.
     pub boats: Vec<BoatView>,
     /// The latest entries, oldest first.
@@ -63,6 +65,7 @@ impl Shore {
             alerts: self.alerts(now),
             rollout: self.writer.audit.rollout.clone(),
             trial,
+            delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
             audit: self.writer.audit.shown(),
         }

@@ -11,7 +11,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use driftnet_node::Ledger;
-use driftnet_release::{BoatId, Description, Manifest, Release, Version, pack};
+use driftnet_release::{Description, Manifest, Release, Version, pack};
+use driftnet_shore::Entry;
 use driftnet_store::{ModelFiles, version_folder};
 use serde::Serialize;
 
@@ -73,7 +74,7 @@ impl Publish {
         description.validate().context("boats would refuse this release")?;
         let config = self.station.config()?;
         let station = Client::new(&config);
-        let ledger = self.ledger(&station)?;
+        let (ledger, audit) = self.past(&station)?;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
@@ -94,7 +95,7 @@ impl Publish {
         };
         let packed = pack(base, &base_model, &model, &hints, |len| driftnet_node::cut(radio.kind, len), show)
             .with_context(|| format!("cannot make a delta from version {}", base.version))?;
-        let forecast = Forecast::new(version, base.version, &packed.delta, radio);
+        let forecast = Forecast::new(version, base.version, &packed.delta, radio, &audit);
         forecast.warn_if_slow();
         let files = Listing::new(&base_model, &model).context("cannot compare the model with its base")?;
         let concerns = review::concerns(&ledger, version, packed.model, &files);
@@ -123,13 +124,16 @@ impl Publish {
         format.print(&Published(preview))
     }
 
-    fn ledger(&self, station: &Client) -> Result<Ledger> {
+    /// The records, and shore's audit log if shore is there to ask.
+    fn past(&self, station: &Client) -> Result<(Ledger, Vec<Entry>)> {
         if let Some(path) = &self.records {
-            return carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()));
+            let ledger =
+                carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
+            return Ok((ledger, Vec::new()));
         }
-        let at_shore = station.status()?.status.id == BoatId::SHORE;
-        ensure!(at_shore, "only shore can publish; name its config with --config");
-        station.outline()
+        let fleet =
+            station.status()?.fleet.context("only shore can publish; name its config with --config")?;
+        Ok((station.outline()?, fleet.audit))
     }
 }
 

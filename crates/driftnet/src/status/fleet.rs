@@ -7,7 +7,7 @@ use std::{
 };
 
 use driftnet_release::BoatId;
-use driftnet_shore::{Entry, FleetView, Rollout, TrialView};
+use driftnet_shore::{Delivery, Entry, FleetView, Rollout, TrialView};
 use humantime::format_rfc3339_seconds;
 
 use super::{
@@ -38,6 +38,19 @@ impl Display for Summary<'_> {
                 (false, false) => "runs by itself",
             };
             writeln!(f, "The rollout of version {version} ({}) {mode}.", stages(&plan.stages))?;
+        }
+        if let Some(Delivery { version, lacking: lacking @ 1.., remaining_s, .. }) = &fleet.delivery {
+            match remaining_s {
+                None => writeln!(f, "Version {version} is on its way. No boat has said yet how fast.")?,
+                Some(0) => {
+                    writeln!(f, "Boats that have yet to say that they hold version {version}: {lacking}.")?
+                }
+                Some(left_s) => writeln!(
+                    f,
+                    "Version {version} should reach the connected boats in about {}.",
+                    words::span(*left_s)
+                )?,
+            }
         }
         if let Some(TrialView { version, percent, finding: Some(finding), .. }) = &fleet.trial {
             writeln!(f, "Version {version} at {percent}%: {}.\n  {}", verdict(finding), grounds(finding))?;

@@ -37,6 +37,9 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Amended { number, by } => {
             format!("amendment {number} to the keys or boats, from {}", author(by))
         }
+        AuditAction::Delivered { timing, .. } => {
+            format!("delivered in {}", span(timing.total_s().ceil() as u64))
+        }
         AuditAction::Alerted(begun) => alert(begun),
         AuditAction::Cleared(ended) => format!("alert over: {}", trouble(ended)),
         AuditAction::Heading(heading) => {

@@ -18,22 +18,18 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use super::delivery::{Delivery, is_silent};
 use crate::{control::Traffic, status::StationStatus};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn render(
-    StationStatus { status, traffic, fleet, .. }: &StationStatus,
-    delivery: Option<&Delivery>,
-) -> String {
+pub fn render(StationStatus { status, traffic, fleet, .. }: &StationStatus) -> String {
     let out = &mut Metrics(Registry::with_prefix("driftnet"));
     station(out, status);
     releases(out, &status.releases);
     radio(out, traffic);
     if let Some(fleet) = fleet {
         alerts(out, &fleet.alerts);
-        boats(out, fleet, delivery);
+        boats(out, fleet);
         rollout(out, fleet);
     }
     let mut page = String::new();
@@ -97,9 +93,13 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
     out.gauges("alerts", "What needs the operator. `driftnet status` says more", "reason", reasons);
 }
 
-fn boats(out: &mut Metrics, fleet: &FleetView, delivery: Option<&Delivery>) {
+fn boats(out: &mut Metrics, fleet: &FleetView) {
     let states = || fleet.boats.iter().filter_map(|boat| Some(boat.report.as_ref()?.state));
-    let silent = fleet.boats.iter().filter(|boat| boat.report.is_none() || is_silent(boat, delivery)).count();
+    let silent = fleet
+        .boats
+        .iter()
+        .filter(|boat| boat.report.is_none() || boat.is_silent(fleet.delivery.as_ref()))
+        .count();
     let unknown = states().filter(|state| state.running.is_none()).count();
     let running = tally(states().filter_map(|state| state.running));
     let reasons = states().filter_map(|state| serde_json::to_value(state.waiting?).ok());

@@ -4,7 +4,6 @@
 //! once a second, so no number of them can slow the protocol loop or stand in a rollback's way.
 
 mod connections;
-mod delivery;
 mod guard;
 mod metrics;
 mod picture;
@@ -15,7 +14,7 @@ use std::{
     path::PathBuf,
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -28,12 +27,11 @@ use axum::{
     routing::{get, post},
 };
 use bytes::Bytes;
-use driftnet_node::Radio;
 use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
 pub use self::guard::Token;
-use self::{delivery::Delivery, picture::Picture};
+use self::picture::Picture;
 use crate::{Who, config::Config, control::Client, files};
 
 /// In the data folder: the dashboard's address, with the token of this start.
@@ -110,16 +108,12 @@ fn dashboard_routes() -> Router<Site> {
 /// What takes the snapshots, for the routes that serve them.
 pub struct Snapshots {
     data: Arc<PathBuf>,
-    radio: Radio,
-    start: Instant,
-    delivery: Option<Delivery>,
     latest: watch::Sender<Option<Snapshot>>,
 }
 
 impl Snapshots {
     pub fn new(config: &Config) -> Self {
-        let (data, radio) = (Arc::new(config.data.clone()), config.radio.nominal());
-        Self { data, radio, start: Instant::now(), delivery: None, latest: watch::Sender::new(None) }
+        Self { data: Arc::new(config.data.clone()), latest: watch::Sender::new(None) }
     }
 
     /// With no token there is no dashboard.
@@ -131,17 +125,13 @@ impl Snapshots {
     }
 
     pub fn refresh(&mut self) {
-        let Self { data, radio, start, delivery, latest } = self;
+        let Self { data, latest } = self;
         latest.send_replace(Client::at(data).status().ok().map(|report| {
             let picture = report.fleet.as_ref().map(|fleet| {
-                Delivery::follow(delivery, start.elapsed().as_secs(), &report.status, fleet, *radio);
-                let picture = Picture::new(&report.status, fleet, delivery.as_ref());
+                let picture = Picture::new(&report.status, fleet);
                 serde_json::to_vec(&picture).expect("a picture is plain data")
             });
-            Snapshot {
-                metrics: metrics::render(&report, delivery.as_ref()).into(),
-                picture: picture.unwrap_or_default().into(),
-            }
+            Snapshot { metrics: metrics::render(&report).into(), picture: picture.unwrap_or_default().into() }
         }));
     }
 }

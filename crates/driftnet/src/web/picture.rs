@@ -2,10 +2,9 @@
 
 use driftnet_node::{ReleaseStatus, Status};
 use driftnet_release::{BoatId, Score, Version, Waiting};
-use driftnet_shore::{Alert, BoatView, FleetView, Rollout, TrialView};
+use driftnet_shore::{BoatView, Delivery, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
-use super::delivery::{Delivery, is_silent};
 use crate::status::{Recall, words};
 
 #[derive(Serialize)]
@@ -56,23 +55,21 @@ struct Entry {
 }
 
 impl<'a> Picture<'a> {
-    pub fn new(status: &'a Status, fleet: &'a FleetView, delivery: Option<&'a Delivery>) -> Self {
+    pub fn new(status: &'a Status, fleet: &'a FleetView) -> Self {
+        let delivery = fleet.delivery.as_ref();
         let audit = fleet.audit.iter().rev().map(|entry| Entry {
             unix_s: entry.unix_s,
             version: entry.version,
             text: words::entry(entry),
         });
-        let recall = Recall::latest(fleet);
-        let is_news =
-            |alert: &&Alert| recall.as_ref().is_none_or(|recall| **alert != Alert::Recalled(recall.version));
         Self {
             recovered: fleet.recovered,
-            alerts: fleet.alerts.iter().filter(is_news).map(words::alert).collect(),
+            alerts: fleet.alerts.iter().map(words::alert).collect(),
             releases: &status.releases,
             rollout: &fleet.rollout,
             trial: &fleet.trial,
             verdict: fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(words::verdict),
-            recall,
+            recall: Recall::latest(fleet),
             delivery,
             boats: fleet.boats.iter().map(|boat| Boat::new(boat, delivery)).collect(),
             audit: audit.collect(),
@@ -88,7 +85,7 @@ impl<'a> Boat<'a> {
             staged: boat.staged,
             state: words::state(boat),
             heard_s_ago: boat.heard_s_ago,
-            silent: is_silent(boat, delivery),
+            silent: boat.is_silent(delivery),
             said: boat.report.as_ref().map(|report| Said {
                 running: report.state.running,
                 newest: report.state.newest,

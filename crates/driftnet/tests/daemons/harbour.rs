@@ -166,7 +166,12 @@ impl Harbour {
     }
 
     pub fn run(&self, line: &str) -> Output {
-        Command::new(DRIFTNET).args(line.split_whitespace()).current_dir(&self.root).output().unwrap()
+        Command::new(DRIFTNET)
+            .env("DRIFTNET_OPERATOR", "tester")
+            .args(line.split_whitespace())
+            .current_dir(&self.root)
+            .output()
+            .unwrap()
     }
 
     pub fn start_all(&mut self) {

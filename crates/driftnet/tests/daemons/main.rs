@@ -5,6 +5,7 @@ mod harbour;
 mod a_clone_starves_nobody;
 mod a_hold_delays_activation;
 mod a_local_user_holds_nothing_up;
+mod a_pipeline_can_release;
 mod a_replay_diverts_no_frames;
 mod a_thief_cannot_block_recovery;
 mod bad_input_loses_nothing;

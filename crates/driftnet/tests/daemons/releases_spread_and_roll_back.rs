@@ -82,7 +82,7 @@ fn records_signed_to_a_file_take_effect_wherever_they_are_imported() {
 fn a_model_can_be_one_file() {
     let harbour = Harbour::running(&["auk"]);
     fs::write(harbour.path("detector.onnx"), noise(9, 100_000)).unwrap();
-    harbour.at_shore("publish detector.onnx --version 2 --key fleet/release.key");
+    harbour.at_shore("publish detector.onnx --version 2 --key fleet/release.key --yes");
     harbour.at_shore("stage 2 --percent 100");
     harbour.wait_for("auk", "activated", 2);
     assert!(fs::read(harbour.path("auk/data/current/detector.onnx")).unwrap() == noise(9, 100_000));

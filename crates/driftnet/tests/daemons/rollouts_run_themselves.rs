@@ -3,7 +3,7 @@ use rustix::process::Signal;
 use crate::harbour::Harbour;
 
 /// Two boats whose `health` scores well, except that on version 3 it runs `sick`.
-fn fleet(sick: &str) -> Harbour {
+pub fn fleet(sick: &str) -> Harbour {
     let mut harbour = Harbour::new(&["auk", "brant"]);
     let health = format!("if [ $DRIFTNET_VERSION = 3 ]; then {sick}; else echo score 0.95; fi");
     for boat in ["auk", "brant"] {

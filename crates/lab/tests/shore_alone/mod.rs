@@ -161,6 +161,7 @@ impl ShoreAlone {
         let running = Some(if staged { NEW } else { Version::FACTORY });
         let (score, strait) = (Some(Score::new(0.95)), (boat - 1) / ISLAND * ISLAND + 1);
         Report {
+            download_ms: 0,
             boat: BoatId(boat),
             boot: 0,
             serial: self.serial,

@@ -5,6 +5,7 @@
 
 mod cusum;
 mod flood_timer;
+mod progress;
 mod state;
 
 use std::time::Duration;
@@ -15,8 +16,8 @@ use driftnet_release::{Health, Report, Secret, Stage, State, Version, Waiting, r
 use driftnet_store::version_folder;
 
 pub use self::cusum::Cusum;
-use self::flood_timer::FloodTimer;
 pub(crate) use self::state::state;
+use self::{flood_timer::FloodTimer, progress::Download};
 use crate::{
     install::Activator,
     ledger::Ledger,
@@ -63,6 +64,7 @@ pub(crate) struct Reporter {
     due: (Time, Priority),
     repeat: Duration,
     flood_timer: FloodTimer,
+    download: Download,
 }
 
 /// Shore is told whenever any of this changes.
@@ -98,6 +100,7 @@ impl Reporter {
             due: (Time::NEVER, Priority::Whenever),
             repeat: HEARTBEAT,
             flood_timer: FloodTimer::default(),
+            download: Download::default(),
         }
     }
 
@@ -171,6 +174,9 @@ impl Reporter {
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
             self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
+        if self.download.follow(link, &state) {
+            self.due = (link.now, priority.min(Priority::Urgent));
+        }
         if link.now >= self.due.0 && router.has_way(link, self.due.1) {
             let report = self.write(link, ledger, state, router);
             router.post(link, report, self.due.1);
@@ -201,7 +207,9 @@ impl Reporter {
         let (hops, neighbours) = router.whereabouts(link);
         let stamp = router.missing_list().map(|missing_list| missing_list.stamp).unwrap_or_default();
         let (boot, serial, health) = (self.boot, self.serial, self.health(link.now, &state));
-        let report = Report { boat: link.id, boot, serial, state, health, hops, neighbours, stamp };
+        let download_ms = self.download.took_ms();
+        let report =
+            Report { boat: link.id, boot, serial, state, download_ms, health, hops, neighbours, stamp };
         report.sign(&self.key, ledger.trust())
     }
 }

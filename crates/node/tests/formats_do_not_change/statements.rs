@@ -21,6 +21,7 @@ fn roster() -> Roster {
 fn report() -> Report {
     let (score, baseline) = (Some(Score::new(0.5)), Some(Score::new(0.9)));
     Report {
+        download_ms: 61_500,
         boat: BoatId(1),
         boot: 300,
         serial: 7,

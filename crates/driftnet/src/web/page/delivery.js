@@ -6,7 +6,8 @@ import { $, count, dot, el, fill, held, span, title } from "./common.js";
 function forecast({ lacking, remaining_s }, holding, boats) {
   if (holding === boats) return "Delivered";
   if (lacking === 0) return `${count(boats - holding)} out of contact`;
-  return remaining_s ? `About ${span(remaining_s)} left` : `Waiting for ${count(lacking)}`;
+  if (remaining_s == null) return "No forecast yet";
+  return remaining_s ? `About ${span(remaining_s)} left` : `Waiting to hear from ${count(lacking)}`;
 }
 
 function chart({ points, elapsed_s, lacking, remaining_s }, boats, size) {

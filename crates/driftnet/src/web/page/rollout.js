@@ -64,7 +64,8 @@ export function showRollout(fleet) {
     el("h2.headline", `${isFallback(fleet, shown.release) ? "Back on version" : "Version"} ${version}`, el(`span.pill.${tone}`, word)),
     description(shown.release),
     el("p.faint", fleet.recovered ? detail : caveat),
-    fleet.alerts.map((alert) => el("p.alert", `${alert}.`)),
+    // A recall has a panel of its own.
+    fleet.alerts.filter((alert) => !alert.includes(`version ${fleet.recall?.version} was recalled`)).map((alert) => el("p.alert", `${alert}.`)),
   );
   const percents = new Set([...(fleet.rollout?.plan.stages ?? []), staged_percent]);
   const stages = [...percents].filter((percent) => percent > 0 && version > 1).sort((a, b) => a - b);

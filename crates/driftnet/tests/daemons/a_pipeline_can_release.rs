@@ -1,0 +1,97 @@
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{harbour::Harbour, rollouts_run_themselves::fleet};
+
+const SHORE: &str = "--config shore/driftnet.toml";
+const KEY: &str = "--key fleet/release.key";
+
+/// The exit code and the result.
+fn rollout(harbour: &Harbour, arguments: &str) -> (i32, Value) {
+    let output = harbour.run(&format!("rollout {arguments} --json {SHORE}"));
+    (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[test]
+fn waiting_tells_done_from_timed_out_and_recalled_and_the_recall_outlasts_a_restart() {
+    let mut harbour = fleet("echo 0.40");
+    harbour.publish(2);
+    assert_eq!(rollout(&harbour, "2 --stages 50%,100% --soak 2s --gate --wait --timeout 1s").0, 4);
+    harbour.wait_until("it is healthy", || harbour.at_shore("status").contains("at 50%: healthy"));
+    let (code, result) = rollout(&harbour, "2 promote --wait --timeout 2m");
+    assert!(code == 0 && result["outcome"] == "done", "{result}");
+    assert!(harbour.is_current("auk", 2) && harbour.is_current("brant", 2));
+
+    harbour.publish(3);
+    let (code, result) = rollout(&harbour, "3 --stages 50,100 --soak 6s --wait --timeout 2m");
+    assert!(code == 3 && result["text"].as_str().unwrap().contains("1 of 1 staged boats"), "{result}");
+    harbour.wait_until("the recall is logged", || harbour.at_shore("status").contains("3 was recalled"));
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    assert_eq!(rollout(&harbour, "3 wait"), (code, result));
+    let audit = harbour.status("shore")["fleet"]["audit"].take();
+    let scores = audit.as_array().unwrap().iter().find_map(|entry| entry["scores"].as_array()?.last());
+    assert_eq!(scores.unwrap()["staged"]["unhealthy"], 1);
+
+    harbour.write_model(4);
+    let preview = harbour.at_shore("publish model4 --version 4 --dry-run");
+    assert!(preview.contains("this fleet's last releases"), "{preview}");
+}
+
+#[test]
+fn publishing_lists_its_files_and_stops_at_a_likely_slip() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.write_model(2);
+    let said =
+        harbour.warnings(&format!("publish model2 --version 2 --label run-7 --note calmer {KEY} {SHORE}"));
+    let listed = |change, path| said.lines().any(|line| line.contains(change) && line.ends_with(path));
+    assert!(listed("changed", "weights/head") && listed("same", "weights/backbone"), "{said}");
+    harbour.wait_for("auk", "heard_release", 2);
+    assert!(harbour.ok("status --config auk/driftnet.toml").contains("run-7: calmer"));
+    harbour.at_shore("rollback 2");
+
+    harbour.write_model(3);
+    let publish = |what: &str| format!("publish {what} {KEY} {SHORE}");
+    harbour.refused(&publish("model3 --version 3 --label \x1b[2J"), &["plain text"]);
+    harbour.refused(&publish("model2 --version 3"), &["bytes of version 2", "--yes"]);
+    harbour.refused(&publish("model3 --version 300"), &["far ahead", "--yes"]);
+    fs::remove_file(harbour.path("model3/weights/head")).unwrap();
+    harbour.refused(&publish("model3 --version 3"), &["missing", "weights/head", "--yes"]);
+    harbour.ok(&publish("model3 --version 3 --yes"));
+}
+
+#[test]
+fn a_backup_of_a_running_shore_goes_on_with_its_rollout_and_its_audit_log() {
+    let mut harbour = fleet("true");
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 50,100 --soak 2s --gate");
+    harbour.at_shore("rollout 2 pause");
+    harbour.refused("backup copy --config auk/driftnet.toml", &["only shore"]);
+    harbour.refused(&format!("backup shore/data/copy {SHORE}"), &["outside"]);
+    harbour.at_shore("backup copy");
+    harbour.refused("restore copy --out shore", &["will not be overwritten"]);
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    assert!(harbour.at_shore("status").contains("is paused"));
+    harbour.at_shore("rollout 2 resume");
+    harbour.at_shore("stage 2 --percent 100%");
+    harbour.release(3);
+    harbour.at_shore("rollout 3 abort");
+    harbour.wait_running("brant", 2);
+    harbour.wait_until("the abort is logged", || harbour.at_shore("status --audit").contains("rolled back"));
+    let log = harbour.at_shore("status --audit");
+    let orders = [
+        "published by the operator",
+        "soak 2s",
+        "paused",
+        "resumed",
+        "100% by the operator",
+        "back by the operator",
+    ];
+    assert!(orders.iter().all(|order| log.contains(&format!("{order} (tester)"))), "{log}");
+}

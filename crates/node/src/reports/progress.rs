@@ -1,0 +1,46 @@
+//! Progress reports, from which shore tells when a release will have arrived.
+//!
+//! Routine reports wait while a release moves. So about one boat in each neighbourhood says how far it has come, a
+//! few times. The boats choose it without a word, and so a fleet of any shape is sampled evenly.
+
+use driftnet_base::{Rng, Time};
+use driftnet_release::{BoatId, State, Version};
+
+use crate::link::Link;
+
+/// In percent of the delta. They are close together at first, so that there is a forecast early.
+const MARKS: [u8; 7] = [5, 10, 15, 25, 50, 75, 100];
+
+/// The download of the newest release.
+#[derive(Default)]
+pub(super) struct Download {
+    version: Option<Version>,
+    held_percent: u8,
+    began_at: Time,
+    gained_at: Time,
+}
+
+impl Download {
+    /// Returns whether a progress report is due.
+    pub fn follow(&mut self, link: &Link, &State { newest, held_percent, .. }: &State) -> bool {
+        if self.version != Some(newest) || held_percent < self.held_percent {
+            *self = Self { version: Some(newest), held_percent, began_at: link.now, gained_at: link.now };
+        }
+        if held_percent == self.held_percent {
+            return false;
+        }
+        let gained = self.held_percent + 1..=held_percent;
+        (self.held_percent, self.gained_at) = (held_percent, link.now);
+        MARKS.iter().any(|mark| gained.contains(mark)) && is_chosen(link, newest)
+    }
+
+    pub fn took_ms(&self) -> u32 {
+        (self.gained_at - self.began_at).as_millis().try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// Each release gives every boat a number that all can work out. The lowest among its neighbours is chosen.
+fn is_chosen(link: &Link, version: Version) -> bool {
+    let draw = |boat: BoatId| Rng::with_seed(u64::from(version.0) << 32 | u64::from(boat.0)).u64(..);
+    link.neighbours.iter().all(|(boat, _)| boat == BoatId::SHORE || draw(link.id) < draw(boat))
+}

@@ -1,0 +1,191 @@
+//! How the newest live release has spread, as far as shore has been told, and how long the rest should take.
+//!
+//! Most boats keep quiet while a release moves past them, so the curve trails the truth. It begins when shore first
+//! sees the release, and again if shore restarts. The forecast does not trail: see [`Pace`].
+
+use driftnet_node::Time;
+use driftnet_release::{Part, Report, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AuditAction, BoatView, Entry, LATELY, Shore,
+    pace::{Pace, Reading, Timing, quantile},
+};
+
+/// With more, every other one is dropped.
+const MAX_POINTS: usize = 512;
+/// After this long, boats report whether or not the air is free.
+const LONGEST_QUIET_S: u64 = 1800;
+/// A release is taken to be moving for this long, while no boat has said how fast.
+const FIRST_READING_S: u64 = 300;
+/// A forecast goes by this many of the last deliveries.
+const REMEMBERED: usize = 3;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub version: Version,
+    pub elapsed_s: u64,
+    /// The longest that it has seemed to need.
+    moving_s: u64,
+    /// Boats that have yet to say that they hold it, and are not out of contact.
+    pub lacking: usize,
+    /// Until the connected boats hold it. Zero once the forecast has run out, and `None` while there is none.
+    pub remaining_s: Option<u64>,
+    /// One for each change.
+    pub points: Vec<Point>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    pub at_s: u64,
+    pub holding: usize,
+    pub running: usize,
+}
+
+impl Delivery {
+    /// Heartbeats wait while a release moves, so that time is not held against a boat.
+    fn is_too_long(&self, silence_s: u64) -> bool {
+        let excused_s =
+            self.moving_s.min(self.elapsed_s).saturating_sub(self.elapsed_s.saturating_sub(silence_s));
+        silence_s - excused_s >= LATELY.as_secs()
+    }
+
+    fn add(&mut self, point: Point) {
+        if self.points.last().is_none_or(|&last| point != Point { at_s: point.at_s, ..last }) {
+            if self.points.len() == MAX_POINTS {
+                self.points = self.points.iter().copied().step_by(2).collect();
+            }
+            self.points.push(point);
+        }
+    }
+}
+
+impl BoatView {
+    /// Whether it has reported, and is now out of contact.
+    pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
+        self.heard_s_ago
+            .is_some_and(|ago_s| delivery.map_or(ago_s >= LATELY.as_secs(), |it| it.is_too_long(ago_s)))
+    }
+}
+
+/// Seconds for a delta of this size, going by the last deliveries in the audit log, if it has any.
+pub fn forecast_s<'a>(audit: impl DoubleEndedIterator<Item = &'a Entry>, delta_bytes: u64) -> Option<f64> {
+    let scaled = audit.rev().filter_map(|entry| match entry.action {
+        AuditAction::Delivered { delta_bytes: then, timing } => {
+            Some(timing.delay_s + timing.flow_s * delta_bytes as f64 / then.max(1) as f64)
+        }
+        _ => None,
+    });
+    quantile(scaled.take(REMEMBERED), 0.5)
+}
+
+pub(crate) struct Tracker {
+    pub delivery: Delivery,
+    seen_at: Time,
+    /// How long the release had been moving by then. It is more than nothing if shore has restarted.
+    head_start_s: f64,
+    pace: Pace,
+}
+
+impl Tracker {
+    fn new(version: Version, seen_at: Time) -> Self {
+        let delivery = Delivery {
+            version,
+            elapsed_s: 0,
+            moving_s: 0,
+            lacking: 0,
+            remaining_s: None,
+            points: Vec::new(),
+        };
+        Self { delivery, seen_at, head_start_s: 0.0, pace: Pace::default() }
+    }
+
+    /// `heard` is each boat's latest report, with its age in seconds. Returns the timing if the delivery is over.
+    fn look(
+        &mut self,
+        now: Time,
+        fleet: usize,
+        heard: &[(&Report, f64)],
+        forecast_s: Option<f64>,
+    ) -> Option<Timing> {
+        let (version, elapsed_s) = (self.delivery.version, (now - self.seen_at).as_secs_f64());
+        let mut head_starts = Vec::new();
+        for &(report, age_s) in heard.iter().filter(|(report, _)| report.state.newest == version) {
+            let held = f64::from(report.state.held_percent.min(100)) / 100.0;
+            let took_s = f64::from(report.download_ms) / 1000.0;
+            if held > 0.0 && took_s > 0.0 {
+                self.pace.note(report.boat, Reading { held, took_s });
+                head_starts.extend((held < 1.0).then_some(took_s + age_s - elapsed_s));
+            }
+        }
+        self.head_start_s = quantile(head_starts.into_iter(), 0.5).unwrap_or(0.0).max(self.head_start_s);
+
+        let (timing, delivery) = (self.pace.timing(), &mut self.delivery);
+        let takes_s = timing.map(Timing::total_s).or(forecast_s).map(|total_s| total_s - self.head_start_s);
+        delivery.elapsed_s = elapsed_s as u64;
+        let moving_s = takes_s.map_or(FIRST_READING_S.min(delivery.elapsed_s), |takes_s| takes_s as u64);
+        delivery.moving_s = delivery.moving_s.max(moving_s.min(LONGEST_QUIET_S));
+
+        let runs = |report: &Report| report.state.running == Some(version);
+        let holds = |it: &Report| runs(it) || it.state.newest == version && it.state.held_percent == 100;
+        let count = |test: &dyn Fn(&Report, u64) -> bool| {
+            heard.iter().filter(|&&(report, age_s)| test(report, age_s as u64)).count()
+        };
+        let (holding, running) = (count(&|report, _| holds(report)), count(&|report, _| runs(report)));
+        let silent = count(&|report, age_s| !holds(report) && delivery.is_too_long(age_s));
+        delivery.lacking = fleet - holding - silent;
+        delivery.remaining_s = takes_s
+            .map(|takes_s| if delivery.lacking == 0 { 0 } else { (takes_s - elapsed_s).ceil() as u64 });
+        delivery.add(Point { at_s: delivery.elapsed_s, holding, running });
+        // Some boats are always away, and some on the roster have never been switched on.
+        timing.filter(|_| 10 * holding >= 9 * (heard.len() - silent) && 2 * holding > fleet)
+    }
+}
+
+impl Shore {
+    /// Writes in the audit log how long each delivery took, for later forecasts to go by.
+    pub(crate) fn follow_delivery(&mut self) {
+        let (ledger, now) = (self.node.ledger(), self.now);
+        let release = ledger.newest_live();
+        let (version, delta_bytes) = (release.version, release.layout(Part::Delta).len);
+        self.tracker.take_if(|tracker| tracker.delivery.version != version);
+        if version == Version::FACTORY {
+            return;
+        }
+        let (boats, audit) = (self.credentials.roster(ledger).boats, &self.writer.audit);
+        let heard = boats.iter().filter_map(|boat| {
+            Some((self.reports.report(boat.id)?, self.reports.silence(boat.id, now)?.as_secs_f64()))
+        });
+        let is_logged = audit.actions(version).any(|action| matches!(action, AuditAction::Delivered { .. }));
+        let expected_s = if is_logged { Some(0.0) } else { forecast_s(audit.entries(), delta_bytes) };
+        let tracker = self.tracker.get_or_insert_with(|| Tracker::new(version, now));
+        let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), expected_s);
+        if is_logged {
+            tracker.delivery.remaining_s = Some(0);
+        } else if let Some(timing) = timing {
+            self.audit(version, AuditAction::Delivered { delta_bytes, timing }, None);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silence_during_a_release_is_not_held_against_a_boat() {
+        let boat = |ago_s| BoatView {
+            id: driftnet_release::BoatId(1),
+            name: "auk".into(),
+            staged: false,
+            report: None,
+            heard_s_ago: Some(ago_s),
+        };
+        let after =
+            |elapsed_s| Delivery { elapsed_s, moving_s: 800, ..Tracker::new(Version(2), Time(0)).delivery };
+        assert!(boat(1000).is_silent(None));
+        assert!(!boat(1000).is_silent(Some(&after(500))));
+        assert!(boat(1500).is_silent(Some(&after(500))), "it was silent before the release");
+        assert!(boat(1000).is_silent(Some(&after(2000))), "it was last heard after the release");
+    }
+}

@@ -1,0 +1,90 @@
+//! How fast a release is arriving, by the boats' own clocks.
+//!
+//! Chunks flow through the fleet as through a pipe. Every boat gains at about the same rate, and those further out
+//! begin later. So the rate is pooled over all boats, and the end is that of the boats that lag most.
+
+use std::collections::BTreeMap;
+
+use driftnet_release::BoatId;
+use serde::{Deserialize, Serialize};
+
+/// The share of boats that the forecast is for. The rest may be half out of range, or lying.
+const MOST: f64 = 0.9;
+/// For the same reason, a boat that is this many times slower than the median does not count towards the rate.
+const OUTLIER: f64 = 4.0;
+
+/// How long a delivery takes: a delay before the furthest boats begin, and then a time in proportion to its size.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timing {
+    pub delay_s: f64,
+    pub flow_s: f64,
+}
+
+impl Timing {
+    pub fn total_s(self) -> f64 {
+        self.delay_s + self.flow_s
+    }
+}
+
+/// A boat held this share of the delta, so long after it had heard of the release.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub held: f64,
+    pub took_s: f64,
+}
+
+/// Each boat's first reading and its latest.
+#[derive(Default)]
+pub(crate) struct Pace(BTreeMap<BoatId, (Reading, Reading)>);
+
+impl Pace {
+    pub fn note(&mut self, boat: BoatId, reading: Reading) {
+        let (first, last) = self.0.entry(boat).or_insert((reading, reading));
+        // It has restarted, and its clock with it.
+        if reading.took_s < last.took_s || reading.held < last.held {
+            *first = reading;
+        }
+        *last = reading;
+    }
+
+    /// `None` until some boat has begun.
+    pub fn timing(&self) -> Option<Timing> {
+        let latest = || self.0.values().map(|(_, last)| last);
+        // One reading cannot tell the delay from the flow, but the quickest boat has had least delay.
+        let flow_s = self.flow_s().or_else(|| quantile(latest().map(|it| it.took_s / it.held), 0.0))?;
+        let total_s = quantile(latest().map(|it| it.took_s + (1.0 - it.held) * flow_s), MOST)?;
+        Some(Timing { delay_s: (total_s - flow_s).max(0.0), flow_s: flow_s.min(total_s) })
+    }
+
+    /// All boats' seconds between two readings, over all that they gained in them.
+    fn flow_s(&self) -> Option<f64> {
+        let gains = self.0.values().filter(|(first, last)| last.held > first.held);
+        let gains = gains.map(|(first, last)| (last.took_s - first.took_s, last.held - first.held));
+        let median = quantile(gains.clone().map(|(seconds, held)| seconds / held), 0.5)?;
+        let usual = gains.filter(|(seconds, held)| seconds / held <= OUTLIER * median);
+        let (seconds, held) = usual.fold((0.0, 0.0), |sum, gain| (sum.0 + gain.0, sum.1 + gain.1));
+        Some(seconds / held)
+    }
+}
+
+pub(crate) fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    values.get((share * values.len().checked_sub(1)? as f64).round() as usize).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_start_is_not_taken_for_a_slow_pace_and_one_liar_moves_nothing() {
+        let mut pace = Pace::default();
+        for (boat, held) in (1..=20).flat_map(|boat| [(boat, 0.05), (boat, 0.15)]) {
+            let delay_s = if boat > 10 { 40.0 } else { 0.0 };
+            pace.note(BoatId(boat), Reading { held, took_s: delay_s + 100.0 * held });
+        }
+        pace.note(BoatId(1), Reading { held: 0.2, took_s: 1e6 });
+        assert_eq!(pace.timing().unwrap().total_s().round(), 140.0);
+    }
+}
