@@ -181,6 +181,10 @@ impl Boat {
         self.daemon.as_ref().map(|daemon| daemon.node.ledger())
     }
 
+    pub fn delivery(&self) -> Option<driftnet_shore::Delivery> {
+        self.daemon.as_ref()?.node.fleet(self.time())?.delivery
+    }
+
     pub fn holds(&self, version: Version) -> f64 {
         let releases = self.daemon.iter().flat_map(|daemon| daemon.node.status().releases);
         let mut held = releases.filter(|release| release.version == version);

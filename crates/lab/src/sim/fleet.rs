@@ -84,6 +84,17 @@ impl SimFleet {
         self.now
     }
 
+    /// As shore sees it.
+    pub fn delivery(&self) -> Option<driftnet_shore::Delivery> {
+        self.boats[SHORE].delivery()
+    }
+
+    /// The mean over the boats.
+    pub fn share_held(&self, version: Version) -> f64 {
+        let boats = self.boats.iter().filter(|boat| boat.station != SHORE);
+        boats.map(|boat| boat.holds(version)).sum::<f64>() / (self.boats.len() - 1) as f64
+    }
+
     pub fn refusals(&self) -> impl Iterator<Item = String> {
         self.boats.iter().flat_map(|boat| &boat.refusals).map(|why| format!("a record was refused: {why}"))
     }

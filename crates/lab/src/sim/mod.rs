@@ -11,6 +11,7 @@ mod clock;
 mod daemon;
 pub mod disk;
 mod fleet;
+mod forecasts;
 mod inspector;
 mod lanes;
 pub mod math;
@@ -24,6 +25,7 @@ use anyhow::Result;
 use driftnet_node::Frame;
 
 use self::fleet::SimFleet;
+pub use self::forecasts::forecast_errors;
 use crate::{
     director::{Director, Outcome},
     scenario::Scenario,

@@ -24,5 +24,6 @@ mod radio_follows_the_contract;
 mod releases_spread_and_roll_back;
 mod reports_get_past_captured_boats;
 mod scenario_files_are_checked;
+mod shore_says_when_it_will_be_done;
 mod silence_and_restarts_hide_no_sickness;
 mod sim_plays_the_scenario;

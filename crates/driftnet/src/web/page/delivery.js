@@ -21,7 +21,7 @@ function chart({ points, elapsed_s, lacking, remaining_s }, boats, size) {
     const line = steps(points.map((point) => [point.at_s, point[key]]), now);
     return [shape("path", { class: `area ${tone}`, d: `${line}V${y(0)}H${x(0)}` }), shape("path", { class: tone, d: line })];
   });
-  const guess = `M${x(now)},${y(last.holding)}L${x(end)},${y(last.holding + lacking)}`;
+  const guess = `M${x(now)},${y(last.holding)}L${x(now + ahead)},${y(last.holding + lacking)}`;
   return [...frame, ...curves, ahead > 0 && shape("path", { class: "guess holding", d: guess })];
 }
 

@@ -97,7 +97,7 @@ export function showHealth(fleet) {
   const staged = group(`Staged for version ${version}`, evidence.staged, evidence.staged.unhealthy ? "warning" : "newest");
   fill(
     $("#health"),
-    title(judged === fleet.recall ? "Health at the last verdict before the recall" : "Health against baseline", el("span.faint", `p = ${p_value.toPrecision(2)}`)),
+    title(judged === fleet.recall ? "Health just before the recall" : "Health against baseline", el("span.faint", `p = ${p_value.toPrecision(2)}`)),
     el("div.groups", staged, group("On older versions", evidence.others, "older")),
     names("Unhealthy:", evidence.unhealthy, fleet) || names("Waiting for", evidence.awaited, fleet),
   );

@@ -1,0 +1,30 @@
+//! Once a fifth of a release has arrived, shore's forecast is right to within a fifth of the whole time.
+
+use std::path::Path;
+
+use driftnet_lab::{scenario::Scenario, sim::forecast_errors};
+use driftnet_release::Version;
+
+fn check(name: &str, changes: &[&str]) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    let overrides: Vec<_> = changes.iter().map(|change| change.parse().unwrap()).collect();
+    let errors = forecast_errors(&Scenario::load(&path, &overrides).unwrap(), Version(2)).unwrap();
+    let [least, most] = [f64::min, f64::max].map(|pick| errors.iter().copied().reduce(pick).unwrap());
+    println!("{name} {changes:?}: from {:+.0}% to {:+.0}%", 100.0 * least, 100.0 * most);
+    assert!(-0.2 <= least && most <= 0.2);
+}
+
+#[test]
+fn on_a_channel_with_only_canaries_staged() {
+    check("bay-channel", &["event.1.percent=3"]);
+}
+
+#[test]
+fn on_links_that_lose_more_than_they_should() {
+    check("bay-links", &["radio.loss=0.35"]);
+}
+
+#[test]
+fn in_a_line() {
+    check("line-channel", &["event.0.delta=9MB"]);
+}
