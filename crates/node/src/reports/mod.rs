@@ -59,6 +59,8 @@ pub(crate) struct Reporter {
     serial: u32,
     /// Whether a report that shore can use has been written since the start.
     has_reported: bool,
+    /// The report that hurried to tell of a start left before the first sample.
+    owes_score: bool,
     news: Option<News>,
     /// The next report, and the wait for the one after.
     due: (Time, Priority),
@@ -96,6 +98,7 @@ impl Reporter {
             boot,
             serial: 0,
             has_reported: false,
+            owes_score: false,
             news: None,
             due: (Time::NEVER, Priority::Whenever),
             repeat: HEARTBEAT,
@@ -174,12 +177,17 @@ impl Reporter {
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
             self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
         }
+        let has_score = self.health(link.now, &state).score.is_some();
+        if has_score && std::mem::take(&mut self.owes_score) {
+            self.due = (self.due.0.min(link.now + SOONEST), self.due.1.min(Priority::Soon));
+        }
         if self.download.follow(link, &state) {
             self.due = (link.now, priority.min(Priority::Urgent));
         }
         if link.now >= self.due.0 && router.has_way(link, self.due.1) {
             let report = self.write(link, ledger, state, router);
             router.post(link, report, self.due.1);
+            self.owes_score |= restarted && !has_score;
             let priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
             self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
             self.repeat = backoff(self.repeat, (!canary).into(), HEARTBEAT);
