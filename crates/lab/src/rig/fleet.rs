@@ -23,7 +23,7 @@ use super::{
 use crate::{
     director::{Fleet, Tamper},
     history::{Happening, Life},
-    hostile::{Attacker, Tactic},
+    hostile::{Attacker, Charge, Tactic, Tariff},
     misbehaviour::Misbehaviour,
     model::Model,
     radio::Medium,
@@ -78,6 +78,11 @@ impl<'a> Processes<'a> {
             .for_each(|station| self.crew.start(station, &self.operator, self.clock));
     }
 
+    /// Moves the stations' receivers to where the radio has the stations.
+    pub fn place_receivers(&self) {
+        self.air.with_medium(|medium| self.crew.gpsd.place(medium.points()));
+    }
+
     pub fn radio_is_broken(&self) -> bool {
         self.air.is_broken()
     }
@@ -114,7 +119,7 @@ impl<'a> Processes<'a> {
     }
 
     /// Hands the station's keys, disk and address to an attacker.
-    fn capture(&mut self, station: Station, tactic: Tactic) -> Result<()> {
+    fn capture(&mut self, station: Station, tactic: Tactic, charge: Charge) -> Result<()> {
         let (key, licence, contents) = self.operator.loot(station)?;
         let settings = Settings {
             id: BoatId(station.try_into()?),
@@ -127,8 +132,10 @@ impl<'a> Processes<'a> {
             retention: driftnet_node::Retention::BOAT,
             seed: self.scenario.seed ^ station as u64,
         };
-        let attacker = Attacker::new(tactic, settings, contents, Time(self.clock.now()));
-        self.captured.insert(station, Captured::start(attacker, station, self.antennas.clone(), self.clock)?);
+        let tariff = Tariff::new(charge, &self.scenario.radio);
+        let attacker = Attacker::new(tactic, tariff, settings, contents, Time(self.clock.now()));
+        let (antennas, fix) = (self.antennas.clone(), self.crew.gpsd.tap(station));
+        self.captured.insert(station, Captured::start(attacker, station, antennas, fix, self.clock)?);
         Ok(())
     }
 
@@ -212,10 +219,10 @@ impl Fleet for Processes<'_> {
                 self.crew[station].kill();
                 self.crew.inspector.note(self.clock.now(), station, &Happening::Kill);
             }
-            (_, Life::Hostile { tactic, acting }) => {
+            (_, Life::Hostile { tactic, charge, acting }) => {
                 self.crew[station].kill();
                 self.captured.remove(&station);
-                if acting && let Err(error) = self.capture(station, tactic) {
+                if acting && let Err(error) = self.capture(station, tactic, charge) {
                     let reason = format!("it could not be captured: {error:#}");
                     self.crew.seen.push((self.clock.now(), station, Happening::Exited { reason }));
                 }
