@@ -27,7 +27,8 @@ class Locksmith(Operator):
             self.insist("amend", ["import", "fleet/amendments"])
         if retired != self.keys["release"]:
             model = self.models.folder / "shore-1"
-            self.shore.command("bad", ["publish", model, "--version", self.version + 1, "--key", retired])
+            arguments = ["publish", model, "--yes", "--version", self.version + 1, "--key", retired]
+            self.shore.command("bad", arguments)
         super().publish()
 
     def rotate(self, roles):

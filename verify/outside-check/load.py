@@ -62,7 +62,7 @@ class Operator:
             base = self.dice.choice([1, *self.live[-3:]])
             choice = ["--base", base]
         model = self.models.make(version, base)
-        arguments = ["publish", model, "--version", version, "--key", self.keys["release"]]
+        arguments = ["publish", model, "--yes", "--version", version, "--key", self.keys["release"]]
         if self.shore.command("publish", arguments + choice, version=version):
             self.live.append(version)
         self.meddle(version)
@@ -95,7 +95,7 @@ class Operator:
             stranger.run("rollback", version)
         bad = [
             ["rollback", 1],
-            ["publish", model, "--version", version + 1, "--key", "strangers/release.key"],
+            ["publish", model, "--yes", "--version", version + 1, "--key", "strangers/release.key"],
             ["publish", model, "--version", max(self.live, default=1), "--key", self.keys["release"]],
             ["stage", version + 1, "--percent", 100],
         ]

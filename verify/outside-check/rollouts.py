@@ -26,7 +26,7 @@ class Rollouts:
             version += 1
             self.deadline = max(time.time(), until) + limit
             model = self.models.make(version, base, sick=sick)
-            arguments = ["publish", model, "--version", version, "--key", "fleet/release.key"]
+            arguments = ["publish", model, "--yes", "--version", version, "--key", "fleet/release.key"]
             if not self.shore.command("publish", arguments, version=version):
                 time.sleep(1)
                 continue
