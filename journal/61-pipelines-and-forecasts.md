@@ -1,0 +1,74 @@
+# Pipelines and forecasts
+
+**The problem.** Someone who tried the product as a new user could not answer three questions. *When will it be done?* The dashboard said 3
+minutes with 26 s left. *Why was this recalled?* The page turned to the good version, and its only button rolled that one back. *Did my
+release work?* A script had to poll `status` and parse it.
+
+## When will it be done?
+
+The aim: once a fifth has arrived, the forecast is right to within a fifth of the whole time. The first thing that we measured was what
+shore knows by then. With 1,000 boats all staged, on a channel, it had **one** report of progress in the first 400 s, and with 100 boats
+none until the end. So the old figure was nearly always the formula for 1,000 boats, whatever the fleet.
+
+| Option | |
+|---|---|
+| Go by what shore has sent, or its neighbours hold | No air, but it sees nothing beyond a strait, and belongs to one transfer strategy. Not built. |
+| Go by the canaries | There are none before a stage or at 100%, and they first speak at a quarter. |
+| One boat in each neighbourhood reports at 5, 10, 15, 25, 50, 75 and 100% | Chosen. The boat with the lowest draw among its neighbours speaks: 13 of 100 in the bay, 3 of 9 in a line. |
+
+**A wrong guess:** that shore could date a report by its arrival. On a busy channel it waits for a control slot at each hop, and a boat six hops
+out seemed to need 840 s for a delivery of 192 s. A report now carries the boat's own time for what it holds, in about three bytes.
+
+The rate is taken between two readings of one boat, so that a late start is not mistaken for a slow link. The end is that of the boat at the
+90th percentile. **Another wrong guess:** that the median of the boats' rates would do. The first readings are one chunk apart, and noisy.
+Pooling all seconds over all gains is better. The table gives the least and greatest error, as a share of the whole time, looking every 2 s
+from a fifth on. Each row is one run in `sim`. The last column was worked out from the same runs' reports, so it is fitted to them.
+
+| Fleet | Radio | Delta | Took | Median rate | Pooled rate |
+|---|---|---|---|---|---|
+| 1,000, islands | channel | 45 MB | 837 s | −1 to +1% | −1 to +1% |
+| 1,000, open water | channel | 45 MB | 824 s | −2 to +10% | −2 to +11% |
+| 1,000, islands | links | 9 MB | 87 s | −4 to **+24%** | −4 to +15% |
+| 100 | channel | 9 MB | 197 s | −2 to +8% | −2 to +7% |
+| 100, 3% staged | channel | 9 MB | 197 s | −1 to **+31%** | −4 to +7% |
+| 100, 35% loss | channel | 9 MB | 243 s | −2 to +14% | −3 to +4% |
+| 100 | channel | 45 MB | 853 s | −2 to +4% | −3 to +1% |
+| 100 | channel | 2 MB | 54 s | **−31** to +6% | **−33** to −2% |
+| 100 | links | 9 MB | 85 s | −2 to +10% | −3 to +6% |
+| 100, 35% loss | links | 9 MB | 112 s | −7 to +1% | −7 to +2% |
+| 9 in a line | channel | 45 MB | 856 s | −1 to +14% | −1 to +15% |
+
+**It misses for a delivery of under a minute on a channel.** When a fifth has arrived, only the boats near shore have been heard, and they are
+the quick ones. It was 17 s too early. `shore_says_when_it_will_be_done` holds the shipped forecast to the aim in three other runs, where it was from −6 to +6%.
+
+The reports cost nothing that one seed can show. Without and with them, the last boat held the release after 860 and 837 s among the islands,
+195 and 197 s in the bay on a channel, and 88 and 85 s on links.
+
+Shore writes each delivery in the audit log, as a delay and a time in proportion to the size. `publish` scales the last three and takes
+their median. We have not measured that forecast's error.
+
+## Why was this recalled?
+
+The scores could be kept by the page, by the web thread, or in the audit log. Only the last survives the night, a restart and a backup, so a
+rollback's entry carries up to 64 samples of both groups. They are medians, which hide a minority, so the share that is unhealthy is drawn too.
+If shore restarts during a trial, the samples begin again there.
+
+The red button is gone from under a recall. It returns if the version that the fleet went back to raises an alert of its own.
+
+## A pipeline
+
+- `--wait` polls, and asks nothing new of shore. So either can be restarted without the other. The signed rollback decides "recalled", and not the
+  end of the rollout, since a version can be rolled back after its rollout was complete.
+- The label and note are in the manifest. A record of their own could be corrected later, but would need its own gossip and bounds.
+- The name in the audit log is the caller's word. The socket's credentials would always name the station's own user.
+- A backup copies the folder while shore runs, the log of records first, and then opens the copy. An export would have been smaller, but has no keys
+  and no audit log.
+
+## A bug that this brought out
+
+A boat that is staged within seconds of its start hurries a report, which left before its first sample. Nothing followed it until the soak was over, so
+shore showed no score for five minutes. It did so in 3 of 3 tries before this work. Such a report is now followed by one with the score.
+
+## The map
+
+A report carries the boat's position, in seven bytes. If most stations have one, the map is drawn from them, and the rest go among their neighbours.
