@@ -93,6 +93,7 @@ impl Line {
             serial: 1,
             state,
             download_ms: 0,
+            position: None,
             health,
             hops: 1,
             neighbours: vec![],

@@ -3,6 +3,7 @@
 use std::{fmt, time::Duration};
 
 use bytes::Bytes;
+use driftnet_base::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,6 +27,8 @@ pub struct Report {
     pub health: Health,
     /// How far it is from shore.
     pub hops: u8,
+    /// `None` without a recent fix. Only the map uses it.
+    pub position: Option<Position>,
     /// A few boats in its range. The first is nearer to shore.
     pub neighbours: Vec<BoatId>,
     /// The latest missing-report list that it had heard, which proves the report to be no older than that.

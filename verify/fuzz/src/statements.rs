@@ -57,7 +57,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (trust, id) = (&FLEET.trust, BoatId(1));
     let state = State { running: None, newest: Version(2), held_percent: 0, waiting: None, refused: None };
     let report = Report {
-download_ms: 1000,
+download_ms: 1000, position: None,
         boat: id,
         boot: 1,
         serial: 1,

@@ -39,7 +39,7 @@ pub const LINK_FILE: &str = "dashboard.url";
 
 const REFRESH: Duration = Duration::from_secs(1);
 const SCRIPT: &str = "text/javascript";
-const PAGE: [(&str, &str, &str); 13] = [
+const PAGE: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/main.js", SCRIPT, include_str!("page/main.js")),
@@ -50,6 +50,7 @@ const PAGE: [(&str, &str, &str); 13] = [
     ("/orders.js", SCRIPT, include_str!("page/orders.js")),
     ("/map.js", SCRIPT, include_str!("page/map.js")),
     ("/mesh.js", SCRIPT, include_str!("page/mesh.js")),
+    ("/positions.js", SCRIPT, include_str!("page/positions.js")),
     ("/layout.js", SCRIPT, include_str!("page/layout.js")),
     ("/delivery.js", SCRIPT, include_str!("page/delivery.js")),
     ("/boats.js", SCRIPT, include_str!("page/boats.js")),

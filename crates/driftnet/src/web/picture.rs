@@ -1,6 +1,6 @@
 //! What the page is sent. Every sentence in it is the one that `driftnet status` prints.
 
-use driftnet_node::{ReleaseStatus, Status};
+use driftnet_node::{Coordinates, ReleaseStatus, Status};
 use driftnet_release::{BoatId, Score, Version, Waiting};
 use driftnet_shore::{BoatView, Delivery, FleetView, Rollout, TrialView};
 use serde::Serialize;
@@ -11,6 +11,8 @@ use crate::status::{Recall, words};
 pub struct Picture<'a> {
     recovered: bool,
     alerts: Vec<String>,
+    /// Shore's own.
+    position: Option<Coordinates>,
     releases: &'a [ReleaseStatus],
     rollout: &'a Option<Rollout>,
     trial: &'a Option<TrialView>,
@@ -44,6 +46,7 @@ struct Said<'a> {
     /// A rollback found no fallback in time.
     no_fallback: bool,
     hops: u8,
+    position: Option<Coordinates>,
     neighbours: &'a [BoatId],
 }
 
@@ -65,6 +68,7 @@ impl<'a> Picture<'a> {
         Self {
             recovered: fleet.recovered,
             alerts: fleet.alerts.iter().map(words::alert).collect(),
+            position: status.position,
             releases: &status.releases,
             rollout: &fleet.rollout,
             trial: &fleet.trial,
@@ -94,6 +98,7 @@ impl<'a> Boat<'a> {
                 unhealthy: report.health.fell_at_s.is_some() || report.state.refused.is_some(),
                 no_fallback: matches!(report.state.waiting, Some(Waiting::Stopped | Waiting::StopFailed)),
                 hops: report.hops,
+                position: report.position.map(|position| position.coordinates()),
                 neighbours: &report.neighbours,
             }),
         }

@@ -77,6 +77,7 @@ pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, stamp: Stamp, s
         serial,
         state,
         download_ms: 0,
+        position: None,
         health,
         hops: 1,
         neighbours: Vec::new(),

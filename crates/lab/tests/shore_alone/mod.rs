@@ -162,6 +162,7 @@ impl ShoreAlone {
         let (score, strait) = (Some(Score::new(0.95)), (boat - 1) / ISLAND * ISLAND + 1);
         Report {
             download_ms: 0,
+            position: None,
             boat: BoatId(boat),
             boot: 0,
             serial: self.serial,

@@ -215,9 +215,19 @@ impl Reporter {
         let (hops, neighbours) = router.whereabouts(link);
         let stamp = router.missing_list().map(|missing_list| missing_list.stamp).unwrap_or_default();
         let (boot, serial, health) = (self.boot, self.serial, self.health(link.now, &state));
-        let download_ms = self.download.took_ms();
-        let report =
-            Report { boat: link.id, boot, serial, state, download_ms, health, hops, neighbours, stamp };
+        let (download_ms, position) = (self.download.took_ms(), link.position());
+        let report = Report {
+            boat: link.id,
+            boot,
+            serial,
+            state,
+            download_ms,
+            health,
+            hops,
+            position,
+            neighbours,
+            stamp,
+        };
         report.sign(&self.key, ledger.trust())
     }
 }

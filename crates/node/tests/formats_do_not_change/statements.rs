@@ -22,6 +22,7 @@ fn report() -> Report {
     let (score, baseline) = (Some(Score::new(0.5)), Some(Score::new(0.9)));
     Report {
         download_ms: 61_500,
+        position: Some([1, 2, 3, 4, 5, 6].into()),
         boat: BoatId(1),
         boot: 300,
         serial: 7,

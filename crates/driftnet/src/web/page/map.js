@@ -3,11 +3,13 @@
 import { heard, matches, searchFor } from "./boats.js";
 import { $, boatCount, count, dot, el, fill, held, newestLive, sentence, span, tone } from "./common.js";
 import { SHORE, graph, groups } from "./mesh.js";
+import { byPosition } from "./positions.js";
 
 const GLIDE_MS = 600;
 /** A map that moved with every report could not be read. */
 const LAYOUT_EVERY_MS = 20000;
 const MARGIN_PX = 34;
+const LEAST_KM = 0.1;
 const ISLANDS_NAMED = 6;
 
 const canvas = $("#sea canvas");
@@ -21,6 +23,8 @@ let mesh = { stations: [], links: [] };
 let asked = { at: -Infinity, size: 0, links: "", ids: null };
 /** For each station's number: where it glides `from` and `to`, from 0 to 1 each way. */
 let places = new Map();
+/** The width and height in kilometres, if the map is drawn from positions. */
+let extent = null;
 let glideEnds = 0;
 let view = { zoom: 1, x: 0, y: 0 };
 let marks = [];
@@ -34,26 +38,44 @@ function askForLayout() {
   worker.postMessage(mesh.links);
 }
 
-worker.onmessage = ({ data }) => {
-  const [x, y] = [data.x, data.y].map((values) => {
-    const [low, high] = [Math.min(...values), Math.max(...values)];
-    const size = Math.max(high - low, 1);
-    return values.map((value) => 0.5 + (value - (low + high) / 2) / size);
+/** Moves these stations to a layout, which is taken to be at least `least` each way. Returns its size. */
+function glideTo(ids, layout, least) {
+  const size = [layout.x, layout.y].map((values) => Math.max(Math.max(...values) - Math.min(...values), least));
+  const [x, y] = [layout.x, layout.y].map((values, axis) => {
+    const middle = (Math.min(...values) + Math.max(...values)) / 2;
+    return values.map((value) => 0.5 + (value - middle) / size[axis]);
   });
   const glide = (id, index) => [id, { from: places.get(id)?.to ?? [x[index], y[index]], to: [x[index], y[index]] }];
-  places = new Map(asked.ids.map(glide));
-  asked.ids = null;
-  glideEnds = performance.now() + GLIDE_MS;
+  places = new Map(ids.map(glide));
+  if ([...places.values()].some(({ from, to }) => `${from}` !== `${to}`)) glideEnds = performance.now() + GLIDE_MS;
   repaint();
+  return size;
+}
+
+worker.onmessage = ({ data }) => {
+  if (!extent) glideTo(asked.ids, data, 1);
+  asked.ids = null;
 };
+
+function layOut() {
+  const layout = byPosition(mesh);
+  extent = layout && glideTo(mesh.stations.map(({ id }) => id), layout, LEAST_KM);
+  if (layout) asked.size = 0;
+  else askForLayout();
+  const guessed = layout?.guessed ? ` ${count(layout.guessed)} with no position drawn among their neighbours.` : "";
+  const source = layout ? `Positions as last reported: north up, ${extent[0].toFixed(1)} km across.` : "Drawn from who hears whom, not from positions.";
+  fill($("#sea > p"), `${source}${guessed} Scroll to zoom, double-click to see all.`);
+}
 
 /** Each station with its place on the screen, if it has one yet. */
 function project(width, height) {
   const left = Math.max(0, (glideEnds - performance.now()) / GLIDE_MS) ** 2;
+  const room = [width - 2 * MARGIN_PX, height - 2 * MARGIN_PX];
+  const used = extent?.map((km) => km * Math.min(room[0] / extent[0], room[1] / extent[1])) ?? room;
   return mesh.stations.map((station) => {
     if (!places.has(station.id)) return null;
     const { from, to } = places.get(station.id);
-    const along = (axis, size) => MARGIN_PX + (to[axis] + (from[axis] - to[axis]) * left) * (size - 2 * MARGIN_PX);
+    const along = (axis, size) => size / 2 + (to[axis] + (from[axis] - to[axis]) * left - 0.5) * used[axis];
     return { station, x: view.x + view.zoom * along(0, width), y: view.y + view.zoom * along(1, height) };
   });
 }
@@ -155,8 +177,8 @@ function showLegend() {
 
 export function showMap(latest) {
   fleet = latest;
-  mesh = graph(fleet.boats);
-  askForLayout();
+  mesh = graph(fleet);
+  layOut();
   showLegend();
   repaint();
 }

@@ -7,8 +7,8 @@ const REMEMBERED = 8;
 const known = new Map();
 
 /** The stations that can be placed, shore first, and for each the indices of its neighbours. */
-export function graph(boats) {
-  const stations = [{ id: SHORE, hops: 0 }, ...boats.filter((boat) => boat.hops)];
+export function graph({ boats, position }) {
+  const stations = [{ id: SHORE, hops: 0, position }, ...boats.filter((boat) => boat.hops)];
   const index = new Map(stations.map(({ id }, place) => [id, place]));
   const links = stations.map(() => new Set());
   const link = (a, b) => links[a].add(b) && links[b].add(a);
