@@ -116,16 +116,33 @@ fn a_browser_shows_the_fleet() {
     harbour.at_shore("rollout 2 --stages 50,100 --pin auk");
     let reported = || http(&harbour, "shore", "GET /fleet", "", "").contains("waiting for a stage");
     harbour.wait_until("both have reported", reported);
+    harbour.wait_until("the first stage is shown", || {
+        http(&harbour, "shore", "GET /fleet", "", "").contains(r#""staged_percent":50"#)
+    });
     let mut browser = Command::new("chromium");
     browser.args(["--headless", "--no-sandbox", "--virtual-time-budget=3000", "--dump-dom"]);
     browser.arg(format!("--user-data-dir={}", harbour.path("browser").display()));
-    let page = browser.arg(harbour.at_shore("dashboard").trim()).output().unwrap().stdout;
-    let page = String::from_utf8(page).unwrap();
+    browser.arg(harbour.at_shore("dashboard").trim());
+    let mut look = || String::from_utf8(browser.output().unwrap().stdout).unwrap();
+    let page = look();
     for text in
         ["Promote to 100%", "Runs 1, waiting for a stage of 2", "Delivery of version 2", "Rollout begun"]
     {
         assert!(page.contains(text), "{text} is not in {page}");
     }
+
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.release(3);
+    harbour.at_shore("rollback 3");
+    harbour.wait_until("the recall is shown", || {
+        http(&harbour, "shore", "GET /fleet", "", "").contains(r#""recall":{"#)
+    });
+    let page = look();
+    assert!(
+        page.contains("It was rolled back by the operator (tester)") && page.contains("Back on version 2"),
+        "{page}"
+    );
+    assert!(!page.contains("Roll back 2"), "{page}");
 }
 
 #[test]
