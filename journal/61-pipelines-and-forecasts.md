@@ -42,8 +42,11 @@ from a fifth on. Each row is one run in `sim`. The last column was worked out fr
 the quick ones. It was 17 s too early. `shore_says_when_it_will_be_done` holds the shipped forecast to the aim in three other runs, where it was from −6 to +6%.
 With 100 real daemons on links, the dashboard foresaw 38 s at its one look, 11 s in, and the last boat held the release after 42.5 s.
 
-The reports cost nothing that one seed can show. Without and with them, the last boat held the release after 860 and 837 s among the islands,
+In a plain delivery the reports cost nothing that one seed can show. Without and with them, the last boat held the release after 860 and 837 s among the islands,
 195 and 197 s in the bay on a channel, and 88 and 85 s on links.
+
+**Open:** in `passing-boat-bay-links`, the outpost was served about 8 s after the ferry came, in all of nine seeds without these reports. With them it
+took 16.5 and 16.8 s in two seeds of four, and the test allows 15. We have not found the cause.
 
 Shore writes each delivery in the audit log, as a delay and a time in proportion to the size. `publish` scales the last three and takes
 their median. We have not measured that forecast's error.
