@@ -3,6 +3,7 @@
 use std::{fmt, time::Duration};
 
 use bytes::Bytes;
+use driftnet_base::Position;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -21,9 +22,13 @@ pub struct Report {
     /// Rises within one boot.
     pub serial: u32,
     pub state: State,
+    /// From when it heard of the newest release until it held as much as it does. Zero if it has gained none since it started.
+    pub download_ms: u32,
     pub health: Health,
     /// How far it is from shore.
     pub hops: u8,
+    /// `None` without a recent fix. Only the map uses it.
+    pub position: Option<Position>,
     /// A few boats in its range. The first is nearer to shore.
     pub neighbours: Vec<BoatId>,
     /// The latest missing-report list that it had heard, which proves the report to be no older than that.

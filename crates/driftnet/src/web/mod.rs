@@ -4,7 +4,6 @@
 //! once a second, so no number of them can slow the protocol loop or stand in a rollback's way.
 
 mod connections;
-mod delivery;
 mod guard;
 mod metrics;
 mod picture;
@@ -15,41 +14,43 @@ use std::{
     path::PathBuf,
     sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use axum::{
     Json, Router,
     extract::State,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
     middleware,
     response::IntoResponse,
     routing::{get, post},
 };
 use bytes::Bytes;
-use driftnet_node::Radio;
 use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
 pub use self::guard::Token;
-use self::{delivery::Delivery, picture::Picture};
-use crate::{config::Config, control::Client, files};
+use self::picture::Picture;
+use crate::{Who, config::Config, control::Client, files};
 
 /// In the data folder: the dashboard's address, with the token of this start.
 pub const LINK_FILE: &str = "dashboard.url";
 
 const REFRESH: Duration = Duration::from_secs(1);
 const SCRIPT: &str = "text/javascript";
-const PAGE: [(&str, &str, &str); 11] = [
+const PAGE: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/main.js", SCRIPT, include_str!("page/main.js")),
     ("/common.js", SCRIPT, include_str!("page/common.js")),
     ("/rollout.js", SCRIPT, include_str!("page/rollout.js")),
+    ("/chart.js", SCRIPT, include_str!("page/chart.js")),
+    ("/recall.js", SCRIPT, include_str!("page/recall.js")),
     ("/orders.js", SCRIPT, include_str!("page/orders.js")),
     ("/map.js", SCRIPT, include_str!("page/map.js")),
     ("/mesh.js", SCRIPT, include_str!("page/mesh.js")),
+    ("/positions.js", SCRIPT, include_str!("page/positions.js")),
     ("/layout.js", SCRIPT, include_str!("page/layout.js")),
     ("/delivery.js", SCRIPT, include_str!("page/delivery.js")),
     ("/boats.js", SCRIPT, include_str!("page/boats.js")),
@@ -108,16 +109,12 @@ fn dashboard_routes() -> Router<Site> {
 /// What takes the snapshots, for the routes that serve them.
 pub struct Snapshots {
     data: Arc<PathBuf>,
-    radio: Radio,
-    start: Instant,
-    delivery: Option<Delivery>,
     latest: watch::Sender<Option<Snapshot>>,
 }
 
 impl Snapshots {
     pub fn new(config: &Config) -> Self {
-        let (data, radio) = (Arc::new(config.data.clone()), config.radio.nominal());
-        Self { data, radio, start: Instant::now(), delivery: None, latest: watch::Sender::new(None) }
+        Self { data: Arc::new(config.data.clone()), latest: watch::Sender::new(None) }
     }
 
     /// With no token there is no dashboard.
@@ -129,17 +126,13 @@ impl Snapshots {
     }
 
     pub fn refresh(&mut self) {
-        let Self { data, radio, start, delivery, latest } = self;
+        let Self { data, latest } = self;
         latest.send_replace(Client::at(data).status().ok().map(|report| {
             let picture = report.fleet.as_ref().map(|fleet| {
-                Delivery::follow(delivery, start.elapsed().as_secs(), &report.status, fleet, *radio);
-                let picture = Picture::new(&report.status, fleet, delivery.as_ref());
+                let picture = Picture::new(&report.status, fleet);
                 serde_json::to_vec(&picture).expect("a picture is plain data")
             });
-            Snapshot {
-                metrics: metrics::render(&report, delivery.as_ref()).into(),
-                picture: picture.unwrap_or_default().into(),
-            }
+            Snapshot { metrics: metrics::render(&report).into(), picture: picture.unwrap_or_default().into() }
         }));
     }
 }
@@ -161,8 +154,10 @@ async fn serve_picture(State(site): State<Site>) -> impl IntoResponse {
 }
 
 /// Succeeds only once the order is synced.
-async fn obey(State(site): State<Site>, Json(order): Json<Order>) -> impl IntoResponse {
-    let obeyed = task::spawn_blocking(move || Client::at(&site.data).order(order)).await;
+async fn obey(State(site): State<Site>, headers: HeaderMap, Json(order): Json<Order>) -> impl IntoResponse {
+    let name = headers.get("driftnet-operator").map(|name| String::from_utf8_lossy(name.as_bytes()));
+    let who = Who::on_the_dashboard(&name.unwrap_or_default());
+    let obeyed = task::spawn_blocking(move || Client::at(&site.data).order_as(order, who)).await;
     let obeyed = obeyed.expect("a panic ends the daemon");
     obeyed.map(|_| StatusCode::NO_CONTENT).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }

@@ -1,21 +1,23 @@
 //! What the page is sent. Every sentence in it is the one that `driftnet status` prints.
 
-use driftnet_node::{ReleaseStatus, Status};
+use driftnet_node::{Coordinates, ReleaseStatus, Status};
 use driftnet_release::{BoatId, Score, Version, Waiting};
-use driftnet_shore::{BoatView, FleetView, Rollout, TrialView};
+use driftnet_shore::{BoatView, Delivery, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
-use super::delivery::{Delivery, is_silent};
-use crate::status::{diagnosis, words};
+use crate::status::{Recall, diagnosis, words};
 
 #[derive(Serialize)]
 pub struct Picture<'a> {
     recovered: bool,
     alerts: Vec<String>,
+    /// Shore's own.
+    position: Option<Coordinates>,
     releases: &'a [ReleaseStatus],
     rollout: &'a Option<Rollout>,
     trial: &'a Option<TrialView>,
     verdict: Option<String>,
+    recall: Option<Recall<'a>>,
     delivery: Option<&'a Delivery>,
     boats: Vec<Boat<'a>>,
     /// Newest first.
@@ -46,6 +48,7 @@ struct Said<'a> {
     /// A rollback found no fallback in time.
     no_fallback: bool,
     hops: u8,
+    position: Option<Coordinates>,
     neighbours: &'a [BoatId],
 }
 
@@ -57,19 +60,22 @@ struct Entry {
 }
 
 impl<'a> Picture<'a> {
-    pub fn new(status: &'a Status, fleet: &'a FleetView, delivery: Option<&'a Delivery>) -> Self {
+    pub fn new(status: &'a Status, fleet: &'a FleetView) -> Self {
+        let delivery = fleet.delivery.as_ref();
         let audit = fleet.audit.iter().rev().map(|entry| Entry {
             unix_s: entry.unix_s,
             version: entry.version,
-            text: words::action(&entry.action),
+            text: words::entry(entry),
         });
         Self {
             recovered: fleet.recovered,
             alerts: fleet.alerts.iter().map(words::alert).collect(),
+            position: status.position,
             releases: &status.releases,
             rollout: &fleet.rollout,
             trial: &fleet.trial,
             verdict: fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(words::verdict),
+            recall: Recall::latest(fleet),
             delivery,
             boats: fleet.boats.iter().map(|boat| Boat::new(boat, delivery)).collect(),
             audit: audit.collect(),
@@ -87,7 +93,7 @@ impl<'a> Boat<'a> {
             why: diagnosis::why(boat),
             daemon: diagnosis::daemon(boat),
             heard_s_ago: boat.heard_s_ago,
-            silent: is_silent(boat, delivery),
+            silent: boat.is_silent(delivery),
             said: boat.report.as_ref().map(|report| Said {
                 running: report.state.running,
                 newest: report.state.newest,
@@ -96,6 +102,7 @@ impl<'a> Boat<'a> {
                 unhealthy: report.health.fell_at_s.is_some() || report.state.refused.is_some(),
                 no_fallback: matches!(report.state.waiting, Some(Waiting::Stopped | Waiting::StopFailed)),
                 hops: report.hops,
+                position: report.position.map(|position| position.coordinates()),
                 neighbours: &report.neighbours,
             }),
         }

@@ -78,6 +78,8 @@ pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, stamp: Stamp, s
         boot: 0,
         serial,
         state,
+        download_ms: 0,
+        position: None,
         health,
         hops: 1,
         neighbours: Vec::new(),

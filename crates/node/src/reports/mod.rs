@@ -5,6 +5,7 @@
 
 mod cusum;
 mod flood_timer;
+mod progress;
 mod state;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -15,8 +16,8 @@ use driftnet_release::{Diagnosis, Health, ReleaseId, Report, Secret, Stage, Stat
 use driftnet_store::{Checkpoint, Job, version_folder};
 
 pub use self::cusum::Cusum;
-use self::flood_timer::FloodTimer;
 pub(crate) use self::state::state;
+use self::{flood_timer::FloodTimer, progress::Download};
 use crate::{
     install::Activator,
     ledger::Ledger,
@@ -70,6 +71,7 @@ pub(crate) struct Reporter {
     pub diagnosis: Diagnosis,
     /// That of the last report, without its line, and when another may next bring a report forward.
     diagnosed: (Diagnosis, Time),
+    download: Download,
 }
 
 /// Shore is told whenever any of this changes.
@@ -111,6 +113,7 @@ impl Reporter {
             flood_timer: FloodTimer::default(),
             diagnosis: Diagnosis::default(),
             diagnosed: (Diagnosis::default(), now),
+            download: Download::default(),
         }
     }
 
@@ -206,6 +209,9 @@ impl Reporter {
             self.due = (link.between(SOONEST, LATEST), self.due.1.min(Priority::Soon));
             self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
         }
+        if self.download.follow(link, &state) {
+            self.due = (link.now, priority.min(Priority::Urgent));
+        }
         if link.now >= self.due.0 && router.has_way(link, self.due.1) {
             let is_brief = in_a_crowd && self.repeat == FIRST_REPEAT;
             let diagnosis = if is_brief { gist.clone() } else { self.diagnosis.clone() };
@@ -246,8 +252,20 @@ impl Reporter {
         let (hops, neighbours) = router.whereabouts(link);
         let stamp = router.missing_list().map(|missing_list| missing_list.stamp).unwrap_or_default();
         let (boot, serial, health) = (self.boot, self.serial, self.health(link.now, &state));
-        let report =
-            Report { boat: link.id, boot, serial, state, health, hops, neighbours, stamp, diagnosis };
+        let (download_ms, position) = (self.download.took_ms(), link.position());
+        let report = Report {
+            boat: link.id,
+            boot,
+            serial,
+            state,
+            download_ms,
+            health,
+            hops,
+            position,
+            neighbours,
+            stamp,
+            diagnosis,
+        };
         report.sign(&self.key, ledger.trust())
     }
 }
