@@ -88,7 +88,7 @@ class Operator:
     def meddle(self, version):
         """The stranger signs records with the same numbers, and shore is asked for what it must refuse."""
         stranger, model = self.fleet.stranger, self.models.make(version, 1, "stranger")
-        stranger.run("publish", model, "--version", version, "--key", "strangers/release.key")
+        stranger.run("publish", model, "--yes", "--version", version, "--key", "strangers/release.key")
         # No neighbour agrees with its records, so this may wait half a minute.
         threading.Thread(target=stranger.run, args=["stage", version, "--percent", 100], daemon=True).start()
         if version % 2:
@@ -96,7 +96,7 @@ class Operator:
         bad = [
             ["rollback", 1],
             ["publish", model, "--yes", "--version", version + 1, "--key", "strangers/release.key"],
-            ["publish", model, "--version", max(self.live, default=1), "--key", self.keys["release"]],
+            ["publish", model, "--yes", "--version", max(self.live, default=1), "--key", self.keys["release"]],
             ["stage", version + 1, "--percent", 100],
         ]
         self.shore.command("bad", self.dice.choice(bad))
