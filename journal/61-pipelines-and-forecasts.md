@@ -46,7 +46,11 @@ In a plain delivery the reports cost nothing that one seed can show. Without and
 195 and 197 s in the bay on a channel, and 88 and 85 s on links.
 
 **Open:** in `passing-boat-bay-links`, the outpost was served about 8 s after the ferry came, in all of nine seeds without these reports. With them it
-took 16.5 and 16.8 s in two seeds of four, and the test allows 15. We have not found the cause.
+took 16.5 and 16.8 s in two seeds of four, and the test allows 15. We blamed the reports, wrongly: they only changed the random draws.
+Seed 5 showed the cause, the one slow run (17.2 s) among seeds 0 to 16, where the rest took 7.2 to 9.3 s.
+A starved boat takes offers of the whole model's blocks, and drops that stream when the first chunk of the delta comes.
+`unicast/downloads.rs` then ignores the stream's symbols, where it should answer that it is done. The ferry keeps such an upload for 10 s,
+and two blocks exceed its `MAX_SYMBOLS`, so it offers nothing to anyone meanwhile. This is not yet fixed.
 
 Shore writes each delivery in the audit log, as a delay and a time in proportion to the size. `publish` scales the last three and takes
 their median. We have not measured that forecast's error.
