@@ -40,6 +40,7 @@ from a fifth on. Each row is one run in `sim`. The last column was worked out fr
 
 **It misses for a delivery of under a minute on a channel.** When a fifth has arrived, only the boats near shore have been heard, and they are
 the quick ones. It was 17 s too early. `shore_says_when_it_will_be_done` holds the shipped forecast to the aim in three other runs, where it was from −6 to +6%.
+**Open:** since this was merged with other work, its run on a channel with 3% staged is from −24 to −1%, and fails. The cause is not known.
 With 100 real daemons on links, the dashboard foresaw 38 s at its one look, 11 s in, and the last boat held the release after 42.5 s.
 
 In a plain delivery the reports cost nothing that one seed can show. Without and with them, the last boat held the release after 860 and 837 s among the islands,

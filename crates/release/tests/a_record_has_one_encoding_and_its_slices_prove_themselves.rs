@@ -13,7 +13,7 @@ fn no_other_spelling_is_believed_even_under_the_right_key() {
         fleet.trust.verify([statement, &signature].concat().into()).map(drop)
     };
     let stage =
-        |boats: &[u8]| [&[4][..], &[0; 32], &[2, 1], &50_f64.to_le_bytes(), &[1], boats, &[1, 1]].concat();
+        |boats: &[u8]| [&[4][..], &[0; 32], &[2, 1], &50_f64.to_le_bytes(), &[1], boats, &[1, 1, 0]].concat();
     assert_eq!(sign(&stage(&[1, 2])), Ok(()));
     let (trailing_byte, long_varint, empty_end) =
         ([stage(&[1, 2]), vec![0]].concat(), stage(&[0x81, 0, 2]), stage(&[2, 2, 0]));
