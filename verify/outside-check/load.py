@@ -62,7 +62,7 @@ class Operator:
             base = self.dice.choice([1, *self.live[-3:]])
             choice = ["--base", base]
         model = self.models.make(version, base)
-        arguments = ["publish", model, "--version", version, "--key", self.keys["release"]]
+        arguments = ["publish", model, "--yes", "--version", version, "--key", self.keys["release"]]
         if self.shore.command("publish", arguments + choice, version=version):
             self.live.append(version)
         self.meddle(version)
@@ -88,15 +88,15 @@ class Operator:
     def meddle(self, version):
         """The stranger signs records with the same numbers, and shore is asked for what it must refuse."""
         stranger, model = self.fleet.stranger, self.models.make(version, 1, "stranger")
-        stranger.run("publish", model, "--version", version, "--key", "strangers/release.key")
+        stranger.run("publish", model, "--yes", "--version", version, "--key", "strangers/release.key")
         # No neighbour agrees with its records, so this may wait half a minute.
         threading.Thread(target=stranger.run, args=["stage", version, "--percent", 100], daemon=True).start()
         if version % 2:
             stranger.run("rollback", version)
         bad = [
             ["rollback", 1],
-            ["publish", model, "--version", version + 1, "--key", "strangers/release.key"],
-            ["publish", model, "--version", max(self.live, default=1), "--key", self.keys["release"]],
+            ["publish", model, "--yes", "--version", version + 1, "--key", "strangers/release.key"],
+            ["publish", model, "--yes", "--version", max(self.live, default=1), "--key", self.keys["release"]],
             ["stage", version + 1, "--percent", 100],
         ]
         self.shore.command("bad", self.dice.choice(bad))

@@ -22,6 +22,7 @@ mod secrets;
 mod status;
 mod supervisor;
 mod web;
+mod who;
 
 pub use bundle::{BundleReader, BundleWriter};
 pub use commands::Cli;
@@ -32,3 +33,4 @@ pub use identity::Nameplate;
 pub use probe::{Listener, Probe, ProbeKey};
 pub use process_group::Group;
 pub use web::{Snapshots, Token};
+pub use who::Who;

@@ -3,6 +3,7 @@
 mod bench;
 
 use bench::{Bench, FLEET, publish};
+use driftnet_base::{Coordinates, Position};
 use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_store::Lane;
@@ -68,6 +69,8 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
         boat: BoatId(u16::MAX),
         boot: u16::MAX,
         serial: u32::MAX,
+        download_ms: u32::MAX,
+        position: Position::new(Coordinates { latitude: -89.9, longitude: -179.9 }),
         state: State {
             running: version,
             newest: Version(u32::MAX),

@@ -92,6 +92,8 @@ impl Line {
             boot: 0,
             serial: 1,
             state,
+            download_ms: 0,
+            position: None,
             health,
             hops: 1,
             neighbours: vec![],

@@ -33,6 +33,8 @@ fn flooded_report(boat: u8, signer: u8, number: u32, serial: u32) -> Message {
         boot: 0,
         serial,
         state,
+        download_ms: 0,
+        position: None,
         health,
         hops: 1,
         neighbours: vec![],

@@ -12,7 +12,7 @@ use driftnet_release::{Version, Watch};
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Finding, Picks};
+use crate::{Alert, Finding, Picks, Sample, Timing};
 
 /// Entries in a volume, unless more came at once. As many are shown.
 const VOLUME: usize = 500;
@@ -25,6 +25,10 @@ pub struct Entry {
     /// The newest that was known, if the action is about no version.
     pub version: Version,
     pub action: AuditAction,
+    /// The person or pipeline that asked for it, by their own word.
+    pub who: Option<String>,
+    /// With a rollback: the scores that led up to it.
+    pub scores: Vec<Sample>,
 }
 
 /// New kinds go at the end.
@@ -61,6 +65,11 @@ pub enum AuditAction {
     Retried {
         boats: u32,
         by: Author,
+    },
+    /// Nearly every boat in contact has said that it holds the release.
+    Delivered {
+        delta_bytes: u64,
+        timing: Timing,
     },
 }
 
@@ -163,6 +172,10 @@ impl Audit {
             _ => {}
         }
         self.entries.push_back(entry);
+    }
+
+    pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.entries.iter()
     }
 
     pub fn last(&self) -> Option<&Entry> {

@@ -132,10 +132,19 @@ mod tests {
     use super::*;
 
     fn fleet(actions: Vec<AuditAction>, boats: &[(Option<u32>, Option<Waiting>)]) -> FleetView {
-        let entry = |(serial, action)| Entry { serial, unix_s: 99 + serial, version: Version(2), action };
+        let entry = |(serial, action)| Entry {
+            serial,
+            unix_s: 99 + serial,
+            version: Version(2),
+            action,
+            scores: Default::default(),
+            who: Default::default(),
+        };
         let boat = |(number, &(running, waiting)): (u16, &(Option<u32>, _))| {
             let (boat, running) = (BoatId(number), running.map(Version));
             let report = Report {
+                download_ms: 0,
+                position: None,
                 boat,
                 boot: 0,
                 serial: 0,
@@ -150,7 +159,15 @@ mod tests {
             BoatView { id: boat, name, staged: false, report: Some(report), heard_s_ago: Some(0) }
         };
         let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
-        FleetView { recovered: true, alerts: Vec::new(), rollout: None, trial: None, boats, audit }
+        FleetView {
+            recovered: true,
+            alerts: Vec::new(),
+            rollout: None,
+            trial: None,
+            delivery: None,
+            boats,
+            audit,
+        }
     }
 
     fn kinds(found: Vec<Notification>) -> Vec<Kind> {

@@ -7,10 +7,11 @@ use std::{
 };
 
 use driftnet_release::BoatId;
-use driftnet_shore::{Entry, FleetView, Rollout, TrialView};
+use driftnet_shore::{Delivery, Entry, FleetView, Rollout, TrialView};
 use humantime::format_rfc3339_seconds;
 
 use super::{
+    Recall,
     diagnosis::{daemon, why},
     words::{self, grounds, or_dash, stages, state, verdict},
 };
@@ -30,6 +31,7 @@ impl Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self(fleet) = self;
         fleet.alerts.iter().try_for_each(|alert| writeln!(f, "{}.", words::alert(alert)))?;
+        Recall::latest(fleet).iter().try_for_each(|recall| writeln!(f, "{recall}"))?;
         if !fleet.recovered {
             writeln!(f, "Until it has compared records with a boat, shore signs only rollbacks.")?;
         }
@@ -40,6 +42,19 @@ impl Display for Summary<'_> {
                 (false, false) => "runs by itself",
             };
             writeln!(f, "The rollout of version {version} ({}) {mode}.", stages(&plan.stages))?;
+        }
+        if let Some(Delivery { version, lacking: lacking @ 1.., remaining_s, .. }) = &fleet.delivery {
+            match remaining_s {
+                None => writeln!(f, "Version {version} is on its way. No boat has said yet how fast.")?,
+                Some(0) => {
+                    writeln!(f, "Boats that have yet to say that they hold version {version}: {lacking}.")?
+                }
+                Some(left_s) => writeln!(
+                    f,
+                    "Version {version} should reach the connected boats in about {}.",
+                    words::span(*left_s)
+                )?,
+            }
         }
         if let Some(TrialView { version, percent, finding: Some(finding), .. }) = &fleet.trial {
             writeln!(f, "Version {version} at {percent}%: {}.\n  {}", verdict(finding), grounds(finding))?;
@@ -91,9 +106,9 @@ impl Display for Boats<'_> {
 impl Display for AuditLog<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:20}  VERSION  ENTRY", "TIME")?;
-        for Entry { unix_s, version, action, .. } in &self.0.audit {
+        for entry @ Entry { unix_s, version, .. } in &self.0.audit {
             let time = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(LAST_DATE_S.min(*unix_s)));
-            write!(f, "\n{time}  {:7}  {}", version.0, words::action(action))?;
+            write!(f, "\n{time}  {:7}  {}", version.0, words::entry(entry))?;
         }
         Ok(())
     }
