@@ -62,7 +62,7 @@ fn senders_learn_their_interferers() {
 #[test]
 fn a_greedy_boat_is_passed_over_in_elections_and_in_pulls() {
     for switch in ["tdma.progress_check = false", "pull.progress_check = false"] {
-        assert_costs(1.15, cost_of(switch, &island(), "3MB", &capture("'boat18'", "greedy")));
+        assert_costs(1.05, cost_of(switch, &island(), "3MB", &capture("'boat18'", "greedy")));
     }
 }
 

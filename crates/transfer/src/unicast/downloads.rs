@@ -93,12 +93,12 @@ impl Downloads {
     }
 
     pub fn handle_symbol(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, number: u16) {
-        let Some(length) = cx.chunks.code(chunk).map(|code| code.length) else { return };
         let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
         else {
-            // It has not heard that we are done.
+            // It has not heard that we are done with the chunk, or with its whole stream.
             return send(cx, provider, &[Message::Receipt(Receipt { chunk, next: 0, missing: 0 })]);
         };
+        let Some(length) = cx.chunks.code(chunk).map(|code| code.length) else { return };
         let skipped = (number % length + length - download.next) % length;
         if skipped < length / 2 {
             download.next = (download.next + skipped + 1) % length;
