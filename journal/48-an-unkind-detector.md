@@ -99,9 +99,9 @@ is taken does not by itself stop the detector: a radio may appear late.
 line while the log keeps up, and not at all once it is behind. The protocol loop has two other waits: up to 2 s for an aborted command to die, and
 the watchdog's datagram to systemd, which blocks only if systemd has stopped reading. We left both.
 
-An `activate` that alters the model, which was left undone above, now shares the count that `check` has. Damage within ten minutes of loading
-counts, and the third time the version has failed. Only the version on trial is given up so, and the count does not outlast the daemon. Verifying
-after every `activate` would tell at once, but costs another reading of the model at every change. Ten minutes is a guess.
+An `activate` that alters the model is still left undone. We gave a version up the third time that it was found damaged within ten minutes of
+loading, and took that out again: in the swarm's seed 162 a bad disk corrupted a good release three times, and the boat condemned it. Verifying after
+every `activate` would tell the two apart, at the cost of another reading of the model.
 
 Two checks had been eased too far. The outside check excused a `stop` as the first command after any start; it now does so only until the boat has
 run another version for 5 s. The lab let a boat fall past a version if its detector had ever misbehaved and any rollback had come; now the rollback

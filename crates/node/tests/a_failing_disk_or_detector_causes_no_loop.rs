@@ -123,28 +123,6 @@ fn shore_is_told_of_a_model_that_brings_the_computer_down_as_it_loads() {
 }
 
 #[test]
-fn a_version_that_activate_alters_is_given_up() {
-    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
-    bench.deliver(&second);
-    let mut loads = 0;
-    for _ in 0..1200 {
-        bench.work(&Lane::ALL);
-        if let Some(call) = bench.call.clone() {
-            if call.hook == Hook::Activate && call.version.0 == 2 {
-                loads += 1;
-                let model = bench.path(call.folder.join("model.bin"));
-                fs::remove_file(&model).unwrap();
-                fs::write(&model, b"altered").unwrap();
-            }
-            bench.answer(true);
-        }
-        bench.wait(1.0);
-    }
-    assert_eq!(loads, 3);
-    assert!(bench.runs(&FLEET.factory) && bench.node.status().releases[0].failed);
-}
-
-#[test]
 fn going_back_from_a_model_that_did_not_load_never_loads_corruption() {
     let (mut bench, second, third) = on_third();
     bench.deliver(&publish(4, &FLEET.factory));

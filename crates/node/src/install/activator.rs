@@ -36,11 +36,8 @@ const FRESH: Duration = seconds(1);
 const GRACE: Duration = seconds(3);
 /// How long to wait after the disk fails a verification.
 const VERIFY_AGAIN: Duration = seconds(1);
-/// A version that is found damaged this many times, after its `check` or soon after its `activate`, has failed. Once or
-/// twice may be corruption.
-const DAMAGING_COMMANDS: u8 = 3;
-/// What counts as soon. The scrub comes round to the largest model three times in it.
-const SOON: Duration = seconds(600);
+/// A version that is found damaged after this many of its checks has failed them. Once or twice may be corruption.
+const DAMAGING_CHECKS: u8 = 3;
 /// How long to wait after the disk fails, or the detector refuses a version that it once ran. The wait doubles while
 /// that lasts.
 const RETRY: Duration = seconds(5);
@@ -64,10 +61,8 @@ pub(crate) struct Activator {
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Its word then
     /// condemns no new one.
     refuses: Option<Version>,
-    /// The last version that was found damaged after a command had it, and how many times.
+    /// The last version that was found damaged after its `check`, and how many times.
     damaged: Option<(ReleaseId, u8)>,
-    /// When the last change ended, until `chosen` is found damaged.
-    chosen_at: Option<Time>,
     /// Tries that have failed since the detector last loaded a version.
     failures: u32,
     started: Time,
@@ -264,7 +259,6 @@ impl Activator {
         if self.change.is_some() {
             return;
         }
-        self.give_up_if_altered(now, out, ledger, installed);
         // If a damaged version has nothing to fall back to, the detector must at least load it again once it is
         // repaired.
         let is_sure = |chosen| self.detector.surely_runs(chosen) && !installed.is_damaged(chosen);
@@ -292,29 +286,10 @@ impl Activator {
         self.command(now, out, ledger);
     }
 
-    /// An `activate` that alters the model would have the boat fall back, repair it and return without end. Only the
-    /// version on trial is given up for that, so that such a detector does not cost the boat its fallbacks.
-    fn give_up_if_altered(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        ledger: &Ledger,
-        installed: &mut Installed,
-    ) {
-        if let Some(release) = self.chosen.clone().filter(|chosen| installed.is_damaged(chosen))
-            && self.chosen_at.take().is_some_and(|at| now - at < SOON)
-            && ledger.on_trial().is_some_and(|(on_trial, _)| *on_trial == release)
-            && self.is_damaged_too_often(&release)
-        {
-            out.event(Event::LoadFailed { version: release.version, hook: Hook::Activate });
-            installed.give_up(out, release);
-        }
-    }
-
     /// Counts one more time.
     fn is_damaged_too_often(&mut self, release: &Release) -> bool {
         let earlier = self.damaged.filter(|(id, _)| *id == release.id()).map_or(0, |(_, times)| times);
-        self.damaged.insert((release.id(), earlier.saturating_add(1))).1 >= DAMAGING_COMMANDS
+        self.damaged.insert((release.id(), earlier.saturating_add(1))).1 >= DAMAGING_CHECKS
     }
 
     fn advance(
@@ -487,7 +462,6 @@ impl Activator {
             self.retry_at = self.rest(now);
         }
         (self.chosen, self.standing, self.ready_since) = (Some(release), standing, None);
-        self.chosen_at = Some(now);
     }
 
     /// When to try again.
