@@ -12,6 +12,8 @@ use crate::status::words::span;
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);
+/// Under a cap, a TDMA schedule takes this many times as long as its share of the air suggests. See journal/59.
+const CAPPED_SCHEDULE: f64 = 1.15;
 
 /// How long until the last of 1,000 boats, 9 hops deep and losing 20% of frames, holds a delta.
 ///
@@ -24,7 +26,9 @@ fn delivery_time(delta_bytes: u64, radio: Radio) -> Duration {
     };
     let bytes = copies * delta_bytes as f64
         + chunks * f64::from(driftnet_node::cut(radio.kind, delta_bytes).chunk_size);
-    Duration::from_secs_f64(radio.slowdown() * 8.0 * bytes / radio.bits_per_second as f64)
+    let is_scheduled = radio.is_capped() && radio.kind == RadioKind::Channel;
+    let slowdown = if is_scheduled { CAPPED_SCHEDULE / radio.share } else { radio.slowdown() };
+    Duration::from_secs_f64(slowdown * 8.0 * bytes / radio.bits_per_second as f64)
 }
 
 #[derive(Serialize)]
