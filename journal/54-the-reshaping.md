@@ -38,7 +38,7 @@ new file and two lines, and delivered at the first try.
 
 ## What each switch is worth
 
-Mean seconds with it on, and off. The first five have a test that compares the two.
+Mean seconds with it on, and off. The first four rows have a test that compares the two.
 
 | Switch | Where | On | Off |
 |---|---|---|---|
@@ -51,6 +51,6 @@ Mean seconds with it on, and off. The first five have a test that compares the t
 | `limit_clock_slew` | one boat that alters numbers | 93 | 107 |
 | `subtree_weights`; `xor_coding` | ten fleets; time over the yardstick | 1.16 | 1.21; 1.18 |
 | `confirm_schedules` | one boat that sends garbage | 96 | 102 |
-| `pull_when_starved`; unicast's `promise_check` | five attacks and faults; one liar | no difference | |
+| `pull_when_starved`; unicast's `promise_check` | four attacks and faults; one liar | no difference | |
 
 The last two rows have not earned their place, and `hidden_sender_backoff` was not tried. They stay until a wider search has failed to find their use.
