@@ -1,7 +1,10 @@
 //! How fast a release is arriving, by the boats' own clocks.
 //!
-//! Chunks flow through the fleet as through a pipe. Every boat gains at about the same rate, and those further out
-//! begin later. So the rate is pooled over all boats, and the end is that of the boats that lag most.
+//! Chunks flow through the fleet as through a pipe. Most boats gain at about the same rate, and those further out
+//! begin later. So the rate is a mean over all boats, and the end is that of the boats that lag most.
+//!
+//! Shore's neighbours are quicker than the rest, and are heard sooner and more often. So a boat counts for no more
+//! because it has gained more, and one that has been heard only once counts too.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +15,8 @@ use serde::{Deserialize, Serialize};
 const MOST: f64 = 0.9;
 /// For the same reason, a boat that is this many times slower than the median does not count towards the rate.
 const OUTLIER: f64 = 4.0;
+/// The weight of a boat with only one reading. Its late start passes for a slow rate, so it counts for little.
+const ONE_READING: f64 = 0.125;
 
 /// How long a delivery takes: a delay before the furthest boats begin, and then a time in proportion to its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,14 +61,21 @@ impl Pace {
         Some(Timing { delay_s: (total_s - flow_s).max(0.0), flow_s: flow_s.min(total_s) })
     }
 
-    /// All boats' seconds between two readings, over all that they gained in them.
+    /// The boats' mean time for the whole delta, each at its own rate. `None` until some boat has two readings.
     fn flow_s(&self) -> Option<f64> {
-        let gains = self.0.values().filter(|(first, last)| last.held > first.held);
-        let gains = gains.map(|(first, last)| (last.took_s - first.took_s, last.held - first.held));
-        let median = quantile(gains.clone().map(|(seconds, held)| seconds / held), 0.5)?;
-        let usual = gains.filter(|(seconds, held)| seconds / held <= OUTLIER * median);
-        let (seconds, held) = usual.fold((0.0, 0.0), |sum, gain| (sum.0 + gain.0, sum.1 + gain.1));
-        Some(seconds / held)
+        self.0.values().find(|(first, last)| last.held > first.held)?;
+        let flows = self.0.values().map(|(first, last)| {
+            if last.held > first.held {
+                ((last.took_s - first.took_s) / (last.held - first.held), 1.0)
+            } else {
+                (last.took_s / last.held, ONE_READING)
+            }
+        });
+        let median = quantile(flows.clone().map(|(flow_s, _)| flow_s), 0.5)?;
+        let usual = flows.filter(|&(flow_s, _)| flow_s <= OUTLIER * median);
+        let (sum_s, weights) =
+            usual.fold((0.0, 0.0), |sum, (flow_s, weight)| (sum.0 + weight * flow_s, sum.1 + weight));
+        Some(sum_s / weights)
     }
 }
 
@@ -86,5 +98,17 @@ mod tests {
         }
         pace.note(BoatId(1), Reading { held: 0.2, took_s: 1e6 });
         assert_eq!(pace.timing().unwrap().total_s().round(), 140.0);
+    }
+
+    #[test]
+    fn shores_quick_neighbours_do_not_set_the_pace_alone() {
+        // These are the readings a fifth of the way through a delivery that took 188 s.
+        let near = [1, 2].into_iter().flat_map(|boat| [(boat, 0.05, 4.0), (boat, 0.26, 22.0)]);
+        let far = (3..).zip([10.0, 16.0, 19.0, 22.0, 22.0]).map(|(boat, took_s)| (boat, 0.05, took_s));
+        let mut pace = Pace::default();
+        for (boat, held, took_s) in near.chain(far) {
+            pace.note(BoatId(boat), Reading { held, took_s });
+        }
+        assert!((pace.timing().unwrap().total_s() / 188.0 - 1.0).abs() < 0.2);
     }
 }
