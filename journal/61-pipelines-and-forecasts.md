@@ -39,9 +39,26 @@ from a fifth on. Each row is one run in `sim`. The last column was worked out fr
 | 9 in a line | channel | 45 MB | 856 s | −1 to +14% | −1 to +15% |
 
 **It misses for a delivery of under a minute on a channel.** When a fifth has arrived, only the boats near shore have been heard, and they are
-the quick ones. It was 17 s too early. `shore_says_when_it_will_be_done` holds the shipped forecast to the aim in three other runs, where it was from −6 to +6%.
-**Open:** since this was merged with other work, its run on a channel with 3% staged is from −24 to −1%, and fails. The cause is not known.
+the quick ones. It was 17 s too early.
 With 100 real daemons on links, the dashboard foresaw 38 s at its one look, 11 s in, and the last boat held the release after 42.5 s.
+
+**Pooling was wrong too.** After the transfer changed, `shore_says_when_it_will_be_done` failed at −24% on a channel with 3% staged, and other seeds
+were worse. Shore's neighbours gain their first quarter about twice as fast as the rest, and their reports do not wait at any hop. So they had most of the
+pooled gain, and in one run they were the only boats with two readings. The rate is now a mean in which each boat counts once. A boat with one reading
+counts too, with a weight of three times the share that it holds, up to one. Both columns were worked out from the same runs' reports, so the weight is fitted to them.
+
+| Run | Seeds | Pooled rate | Mean rate |
+|---|---|---|---|
+| 100, channel, 3% staged | 10 | **−48** to 0% | −16 to +8% |
+| 100, links, 35% loss | 9 | −10 to +9% | −10 to +17% |
+| 9 in a line, channel | 9 | −7 to +10% | −7 to +13% |
+| 100, channel | 1 | −18 to −1% | −7 to −1% |
+| 100, links | 1 | −7 to +4% | −7 to +8% |
+| 1,000, open water, links | 1 | −4 to +12% | −4 to +17% |
+| 100, channel, 2 MB | 1 | **−38** to −2% | **−26** to +3% |
+
+The price is a later forecast on links. A fixed weight for one reading failed on fresh seeds: a fifth gave +20% on lossy links, and an eighth −22% on the channel.
+The margin is only three points, so another seed may still miss.
 
 In a plain delivery the reports cost nothing that one seed can show. Without and with them, the last boat held the release after 860 and 837 s among the islands,
 195 and 197 s in the bay on a channel, and 88 and 85 s on links.

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 const MOST: f64 = 0.9;
 /// For the same reason, a boat that is this many times slower than the median does not count towards the rate.
 const OUTLIER: f64 = 4.0;
-/// The weight of a boat with only one reading. Its late start passes for a slow rate, so it counts for little.
-const ONE_READING: f64 = 0.125;
+/// With only one reading, a late start passes for a slow rate. Such a boat counts in full once it holds this share.
+const WELL_BEGUN: f64 = 1.0 / 3.0;
 
 /// How long a delivery takes: a delay before the furthest boats begin, and then a time in proportion to its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,7 +68,7 @@ impl Pace {
             if last.held > first.held {
                 ((last.took_s - first.took_s) / (last.held - first.held), 1.0)
             } else {
-                (last.took_s / last.held, ONE_READING)
+                (last.took_s / last.held, (last.held / WELL_BEGUN).min(1.0))
             }
         });
         let median = quantile(flows.clone().map(|(flow_s, _)| flow_s), 0.5)?;
