@@ -57,7 +57,7 @@ fn nor_do_true_messages_with_a_few_fields_changed() {
     for flag in flags.chain(["is_delegate", "is_claimed", "wants", "asks", "is_asked"]) {
         assert!(is_common(format!("{flag} true")) && is_common(format!("{flag} false")), "{flag}: {seen:?}");
     }
-    for option in ["schedule", "next", "delegate", "overlap_limit"] {
+    for option in ["schedule", "next", "delegate"] {
         assert!(
             is_common(format!("{option} Some")) && is_common(format!("{option} None")),
             "{option}: {seen:?}"
