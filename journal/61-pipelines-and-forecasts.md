@@ -58,7 +58,8 @@ counts too, with a weight of three times the share that it holds, up to one. Bot
 | 100, channel, 2 MB | 1 | **−38** to −2% | **−26** to +3% |
 
 The price is a later forecast on links. A fixed weight for one reading failed on fresh seeds: a fifth gave +20% on lossy links, and an eighth −22% on the channel.
-The margin is only three points, so another seed may still miss.
+**Open:** so does this weight. On the seed of the tests, the three runs give −9 to −1%, −10 to +5% and −6 to +6%. But of five runs on fresh seeds, the channel
+gave **−25%** with seed 12, and the line **−20%** with seed 13. The other three were within −12 to +16%. We have not looked into those two.
 
 In a plain delivery the reports cost nothing that one seed can show. Without and with them, the last boat held the release after 860 and 837 s among the islands,
 195 and 197 s in the bay on a channel, and 88 and 85 s on links.
