@@ -20,9 +20,21 @@ We built the third. A run and its rest take 400 ms, so any ten seconds hold near
 ## What failed
 
 That first version broke a cap of 0.2 with 0.28, and with 0.48 on a slow radio, where carrier sense is wide. Two senders that defer to each other spill into the rest, and a run of three symbols never grows the backlog of four that
-listeners complained of. No sender can pay that back, since the others' runs keep the air busy anyway. Now one late symbol is enough, a slowed sender that cannot tell which is the stronger stops by chance, and
-each round leaves 30 frames spare. That is 6% of a 45 MB release's air and up to two thirds of a small one's, so **small releases under a cap are slower than the table**: 6 MB on a square took 20% over its share, before the allowance for
-short rounds was raised by half again.
+listeners complained of. No sender can pay that back, since the others' runs keep the air busy anyway. Now a sender is told sooner, a slowed sender that cannot tell which is the stronger stops by chance, and
+the duty leaves frames spare for such clashes. How many, and how soon to tell, took five tries. These are 45 MB to 240 boats, which take 867 s with no cap; the first row is one seed, and the others are the worst of three or six.
+
+| Spare frames in 10 s; a sender is told after | Seconds at 0.3 | Air at 0.3, sense 1.5 | Air at 0.2, sense 2 |
+|---|---|---|---|
+| 30 to 45; one late symbol | 3,413 | **0.307** | **0.210** |
+| 75; one late symbol | **over 4,800** | 0.281 | 0.177 |
+| 75; 15 ms | 3,823 | 0.285 | **0.201** |
+| 90; 15 ms | 3,920 | 0.272 | **0.218** |
+| 90; a sixth of a run (kept) | 3,920 | 0.279 | 0.195 |
+
+One late symbol is within the jitter, so it stopped many turns for nothing. **We wanted the time within 15% of the uncapped time over the share, and it is 35% over at 0.3 and 19% at 0.8.** The cap comes first. The spare frames are
+wasted on a radio with no wide sense, so a coordinator that hears of no clashes could give them back. That is not built.
+
+A late answer to the probe, timed across a rest, once doubled the rounds for good. Under a cap the probe's own timing now stands. One small run in a dozen still took twice its usual time, and we have not found why.
 
 ## Latency
 

@@ -12,8 +12,8 @@ use crate::status::words::span;
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);
-/// Under a cap, a TDMA schedule takes this many times as long as its share of the air suggests. See journal/59.
-const CAPPED_SCHEDULE: f64 = 1.15;
+/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/59.
+const CAPPED_SCHEDULE: f64 = 1.25;
 
 /// How long until the last of 1,000 boats, 9 hops deep and losing 20% of frames, holds a delta.
 ///

@@ -267,9 +267,10 @@ def a_refused_version_is_tried_again_only_if_the_detector_was_down(story, lines)
         elif is_hook(line, "load_failed", "activate") and version in loaded:
             down = True
             excused |= {it for it, at in refused.items() if t <= at + DOWN_WITHIN}
-        elif what == "load_failed" and not down:
+        elif what == "load_failed":
             refused[version] = t
             unsaved.add(version)
+            excused |= {version} if down else set()
         elif is_hook(line, "answered", "activate") and line["ok"]:
             confirmed_at = t
         elif what == "activated":

@@ -16,7 +16,7 @@ tuning! {
 
     /// Under a cap, a run of symbols and the rest after it take at most this long together (journal 59).
     capped_period_ms: u64 = 400,
-    /// Runs take this much of what the cap allows, less this many frames in each round. That leaves room for talk, and
+    /// Runs take this much of what the cap allows, less this many frames for each clash. That leaves room for talk, and
     /// for senders whose radios defer to each other, until one of them stops (journal 59).
     cap_fill: f64 = 0.95,
     cap_spare_frames: f64 = 30.0,

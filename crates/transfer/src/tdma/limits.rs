@@ -26,8 +26,9 @@ const LEASE_IN_CHUNKS: u32 = 16;
 /// A cap holds over any span this long. A schedule may always use this much of it.
 const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
-/// Where rounds are short, a window can hold the starts of more of them than its length suggests.
-const ROUNDS_AT_ONCE: f64 = 1.5;
+/// The clashes between senders to leave room for: in any window, and in each round where rounds are short.
+const CLASHES_A_WINDOW: f64 = 3.0;
+const CLASHES_A_ROUND: f64 = 1.5;
 
 #[derive(Clone)]
 pub(super) struct Limits {
@@ -90,7 +91,8 @@ impl Limits {
 /// The share of the time that a schedule may use under a cap.
 fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
     let in_a_window = radio.share * CAP_WINDOW.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM));
-    let spare = config.cap_spare_frames / in_a_window.min(f64::from(symbols) / ROUNDS_AT_ONCE);
+    let spare =
+        config.cap_spare_frames * (CLASHES_A_WINDOW / in_a_window).max(CLASHES_A_ROUND / f64::from(symbols));
     Fraction::floor(radio.share * (config.cap_fill - spare).max(LEAST_FILL)).max(Fraction(1))
 }
 

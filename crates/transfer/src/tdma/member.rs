@@ -175,7 +175,7 @@ impl Member {
     pub fn hear(&mut self, cx: &mut Context, topology: &mut Topology, from: BoatId, message: &Message) {
         match *message {
             Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, beacon),
-            Message::Timing { to, frame_time, .. } if to == cx.id => {
+            Message::Timing { to, frame_time, .. } if to == cx.id && !cx.radio.is_capped() => {
                 self.timing
                     .coordinator
                     .iter_mut()
@@ -273,7 +273,8 @@ impl Member {
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
         self.suspect =
             self.has_won.then(|| self.election.likeliest_interferer(topology, &self.interferers)).flatten();
-        let is_timed = self.timing.coordinator.is_some();
+        // Under a cap a batch seldom fits between two rests, so the probe's timing stands.
+        let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
 
         let Some(stream) = cx.chunks.stream(self.stream()).filter(|_| self.timing.advance(cx.now)) else {

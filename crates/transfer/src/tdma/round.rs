@@ -75,6 +75,11 @@ impl Round {
         self.span.end - self.span.start
     }
 
+    /// The mean number of symbols between two control slots.
+    pub fn usual_run(&self) -> u32 {
+        self.slots / self.control.len() as u32
+    }
+
     /// When it is safe to speak in each control slot.
     pub fn control_slots(&self) -> impl Iterator<Item = Range<u64>> {
         self.control.iter().map(|slot| slot.span.start + self.guard..slot.span.end - self.guard)

@@ -23,8 +23,9 @@ const UNHEARD: f64 = 1.3;
 const BACKLOG: u32 = 4;
 const MAX_BACKLOG: u32 = 128;
 const COMPLAINERS: f64 = 0.5;
-/// Under a cap a run is only a few symbols long, and every late one counts against the cap.
-const CAPPED_BACKLOG: u32 = 1;
+/// Under a cap a run is only a few symbols long, and every late one counts against the cap. So a sender is told
+/// once it is late by one part in this many of a run.
+const CAPPED_RUN_PARTS: u32 = 6;
 const CAPPED_COMPLAINERS: f64 = 1.5;
 
 pub(super) struct Turn {
@@ -164,7 +165,11 @@ pub(super) fn check_pace(
     let (late, tolerated, complainers) = if round.params.duty < Fraction::ONE {
         // Slots stand still in a rest, so a symbol that spills into one is judged by the time.
         let late = left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time);
-        (late.saturating_sub(1) as u32, CAPPED_BACKLOG, CAPPED_COMPLAINERS)
+        (
+            late.saturating_sub(1) as u32,
+            (round.usual_run() / CAPPED_RUN_PARTS).clamp(1, BACKLOG),
+            CAPPED_COMPLAINERS,
+        )
     } else {
         (due.saturating_sub(slot + 1), BACKLOG, COMPLAINERS)
     };
