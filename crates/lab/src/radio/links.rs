@@ -9,6 +9,7 @@ use std::{
     collections::{BinaryHeap, VecDeque},
 };
 
+use driftnet_release::BitSet;
 use rand::seq::SliceRandom;
 
 use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side};
@@ -19,7 +20,7 @@ pub(super) struct Links<F> {
     /// For each station, the sender whose frame it is receiving.
     receiving: Vec<Option<Station>>,
     /// For each station, the free senders that found it busy.
-    waiting: Vec<Vec<Station>>,
+    waiting: Vec<BitSet>,
     /// When each frame on the air ends, and its sender.
     timers: BinaryHeap<Reverse<(Micros, Station)>>,
     contenders: Vec<Station>,
@@ -28,6 +29,44 @@ pub(super) struct Links<F> {
 struct Port<F> {
     queue: VecDeque<(Destination, Queued<F>)>,
     on_air: Option<(Station, Queued<F>)>,
+    /// By station, the frames in the queue for it.
+    queued_for: Vec<u8>,
+    /// The stations for which there are any. In a crowd hundreds of senders wait on one station, and each tries again
+    /// after its every frame, so they look here and not through their queues.
+    addressees: BitSet,
+}
+
+impl<F> Port<F> {
+    fn new(stations: usize) -> Self {
+        let (queued_for, addressees) = (vec![0; stations], BitSet::default());
+        Self { queue: VecDeque::new(), on_air: None, queued_for, addressees }
+    }
+
+    fn push(&mut self, destination: Destination, frame: Queued<F>) {
+        for &to in destination.stations() {
+            self.queued_for[to] += 1;
+            self.addressees.insert(to as u16);
+        }
+        self.queue.push_back((destination, frame));
+    }
+
+    /// Takes one station's copy of the frame at that place in the queue.
+    fn take(&mut self, to: Station, place: usize) -> Queued<F>
+    where
+        F: Clone,
+    {
+        self.queued_for[to] -= 1;
+        if self.queued_for[to] == 0 {
+            self.addressees.remove(to as u16);
+        }
+        match &mut self.queue[place] {
+            (Destination::Each(rest), frame) if rest.len() > 1 => {
+                rest.remove(rest.iter().position(|&station| station == to).expect("the frame is for it"));
+                frame.clone()
+            }
+            _ => self.queue.remove(place).expect("the frame is queued").1,
+        }
+    }
 }
 
 enum Destination {
@@ -48,9 +87,9 @@ impl Destination {
 impl<F: Clone> Links<F> {
     pub fn new(stations: usize) -> Self {
         Self {
-            ports: (0..stations).map(|_| Port { queue: VecDeque::new(), on_air: None }).collect(),
+            ports: (0..stations).map(|_| Port::new(stations)).collect(),
             receiving: vec![None; stations],
-            waiting: vec![Vec::new(); stations],
+            waiting: vec![BitSet::default(); stations],
             timers: BinaryHeap::new(),
             contenders: Vec::new(),
         }
@@ -65,12 +104,17 @@ impl<F: Clone> Links<F> {
                 Destination::Each(stations)
             }
         };
-        let queue = &mut self.ports[from].queue;
+        let port = &mut self.ports[from];
         let exists = destination.stations().first().is_some_and(|&to| to < self.receiving.len());
-        if exists && queue.len() < QUEUE {
-            queue.push_back((destination, frame));
-            let newest = queue.len() - 1;
-            self.try_start(medium, from, newest);
+        if !exists || port.queue.len() >= QUEUE {
+            return;
+        }
+        port.push(destination, frame);
+        let newest = port.queue.len() - 1;
+        if port.on_air.is_none() && !self.start_oldest(medium, from, newest) {
+            for &to in self.ports[from].queue[newest].0.stations() {
+                self.waiting[to].insert(from as u16);
+            }
         }
     }
 
@@ -88,31 +132,34 @@ impl<F: Clone> Links<F> {
             let link = medium.hearers[from].binary_search(&to).map_or(0..0, |link| link..link + 1);
             medium.carry(from, link, frame, |_| reached, arrive);
             contenders.extend([from, to]);
-            contenders.append(&mut self.waiting[to]);
+            contenders.extend(std::mem::take(&mut self.waiting[to]).iter().map(Station::from));
         }
         contenders.sort_unstable();
         contenders.dedup();
         contenders.shuffle(&mut medium.dice);
-        contenders.drain(..).for_each(|from| self.try_start(medium, from, 0));
+        contenders.drain(..).for_each(|from| self.try_again(medium, from));
         self.contenders = contenders;
     }
 
-    /// Starts the oldest frame that can go, given that none before `first` in the queue can.
-    fn try_start(&mut self, medium: &mut Medium, from: Station, first: usize) {
-        if self.ports[from].on_air.is_some() {
+    fn try_again(&mut self, medium: &mut Medium, from: Station) {
+        let port = &self.ports[from];
+        if port.on_air.is_some() {
             return;
         }
-        let queue = &self.ports[from].queue;
-        for (place, (destination, _)) in queue.iter().enumerate().skip(first) {
-            if let Some(&to) = destination.stations().iter().find(|&&to| self.can_go(medium, from, to)) {
-                return self.start(medium, from, to, place);
-            }
+        if port.addressees.iter().any(|to| self.can_go(medium, from, to.into())) {
+            self.start_oldest(medium, from, 0);
+        } else {
+            port.addressees.iter().for_each(|to| _ = self.waiting[usize::from(to)].insert(from as u16));
         }
-        for &to in queue.range(first..).flat_map(|(destination, _)| destination.stations()) {
-            if !self.waiting[to].contains(&from) {
-                self.waiting[to].push(from);
-            }
-        }
+    }
+
+    /// Starts the oldest frame that can go, given that none before `first` in the queue can. Returns whether any could.
+    fn start_oldest(&mut self, medium: &mut Medium, from: Station, first: usize) -> bool {
+        let mut queue = self.ports[from].queue.iter().enumerate().skip(first);
+        let found = queue.find_map(|(place, (destination, _))| {
+            Some((*destination.stations().iter().find(|&&to| self.can_go(medium, from, to))?, place))
+        });
+        found.map(|(to, place)| self.start(medium, from, to, place)).is_some()
     }
 
     /// A frame for a station out of range can always go: it takes its sender's time and nobody else's.
@@ -123,13 +170,7 @@ impl<F: Clone> Links<F> {
 
     fn start(&mut self, medium: &mut Medium, from: Station, to: Station, place: usize) {
         let port = &mut self.ports[from];
-        let frame = match &mut port.queue[place] {
-            (Destination::Each(rest), frame) if rest.len() > 1 => {
-                rest.retain(|&station| station != to);
-                frame.clone()
-            }
-            _ => port.queue.remove(place).expect("the frame is queued").1,
-        };
+        let frame = port.take(to, place);
         if medium.in_range(from, to) {
             self.receiving[to] = Some(from);
         }
