@@ -58,7 +58,8 @@ impl<T> BoatMap<T> {
         self.note_places(0);
     }
 
-    fn place(&self, boat: BoatId) -> Option<usize> {
+    /// How many boats come before this one, if it is here.
+    pub fn place(&self, boat: BoatId) -> Option<usize> {
         self.places.get(usize::from(boat.0)).filter(|&&at| at != ABSENT).map(|&at| at.into())
     }
 

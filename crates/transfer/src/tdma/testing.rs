@@ -42,9 +42,11 @@ pub(super) fn peer(id: u16, hears: &[u16], lacks: &[u16]) -> Peer {
     peer
 }
 
-/// The peers must come by rising number.
 pub(super) fn topology(peers: impl IntoIterator<Item = Peer>) -> Topology {
     let mut topology = Topology::default();
-    topology.peers.extend(peers);
+    for peer in peers {
+        let id = peer.id;
+        *topology.entry(id) = peer;
+    }
     topology
 }

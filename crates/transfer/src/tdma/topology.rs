@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId, Neighbours, Time, crowd, seconds};
+use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd, seconds};
 
 use super::{Config, Delegate, Message, Subtree, delegates::Role, peer::Peer};
 use crate::{Class, Context, Payload};
@@ -35,6 +35,8 @@ pub(super) struct Topology {
     voice: f64,
     /// By rising number.
     pub peers: Vec<Peer>,
+    /// The same boats. A search of the peers themselves would miss the processor's cache at every turn.
+    places: BoatMap<()>,
     /// Our own list when it last changed, and the periods since.
     listed: BitSet,
     age: u8,
@@ -44,16 +46,19 @@ pub(super) struct Topology {
 
 impl Topology {
     pub fn get(&self, boat: BoatId) -> Option<&Peer> {
-        self.find(boat).ok().map(|at| &self.peers[at])
+        self.places.place(boat).map(|at| &self.peers[at])
     }
 
     /// When there is no room, a newcomer takes the place of the peer that has been silent longest.
     pub fn entry(&mut self, boat: BoatId) -> &mut Peer {
-        if self.peers.len() >= MOST_PEERS && self.find(boat).is_err() {
+        if self.peers.len() >= MOST_PEERS && !self.places.contains(boat) {
             let quietest = self.peers.iter().max_by_key(|peer| peer.silent).map(|peer| peer.id);
             self.peers.retain(|peer| Some(peer.id) != quietest);
+            self.places.retain(|boat, ()| Some(boat) != quietest);
         }
-        let at = self.find(boat).unwrap_or_else(|at| {
+        let at = self.places.place(boat).unwrap_or_else(|| {
+            self.places.insert(boat, ());
+            let at = self.peers.partition_point(|peer| peer.id < boat);
             self.peers.insert(at, Peer::new(boat));
             at
         });
@@ -106,8 +111,8 @@ impl Topology {
         if let Message::Greeting { reach, .. } = *message {
             self.role.hear_reach(cx.neighbours, from, reach);
         }
-        match (message, self.find(from)) {
-            (Message::Neighbours(gaps), Ok(at)) => {
+        match (message, self.places.place(from)) {
+            (Message::Neighbours(gaps), Some(at)) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
                 self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
@@ -118,7 +123,7 @@ impl Topology {
                     self.role.name(cx.now);
                 }
             }
-            (Message::Greeting { delegate: None, .. }, Ok(at)) => self.peers[at].is_delegate = false,
+            (Message::Greeting { delegate: None, .. }, Some(at)) => self.peers[at].is_delegate = false,
             _ => {}
         }
     }
@@ -133,6 +138,9 @@ impl Topology {
             peer.silent = if in_schedule { peer.silent } else { 0 };
             cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_AFTER
         });
+        if self.peers.len() < self.places.len() {
+            self.places.retain(|boat, ()| self.peers.binary_search_by_key(&boat, |peer| peer.id).is_ok());
+        }
         self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
         let parts = |subtree: Subtree| subtree.importance().powf(config.relay_voice).max(1.0);
         let others: f64 = self.speakers().map(|peer| parts(peer.subtree)).sum();
@@ -160,9 +168,5 @@ impl Topology {
         }
         self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);
         self.list_at = cx.between(period / 2, period * 3 / 2);
-    }
-
-    fn find(&self, boat: BoatId) -> Result<usize, usize> {
-        self.peers.binary_search_by_key(&boat, |peer| peer.id)
     }
 }
