@@ -96,8 +96,8 @@ tuning! {
     most_first_beacons: f64 = 60.0,
     /// In a later step, from all the boats whose needs have changed (journal 12).
     changed_needs_beacons: f64 = 22.0,
-    /// A relay has a larger part of those quotas: its importance, to this power (journal 58).
-    relay_voice: f64 = 2.0,
+    /// A relay has up to this many times a usual boat's part of those quotas (journal 66).
+    loudest_voice: f64 = 5.0,
     /// From a boat whose own claim has changed (journal 12).
     own_claim_beacons: f64 = 1.5,
     /// From all of its neighbours (journal 14).

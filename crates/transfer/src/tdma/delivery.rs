@@ -43,10 +43,6 @@ impl Delivery {
         self.unheard >= UNHEARD_ROUNDS
     }
 
-    pub fn latest(&self) -> Option<f64> {
-        self.this_round.or(self.earlier[0]).map(Fraction::get)
-    }
-
     pub fn median(&self) -> Option<f64> {
         self.ranked[ROUNDS / 2].map(Fraction::get)
     }
@@ -58,9 +54,10 @@ impl Delivery {
         self.ranked[ROUNDS - 1].or(so_far.copied()).unwrap_or(Fraction::ONE)
     }
 
-    pub fn end_round(&mut self) {
+    /// Only a boat that `has_spoken` in this round can be known to have heard nothing.
+    pub fn end_round(&mut self, has_spoken: bool) {
         let was_clear = std::mem::take(&mut self.is_clear);
-        if was_clear {
+        if was_clear && has_spoken {
             self.unheard = if self.is_listening() { 0 } else { self.unheard.saturating_add(1) };
         }
         if self.is_listening() {
@@ -131,7 +128,7 @@ mod tests {
         for (is_clear, best) in [(true, POOR), (false, Fraction::ONE)] {
             let mut delivery = Delivery { is_clear, ..Delivery::default() };
             delivery.hear(Some(POOR));
-            delivery.end_round();
+            delivery.end_round(true);
             assert_eq!(delivery.best(), best);
         }
     }

@@ -100,8 +100,7 @@ impl Peer {
     }
 
     pub fn is_deaf(&self, utility: &Utility) -> bool {
-        let hears_little = |latest| latest < DEAF_BELOW * utility.params.delivery.get();
-        self.delivery.latest().is_some_and(hears_little) || self.progress.is_slow(utility)
+        self.delivery.best().get() < DEAF_BELOW * utility.params.delivery.get() || self.progress.is_slow(utility)
     }
 
     /// Forgets any earlier schedule. Until it speaks, and not for long, it is taken to lack these chunks.
@@ -150,7 +149,7 @@ impl Peer {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.progress.serve(chunks, utility);
         }
-        self.delivery.end_round();
+        self.delivery.end_round(self.silent == 0);
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.

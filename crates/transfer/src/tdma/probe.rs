@@ -20,6 +20,8 @@ use crate::{Class, Code, Context, Payload, SymbolId};
 pub(super) const BATCH: u8 = 40;
 /// A longer one would break the least cap by itself. So on a radio that slow, the nominal rate is believed.
 const LONGEST_CAPPED_BATCH: Duration = seconds(1);
+/// Batches deafen the first hop, so a lone relay at the second has this long to fetch the manifest from it.
+const MANIFEST_FIRST: Duration = millis(1200);
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
 const PING_EVERY: Duration = millis(6);
@@ -111,7 +113,8 @@ impl Probe {
             cached.iter().for_each(|params| coordinator.hear_delivery(cx.id, params.delivery));
         }
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
-        Some(Self { chunk, code, coordinator, pings, only_pings, began: cx.now, sent: 0, wake_at: cx.now })
+        let began = cx.now + if only_pings { Duration::ZERO } else { MANIFEST_FIRST };
+        Some(Self { chunk, code, coordinator, pings, only_pings, began, sent: 0, wake_at: began })
     }
 
     pub fn hear(&mut self, cx: &Context, from: BoatId, message: &Message) {

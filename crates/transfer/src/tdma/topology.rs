@@ -82,7 +82,7 @@ impl Topology {
     /// This boat's part of a `quota` of beacons that every speaker has a reason to send. Few boats can pass word through
     /// a strait, and they are those with large subtrees. So they have a larger part.
     pub fn part_of(&self, quota: f64) -> f64 {
-        (quota * self.voice).min(crowd::share(quota, self.speakers().count()).max(1.0) * 2.0)
+        quota * self.voice
     }
 
     pub fn greeting(&self, config: &Config, neighbours: &Neighbours) -> Message {
@@ -142,7 +142,7 @@ impl Topology {
             self.places.retain(|boat, ()| self.peers.binary_search_by_key(&boat, |peer| peer.id).is_ok());
         }
         self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
-        let parts = |subtree: Subtree| subtree.importance().powf(config.relay_voice).max(1.0);
+        let parts = |subtree: Subtree| subtree.importance().powi(2).clamp(1.0, config.loudest_voice);
         let others: f64 = self.speakers().map(|peer| parts(peer.subtree)).sum();
         self.voice = parts(self.subtree) / (others + parts(self.subtree));
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
