@@ -16,10 +16,11 @@ tuning! {
 
     /// Under a cap, a run of symbols and the rest after it take at most this long together (journal 59).
     capped_period_ms: u64 = 400,
-    /// Runs take this much of what the cap allows, less this many frames for each clash. That leaves room for talk, and
-    /// for senders whose radios defer to each other, until one of them stops (journal 59).
-    cap_fill: f64 = 0.95,
-    cap_spare_frames: f64 = 30.0,
+    /// Runs take this much of what the cap allows, which leaves the rest for talk (journal 67).
+    cap_fill: f64 = 0.94,
+    /// A round's first rests have room for this many more frames between them. Senders whose radios defer to each
+    /// other spill into those, until one of them stops (journal 67).
+    cap_spare_frames: f64 = 45.0,
 
     // The coordinator.
 

@@ -23,12 +23,6 @@ const OLDEST: u64 = 1 << 40;
 /// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow, as under a
 /// cap, it lasts as long as this many take to send.
 const LEASE_IN_CHUNKS: u32 = 16;
-/// A cap holds over any span this long. A schedule may always use this much of it.
-const CAP_WINDOW: Duration = seconds(10);
-const LEAST_FILL: f64 = 0.35;
-/// The clashes between senders to leave room for: in any window, and in each round where rounds are short.
-const CLASHES_A_WINDOW: f64 = 3.0;
-const CLASHES_A_ROUND: f64 = 1.5;
 
 #[derive(Clone)]
 pub(super) struct Limits {
@@ -52,7 +46,7 @@ impl Limits {
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
-        let duty = if radio.is_capped() { duty(radio, config, symbols) } else { Fraction::ONE };
+        let duty = if radio.is_capped() { Fraction::floor(radio.share * config.cap_fill) } else { Fraction::ONE };
         let lease =
             seconds(config.lease_s).max((nominal * u32::from(symbols) * LEASE_IN_CHUNKS).div_f64(duty.get()));
         Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
@@ -86,14 +80,6 @@ impl Limits {
             && schedule.latency <= LONGEST_LATENCY
             && schedule.next.iter().chain([&schedule.params]).all(|&params| self.clamp(params) == params)
     }
-}
-
-/// The share of the time that a schedule may use under a cap.
-fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
-    let in_a_window = radio.share * CAP_WINDOW.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM));
-    let spare =
-        config.cap_spare_frames * (CLASHES_A_WINDOW / in_a_window).max(CLASHES_A_ROUND / f64::from(symbols));
-    Fraction::floor(radio.share * (config.cap_fill - spare).max(LEAST_FILL)).max(Fraction(1))
 }
 
 #[cfg(test)]

@@ -306,7 +306,7 @@ impl Member {
     /// Judges the round that is ending.
     fn end_round(&mut self, cx: &mut Context, topology: &mut Topology, arrivals: &mut Arrivals) {
         note!(cx, "round", self.outcome(topology), micros = self.timing.round.length());
-        self.promises.end_round(cx.now, topology, arrivals, self.timing.round.slots);
+        self.promises.end_round(cx.now, topology, arrivals, &self.timing.round);
         self.utility.now = cx.now;
         topology
             .peers
@@ -438,7 +438,9 @@ impl Member {
         let (is_first_step, own) = (self.election.step == 0, self.election.own);
         // One strait that misses a change of parameters cuts off all that is behind it.
         let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
-        let describes = self.timing.is_news() || warns || is_first_step && topology.speaks(cx, DESCRIPTIONS);
+        let invites = topology.peers.iter().any(|peer| peer.is_presumed && peer.silent > 0 && peer.is_delegate);
+        let describes =
+            self.timing.is_news() || warns || is_first_step && (invites || topology.speaks(cx, DESCRIPTIONS));
         let [one_hop, two_hop] = self.election.claims_to_repeat(&self.config, topology);
         let beacon = Beacon {
             tag: self.timing.schedule.tag(),
@@ -482,9 +484,6 @@ impl Member {
         self.set_deadline(cx);
         self.hear_fleet_news(cx, from, beacon);
         let peer = topology.entry(from);
-        if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
-            self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
-        }
         peer.hear(beacon, &self.utility);
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
         if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {

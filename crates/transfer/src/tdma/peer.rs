@@ -29,6 +29,8 @@ pub(super) struct Peer {
     pub bid: u16,
     /// Rounds since its last beacon.
     pub silent: u8,
+    /// It has not been heard in this schedule, and may not know of it.
+    pub is_presumed: bool,
     pub delivery: Delivery,
     pub progress: ProgressCheck,
     /// Who should be sending it how many chunks in this round. `None` is this boat.
@@ -48,6 +50,7 @@ impl Peer {
             weight: 0.0,
             bid: 0,
             silent: 0,
+            is_presumed: false,
             delivery: Delivery::default(),
             progress: ProgressCheck::default(),
             due: None,
@@ -103,7 +106,7 @@ impl Peer {
         self.delivery.best().get() < DEAF_BELOW * utility.params.delivery.get() || self.progress.is_slow(utility)
     }
 
-    /// Forgets any earlier schedule. Until it speaks, and not for long, it is taken to lack these chunks.
+    /// Forgets any earlier schedule. Until it speaks, or has gone, it is taken to lack these chunks.
     pub fn presume(&mut self, lacks: &BitSet, utility: &Utility) {
         *self = Self {
             is_delegate: self.is_delegate,
@@ -112,7 +115,7 @@ impl Peer {
             subtree: self.subtree,
             ..Self::new(self.id)
         };
-        (self.needs.chunks, self.silent) = (lacks.clone(), 0);
+        (self.needs.chunks, self.is_presumed) = (lacks.clone(), true);
         self.weigh(utility);
     }
 
@@ -126,7 +129,7 @@ impl Peer {
             self.needs.partial = beacon.needs.partial.iter().take(Needs::MOST_PARTIAL).copied().collect();
         }
         self.progress.hear(self.needs.chunks.len(), utility);
-        self.silent = 0;
+        (self.silent, self.is_presumed) = (0, false);
         self.weigh(utility);
     }
 
@@ -153,7 +156,8 @@ impl Peer {
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.
-        if !self.is_delegate || self.silent > utility.config.needs_last_rounds {
+        let needs_last = if self.is_presumed { GONE_AFTER } else { utility.config.needs_last_rounds };
+        if !self.is_delegate || self.silent > needs_last {
             (self.needs, self.weight) = (Needs::default(), 0.0);
         }
     }

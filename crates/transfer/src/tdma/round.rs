@@ -18,6 +18,8 @@ use super::{Config, Params, Schedule};
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
 /// than symbols do.
 const BEACONS_A_FRAME: f64 = 9.0;
+/// Under a cap, two senders that defer to each other have found that out after this many runs.
+const EARLY_RESTS: usize = 3;
 
 pub(super) struct Round {
     pub span: Range<u64>,
@@ -60,7 +62,9 @@ impl Round {
             let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
             let run =
                 f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;
-            let rest = run * (1.0 / duty - 1.0);
+            let is_early = duty < 1.0 && control.len() < EARLY_RESTS;
+            let spare = if is_early { config.cap_spare_frames * frame as f64 / EARLY_RESTS as f64 } else { 0.0 };
+            let rest = (run + spare) / duty - run;
             let length = if slots_before >= body { air / duty + rest } else { air.max(rest) } as u64
                 + 2 * config.guard_us;
             silent += length;

@@ -137,9 +137,13 @@ impl Election {
     /// How many beacons this boat should send in this step, on average. `needs` are the chunks that it lacks.
     pub fn beacons(&self, config: &Config, topology: &Topology, needs: &BitSet) -> f64 {
         let has_news = self.own.state.revision > 0 && self.is_news(self.own_changed);
-        let own = if has_news { config.own_claim_beacons } else { f64::from(self.own.state.is_claimed) };
         let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
+        let own = match self.own.state.is_claimed {
+            true if near().any(|known| known.stands) => config.clash_beacons,
+            _ if has_news => config.own_claim_beacons,
+            is_claimed => f64::from(is_claimed),
+        };
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
         let echo = if echoes { topology.part_of(config.echo_beacons) } else { 0.0 };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
