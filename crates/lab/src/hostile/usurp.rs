@@ -4,7 +4,7 @@
 
 use driftnet_node::{
     Time,
-    transfer::tdma::{self, Beacon, Claim, OverlapLimit, Params, Schedule},
+    transfer::tdma::{self, Beacon, Claim, Gap, Params, Schedule},
     wire::{Fraction, Message},
 };
 use driftnet_release::BoatId;
@@ -71,7 +71,7 @@ impl Usurper {
                 ttl: 2,
                 worst_delivery: Fraction::ZERO,
                 own: Claim::default(),
-                overlap_limit: Some(OverlapLimit { limit: Fraction::ZERO, age: 0 }),
+                gap: Some(Gap { is_in_metres: true, width: u32::MAX }),
                 schedule: Some(schedule),
                 ..model.clone()
             }))

@@ -109,6 +109,7 @@ tuning! {
     /// The most claims of others that one beacon repeats (journal 58).
     repeated_claims: usize = 8,
 
+    own: bool = true,
     // The guard.
 
     /// Whether a schedule is believed only once two beacons agree on it (journal 27).

@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, crowd};
 
 use super::{
-    Beacon, Config, Message,
+    Beacon, Config, Gap, Message,
     arrivals::Arrivals,
     beacons::BeaconTimer,
     delegates,
@@ -13,7 +13,8 @@ use super::{
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
-    reuse::{DutyCycle, Interferer, Interferers},
+    duty_cycle::DutyCycle,
+    interferers::{Interferer, Interferers},
     timing::{Heard, Timing},
     topology::Topology,
     transmit::{self, Turn},
@@ -60,7 +61,6 @@ pub(super) struct Member {
     utility: Utility,
     promises: PromiseCheck,
     worst_delivery: WorstDelivery,
-    interferers: Interferers,
     duty_cycle: DutyCycle,
     since: Since,
     pub deadline: Time,
@@ -80,8 +80,12 @@ pub(super) struct Member {
     has_won: bool,
     pub turn: Option<Turn>,
     empty_turns: u8,
-    /// The sender that this round's turn might be slowed by, until it is.
+    /// The sender that this round's turn might be slowed by, and whether it has been.
     suspect: Option<Interferer>,
+    is_slowed: bool,
+    /// A neighbour that has a turn, with its gap. And one whose turn we have heard being slowed.
+    trial: Option<(BoatId, Gap)>,
+    slow_sender: Option<BoatId>,
 }
 
 /// Rounds since each thing last happened.
@@ -113,7 +117,6 @@ impl Member {
             timing,
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
-            interferers: Interferers::default(),
             duty_cycle: DutyCycle::default(),
             since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
             deadline: cx.now,
@@ -123,11 +126,14 @@ impl Member {
             prediction: Prediction::default(),
             needs_changed: true,
             plan: Plan::default(),
-            election: Election::new(cx.id),
+            election: Election::new(cx.id, cx.position),
             has_won: false,
             turn: None,
             empty_turns: 0,
             suspect: None,
+            is_slowed: false,
+            trial: None,
+            slow_sender: None,
         };
         member.open_election(cx);
         Some(member)
@@ -206,9 +212,12 @@ impl Member {
         }
         if let Some((number, code_length)) = steady
             && self.promises.has_a_say(from, &self.utility)
-            && transmit::check_pace(cx, &self.timing, from, number, code_length)
-            && self.turn.is_some()
+            && let Some(is_slowed) = transmit::check_pace(cx, &self.timing, from, number, code_length)
         {
+            self.slow_sender = self.slow_sender.or(is_slowed.then_some(from));
+            if self.turn.is_none() {
+                return;
+            }
             // Two neighbours both won. Any rule will do that they agree on, and that varies.
             let lot = |boat: BoatId| boat.0 ^ self.timing.round.span.start as u16;
             if lot(from) > lot(cx.id) {
@@ -271,8 +280,7 @@ impl Member {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
         }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
-        self.suspect =
-            self.has_won.then(|| self.election.likeliest_interferer(topology, &self.interferers)).flatten();
+        (self.suspect, self.is_slowed) = (self.election.nearest_winner().filter(|_| self.has_won), false);
         // Under a cap a batch seldom fits between two rests, so the probe's timing stands.
         let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
@@ -317,11 +325,23 @@ impl Member {
         if let Some(coordinator) = &mut self.timing.coordinator {
             coordinator.worst_delivery = self.worst_delivery.get().get();
         }
-        self.interferers.end_round(self.suspect, self.timing.rounds_in_a_lease());
+        self.learn_interferers(&mut topology.interferers, arrivals);
         arrivals.clear();
         let Since { gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
         for rounds in [gave, neighbour_gave, anyone_gave, served, heard, fed] {
             *rounds = rounds.saturating_add(1);
+        }
+    }
+
+    fn learn_interferers(&mut self, interferers: &mut Interferers, arrivals: &Arrivals) {
+        let slow_sender = self.slow_sender.take();
+        if let Some((sender, gap)) = self.trial.take().filter(|_| self.config.learn_interferers)
+            && (slow_sender == Some(sender) || guard::showed(arrivals, sender))
+        {
+            interferers.learn(gap, slow_sender == Some(sender));
+        }
+        if self.has_won && self.config.learn_interferers && self.config.own {
+            interferers.end_turn(self.suspect.filter(|_| self.is_slowed).map(|it| it.boat));
         }
     }
 
@@ -366,7 +386,7 @@ impl Member {
     }
 
     fn open_election(&mut self, cx: &mut Context) {
-        self.election = Election::new(cx.id);
+        self.election = Election::new(cx.id, cx.position);
         self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
         cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
     }
@@ -415,10 +435,10 @@ impl Member {
         self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
         self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
         self.prediction = prediction;
-        let (plan, utility, interferers) = (&self.plan, &self.utility, &self.interferers);
+        let (plan, utility) = (&self.plan, &self.utility);
         let most_jammed = self.duty_cycle.most_jammed(&self.config, utility.layout.chunks);
         let had_claimed = self.election.own.state.is_claimed;
-        self.election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim });
+        self.election.decide(Situation { topology, plan, utility, most_jammed, may_claim });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
@@ -454,7 +474,7 @@ impl Member {
             own,
             one_hop,
             two_hop,
-            overlap_limit: self.interferers.limit(),
+            gap: self.suspect.map(|it| it.gap),
             schedule: describes.then_some(self.timing.schedule),
         };
         (self.needs_changed, self.election.bid) = (false, own.score);
@@ -509,9 +529,7 @@ impl Member {
                 .into_iter()
                 .for_each(|delivery| coordinator.hear_delivery(from, delivery));
         }
-        if let Some(limit) = beacon.overlap_limit.filter(|_| self.config.learn_interferers) {
-            self.interferers.hear(limit);
-        }
+        self.trial = beacon.gap.map(|gap| (from, gap)).or(self.trial);
         if cx.neighbours.is_further_out(from) {
             self.worst_delivery.hear(beacon.worst_delivery);
         }
@@ -525,14 +543,11 @@ impl Member {
             return;
         }
         note!(cx, "collision", "slowed_by_an_interferer", late = late);
-        if let Some(interferer) = self.suspect.take() {
-            if self.config.learn_interferers {
-                self.interferers.slowed_by(interferer);
-            }
-            self.turn.take_if(|_| interferer.is_stronger);
-        } else if cx.radio.is_capped() && cx.rng.f64() < STOPS_UNDER_A_CAP {
+        let is_weaker = self.suspect.filter(|_| !self.is_slowed).map(|it| it.is_stronger);
+        if is_weaker.unwrap_or_else(|| cx.radio.is_capped() && cx.rng.f64() < STOPS_UNDER_A_CAP) {
             self.turn = None;
         }
+        self.is_slowed = true;
     }
 
     fn set_deadline(&mut self, cx: &Context) {

@@ -1,6 +1,6 @@
 //! What boats say to keep a schedule and elect its senders. Times are in microseconds. New kinds go at the end.
 
-use driftnet_base::{BitSet, BoatId, Fraction, StreamId, XorSet};
+use driftnet_base::{BitSet, BoatId, Fraction, Position, StreamId, XorSet};
 use serde::{Deserialize, Serialize};
 
 use crate::Protocol;
@@ -69,7 +69,8 @@ pub struct Beacon {
     /// The claims of the sender's neighbours, and of boats that its neighbours hear.
     pub one_hop: Vec<(BoatId, Claim)>,
     pub two_hop: Vec<(BoatId, Claim)>,
-    pub overlap_limit: Option<OverlapLimit>,
+    /// If the sender has a turn in this round: how far off the nearest other winner is.
+    pub gap: Option<Gap>,
     /// Now and then, for boats that do not know it.
     pub schedule: Option<Schedule>,
 }
@@ -107,6 +108,8 @@ pub struct Claim {
     pub chunk: u16,
     pub xor: XorSet,
     pub state: ClaimState,
+    /// Where the boat is, if it knows and has claimed.
+    pub position: Option<Position>,
 }
 
 /// It takes one byte on the air.
@@ -146,12 +149,12 @@ pub struct Subtree {
     pub importance: u8,
 }
 
-/// The largest share of its neighbours that a sender may have in common with another, and how many rounds ago a
-/// sender found that out.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct OverlapLimit {
-    pub limit: Fraction,
-    pub age: u8,
+/// How far apart two senders are. In metres if both have a position, and otherwise by overlap: the thousandths of one's
+/// neighbours that do not hear the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Gap {
+    pub is_in_metres: bool,
+    pub width: u32,
 }
 
 /// All that a boat must know to keep a schedule, besides its clock.

@@ -7,7 +7,7 @@
 //!   in step, and `member` takes each boat through its rounds.
 //! - **Electing.** Each boat makes a `prediction` of its needs from the `arrivals` so far, and sends it in `beacons`. From
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
-//! - **Sending.** The winners `transmit`. `reuse` keeps them apart, and `delivery` fits rounds to the worst place.
+//! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to the worst place.
 //! - **Distrust.** Nothing in a beacon is signed. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`](crate::pull) moves whatever no schedule does.
@@ -29,7 +29,8 @@ mod peer;
 mod plan;
 mod prediction;
 mod probe;
-mod reuse;
+mod interferers;
+mod duty_cycle;
 mod round;
 mod samples;
 mod subtree;
@@ -56,7 +57,7 @@ use self::{
 pub use self::{
     config::Config,
     messages::{
-        Beacon, Claim, ClaimState, Delegate, Message, Needs, OverlapLimit, Params, Schedule, Subtree,
+        Beacon, Claim, ClaimState, Delegate, Gap, Message, Needs, Params, Schedule, Subtree,
     },
 };
 use crate::{

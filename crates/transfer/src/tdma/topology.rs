@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd, seconds};
 
-use super::{Config, Delegate, Message, Subtree, delegates::Role, peer::Peer};
+use super::{Config, Delegate, Message, Subtree, delegates::Role, interferers::Interferers, peer::Peer};
 use crate::{Class, Context, Payload};
 
 /// Several times the boats that should be speaking. It bounds a list's length, and memory under a flood of names.
@@ -29,6 +29,7 @@ const REFRESH_AFTER: u8 = 16;
 #[derive(Default)]
 pub(super) struct Topology {
     pub role: Role,
+    pub interferers: Interferers,
     /// This boat's own.
     subtree: Subtree,
     /// This boat's part of all that the speakers around it say.

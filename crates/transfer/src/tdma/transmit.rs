@@ -76,8 +76,7 @@ impl Turn {
         }
         self.slot += late;
         self.resumed = self.slot;
-        // A rest empties the queue, so under a cap a backlog never has long to grow.
-        round.params.duty < Fraction::ONE || f64::from(late) > SHARING * f64::from(since)
+        is_shared(round, late, since)
     }
 
     /// A neighbour's frame took so many slots of the air. Leaving as many empty keeps the radio's queue short.
@@ -150,15 +149,15 @@ impl Turn {
     }
 }
 
-/// A listener's check on a symbol, whose number tells its slot. Tells a sender that is falling behind, and returns
-/// whether the symbol is from a turn in this round.
+/// A listener's check on a symbol, whose number tells its slot. Tells a sender that is falling behind. If the symbol is
+/// from a turn in this round, returns whether another sender has slowed that.
 pub(super) fn check_pace(
     cx: &mut Context,
     timing: &Timing,
     sender: BoatId,
     number: u16,
     code_length: u16,
-) -> bool {
+) -> Option<bool> {
     let round = &timing.round;
     let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
     let (due, slot) = (round.slot_at(left_the_air), round.slot_of(number, code_length));
@@ -173,8 +172,16 @@ pub(super) fn check_pace(
     } else {
         (due.saturating_sub(slot + 1), BACKLOG, COMPLAINERS)
     };
-    if (tolerated..MAX_BACKLOG).contains(&late) && cx.speaks(complainers) {
+    let is_late = (tolerated..MAX_BACKLOG).contains(&late);
+    if is_late && cx.speaks(complainers) {
         cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late: late as u8 + 1 });
     }
-    slot <= due + u32::from(BATCH) + 4 * BACKLOG
+    (slot <= due + u32::from(BATCH) + 4 * BACKLOG).then_some(is_late && is_shared(round, late + 1, slot))
+}
+
+/// Whether a turn that is so `late` after so many `slots` is sharing the air with another. A rest empties the queue,
+/// so under a cap a backlog never has long to grow.
+fn is_shared(round: &Round, late: u32, slots: u32) -> bool {
+    let slots = if round.params.duty < Fraction::ONE { slots.min(round.usual_run()) / 2 } else { slots };
+    f64::from(late) > SHARING * f64::from(slots)
 }

@@ -9,13 +9,13 @@
 
 use std::cmp::Reverse;
 
-use driftnet_base::{BitSet, BoatId, crowd};
+use driftnet_base::{BitSet, BoatId, Position, crowd};
 
 use super::{
-    Claim, ClaimState, Config,
+    Claim, ClaimState, Config, Gap,
     peer::Peer,
     plan::Plan,
-    reuse::{Interferer, Interferers},
+    interferers::Interferer,
     topology::Topology,
     utility::Utility,
 };
@@ -37,8 +37,7 @@ pub(super) struct Situation<'a> {
     pub topology: &'a Topology,
     pub plan: &'a Plan,
     pub utility: &'a Utility,
-    pub interferers: &'a Interferers,
-    /// From the [duty cycle](super::reuse): the share of the plan's utility that other winners may jam.
+    /// From the [duty cycle](super::duty_cycle): the share of the plan's utility that other winners may jam.
     pub most_jammed: Option<f64>,
     /// Whether a new claim may be made now.
     pub may_claim: bool,
@@ -46,6 +45,7 @@ pub(super) struct Situation<'a> {
 
 pub(super) struct Election {
     id: BoatId,
+    position: Option<Position>,
     pub step: usize,
     pub own: Claim,
     /// The score in our last beacon.
@@ -62,14 +62,17 @@ struct Known {
     boat: BoatId,
     claim: Claim,
     is_neighbour: bool,
+    gap: Gap,
+    /// Our radio would defer to it.
+    is_interferer: bool,
     changed: usize,
     /// It is claimed, and not overridden by a stronger claim next to it.
     stands: bool,
 }
 
 impl Election {
-    pub fn new(id: BoatId) -> Self {
-        Self { id, step: 0, own: Claim::default(), bid: 0, own_changed: 0, obstacle: None, known: Vec::new() }
+    pub fn new(id: BoatId, position: Option<Position>) -> Self {
+        Self { id, position, step: 0, own: Claim::default(), bid: 0, own_changed: 0, obstacle: None, known: Vec::new() }
     }
 
     /// Takes a boat's claim, at first or second hand.
@@ -97,7 +100,8 @@ impl Election {
             }
         } else if revision > 0 && self.known.len() < MAX_KNOWN {
             let is_neighbour = topology.get(boat).is_some();
-            self.known.push(Known { boat, claim, is_neighbour, changed: self.step, stands: false });
+            let (gap, changed) = (Gap { is_in_metres: false, width: (1000.0 * (1.0 - topology.overlap(boat))) as u32 }, self.step);
+            self.known.push(Known { boat, claim, is_neighbour, gap, is_interferer: false, changed, stands: false });
         }
     }
 
@@ -113,6 +117,7 @@ impl Election {
         let is_claimed = self.obstacle.is_none();
         if is_claimed != had_claimed || is_claimed && self.own != before {
             self.own.state = ClaimState { revision: before.state.revision + 1, is_claimed };
+            self.own.position = self.position.filter(|_| is_claimed);
             self.own_changed = self.step;
         }
     }
@@ -122,16 +127,11 @@ impl Election {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
     }
 
-    /// The winner that is likeliest to slow us: the nearest that has not been cleared, even if we share no neighbour.
-    pub fn likeliest_interferer(&self, topology: &Topology, interferers: &Interferers) -> Option<Interferer> {
+    /// The winner that is likeliest to slow us, even if we share no neighbour.
+    pub fn nearest_winner(&self) -> Option<Interferer> {
         let far = self.known.iter().filter(|known| known.stands && !known.is_neighbour);
-        let suspects = far.map(|known| Interferer {
-            boat: known.boat,
-            overlap: topology.overlap(known.boat),
-            is_stronger: (known.claim.score, known.boat) > self.rank(),
-        });
-        let suspicion = |it: &Interferer| it.overlap + f64::from(!interferers.is_clear_of(it.boat));
-        suspects.filter(|it| suspicion(it) > 0.0).max_by(|a, b| suspicion(a).total_cmp(&suspicion(b)))
+        let Known { boat, claim, gap, .. } = *far.min_by_key(|known| known.gap)?;
+        Some(Interferer { boat, gap, is_stronger: (claim.score, boat) > self.rank() })
     }
 
     /// How many beacons this boat should send in this step, on average. `needs` are the chunks that it lacks.
@@ -145,7 +145,8 @@ impl Election {
             is_claimed => f64::from(is_claimed),
         };
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
-        let echo = if echoes { topology.part_of(config.echo_beacons) } else { 0.0 };
+        let warns = self.known.iter().any(|it| it.is_interferer && self.step <= it.changed + 1);
+        let echo = topology.part_of(config.echo_beacons) * if echoes { 1.0 } else if warns { 0.5 } else { 0.0 };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
@@ -157,9 +158,9 @@ impl Election {
         }))
     }
 
-    /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears.
+    /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears or our radio would defer to.
     pub fn claims_to_repeat(&self, config: &Config, topology: &Topology) -> [Vec<(BoatId, Claim)>; 2] {
-        let matters = |it: &&Known| it.is_neighbour || topology.peers.iter().any(|peer| peer.hears(it.boat));
+        let matters = |it: &&Known| it.is_neighbour || it.is_interferer || topology.peers.iter().any(|peer| peer.hears(it.boat));
         let mut known: Vec<_> = self.known.iter().filter(matters).collect();
         known.sort_by_key(|it| {
             Reverse((it.is_neighbour && it.stands, it.is_neighbour && self.is_news(it.changed), it.changed))
@@ -170,7 +171,7 @@ impl Election {
         [claims(true), claims(false)]
     }
 
-    /// Works out which claims stand.
+    /// Works out which claims stand, and which are too near.
     fn settle(&mut self, topology: &Topology) {
         self.known.sort_by_key(|known| Reverse((known.claim.score, known.boat)));
         for at in 0..self.known.len() {
@@ -178,11 +179,15 @@ impl Election {
             let is_overridden =
                 stronger.iter().any(|it| it.stands && topology.are_adjacent(it.boat, known.boat));
             known.stands = known.claim.state.is_claimed && !is_overridden;
+            if let Some((own, other)) = self.position.zip(known.claim.position) {
+                known.gap = Gap { is_in_metres: true, width: own.distance_to(&other) as u32 };
+            }
+            known.is_interferer = !known.is_neighbour && topology.interferers.contains(known.boat, known.gap);
         }
     }
 
     fn obstacle_to_claiming(&self, situation: Situation) -> Option<&'static str> {
-        let Situation { topology, plan, utility, interferers, .. } = situation;
+        let Situation { topology, plan, utility, .. } = situation;
         let had_claimed = self.own.state.is_claimed;
         let handicap =
             if had_claimed { 0 } else { utility.config.stickiness.saturating_mul(self.step as u16) };
@@ -192,7 +197,7 @@ impl Election {
             Some("nothing_to_give")
         } else if stronger.iter().any(|known| known.is_neighbour) {
             Some("a_neighbour_won")
-        } else if stronger.iter().any(|known| interferers.contains(known.boat, topology)) {
+        } else if stronger.iter().any(|known| known.is_interferer) {
             Some("an_interferer_won")
         } else if !is_worth_it(situation, &stronger) {
             Some("it_would_collide")

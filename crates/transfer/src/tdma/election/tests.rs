@@ -14,14 +14,14 @@ struct Boat {
 impl Boat {
     fn new(id: u16, topology: Topology, holds: u16) -> Self {
         let plan = Plan::new(&topology.peers, &BitSet::full(holds), 400, &utility());
-        Self { topology, plan, election: Election::new(BoatId(id)) }
+        Self { topology, plan, election: Election::new(BoatId(id), None) }
     }
 
     fn decide(&mut self, step: usize, most_jammed: Option<f64>) -> Option<&'static str> {
         let Self { topology, plan, election } = self;
-        let (utility, interferers) = (&utility(), &Interferers::default());
+        let utility = &utility();
         election.step = step;
-        election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim: step > 0 });
+        election.decide(Situation { topology, plan, utility, most_jammed, may_claim: step > 0 });
         election.bid = election.own.score;
         election.obstacle
     }

@@ -1,0 +1,96 @@
+//! Most radios defer to senders that are too far off to decode, and two that defer to each other get half a round each.
+//! A boat is not told how far that is, so it learns it.
+//!
+//! A boat sends too rarely to learn from its own turns. But it listens in most rounds, and can time its sender. The
+//! sender says how far off the nearest other winner is, so each round is a trial of one gap: slowed, or not. No
+//! neighbour's word can make a turn slow, and a trial that was put down to the wrong winner is outvoted.
+
+use driftnet_base::{BoatId, Recent};
+
+use super::Gap;
+
+/// About as many rounds. The limit is then learnt again, so a wrong one does not last.
+const TRIALS_KEPT: usize = 96;
+/// A clash costs more than a round that was left to another sender for nothing.
+const CLASH_COST: i32 = 2;
+/// The limit lies halfway from the widest gap that slowed a turn to the next trial, but at most this much wider.
+const MARGIN: f64 = 1.2;
+/// A boat also avoids the senders that slowed its own last few turns, however far off they seem.
+const TURNS_KEPT: usize = 4;
+
+/// A sender out of our range that our radio may yet defer to.
+#[derive(Clone, Copy)]
+pub(super) struct Interferer {
+    pub boat: BoatId,
+    pub gap: Gap,
+    pub is_stronger: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Interferers {
+    /// Each gap, and whether the turn was slowed.
+    trials: Recent<(Gap, bool), TRIALS_KEPT>,
+    /// The widest gap to avoid, by overlap and in metres.
+    limits: [f64; 2],
+    slowed_us: Recent<Option<BoatId>, TURNS_KEPT>,
+}
+
+impl Interferers {
+    /// Whether to leave the round to this sender, if it is stronger.
+    pub fn contains(&self, boat: BoatId, gap: Gap) -> bool {
+        f64::from(gap.width) < self.limits[usize::from(gap.is_in_metres)] || self.slowed_us.contains(&Some(boat))
+    }
+
+    /// Call after each of this boat's turns, with the sender that seems to have slowed it.
+    pub fn end_turn(&mut self, slowed_by: Option<BoatId>) {
+        self.slowed_us.push(slowed_by);
+    }
+
+    /// Takes a neighbour's turn as a trial, and sets the limit that would have done best over all of them.
+    pub fn learn(&mut self, gap: Gap, was_slowed: bool) {
+        self.trials.push((gap, was_slowed));
+        let mut trials: Vec<_> = self.trials.iter().filter(|it| it.0.is_in_metres == gap.is_in_metres).collect();
+        trials.sort_by_key(|&&(gap, was_slowed)| (gap.width, was_slowed));
+        let (mut gain, mut best, mut limit) = (0, 0, 0.0);
+        for (at, (gap, was_slowed)) in trials.iter().enumerate() {
+            gain += if *was_slowed { CLASH_COST } else { -1 };
+            if gain > best {
+                let (width, next) = (f64::from(gap.width), trials.get(at + 1).map_or(u32::MAX, |it| it.0.width));
+                (best, limit) = (gain, width.midpoint(next.into()).min(width * MARGIN) + 0.5);
+            }
+        }
+        self.limits[usize::from(gap.is_in_metres)] = limit;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Which of some gaps are avoided after these trials.
+    fn avoided(trials: &[(u32, bool)]) -> [bool; 4] {
+        let (mut interferers, gap) = (Interferers::default(), |width| Gap { width, is_in_metres: true });
+        trials.iter().for_each(|&(width, was_slowed)| interferers.learn(gap(width), was_slowed));
+        assert!(!interferers.contains(BoatId(1), Gap { width: 1, is_in_metres: false }));
+        [1000, 1450, 1550, 2400].map(|width| interferers.contains(BoatId(1), gap(width)))
+    }
+
+    #[test]
+    fn the_limit_lies_between_the_turns_that_were_slowed_and_those_that_were_not() {
+        assert_eq!(avoided(&[(1200, false)]), [false; 4]);
+        assert_eq!(avoided(&[(1200, true)]), [true, false, false, false]);
+        assert_eq!(avoided(&[(1200, true), (1420, true), (1560, false)]), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_clash_with_an_unknown_sender_is_outvoted() {
+        let trials = [(1420, true), (1560, false), (1700, false), (2500, true)];
+        assert_eq!(avoided(&trials), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_limit_is_forgotten_with_its_trials() {
+        let trials = [[(2500, true)].as_slice(), &[(3000, false); TRIALS_KEPT]].concat();
+        assert_eq!((avoided(&trials[..TRIALS_KEPT]), avoided(&trials)), ([true; 4], [false; 4]));
+    }
+}
