@@ -11,6 +11,7 @@ use driftnet_release::{Code, Math, Part, Release, Symbol, xor_into};
 use driftnet_shore as shore;
 
 use crate::{
+    sim::math::are_equal,
     history::Happening,
     scenario::{Chart, FACTORY, Version},
 };
@@ -109,7 +110,7 @@ impl Codewords {
             Some(sum.into())
         };
         let truth = truth(chunk.number).and_then(|own| symbol.xor.chunks().iter().try_fold(own, xor_with));
-        let Some(truth) = truth.filter(|truth| *truth == symbol.bytes) else {
+        let Some(truth) = truth.filter(|truth| are_equal(truth, &symbol.bytes)) else {
             return Some(Happening::SentBad { version: *version });
         };
         symbol.bytes = truth;

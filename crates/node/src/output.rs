@@ -8,6 +8,8 @@ use driftnet_release::{BoatId, Record, Verified, Version};
 use driftnet_store::Job;
 use serde::{Deserialize, Serialize};
 
+use crate::wire::Unsealed;
+
 /// The queue of all that a node asks for, but for frames. Each notice keeps its place among the outputs.
 #[derive(Default)]
 pub(crate) struct Outputs(VecDeque<Queued>);
@@ -83,10 +85,10 @@ pub enum Notice {
 /// `E` is for code that wraps a node and has events of its own.
 #[derive(Debug)]
 pub enum Output<E = Event> {
-    /// One datagram, to one neighbour or to all in range.
+    /// Seal it and send it, to one neighbour or to all in range.
     Send {
         to: Option<BoatId>,
-        datagram: Bytes,
+        datagram: Unsealed,
     },
     /// Run it on its lane, then call [`Node::handle_done`](crate::Node::handle_done).
     Job(Job),

@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) {
     for part in parts(frames) {
         let [sender, pause, body @ ..] = part else { continue };
         let sender = BoatId((*sender).into());
-        match Body::parse(body.to_vec().into()) {
+        match Body::parse(&body[..]) {
             Some(body) => station.hear(sender, body),
             None => burst(&mut station, sender, body),
         }
@@ -38,7 +38,7 @@ pub fn run(input: &[u8]) {
 /// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
 fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
     let [head @ .., fill, count] = part else { return };
-    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().into())
+    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().as_slice())
     else {
         return;
     };

@@ -106,7 +106,7 @@ impl Station {
                 self.symptoms.note(Symptom::DiskError(error.clone()));
             }
             match output {
-                Output::Send { to, datagram } => self.udp.send(to, &datagram),
+                Output::Send { to, datagram } => self.udp.send(to, &datagram.seal()),
                 Output::Job(job) => self.workers.run(job),
                 Output::Detector(call) => {
                     if let Some(ok) = self.detector.start(call.clone()) {

@@ -166,8 +166,8 @@ impl Attacker {
         self.sequence += 1;
         let mut sealer = Sealer::new(self.keyring().clone(), name, self.sequence);
         match body {
-            Body::Symbol(chunk, symbol) => Some(sealer.seal_symbol(chunk, &forgery::pass_off(symbol))),
-            Body::Messages(messages) => fits(&messages).then(|| sealer.seal_messages(&messages)),
+            Body::Symbol(chunk, symbol) => Some(sealer.symbol(chunk, &forgery::pass_off(symbol)).seal()),
+            Body::Messages(messages) => fits(&messages).then(|| sealer.messages(&messages).seal()),
         }
     }
 }

@@ -9,8 +9,7 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
-use driftnet_node::{BundlePart, Frame, Ledger, Output, Retention, Settings, Time};
+use driftnet_node::{BundlePart, Frame, Ledger, Output, Retention, Settings, Time, wire::Unsealed};
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
@@ -399,16 +398,24 @@ impl Boat {
         }
     }
 
-    fn send(&mut self, to: Option<BoatId>, datagram: Bytes, daemon: &Daemon, world: &World) {
-        let mut frame = Frame::open(daemon.node.keyring(), &datagram).expect("a node sends sound frames");
+    /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
+    /// Tests check that for every frame.
+    fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
+        if cfg!(debug_assertions) {
+            let datagram = unsealed.seal();
+            assert_eq!(datagram.len(), unsealed.datagram_size());
+            assert_eq!(Frame::open(daemon.node.keyring(), &datagram), unsealed.clone().into_frame());
+        }
+        let (length, datagram) = (unsealed.datagram_size(), world.corrupts.then(|| unsealed.seal()));
+        let mut frame = unsealed.into_frame().expect("a node sends sound frames");
         let findings = [
             self.inspector.frame(&mut frame, world),
             self.inspector.rolled_back(self.disk_time(), &frame, world),
         ];
         self.note(findings.into_iter().flatten());
         self.jot(|notebook, _| notebook.sent(&frame));
-        let (to, length) = (to.map(|to| to.0.into()), datagram.len());
-        let packet = Arc::new(Packet { frame: Some(frame), datagram: world.corrupts.then_some(datagram) });
+        let to = to.map(|to| to.0.into());
+        let packet = Arc::new(Packet { frame: Some(frame), datagram });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
     }
 

@@ -147,7 +147,7 @@ impl Math for SharedMath {
                 let number = usize::from(symbol.number);
                 codeword
                     .get(number)
-                    .is_some_and(|truth| place(truth) == place(&symbol.bytes) || *truth == symbol.bytes)
+                    .is_some_and(|truth| are_equal(truth, &symbol.bytes))
                     && !std::mem::replace(&mut seen[number], true)
             });
             (genuine && symbols.len() >= usize::from(code.needed())).then_some(chunk)
@@ -198,6 +198,11 @@ impl Math for SharedMath {
         self.learn().decompressed.insert(place(bytes), plain.clone());
         Some(plain)
     }
+}
+
+/// Reads neither if they are the same buffer.
+pub(crate) fn are_equal(one: &Bytes, other: &Bytes) -> bool {
+    place(one) == place(other) || one == other
 }
 
 fn place(bytes: &Bytes) -> Place {

@@ -217,7 +217,7 @@ impl ShoreAlone {
             while let Some(output) = self.node.poll_output() {
                 match output {
                     Output::Job(job) => jobs.push_back(job),
-                    Output::Send { datagram, .. } => self.overhear(&datagram),
+                    Output::Send { datagram, .. } => self.overhear(&datagram.seal()),
                     Output::Submitted { ticket, result } => self.answers.push((ticket, result)),
                     Output::Event(Event::Cohort { percent, boats, .. }) => {
                         self.cohorts.push((percent, boats.into_iter().collect()));

@@ -5,7 +5,6 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
 use driftnet_base::{
     BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time, seconds,
 };
@@ -17,7 +16,7 @@ use super::{
     rollback::Rollback,
     shares::{CLASSES, Class},
 };
-use crate::wire::{self, Message, Sealer};
+use crate::wire::{self, Message, Sealer, Unsealed};
 
 /// Frames that a radio can hold.
 const LONGEST_QUEUE: u32 = 64;
@@ -47,7 +46,7 @@ pub(crate) struct Egress {
     pub(super) crowd: usize,
     budgets: [Budget; CLASSES],
     /// Ready for the radio, most urgent first.
-    frames: VecDeque<(Class, Option<BoatId>, Bytes)>,
+    frames: VecDeque<(Class, Option<BoatId>, Unsealed)>,
     idle_at: Time,
     /// When the latest unbroken run of symbols, sent or heard, began and ended.
     symbols: Option<(Time, Time)>,
@@ -95,7 +94,7 @@ impl Egress {
                 messages.to_mut().pop();
             }
         }
-        let datagram = self.sealer.seal_messages(&messages);
+        let datagram = self.sealer.messages(&messages);
         if class.can_be_paced() && self.radio.kind == RadioKind::Links && self.radio.is_capped() {
             self.paced.add(datagram);
         } else {
@@ -105,7 +104,7 @@ impl Egress {
 
     pub fn send_symbol(&mut self, now: Time, to: Option<BoatId>, chunk: ChunkId, symbol: &Verified<Symbol>) {
         self.saw_symbol(now);
-        let datagram = self.sealer.seal_symbol(chunk, symbol);
+        let datagram = self.sealer.symbol(chunk, symbol);
         self.transmit(now, Class::Control, to, datagram);
         // A radio that is faster than it says would otherwise seem to fall behind without end.
         self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * LONGEST_QUEUE);
@@ -118,7 +117,7 @@ impl Egress {
         }
     }
 
-    pub fn pop_frame(&mut self) -> Option<(Option<BoatId>, Bytes)> {
+    pub fn pop_frame(&mut self) -> Option<(Option<BoatId>, Unsealed)> {
         self.frames.pop_front().map(|(_, to, datagram)| (to, datagram))
     }
 
@@ -139,8 +138,8 @@ impl Egress {
         }
     }
 
-    fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Bytes) {
-        let airtime = self.radio.airtime(datagram.len()) * self.copies(to);
+    fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Unsealed) {
+        let airtime = self.radio.airtime(datagram.datagram_size()) * self.copies(to);
         self.idle_at = (self.idle_at.max(now) + airtime).min(now + LONGEST_BACKLOG);
         let place = self.frames.partition_point(|&(other, ..)| other <= class);
         self.frames.insert(place, (class, to.filter(|_| self.radio.kind == RadioKind::Links), datagram));

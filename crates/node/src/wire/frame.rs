@@ -51,12 +51,12 @@ impl Frame {
         cipher
             .decrypt_inout_detached(&nonce(header), &[], body.as_mut_slice().into(), &(*tag).into())
             .map_err(|_| BadFrame::Foreign)?;
+        Self::parse(header, *generation, Bytes::from(body))
+    }
+
+    fn parse(header: &[u8], generation: Generation, body: impl Buf) -> Result<Self, BadFrame> {
         let sender = BoatId(u16::from_le_bytes([header[1], header[2]]));
-        Ok(Self {
-            sender,
-            generation: *generation,
-            body: Body::parse(body.into()).ok_or(BadFrame::Malformed)?,
-        })
+        Ok(Self { sender, generation, body: Body::parse(body).ok_or(BadFrame::Malformed)? })
     }
 }
 
@@ -69,18 +69,19 @@ impl Body {
         }
     }
 
-    pub fn parse(mut bytes: Bytes) -> Option<Self> {
+    pub fn parse(mut bytes: impl Buf) -> Option<Self> {
         match bytes.try_get_u8().ok()? {
             SYMBOL => {
                 let stream = StreamId(bytes.try_get_u32_le().ok()?);
                 let chunk = ChunkId { stream, number: bytes.try_get_u16_le().ok()? };
                 let number = bytes.try_get_u16_le().ok()?;
-                let distances = bytes.split_to(bytes.len().checked_sub(SYMBOL_SIZE)?);
+                let distances = bytes.copy_to_bytes(bytes.remaining().checked_sub(SYMBOL_SIZE)?);
                 let xor =
                     distances.iter().map(|&by| chunk.number.wrapping_add_signed((by as i8).into())).collect();
-                Some(Self::Symbol(chunk, Symbol { number, xor, bytes }))
+                Some(Self::Symbol(chunk, Symbol { number, xor, bytes: bytes.copy_to_bytes(SYMBOL_SIZE) }))
             }
             MESSAGES => {
+                let bytes = bytes.copy_to_bytes(bytes.remaining());
                 let (mut rest, mut messages) = (&bytes[..], Vec::new());
                 while !rest.is_empty() {
                     let message: &[u8];
@@ -119,29 +120,28 @@ impl Sealer {
         Self { keyring, sender, sequence }
     }
 
-    pub fn seal_symbol(&mut self, chunk: ChunkId, symbol: &Verified<Symbol>) -> Bytes {
-        let mut frame = self.begin(SYMBOL, MAX_DATAGRAM);
+    pub fn symbol(&mut self, chunk: ChunkId, symbol: &Verified<Symbol>) -> Unsealed {
+        let mut frame = self.begin(SYMBOL);
         frame.put_u32_le(chunk.stream.0);
         frame.put_u16_le(chunk.number);
         frame.put_u16_le(symbol.number);
         frame.extend(symbol.xor.chunks().iter().map(|other| other.wrapping_sub(chunk.number) as u8));
-        frame.put_slice(&symbol.bytes);
-        finish(frame, self.keyring.newest())
+        Unsealed::new(frame, symbol.bytes.clone(), self.keyring.newest())
     }
 
-    pub fn seal_messages(&mut self, messages: &[Message]) -> Bytes {
+    pub fn messages(&mut self, messages: &[Message]) -> Unsealed {
         const FITS: &str = "a message fits in a frame";
-        let (mut frame, mut scratch) = (self.begin(MESSAGES, 128), [0; MAX_DATAGRAM]);
+        let (mut frame, mut scratch) = (self.begin(MESSAGES), [0; MAX_DATAGRAM]);
         for message in messages {
             let message: &[u8] = postcard::to_slice(message, &mut scratch).expect(FITS);
             frame = postcard::to_extend(message, frame).expect(FITS);
         }
-        finish(frame, self.keyring.for_messages(messages))
+        Unsealed::new(frame, Bytes::new(), self.keyring.for_messages(messages))
     }
 
-    fn begin(&mut self, kind: u8, capacity: usize) -> Vec<u8> {
+    fn begin(&mut self, kind: u8) -> Vec<u8> {
         self.sequence = self.sequence.wrapping_add(1);
-        let mut frame = Vec::with_capacity(capacity);
+        let mut frame = Vec::with_capacity(128);
         frame.put_u8(0);
         frame.put_u16_le(self.sender.0);
         frame.put_u32_le(self.sequence);
@@ -150,13 +150,42 @@ impl Sealer {
     }
 }
 
-fn finish(mut frame: Vec<u8>, seal: &Seal) -> Bytes {
-    frame[0] = seal.name();
-    let (header, body) = frame.split_at_mut(HEADER_SIZE);
-    let tag = seal.cipher.encrypt_inout_detached(&nonce(header), &[], body.into());
-    frame.extend_from_slice(&tag.expect("a frame is far below the cipher's limit"));
-    assert!(frame.len() <= MAX_DATAGRAM);
-    frame.into()
+/// A frame that lacks only its encryption. Its bytes can be had in no other way than [sealed](Self::seal).
+#[derive(Clone, Debug)]
+pub struct Unsealed {
+    /// The header, and all of the body that comes before a symbol's bytes.
+    front: Bytes,
+    symbol: Bytes,
+    seal: Seal,
+}
+
+impl Unsealed {
+    fn new(mut front: Vec<u8>, symbol: Bytes, seal: &Seal) -> Self {
+        front[0] = seal.name();
+        let frame = Self { front: front.into(), symbol, seal: seal.clone() };
+        assert!(frame.datagram_size() <= MAX_DATAGRAM);
+        frame
+    }
+
+    pub fn datagram_size(&self) -> usize {
+        self.front.len() + self.symbol.len() + TAG_SIZE
+    }
+
+    /// The datagram.
+    pub fn seal(&self) -> Bytes {
+        let mut frame = [&self.front[..], &self.symbol, &[0; TAG_SIZE]].concat();
+        let (header, rest) = frame.split_at_mut(HEADER_SIZE);
+        let (body, room) = rest.split_at_mut(rest.len() - TAG_SIZE);
+        let tag = self.seal.cipher.encrypt_inout_detached(&nonce(header), &[], body.into());
+        room.copy_from_slice(&tag.expect("a frame is far below the cipher's limit"));
+        frame.into()
+    }
+
+    /// What opening the datagram would give, for a driver whose receivers are in the same process.
+    pub fn into_frame(mut self) -> Result<Frame, BadFrame> {
+        let header = self.front.split_to(HEADER_SIZE);
+        Frame::parse(&header, self.seal.generation, self.front.chain(self.symbol))
+    }
 }
 
 fn nonce(header: &[u8]) -> Nonce {

@@ -4,6 +4,8 @@
 //! key, reaches any station however long it has slept. Everything else, every byte of a model included, goes
 //! under the newest key, and is heeded under no other. Until a boat is revoked, the two are the same.
 
+use std::sync::Arc;
+
 use aes_gcm_siv::{Aes256GcmSiv, KeyInit};
 use driftnet_release::{BoatId, FrameKey, Generation, Secret, Trust, role};
 
@@ -19,11 +21,10 @@ pub struct Keyring {
     replacement: Option<Seal>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(super) struct Seal {
     pub generation: Generation,
-    /// Boxed, since it is large, and every frame is checked against the generations.
-    pub cipher: Box<Aes256GcmSiv>,
+    pub cipher: Arc<Aes256GcmSiv>,
 }
 
 impl Keyring {
@@ -71,7 +72,7 @@ impl Keyring {
 
 impl Seal {
     fn new(generation: Generation, key: &FrameKey) -> Self {
-        Self { generation, cipher: Box::new(Aes256GcmSiv::new(&key.0.into())) }
+        Self { generation, cipher: Arc::new(Aes256GcmSiv::new(&key.0.into())) }
     }
 
     pub fn name(&self) -> u8 {

@@ -6,7 +6,7 @@ mod message;
 mod reports;
 
 pub use driftnet_base::{ChunkId, Fraction, MAX_DATAGRAM, StreamId, UNREACHABLE};
-pub use frame::{BadFrame, Body, Frame, Sealer, fits, size};
+pub use frame::{BadFrame, Body, Frame, Sealer, Unsealed, fits, size};
 pub use keyring::Keyring;
 pub(crate) use message::repeats_a_kind;
 pub use message::{Digest, Message, PIECE_SIZE, Piece, RecordTag, RouteAdvert, stream_id};

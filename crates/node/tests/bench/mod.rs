@@ -267,7 +267,7 @@ impl Bench {
                 Output::AbortDetector => self.call = None,
                 Output::Event(event) => self.events.push(event),
                 Output::Send { to, datagram } => {
-                    self.sent.push(datagram);
+                    self.sent.push(datagram.seal());
                     self.addressed.push(to);
                 }
                 Output::Sample(_) | Output::Submitted { .. } => {}

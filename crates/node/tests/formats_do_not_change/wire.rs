@@ -148,9 +148,9 @@ fn frames_of_messages_and_of_repair_symbols() {
     let (plain, coded) = (encode(XorSet::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
     let body = |symbol: &Symbol| Body::Symbol(CHUNK, symbol.clone());
     let frames = [
-        ("hello and inventory", sealer.seal_messages(&gossip), Body::Messages(gossip)),
-        ("symbol 5", sealer.seal_symbol(CHUNK, &plain), body(&plain)),
-        ("symbol 5 with two chunks XORed in", sealer.seal_symbol(CHUNK, &coded), body(&coded)),
+        ("hello and inventory", sealer.messages(&gossip).seal(), Body::Messages(gossip)),
+        ("symbol 5", sealer.symbol(CHUNK, &plain).seal(), body(&plain)),
+        ("symbol 5 with two chunks XORed in", sealer.symbol(CHUNK, &coded).seal(), body(&coded)),
     ];
     let opened = frames.map(|(name, datagram, body)| {
         assert_eq!(Frame::open(&keyring, &datagram).unwrap().body, body);
