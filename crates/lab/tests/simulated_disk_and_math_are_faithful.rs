@@ -105,3 +105,28 @@ fn remembered_xor_coded_symbols_differ_from_real_ones_in_nothing() {
         Direct.encode_sum(code, &chunks, &numbers)
     );
 }
+
+#[test]
+fn remembered_subtraction_differs_from_real_subtraction_in_nothing() {
+    let (math, code) = (SharedMath::default(), Code::new(10_000, 4));
+    let [wanted, other, third] = [1, 2, 3].map(|seed| math.keep(&noise(seed, 10_000).into()));
+    let sound = Direct.encode_sum(code, &[&wanted, &other], &[0, 1, 20]);
+    let mut spoilt = sound.clone();
+    spoilt[1] = noise(4, SYMBOL_SIZE).into();
+    // Each case comes after one whose answer it must not be given.
+    for (bytes, numbers, taken_out) in [
+        (&sound, [0, 1, 20], &other),
+        (&sound, [0, 1, 20], &other),
+        (&sound, [0, 1, 20], &third),
+        (&sound, [1, 0, 20], &other),
+        (&spoilt, [0, 1, 20], &other),
+        (&spoilt, [0, 1, 20], &other),
+    ] {
+        let symbol = |(bytes, number): (&Bytes, u16)| Symbol { number, xor: XorSet::NONE, bytes: bytes.clone() };
+        let mut remembered: Vec<_> = bytes.iter().zip(numbers).map(symbol).collect();
+        let mut real = remembered.clone();
+        math.subtract(code, &[taken_out], &mut remembered, Hash::of(&wanted));
+        Direct.subtract(code, &[taken_out], &mut real, Hash::of(&wanted));
+        assert_eq!(remembered, real);
+    }
+}

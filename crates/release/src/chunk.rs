@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{Code, Hash, Math, Verified, XorSet, xor_into};
+use crate::{Code, Hash, Math, Verified, XorSet};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
@@ -61,13 +61,10 @@ impl Verified<Chunk> {
 
 impl Symbol {
     /// Makes XOR-coded symbols plain again. All of them must have been XORed with the same chunks, `others`.
-    pub fn remove_xor(symbols: &mut [Self], code: Code, others: &[Verified<Chunk>], math: &dyn Math) {
+    /// `hash` names the chunk that should be left.
+    pub fn remove_xor(symbols: &mut [Self], code: Code, hash: Hash, others: &[Verified<Chunk>], math: &dyn Math) {
         let chunks: Vec<_> = others.iter().map(|chunk| &chunk.bytes).collect();
-        let numbers: Vec<_> = symbols.iter().map(|symbol| symbol.number).collect();
-        for (symbol, known) in symbols.iter_mut().zip(math.encode_sum(code, &chunks, &numbers)) {
-            let mut bytes = symbol.bytes.to_vec();
-            xor_into(&mut bytes, &known);
-            (symbol.xor, symbol.bytes) = (XorSet::NONE, bytes.into());
-        }
+        math.subtract(code, &chunks, symbols, hash);
+        symbols.iter_mut().for_each(|symbol| symbol.xor = XorSet::NONE);
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::{BLOCK_SIZE, Code, Hash, Symbol, Width};
+use crate::{BLOCK_SIZE, Code, Hash, Symbol, Width, xor_into};
 
 /// Each answer depends only on the arguments, so an implementation may remember answers. That is what lets
 /// one process simulate a thousand boats on real bytes.
@@ -20,6 +20,16 @@ pub trait Math: Send + Sync {
     /// See [`Code::encode_sum`].
     fn encode_sum(&self, code: Code, chunks: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {
         code.encode_sum(chunks, numbers)
+    }
+
+    /// XORs the sum of `chunks` out of the bytes of each symbol. `_expected` is as for [`decode`](Self::decode).
+    fn subtract(&self, code: Code, chunks: &[&Bytes], symbols: &mut [Symbol], _expected: Hash) {
+        let numbers: Vec<_> = symbols.iter().map(|symbol| symbol.number).collect();
+        for (symbol, known) in symbols.iter_mut().zip(self.encode_sum(code, chunks, &numbers)) {
+            let mut bytes = symbol.bytes.to_vec();
+            xor_into(&mut bytes, &known);
+            symbol.bytes = bytes.into();
+        }
     }
 
     /// `_expected` names the chunk that the caller hopes for. It may speed the answer, never change it.

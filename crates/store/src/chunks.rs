@@ -31,7 +31,7 @@ impl Store {
         let (code, hash) = (release.layout(*part).code(*number), self.hash_of(chunk)?);
         symbols.sort_by_key(|symbol| symbol.xor);
         for alike in symbols.chunk_by_mut(|a, b| a.xor == b.xor).filter(|alike| !alike[0].xor.is_empty()) {
-            Symbol::remove_xor(alike, code, &self.xor_operands(release, alike[0].xor)?, &*self.math);
+            Symbol::remove_xor(alike, code, hash, &self.xor_operands(release, alike[0].xor)?, &*self.math);
         }
         let decoded = Chunk::decode(&symbols, code, hash, &*self.math)?;
         Ok(self.drafts.save(&*self.disk, &chunk_file(release, *part, *number), &decoded.bytes)?)

@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Range,
-    sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
+    sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
 };
 
 use bytes::Bytes;
@@ -15,12 +15,17 @@ use driftnet_release::{Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, Width, Xor
 
 /// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
 const CODEWORD_BUDGET: usize = 1 << 30;
+/// The receivers of one sender decode within a round or two of each other, so few subtractions need remembering.
+const SUBTRACTIONS_KEPT: usize = 256;
 
 /// An address and a length.
 type Place = (usize, usize);
 
 /// Every symbol of a chunk, made by the first thread to need it.
 type Codeword = Arc<OnceLock<Vec<Bytes>>>;
+
+/// By number, an XOR-coded symbol that has been seen to leave the true one. Holding it keeps its address its own.
+type Subtraction = Arc<Mutex<Vec<Option<Bytes>>>>;
 
 #[derive(Default)]
 pub struct SharedMath(RwLock<Memory>);
@@ -37,6 +42,8 @@ struct Memory {
     woven: HashMap<(Width, Place, Option<Place>), Bytes>,
     codewords: HashMap<(Code, Hash), Codeword>,
     codeword_bytes: usize,
+    /// By the chunk that is left, and those that are taken out.
+    subtractions: HashMap<(Code, Hash, Vec<Hash>), Subtraction>,
 }
 
 impl Memory {
@@ -88,6 +95,37 @@ impl SharedMath {
         memory.codewords.entry((code, hash)).or_default().clone()
     }
 
+    fn subtraction(&self, code: Code, left: Hash, chunks: &[&Bytes]) -> Subtraction {
+        let key = (code, left, chunks.iter().map(|chunk| self.hash(chunk)).collect());
+        let mut memory = self.learn();
+        if memory.subtractions.len() > SUBTRACTIONS_KEPT {
+            memory.subtractions.clear();
+        }
+        let unseen = || Arc::new(Mutex::new(vec![None; code.length().into()]));
+        memory.subtractions.entry(key).or_insert_with(unseen).clone()
+    }
+
+    /// What is left of each symbol once the chunks are taken out.
+    fn left_of(&self, code: Code, chunks: &[&Bytes], symbols: &[&Symbol]) -> Vec<Vec<u8>> {
+        let (numbers, mut left): (Vec<_>, Vec<_>) =
+            symbols.iter().map(|symbol| (symbol.number, symbol.bytes.to_vec())).unzip();
+        self.add_symbols(code, chunks, &numbers, &mut left);
+        left
+    }
+
+    /// XORs the chunks' symbols of these numbers into `sums`.
+    fn add_symbols(&self, code: Code, chunks: &[&Bytes], numbers: &[u16], sums: &mut [Vec<u8>]) {
+        for chunk in chunks {
+            let added =
+                self.with_codeword(code.for_len(chunk.len()), self.hash(&self.keep(chunk)), |_, codeword| {
+                    sums.iter_mut()
+                        .zip(numbers)
+                        .for_each(|(sum, &number)| xor_into(sum, &codeword[usize::from(number)]));
+                });
+            added.expect("the chunk was just kept");
+        }
+    }
+
     fn recall(&self) -> RwLockReadGuard<'_, Memory> {
         self.0.read().expect("nothing panics while learning")
     }
@@ -127,16 +165,31 @@ impl Math for SharedMath {
     /// The code is linear, so the symbols of a sum are the sums of the symbols.
     fn encode_sum(&self, code: Code, chunks: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {
         let mut sums = vec![vec![0; SYMBOL_SIZE]; numbers.len()];
-        for chunk in chunks {
-            let added =
-                self.with_codeword(code.for_len(chunk.len()), self.hash(&self.keep(chunk)), |_, codeword| {
-                    sums.iter_mut()
-                        .zip(numbers)
-                        .for_each(|(sum, &number)| xor_into(sum, &codeword[usize::from(number)]));
-                });
-            added.expect("the chunk was just kept");
-        }
+        self.add_symbols(code, chunks, numbers, &mut sums);
         sums.into_iter().map(Bytes::from).collect()
+    }
+
+    /// All who hear a frame share its bytes, so only the first of them need work out what is left.
+    fn subtract(&self, code: Code, chunks: &[&Bytes], symbols: &mut [Symbol], expected: Hash) {
+        let subtraction = self.subtraction(code, expected, chunks);
+        let mut seen = subtraction.lock().expect("nothing panics while learning");
+        let recognised = self.with_codeword(code, expected, |_, codeword| {
+            let is_new = |symbol: &&Symbol| !has_seen(&seen, symbol);
+            let new: Vec<_> = symbols.iter().filter(is_new).collect();
+            for (symbol, left) in new.iter().zip(self.left_of(code, chunks, &new)) {
+                let number = usize::from(symbol.number);
+                seen[number] = (codeword[number] == left).then(|| symbol.bytes.clone());
+            }
+            let are_genuine = symbols.iter().all(|symbol| has_seen(&seen, symbol));
+            for symbol in symbols.iter_mut().filter(|_| are_genuine) {
+                symbol.bytes = codeword[usize::from(symbol.number)].clone();
+            }
+            are_genuine
+        });
+        if recognised != Some(true) {
+            let left = self.left_of(code, chunks, &Vec::from_iter(&*symbols));
+            symbols.iter_mut().zip(left).for_each(|(symbol, left)| symbol.bytes = left.into());
+        }
     }
 
     /// Enough distinct symbols of a codeword can only decode to its chunk, so every byte is compared.
@@ -198,6 +251,10 @@ impl Math for SharedMath {
         self.learn().decompressed.insert(place(bytes), plain.clone());
         Some(plain)
     }
+}
+
+fn has_seen(seen: &[Option<Bytes>], symbol: &Symbol) -> bool {
+    seen[usize::from(symbol.number)].as_ref().is_some_and(|bytes| place(bytes) == place(&symbol.bytes))
 }
 
 /// Reads neither if they are the same buffer.
