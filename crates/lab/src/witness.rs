@@ -11,9 +11,9 @@ use driftnet_release::{Code, Math, Part, Release, Symbol, xor_into};
 use driftnet_shore as shore;
 
 use crate::{
-    sim::math::are_equal,
     history::Happening,
     scenario::{Chart, FACTORY, Version},
+    sim::math::are_equal,
 };
 
 /// The history's line for a station's event, if it has one.

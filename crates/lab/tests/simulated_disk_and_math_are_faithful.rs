@@ -122,7 +122,8 @@ fn remembered_subtraction_differs_from_real_subtraction_in_nothing() {
         (&spoilt, [0, 1, 20], &other),
         (&spoilt, [0, 1, 20], &other),
     ] {
-        let symbol = |(bytes, number): (&Bytes, u16)| Symbol { number, xor: XorSet::NONE, bytes: bytes.clone() };
+        let symbol =
+            |(bytes, number): (&Bytes, u16)| Symbol { number, xor: XorSet::NONE, bytes: bytes.clone() };
         let mut remembered: Vec<_> = bytes.iter().zip(numbers).map(symbol).collect();
         let mut real = remembered.clone();
         math.subtract(code, &[taken_out], &mut remembered, Hash::of(&wanted));

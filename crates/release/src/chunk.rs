@@ -62,7 +62,13 @@ impl Verified<Chunk> {
 impl Symbol {
     /// Makes XOR-coded symbols plain again. All of them must have been XORed with the same chunks, `others`.
     /// `hash` names the chunk that should be left.
-    pub fn remove_xor(symbols: &mut [Self], code: Code, hash: Hash, others: &[Verified<Chunk>], math: &dyn Math) {
+    pub fn remove_xor(
+        symbols: &mut [Self],
+        code: Code,
+        hash: Hash,
+        others: &[Verified<Chunk>],
+        math: &dyn Math,
+    ) {
         let chunks: Vec<_> = others.iter().map(|chunk| &chunk.bytes).collect();
         math.subtract(code, &chunks, symbols, hash);
         symbols.iter_mut().for_each(|symbol| symbol.xor = XorSet::NONE);

@@ -134,7 +134,7 @@ impl<F: Clone> Links<F> {
             contenders.extend([from, to]);
             contenders.extend(std::mem::take(&mut self.waiting[to]).iter().map(Station::from));
         }
-        contenders.sort_unstable();
+        contenders.sort();
         contenders.dedup();
         contenders.shuffle(&mut medium.dice);
         contenders.drain(..).for_each(|from| self.try_again(medium, from));

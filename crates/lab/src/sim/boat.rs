@@ -217,18 +217,17 @@ impl Boat {
         }
         self.take_fix(world);
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
-        let frames = inbox.drain(..arriving);
-        if let Some(attacker) = &mut self.attacker {
-            let own_turn = captured::run(attacker, self.station, window, frames, &mut self.sent);
-            self.jot(Notebook::take_events);
-            return inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at));
-        }
-        let own_turn = catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world)));
+        let frames = &inbox[..arriving];
+        let own_turn = match &mut self.attacker {
+            Some(attacker) => Ok(captured::run(attacker, self.station, window, frames, &mut self.sent)),
+            None => catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world))),
+        };
         let own_turn = own_turn.unwrap_or_else(|_| {
             self.kill();
             self.note([Happening::Exited { reason: "it panicked; see standard error".into() }]);
             Micros::MAX
         });
+        inbox.drain(..arriving);
         self.jot(Notebook::take_events);
         inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at))
     }
@@ -244,10 +243,10 @@ impl Boat {
         self.attacker.iter_mut().for_each(|attacker| attacker.handle_position(Time(self.now), fix));
     }
 
-    fn serve(&mut self, frames: impl Iterator<Item = Incoming>, until: Micros, world: &World) -> Micros {
+    fn serve(&mut self, frames: &[Incoming], until: Micros, world: &World) -> Micros {
         let Some(mut daemon) = self.daemon.take() else { return Micros::MAX };
         self.react(&mut daemon, world);
-        for Incoming { at, packet, flips } in frames {
+        for &Incoming { at, ref packet, flips } in frames {
             self.catch_up(&mut daemon, at, world);
             self.now = self.now.max(at);
             if let Some(frame) = packet.frame.as_ref().filter(|_| flips.is_none()) {

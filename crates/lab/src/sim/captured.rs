@@ -12,10 +12,11 @@ pub(super) fn run(
     attacker: &mut Attacker,
     from: Station,
     window: Range<Micros>,
-    frames: impl Iterator<Item = Incoming>,
+    frames: &[Incoming],
     sent: &mut Vec<Outgoing>,
 ) -> Micros {
-    let (mut frames, mut at) = (frames.filter(|incoming| incoming.flips.is_none()).peekable(), window.start);
+    let (mut frames, mut at) =
+        (frames.iter().filter(|incoming| incoming.flips.is_none()).peekable(), window.start);
     loop {
         let due = attacker.deadline().0.max(at);
         if let Some(incoming) = frames.next_if(|incoming| incoming.at <= due) {

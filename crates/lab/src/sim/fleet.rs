@@ -47,6 +47,7 @@ pub(super) struct SimFleet {
     /// When each boat next has something to do.
     due: Vec<Micros>,
     sent: Vec<Outgoing>,
+    goes_backwards: bool,
 }
 
 impl SimFleet {
@@ -76,6 +77,7 @@ impl SimFleet {
             inboxes: stations.clone().map(|_| Vec::new()).collect(),
             due: vec![0; stations.len()],
             sent: Vec::new(),
+            goes_backwards: false,
             provisioned: disk,
             world,
             signer,
@@ -138,9 +140,14 @@ impl SimFleet {
         let (window, world) = (start..self.now, &self.world);
         let all = self.boats.iter_mut().zip(&mut self.inboxes).zip(&mut self.due);
         let mut busy: Vec<_> = all.filter(|(_, due)| **due < window.end).collect();
+        // The fleet does not fit in the processor's cache. Turning back at each end finds some of it still there.
+        self.goes_backwards ^= true;
+        let turn = |busy: &mut [_]| self.goes_backwards.then(|| busy.reverse());
+        turn(&mut busy);
         busy.par_iter_mut().with_min_len(BATCH).for_each(|((boat, inbox), due)| {
             **due = boat.run(window.clone(), inbox, world);
         });
+        turn(&mut busy);
         for ((boat, _), _) in busy {
             self.sent.append(&mut boat.sent);
             for (at, event) in boat.lines.drain(..) {

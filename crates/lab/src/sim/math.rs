@@ -198,9 +198,7 @@ impl Math for SharedMath {
             let mut seen = vec![false; codeword.len()];
             let genuine = symbols.iter().all(|symbol| {
                 let number = usize::from(symbol.number);
-                codeword
-                    .get(number)
-                    .is_some_and(|truth| are_equal(truth, &symbol.bytes))
+                codeword.get(number).is_some_and(|truth| are_equal(truth, &symbol.bytes))
                     && !std::mem::replace(&mut seen[number], true)
             });
             (genuine && symbols.len() >= usize::from(code.needed())).then_some(chunk)
