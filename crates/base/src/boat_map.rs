@@ -40,6 +40,11 @@ impl<T> BoatMap<T> {
         self.entries.iter().map(|(boat, value)| (*boat, value))
     }
 
+    /// The same, for a caller that will read only a few.
+    pub fn entries(&self) -> &[(BoatId, T)] {
+        &self.entries
+    }
+
     pub fn insert(&mut self, boat: BoatId, value: T) {
         if let Some(old) = self.get_mut(boat) {
             *old = value;

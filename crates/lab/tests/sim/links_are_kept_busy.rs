@@ -68,6 +68,17 @@ fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
 }
 
 #[test]
+fn a_latecomer_is_not_drowned_by_a_crowds_offers() {
+    let crowd: Vec<Point> =
+        (0..300).map(|n| [0.1 + f64::from(n % 20) / 40.0, f64::from(n / 20) / 40.0]).collect();
+    let pause = "[[event]]\nat = '0s'\ndo = 'pause'\nboats = 'boat1'\n";
+    let resume = "[[event]]\nat = '30s'\ndo = 'resume'\nboats = 'boat1'\n";
+    let a_third = PUBLISH.replace("3MB", "1MB");
+    let took = (last(&play(&crowd, "", &format!("{pause}{a_third}{resume}"))) - 30.0 / FLOOR_S) * 3.0;
+    assert!(took < 2.5, "{took}");
+}
+
+#[test]
 fn a_rollback_does_not_wait_behind_data() {
     let line: Vec<Point> = (1..=9).map(|hop| [0.8 * f64::from(hop), 0.0]).collect();
     let next = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 3\nbase = 1\ndelta = '3MB'\n";

@@ -18,6 +18,9 @@ tuning! {
     offer_gap_ms: u64 = 15,
     offer_again_ms: u64 = 100,
     offer_declined_ms: u64 = 250,
+    /// The gap to one boat doubles while it takes no offer, until a whole crowd's offers would fill only this share of
+    /// its radio (journal 57).
+    offer_share: f64 = 0.05,
     /// An offer goes to the neediest of this many boats, drawn at random. Were all compared, every provider would
     /// pick the same one (journal 11).
     boats_compared: usize = 4,

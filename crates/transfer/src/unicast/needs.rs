@@ -2,9 +2,9 @@
 //!
 //! Invariant: a stream's `demand` counts, for each of its chunks, the `boats` that need it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, seconds};
+use driftnet_base::{BitSet, BoatId, BoatMap, ChunkId, Rng, StreamId, Time, backoff, seconds};
 
 use crate::Context;
 
@@ -19,44 +19,53 @@ const MAX_UNANSWERED: u8 = 5;
 pub(super) struct Needs(BTreeMap<StreamId, Crowd>);
 
 struct Crowd {
-    boats: BTreeMap<BoatId, Need>,
+    boats: BoatMap<Need>,
     demand: Vec<u16>,
 }
 
+#[derive(Default)]
 struct Need {
     chunks: BitSet,
     heard_at: Time,
     unanswered: u8,
+    /// Offers in a row that it has not taken, and when it may have another.
+    untaken: u8,
+    rests_until: Time,
 }
 
 impl Needs {
     pub fn heard(&mut self, cx: &Context, boat: BoatId, stream: StreamId, chunks: &BitSet) {
         let Some(layout) = cx.chunks.stream(stream).map(|stream| stream.layout) else { return };
-        let empty = || Crowd { boats: BTreeMap::new(), demand: vec![0; layout.chunks.into()] };
+        let empty = || Crowd { boats: BoatMap::default(), demand: vec![0; layout.chunks.into()] };
         let crowd = self.0.entry(stream).or_insert_with(empty);
-        let before =
-            crowd.boats.insert(boat, Need { chunks: chunks.clone(), heard_at: cx.now, unanswered: 0 });
-        recount(&mut crowd.demand, &before.map(|need| need.chunks).unwrap_or_default(), chunks);
+        if !crowd.boats.contains(boat) {
+            crowd.boats.insert(boat, Need::default());
+        }
+        let need = crowd.boats.get_mut(boat).expect("it is there now");
+        recount(&mut crowd.demand, &need.chunks, chunks);
+        (need.chunks, need.heard_at, need.unanswered) = (chunks.clone(), cx.now, 0);
         if crowd.boats.len() > MAX_BOATS {
-            let oldest = crowd.boats.values().map(|need| need.heard_at).fold(cx.now, Time::min);
+            let oldest = crowd.boats.iter().map(|(_, need)| need.heard_at).fold(cx.now, Time::min);
             crowd.forget(|need| need.heard_at == oldest);
         }
     }
 
-    pub fn offered(&mut self, boat: BoatId, stream: StreamId) {
-        if let Some(need) = self.0.get_mut(&stream).and_then(|crowd| crowd.boats.get_mut(&boat)) {
-            need.unanswered += 1;
+    /// The boat rests for a time within `rest`, which doubles with each offer that it does not take.
+    pub fn offered(&mut self, now: Time, boat: BoatId, stream: StreamId, rest: Range<Duration>) {
+        if let Some(need) = self.0.get_mut(&stream).and_then(|crowd| crowd.boats.get_mut(boat)) {
+            need.rests_until = now + backoff(rest.start, need.untaken.into(), rest.end);
+            (need.unanswered, need.untaken) = (need.unanswered + 1, need.untaken.saturating_add(1));
         }
     }
 
     /// We have begun to send it that chunk.
     pub fn met(&mut self, boat: BoatId, chunk: ChunkId) {
         if let Some(Crowd { boats, demand }) = self.0.get_mut(&chunk.stream)
-            && let Some(need) = boats.get_mut(&boat)
+            && let Some(need) = boats.get_mut(boat)
         {
             let before = need.chunks.clone();
             need.chunks.remove(chunk.number);
-            need.unanswered = 0;
+            (need.unanswered, need.untaken, need.rests_until) = (0, 0, Time::default());
             recount(demand, &before, &need.chunks);
         }
     }
@@ -68,12 +77,22 @@ impl Needs {
         });
     }
 
-    /// The boats that are worth an offer, and what they need.
-    pub fn needy(&self) -> impl Iterator<Item = (BoatId, StreamId, &BitSet)> {
-        self.0.iter().flat_map(|(&stream, crowd)| {
-            let listening = crowd.boats.iter().filter(|(_, need)| need.unanswered < MAX_UNANSWERED);
-            listening.map(move |(&boat, need)| (boat, stream, &need.chunks)).filter(|(.., c)| !c.is_empty())
-        })
+    /// In random order, the boats that are worth an offer of what we `have`, with what they need and what that is.
+    pub fn needy<'a>(
+        &'a self,
+        now: Time,
+        rng: &mut Rng,
+        have: impl Fn(StreamId) -> Option<&'a BitSet>,
+    ) -> impl Iterator<Item = (BoatId, StreamId, &'a BitSet, &'a BitSet)> {
+        let mut left = Vec::new();
+        for (&stream, crowd) in &self.0 {
+            if let Some(have) = have(stream).filter(|have| !have.is_empty()) {
+                left.extend(crowd.boats.entries().iter().map(|entry| (entry, stream, have)));
+            }
+        }
+        std::iter::from_fn(move || rng.choice(0..left.len()).map(|at| left.swap_remove(at)))
+            .filter(move |((_, need), ..)| need.unanswered < MAX_UNANSWERED && now >= need.rests_until)
+            .map(|((boat, need), stream, have)| (*boat, stream, &need.chunks, have))
     }
 
     /// For each chunk of the stream, the share of the neighbours that need it.

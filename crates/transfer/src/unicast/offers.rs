@@ -99,7 +99,10 @@ impl Offers {
         let serial = self.serial;
         self.serial = serial.wrapping_add(1);
         self.open.push(Open { to, serial, made_at: cx.now, declined: false });
-        needs.offered(to, stream);
+        // Every neighbour may be making offers to the same boat, which they would drown.
+        let round_of_offers = cx.radio.bare_airtime(USUAL_SIZE) * cx.neighbours.crowd() as u32;
+        let rest = millis(self.config.offer_again_ms)..round_of_offers.div_f64(self.config.offer_share);
+        needs.offered(cx.now, to, stream, rest);
         Some((
             to,
             Offer { serial, stream, chunks: scarcest(cx, &self.config, useful, needs.scarcity(stream)) },
@@ -122,13 +125,9 @@ impl Offers {
                     millis(self.config.offer_again_ms)
                 }
         };
-        let mut needy: Vec<_> = needs.needy().collect();
-        let draw = || (!needy.is_empty()).then(|| needy.swap_remove(cx.rng.usize(..needy.len())));
-        let (boat, stream, needed, have, _) = std::iter::from_fn(draw)
-            .filter_map(|(boat, stream, needed)| {
-                let have = chunks.offered(stream)?;
-                Some((boat, stream, needed, have, have.count_common(needed)))
-            })
+        let (boat, stream, needed, have, _) = needs
+            .needy(now, cx.rng, |stream| chunks.offered(stream))
+            .map(|(boat, stream, needed, have)| (boat, stream, needed, have, have.count_common(needed)))
             .filter(|&(boat, .., useful)| useful > 0 && uploads.has_room_for(boat))
             .filter(|&(boat, ..)| !self.open.iter().any(|open| open.to == boat && rests(open)))
             .take(self.config.boats_compared)
