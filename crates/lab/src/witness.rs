@@ -13,6 +13,7 @@ use driftnet_shore as shore;
 use crate::{
     history::Happening,
     scenario::{Chart, FACTORY, Version},
+    sim::math::are_equal,
 };
 
 /// The history's line for a station's event, if it has one.
@@ -109,7 +110,7 @@ impl Codewords {
             Some(sum.into())
         };
         let truth = truth(chunk.number).and_then(|own| symbol.xor.chunks().iter().try_fold(own, xor_with));
-        let Some(truth) = truth.filter(|truth| *truth == symbol.bytes) else {
+        let Some(truth) = truth.filter(|truth| are_equal(truth, &symbol.bytes)) else {
             return Some(Happening::SentBad { version: *version });
         };
         symbol.bytes = truth;
