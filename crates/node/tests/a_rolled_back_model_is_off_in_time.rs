@@ -188,3 +188,51 @@ fn even_one_that_was_said_not_to_load_before_a_restart() {
     bench.wait(20.0);
     assert_eq!(hook(&bench), Some(Hook::Stop));
 }
+
+/// The daemon is killed before it has removed the version, which it may also keep as an ingredient.
+#[test]
+fn but_a_restart_does_not_stop_a_detector_that_cannot_have_it() {
+    let (in_its_check, failed_its_check, gave_way_to_the_fallback) =
+        (&[][..], &[false][..], &[true, false, true][..]);
+    for answers in [in_its_check, failed_its_check, gave_way_to_the_fallback] {
+        let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+        bench.pass(30);
+        bench.deliver(&second);
+        // A version that is built on it keeps it installed.
+        let third = publish(3, &second);
+        bench.work(&Lane::ALL);
+        bench.hear(&third.records[0]);
+        bench.hear(&FLEET.stage(&third.release, 100.0));
+        bench.work(&Lane::ALL);
+        for &ok in answers {
+            bench.answer(ok);
+            bench.work(&Lane::ALL);
+        }
+        bench.hear(&FLEET.rollback(&second.release));
+        bench.work(&[Lane::Records]);
+        assert!(bench.path(version_folder(&second.release)).exists());
+        assert_eq!(hook(&bench.restart()), None, "after {answers:?}");
+    }
+}
+
+/// Its mark no longer says that it has loaded, and the fallback has not loaded since.
+#[test]
+fn even_one_that_once_loaded_and_has_now_been_given_up() {
+    let (mut bench, second) = on_second();
+    let third = publish(3, &second);
+    bench.deliver(&third);
+    bench.pass(30);
+    bench.hear(&FLEET.rollback(&third.release));
+    // It refuses 2, loads 1, passes 2's check, and refuses 2 again.
+    for ok in [false, true, true, false] {
+        bench.work(&Lane::ALL);
+        bench.wait(2.0);
+        bench.work(&Lane::ALL);
+        bench.answer(ok);
+    }
+    bench.work(&Lane::ALL);
+    assert!(bench.node.status().releases.iter().any(|it| it.version == second.release.version && it.failed));
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&[Lane::Records]);
+    assert_eq!(hook(&bench.restart()), Some(Hook::Stop));
+}

@@ -17,24 +17,19 @@ pub struct Contents {
     pub deltas: Vec<(Release, BitSet)>,
     /// The fully built versions, withdrawn ones included. The factory version is always here, and always `Loaded`.
     pub built: Vec<Release>,
-    /// Versions that are not built, but have an index, loose blocks or a `Loaded` mark here.
+    /// Versions that are not built, but have an index or loose blocks here, or that the detector may have.
     pub unfinished: Vec<Release>,
     /// Oldest version first.
     pub marks: Vec<(Release, Mark)>,
+    /// The versions that an earlier run of the daemon may have left the detector with, oldest first: those that have
+    /// loaded, and those that `current` has pointed at since the last did. Each counts until it is removed.
+    pub detector_may_have: Vec<Release>,
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
 }
 
 impl Contents {
-    /// The versions that an earlier run of the daemon may have left the detector with, oldest first. A version is
-    /// removed only once the detector is rid of it, and that takes away its folder and a `Loaded` mark.
-    pub fn detector_may_have(&self) -> impl Iterator<Item = &Release> {
-        let remains =
-            |(release, mark): &&(Release, Mark)| *mark == Mark::Loaded || self.built.contains(release);
-        self.marks.iter().filter(remains).map(|(release, _)| release)
-    }
-
     /// By the rollout key, or by a rotation that did not keep it.
     pub fn is_rolled_back(&self, release: &Release) -> bool {
         let forbids = |record: &Verified<Record>| matches!(&record.content, Content::Rollback(it) if it.forbids(release));

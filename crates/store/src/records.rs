@@ -25,11 +25,22 @@ enum Entry {
     Note(Bytes),
     /// A release's greatest wins.
     Checkpoint(ReleaseId, Checkpoint),
+    /// The highest serial number wins.
+    Offered(Offered),
+}
+
+/// The versions that the detector may have, besides those that are marked `Loaded`. A mark could not tell: it is the same
+/// whether `check` or `activate` failed, or was cut short.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Offered {
+    serial: u64,
+    releases: BTreeSet<ReleaseId>,
 }
 
 pub(crate) struct Records {
     log: Log,
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
+    offered: Offered,
 }
 
 /// What the log held when it was opened, besides marks.
@@ -46,7 +57,7 @@ impl Records {
     pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let mut checkpoints = BTreeMap::new();
+        let (mut checkpoints, mut offered) = (BTreeMap::new(), Offered::default());
         for entry in entries.iter().filter_map(|entry| postcard::from_bytes(entry).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
@@ -55,6 +66,8 @@ impl Records {
                     let kept = checkpoints.entry(release).or_insert(checkpoint);
                     *kept = checkpoint.max(*kept);
                 }
+                Entry::Offered(newer) if newer.serial > offered.serial => offered = newer,
+                Entry::Offered(_) => {}
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -66,7 +79,7 @@ impl Records {
         let mut records = trust.replay(signed);
         records.retain(|record| unlisted.remove(&record.bytes));
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
-        Ok((Self { log, marks }, Found { records, withdrawn, notes, checkpoints }))
+        Ok((Self { log, marks, offered }, Found { records, withdrawn, notes, checkpoints }))
     }
 
     pub fn save(&mut self, records: &[Verified<Record>]) -> io::Result<()> {
@@ -89,7 +102,7 @@ impl Records {
         })
     }
 
-    /// Drops these records, their releases' marks and checkpoints, and every mark that a newer one has replaced.
+    /// Drops these records, their releases' marks and checkpoints, and every entry that a newer one has replaced.
     pub fn forget(&mut self, records: &[Verified<Record>], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = records.iter().map(|record| &record.bytes).collect();
         let gone: BTreeSet<_> =
@@ -101,6 +114,7 @@ impl Records {
                     && self.marks.get(&release).is_some_and(|(newest, _)| *newest == serial)
             }
             Ok(Entry::Checkpoint(release, _)) => !gone.contains(&release),
+            Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
             Ok(Entry::Note(_)) | Err(_) => true,
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
@@ -116,7 +130,48 @@ impl Records {
         self.marks.get(&release)?.1
     }
 
-    pub fn set_mark(&mut self, release: ReleaseId, mark: Option<Mark>) -> io::Result<()> {
+    /// Whether the detector may have this version.
+    pub fn is_offered(&self, release: ReleaseId) -> bool {
+        self.mark(release) == Some(Mark::Loaded) || self.offered.releases.contains(&release)
+    }
+
+    /// Call before `current` points at it. A fallback needs no write.
+    pub fn offer(&mut self, release: ReleaseId) -> io::Result<()> {
+        if self.mark(release) == Some(Mark::Loaded) { Ok(()) } else { self.add_offered(release) }
+    }
+
+    pub fn save_mark(&mut self, release: ReleaseId, mark: Mark) -> io::Result<()> {
+        if mark != Mark::Loaded && self.mark(release) == Some(Mark::Loaded) {
+            self.add_offered(release)?;
+        }
+        self.set_mark(release, Some(mark))?;
+        // Once the detector has loaded one version, it has no other.
+        self.keep_offered(|&other| mark != Mark::Loaded || other == release)
+    }
+
+    /// Call when the version is removed.
+    pub fn take_back(&mut self, release: ReleaseId) -> io::Result<()> {
+        let loaded = self.mark(release) == Some(Mark::Loaded);
+        let unmarked = if loaded { self.set_mark(release, None) } else { Ok(()) };
+        unmarked.and(self.keep_offered(|&other| other != release))
+    }
+
+    fn add_offered(&mut self, release: ReleaseId) -> io::Result<()> {
+        // It is written even if it is not new, since the last write may have failed.
+        self.offered.serial += u64::from(self.offered.releases.insert(release));
+        self.append([Entry::Offered(self.offered.clone())].into_iter())
+    }
+
+    fn keep_offered(&mut self, keep: impl Fn(&ReleaseId) -> bool) -> io::Result<()> {
+        if self.offered.releases.iter().all(&keep) {
+            return Ok(());
+        }
+        self.offered.releases.retain(keep);
+        self.offered.serial += 1;
+        self.append([Entry::Offered(self.offered.clone())].into_iter())
+    }
+
+    fn set_mark(&mut self, release: ReleaseId, mark: Option<Mark>) -> io::Result<()> {
         let serial = match self.marks.get(&release) {
             // The same entry again, so that retrying on a failing disk does not pile entries up.
             Some((serial, last)) if *last == mark => *serial,

@@ -63,6 +63,7 @@ impl Store {
             built: vec![factory.clone()],
             unfinished: Vec::new(),
             marks: vec![(factory.clone(), Mark::Loaded)],
+            detector_may_have: vec![factory.clone()],
             checkpoints,
             records,
             notes,
@@ -76,10 +77,11 @@ impl Store {
                 let begun = [Part::Index, Part::Model]
                     .iter()
                     .any(|part| !numbers(&chunks, &release, *part).is_empty());
-                // A folder can be lost while the detector still runs it, so the mark stays until the version is removed.
-                let is_lost = log.mark(release.id()) == Some(Mark::Loaded);
+                // A folder can be lost while the detector still runs it, so the log says so until the version is removed.
+                let is_lost = log.is_offered(release.id());
                 contents.unfinished.extend((begun || is_lost).then(|| release.clone()));
             }
+            contents.detector_may_have.extend(log.is_offered(release.id()).then(|| release.clone()));
             contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
         }
         let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
@@ -136,7 +138,7 @@ impl Store {
             Job::VerifyFactory => Done::VerifyFactory(self.repair(&self.factory, None)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),
             Job::Mark(release, mark) => {
-                let result = self.records().set_mark(release.id(), Some(mark));
+                let result = self.records().save_mark(release.id(), mark);
                 Done::Mark(release, mark, result.map_err(Into::into))
             }
             Job::SaveCheckpoint(release, checkpoint) => Done::SaveCheckpoint(

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Chunk, Hash, Index, ModelSource, Part, Release, Verified};
 
 use crate::{
-    Contents, Done, Entry, Job, JobError, Mark, ModelFiles, Repairs, Store,
+    Contents, Done, Entry, Job, JobError, ModelFiles, Repairs, Store,
     durable::{or_later, parent},
     paths::{CURRENT, FACTORY_INDEX, VERSIONS, spare_link, version_folder},
     watched::is_absence,
@@ -88,6 +88,9 @@ impl Store {
     pub(crate) fn swap(&self, release: &Release) -> Result<(), JobError> {
         let (disk, current, folder) = (&*self.disk, Path::new(CURRENT), version_folder(release));
         disk.kind(&folder).map_err(damage_if_absent)?;
+        if *release != self.factory {
+            self.records().offer(release.id())?;
+        }
         // A boat that starts on a disk which cannot be written must still be able to load what `current` has.
         let in_place = (CURRENT.into(), Entry::Symlink(folder.clone()));
         if disk.entries(parent(current)).is_ok_and(|entries| entries.contains(&in_place)) {
@@ -119,11 +122,7 @@ impl Store {
     pub(crate) fn remove_version(&self, release: &Release) -> Result<(), JobError> {
         assert!(*release != self.factory, "the factory version is always kept");
         let (disk, folder) = (&*self.disk, version_folder(release));
-        let unmarked = {
-            let mut records = self.records();
-            let loaded = records.mark(release.id()) == Some(Mark::Loaded);
-            if loaded { records.set_mark(release.id(), None) } else { Ok(()) }
-        };
+        let unmarked = self.records().take_back(release.id());
         let removed = self.drafts.with(disk, &folder, |draft| {
             let mut built = self.built();
             built.retain(|other| other != release);

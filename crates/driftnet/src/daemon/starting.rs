@@ -51,7 +51,7 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
 fn needs_no_stop(data: &Result<Data>) -> bool {
     match data {
         Ok(Data { contents, .. }) => {
-            !contents.detector_may_have().any(|release| contents.is_rolled_back(release))
+            !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
         }
         Err(error) => error.is::<Taken>(),
     }

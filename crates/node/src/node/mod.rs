@@ -100,7 +100,6 @@ impl Node {
         let reporter = (!at_shore)
             .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
         let installed = Installed::new(&contents, settings.retention.versions);
-        let may_have = contents.detector_may_have().cloned().collect();
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record.clone()));
@@ -111,7 +110,7 @@ impl Node {
             table.add(&mut out, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(link.now, &ledger, may_have),
+            activator: Activator::new(link.now, &ledger, contents.detector_may_have),
             gossip: Gossip::new(&mut link, &ledger),
             transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
             installed,
