@@ -65,6 +65,12 @@ class TryingAgain(unittest.TestCase):
         self.flags(f"{back}; 23 called 3 check; 24 called 3", [])
         self.flags(f"{back}; 23 called 3; 24 load_failed 3; 25 activated 2; 99 called 3", [99])
 
+    def test_a_refusal_while_the_detector_is_down_counts_too(self):
+        down = "0 start; 1 activated 2; 4 load_failed 2; 5 called 3; 6 load_failed 3"
+        self.flags(f"{down}; 7 called 3; 8 activated 2", [7])
+        self.flags(f"{down}; 7 activated 2; 9 called 3", [9])
+        self.flags(f"{down}; 7 activated 2; 17 called 3", [])
+
     def test_three_times_in_a_run(self):
         tries = (
             f"{t} called 3; {t} load_failed 3; {t} load_failed 2; {t} activated 2"
