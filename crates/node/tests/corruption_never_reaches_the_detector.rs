@@ -151,3 +151,50 @@ fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
     assert_eq!(hook(&bench), Some((Hook::Activate, 1)));
     assert!(bench.run_job(Lane::Swaps), "the checkpoint is saved all the same");
 }
+
+/// Time passes with a detector whose `activate` alters this version. Returns how often it was given it.
+fn pass_altering(bench: &mut Bench, seconds: u64, version: &Published) -> usize {
+    let mut loads = 0;
+    for _ in 0..seconds {
+        bench.work(&Lane::ALL);
+        while let Some(call) = hook(bench) {
+            if call == (Hook::Activate, version.release.version.0) {
+                assert!(bench.holds(CURRENT, version));
+                corrupt(bench, version);
+                loads += 1;
+            }
+            bench.answer(true);
+            bench.work(&Lane::ALL);
+        }
+        bench.wait(1.0);
+    }
+    loads
+}
+
+#[test]
+fn a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_given_up() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    let loads = pass_altering(&mut bench, 3600, &second);
+    assert!((4..=10).contains(&loads), "{loads}");
+    assert!(bench.runs(&FLEET.factory));
+    bench.pass(3600);
+    assert!(bench.runs(&second));
+
+    // After an hour in good health it has no past.
+    bench.pass(3600);
+    corrupt(&bench, &second);
+    bench.pass(70);
+    assert!(bench.runs(&second));
+}
+
+#[test]
+fn a_newer_version_does_not_wait_for_one_that_keeps_being_altered() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    pass_altering(&mut bench, 1200, &second);
+    let third = publish(3, &second);
+    bench.deliver(&third);
+    assert_eq!(pass_altering(&mut bench, 30, &second), 0);
+    assert!(bench.runs(&third));
+}

@@ -21,7 +21,7 @@ use driftnet_base::{Time, backoff, seconds};
 use driftnet_release::{Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError, Mark};
 
-use super::{Installed, Stop, detector::Detector};
+use super::{Installed, Stop, detector::Detector, relapses::Relapses};
 use crate::{
     ledger::Ledger,
     output::{Event, Hook, Outputs},
@@ -63,6 +63,7 @@ pub(crate) struct Activator {
     refuses: Option<Version>,
     /// The last version that was found damaged after its `check`, and how many times.
     damaged: Option<(ReleaseId, u8)>,
+    relapses: Relapses,
     /// Tries that have failed since the detector last loaded a version.
     failures: u32,
     started: Time,
@@ -259,6 +260,9 @@ impl Activator {
         if self.change.is_some() {
             return;
         }
+        if let Some(chosen) = self.chosen.as_ref().filter(|chosen| installed.is_damaged(chosen)) {
+            self.relapses.note_damaged(now, chosen);
+        }
         // If a damaged version has nothing to fall back to, the detector must at least load it again once it is
         // repaired.
         let is_sure = |chosen| self.detector.surely_runs(chosen) && !installed.is_damaged(chosen);
@@ -266,7 +270,10 @@ impl Activator {
             self.standing = Standing::Unloaded;
         }
         let is_urgent = self.detector.time_gone(now).is_some();
+        // A version that keeps being damaged waits only while the detector has a sound one in its place.
+        let must_wait = |good| self.standing == Standing::Settled && self.relapses.must_wait(now, good);
         match installed.last_known_good(ledger) {
+            Some(good) if must_wait(good) => self.advance(now, out, installed, next, in_doubt),
             Some(good) if self.chosen.as_ref() != Some(good) => {
                 self.begin(now, out, good, false, Step::Verify)
             }
@@ -458,6 +465,7 @@ impl Activator {
     fn finish(&mut self, now: Time, out: &mut Outputs, release: Release, standing: Standing) {
         if standing == Standing::Settled {
             out.event(Event::Activated { version: release.version });
+            self.relapses.note_loaded(now);
         } else {
             self.retry_at = self.rest(now);
         }

@@ -6,6 +6,7 @@ mod detector;
 mod goals;
 mod installed;
 mod read_errors;
+mod relapses;
 mod relay_set;
 mod retries;
 mod route;
