@@ -200,21 +200,27 @@ impl Director<'_> {
         release: &Publish,
         fleet: &mut impl Fleet,
     ) -> Result<()> {
-        let Publish { version, delta, base, starts, ref sick, .. } = *release;
+        let Publish { version, delta, base, starts, ref sick, ref refused_by, .. } = *release;
         let sick = self.select(index, sick.as_ref().unwrap_or(&Boats(vec![Selector::All])), fleet);
         fleet.sicken(version, Sickness::of(release, sick))?;
         let starts = starts.unwrap_or(true);
+        let refused_by = match refused_by {
+            _ if !starts => self.scenario.chart.boats().collect(),
+            Some(boats) => self.select(index, boats, fleet),
+            None => Vec::new(),
+        };
         let base = base.unwrap_or_else(|| self.knowledge.newest_live());
         let model = self.models.get(&base).with_context(|| format!("version {base} is not published yet"))?;
         let model = model.changed(self.scenario.seed, version, delta.0);
         fleet.prepare(version, base, &model)?;
         let now = fleet.now(now);
-        fleet.publish(version, base, &model, starts)?;
+        fleet.publish(version, base, &model, &refused_by)?;
         self.record(
             now,
             SHORE,
             Happening::Publish { version, delta, base, starts, hash: model.hash().to_owned() },
         );
+        self.knowledge.releases.entry(version).and_modify(|release| release.refused_by = refused_by);
         self.models.insert(version, model);
         Ok(())
     }

@@ -51,7 +51,8 @@ pub(crate) struct State {
 
 pub(crate) struct Release {
     pub base: Version,
-    pub starts: bool,
+    /// The boats on which it does not load.
+    pub refused_by: Vec<Station>,
     /// In the order of signing, each with its percent.
     pub stages: Vec<(f64, BTreeSet<Station>)>,
 }
@@ -89,9 +90,9 @@ impl Knowledge {
         }
         let state = &mut self.stations[station];
         match *event {
-            Happening::Publish { version, base, starts, .. } => {
+            Happening::Publish { version, base, .. } => {
                 state.holds.insert(version);
-                self.releases.insert(version, Release { base, starts, stages: Vec::new() });
+                self.releases.insert(version, Release { base, refused_by: Vec::new(), stages: Vec::new() });
             }
             Happening::Stage { version, percent, ref includes } => {
                 self.drop_lost_stages(version);

@@ -47,8 +47,8 @@ pub trait Fleet {
         Ok(())
     }
 
-    /// Signs a release at shore. Unless it `starts`, the detector must fail to load it.
-    fn publish(&mut self, version: Version, base: Version, model: &Model, starts: bool) -> Result<()>;
+    /// Signs a release at shore. The detectors of the boats that it is `refused_by` must fail to load it.
+    fn publish(&mut self, version: Version, base: Version, model: &Model, refused_by: &[Station]) -> Result<()>;
 
     /// Says what a version that is about to be published does to the boats' health.
     fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()>;

@@ -177,7 +177,7 @@ impl Fleet for Processes<'_> {
         Ok(())
     }
 
-    fn publish(&mut self, version: Version, base: Version, _: &Model, _: bool) -> Result<()> {
+    fn publish(&mut self, version: Version, base: Version, _: &Model, _: &[Station]) -> Result<()> {
         let (bundle, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
         self.reach(SHORE)?;
         self.crew.inspector.publish(truth);

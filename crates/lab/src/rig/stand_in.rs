@@ -50,6 +50,8 @@ pub struct StandIn {
 impl StandIn {
     pub(super) fn command_line(scenario: &Scenario) -> Result<Vec<String>> {
         let lab = env::current_exe()?.to_str().context("the lab's path is not UTF-8; move it")?.to_owned();
+        let is_for_all = scenario.releases().all(|release| release.refused_by.is_none());
+        ensure!(is_for_all, "only in `sim` can a release be `refused_by` some boats");
         let duds = scenario.releases().filter(|release| release.starts == Some(false));
         let refusals = duds.map(|release| format!("--refuse={}", release.version));
         Ok([lab, "stand-in".into()].into_iter().chain(refusals).collect())

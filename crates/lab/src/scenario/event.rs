@@ -97,6 +97,7 @@ pub struct Publish {
     pub delta: Size,
     pub base: Option<Version>,
     pub starts: Option<bool>,
+    pub refused_by: Option<Boats>,
     pub health: Option<Share>,
     pub sick: Option<Boats>,
     pub sick_after: Option<Span>,

@@ -72,8 +72,8 @@ impl Scenario {
             self.check_boats(&when.boats, earlier)?;
         }
         match &event.action {
-            &Action::Publish(Publish { version, delta, base, ref sick, .. }) => {
-                sick.iter().try_for_each(|sick| self.check_boats(sick, earlier))?;
+            &Action::Publish(Publish { version, delta, base, ref sick, ref refused_by, .. }) => {
+                sick.iter().chain(refused_by).try_for_each(|boats| self.check_boats(boats, earlier))?;
                 ensure!(version > FACTORY, "version {FACTORY} is the factory's: publish a higher one");
                 ensure!(!publishes(earlier, version), "version {version} is published twice");
                 ensure!(

@@ -181,7 +181,7 @@ impl Fleet for SimFleet {
         act(self.radio.medium())
     }
 
-    fn publish(&mut self, version: u32, base: u32, model: &Model, starts: bool) -> Result<()> {
+    fn publish(&mut self, version: u32, base: u32, model: &Model, refused_by: &[Station]) -> Result<()> {
         let version = Version(version);
         let (release, bundle) = self.signer.publish(version, Version(base), model, self.world.radio)?;
         self.world.add_model(&release, self.signer.model(version), model.hash())?;
@@ -190,7 +190,7 @@ impl Fleet for SimFleet {
             Part::Delta,
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()),
         );
-        self.world.duds.extend((!starts).then_some(version));
+        refused_by.iter().for_each(|&boat| self.boats[boat].stand_in.duds.push(version.0));
         self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }

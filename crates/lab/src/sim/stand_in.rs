@@ -21,6 +21,8 @@ const ACTIVATE_LIMIT: Micros = 20 * SECOND;
 pub(super) struct StandIn {
     /// `None` unless the scenario has named this boat's detector.
     pub misbehaviour: Option<Misbehaviour>,
+    /// The versions that it fails to load.
+    pub duds: Vec<Version>,
     /// What it has loaded.
     pub has: Option<Version>,
 }
@@ -44,7 +46,7 @@ impl StandIn {
             _ => (load, load),
         };
         let opened = disk.model_hash(if hook == Hook::Activate { Path::new(CURRENT) } else { &folder });
-        let Some(index) = opened.filter(|_| !world.duds.contains(&version)) else {
+        let Some(index) = opened.filter(|_| !self.duds.contains(&version.0)) else {
             return vec![answer(load, false)];
         };
         let hash = world.hashes.get(&index).cloned().unwrap_or_else(|| index.to_string());

@@ -37,8 +37,6 @@ pub(super) struct World {
     pub math: Arc<SharedMath>,
     /// How long the detector takes to read a model.
     pub load_time: Micros,
-    /// The versions that the detector fails to load.
-    pub duds: BTreeSet<Version>,
     /// The versions that some station has heard a rollback of.
     pub rolled_back: BTreeSet<u32>,
     pub sicknesses: BTreeMap<Version, Sickness>,
@@ -68,7 +66,6 @@ impl World {
             corrupts: scenario.radio.corrupt.0 > 0.0,
             math: Arc::default(),
             load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,
-            duds: BTreeSet::new(),
             rolled_back: BTreeSet::new(),
             sicknesses: BTreeMap::new(),
             chart: scenario.chart.clone(),
