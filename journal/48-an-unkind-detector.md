@@ -115,3 +115,26 @@ polluter had already sent spoilt other chunks, and the honest neighbour that fin
 share is dropped first, and nobody else is blamed. That run takes 21 s, and the worst of 172 seeds 33 s. Before, one seed in 108 took longer.
 
 A withdrawn manifest stays in the log for good if the daemon restarts before its version is removed. It does no harm there.
+
+## What was left
+
+**A needless `stop`.** A start took every marked folder for one that the detector may have, but a mark reads the same whether `check` or `activate` had the
+version. The outside check saw sound detectors stopped in both of two runs: for a version that was only checked, and for one that had been refused, replaced by
+the fallback, and then built again as an ingredient.
+
+| Option | |
+|---|---|
+| Remove the folder sooner | A kill can always come first, and an ingredient must stay |
+| More kinds of mark | Three of the four would need a twin, and the second case would remain |
+| **The log lists the versions that `current` has pointed at since one last loaded** | The swap writes it first, so it is exact. A fallback needs no write, and so a revert is no slower |
+
+**An `activate` that alters the model.** The boat loaded such a version 61 times in an hour. It now waits before it returns, from the third time on and twice as long
+each time, as it does for a model that brings the computer down. Nothing is given up, so seed 162's bad disk costs 30 s. The activator's usual backoff would not do: it ends at
+two minutes, and a success resets it. An `activate` that alters *every* model still reloads once in a round of the scrub. To pause then, the boat would have to run a model that it knows is damaged.
+
+**A process with no tag,** once the daemon and its supervisor have both been killed, still escapes, and the promises now say so. A resource limit could serve as a tag that
+`env -i` does not clear. We did not build that: systemd already closes the gap, and nothing would look for the process until a daemon starts again.
+
+**The outside check's rule for trying again** was reviewed by someone who had not changed it. Of 300,000 random records, the new rule flags all 106,584 that the old one does, and
+25,905 more. It is also stricter than the daemon, which goes on offering a new version, with backoff, while the detector refuses its fallback. The check's detector refuses a fallback
+only if a command times out, so no run has met that.

@@ -48,7 +48,13 @@ pub trait Fleet {
     }
 
     /// Signs a release at shore. The detectors of the boats that it is `refused_by` must fail to load it.
-    fn publish(&mut self, version: Version, base: Version, model: &Model, refused_by: &[Station]) -> Result<()>;
+    fn publish(
+        &mut self,
+        version: Version,
+        base: Version,
+        model: &Model,
+        refused_by: &[Station],
+    ) -> Result<()>;
 
     /// Says what a version that is about to be published does to the boats' health.
     fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()>;

@@ -125,5 +125,6 @@ fn is_settled(
 fn may_run(knowledge: &Knowledge, island: &State, boat: Station, version: Version) -> bool {
     let release = &knowledge.releases[&version];
     let known = |percent: &f64| island.stages.get(&version).is_some_and(|widest| percent <= widest);
-    !release.refused_by.contains(&boat) && release.stages.iter().any(|(percent, boats)| known(percent) && boats.contains(&boat))
+    !release.refused_by.contains(&boat)
+        && release.stages.iter().any(|(percent, boats)| known(percent) && boats.contains(&boat))
 }

@@ -81,4 +81,11 @@ fn the_table_of_verdicts_tells_good_from_bad() {
     let table = verdicts::table(2, 1);
     assert!(table.contains("| Good | 1000 | 3, 25, 100 | 0 | 0 | 0 | 0 | 0 | 2 |"), "{table}");
     assert!(table.contains("| Drop of 0.05 | 1000 | 3, 25, 100 | 2 | 0 | 0 | 0 | 0 | 0 |"), "{table}");
+    for with_silent_canaries in [
+        "| Good; one canary is cut off | 3 | 50, 100 | 0 | 0 | 0 | 0 | 0 | 2 |",
+        "| Drop of 0.05; one canary is cut off | 12 | 25, 100 | 2 | 0 | 0 | 0 | 0 | 0 |",
+        "| Drop of 0.05; a third of the boats are cut off | 30 | 30, 100 | 2 | 0 | 0 | 0 | 0 | 0 |",
+    ] {
+        assert!(table.contains(with_silent_canaries), "{table}");
+    }
 }
