@@ -5,6 +5,9 @@ tuning! {
 
     /// Control slots in an election (journal 14).
     steps: usize = 12,
+    /// There are fewer if they would span more than this share of a round. Until a listener has heard some of the round,
+    /// it cannot say what it will lack (journal 67).
+    election_share: f64 = 0.8,
     /// The length of the first of them, of each later one, and of a slot outside the election, in frame times (journal 14).
     first_step_frames: f64 = 6.8,
     step_frames: f64 = 1.5,
@@ -25,7 +28,7 @@ tuning! {
     // The coordinator.
 
     /// Standard deviations of loss that a round allows for, from chance alone (journal 14).
-    chance_margin: f64 = 3.0,
+    chance_margin: f64 = 2.6,
     /// The same for uneven links and fades. It is quicker to top some listeners up than to wait for all (journal 12).
     uneven_margin: f64 = 1.2,
     /// Frames to spare even with no loss: a sender may start late, and a listener must decode before its turn (journal 12).
@@ -109,7 +112,6 @@ tuning! {
     /// The most claims of others that one beacon repeats (journal 58).
     repeated_claims: usize = 8,
 
-    own: bool = true,
     // The guard.
 
     /// Whether a schedule is believed only once two beacons agree on it (journal 27).

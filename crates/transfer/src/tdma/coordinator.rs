@@ -125,12 +125,14 @@ impl Coordinator {
     /// `None` until some listener has timed a batch.
     pub fn params(&self, from: u64, delay: u32) -> Option<Params> {
         let overhead = self.frame_time().saturating_sub(self.limits.nominal + NOISE);
+        let frame_time = self.frame_time().as_micros() as u32;
         let params = Params {
             from,
-            frame_time: self.frame_time().as_micros() as u32,
+            frame_time,
             delay,
             delivery: Fraction::nearest(self.planned_delivery()),
-            frames: self.frames_for_a_chunk(),
+            // A relay gets the end of a chunk that much late, and must still have time to pass it on.
+            frames: self.frames_for_a_chunk().saturating_add((delay / frame_time) as u16),
             overhead: overhead.as_micros().try_into().unwrap_or(u16::MAX),
             duty: self.limits.duty,
         };

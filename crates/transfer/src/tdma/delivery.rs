@@ -25,6 +25,8 @@ pub(super) struct Delivery {
     /// Whether this boat alone is sending to it in this round, and at the full pace.
     pub is_clear: bool,
     had_a_clear_round: bool,
+    /// Whether it has spoken late enough in this round to have had a figure.
+    pub has_reported: bool,
     /// Such rounds in a row of which it has reported nothing.
     unheard: u8,
 }
@@ -54,10 +56,9 @@ impl Delivery {
         self.ranked[ROUNDS - 1].or(so_far.copied()).unwrap_or(Fraction::ONE)
     }
 
-    /// Only a boat that `has_spoken` in this round can be known to have heard nothing.
-    pub fn end_round(&mut self, has_spoken: bool) {
+    pub fn end_round(&mut self) {
         let was_clear = std::mem::take(&mut self.is_clear);
-        if was_clear && has_spoken {
+        if std::mem::take(&mut self.has_reported) && was_clear {
             self.unheard = if self.is_listening() { 0 } else { self.unheard.saturating_add(1) };
         }
         if self.is_listening() {
@@ -128,7 +129,7 @@ mod tests {
         for (is_clear, best) in [(true, POOR), (false, Fraction::ONE)] {
             let mut delivery = Delivery { is_clear, ..Delivery::default() };
             delivery.hear(Some(POOR));
-            delivery.end_round(true);
+            delivery.end_round();
             assert_eq!(delivery.best(), best);
         }
     }

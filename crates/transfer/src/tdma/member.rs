@@ -340,7 +340,7 @@ impl Member {
         {
             interferers.learn(gap, slow_sender == Some(sender));
         }
-        if self.has_won && self.config.learn_interferers && self.config.own {
+        if self.has_won && self.config.learn_interferers {
             interferers.end_turn(self.suspect.filter(|_| self.is_slowed).map(|it| it.boat));
         }
     }
@@ -392,14 +392,15 @@ impl Member {
     }
 
     fn take_step(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals, step: usize) {
-        self.election.step = step;
+        let steps = self.timing.round.steps().count();
+        (self.election.step, self.election.steps_left) = (step, steps.saturating_sub(step + 1));
         let is_delegate = topology.role.is_delegate || self.timing.coordinator.is_some();
         self.speaks = is_delegate || self.volunteers_for > 0;
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
         let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
         let may_claim = step > 0
             && (is_delegate || self.speaks && self.since.heard > STALLED_AFTER)
-            && (bids_were_heard || cx.speaks(BLIND_CLAIMS / self.config.steps as f64));
+            && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
         let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology));
         self.timer.take_step(cx.rng, &self.timing.round, now, step, beacons);
@@ -505,6 +506,7 @@ impl Member {
         self.hear_fleet_news(cx, from, beacon);
         let peer = topology.entry(from);
         peer.hear(beacon, &self.utility);
+        peer.delivery.has_reported |= self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
         if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {
             peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };

@@ -152,7 +152,7 @@ impl Peer {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.progress.serve(chunks, utility);
         }
-        self.delivery.end_round(self.silent == 0);
+        self.delivery.end_round();
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.

@@ -20,6 +20,8 @@ use super::{Config, Params, Schedule};
 const BEACONS_A_FRAME: f64 = 9.0;
 /// Under a cap, two senders that defer to each other have found that out after this many runs.
 const EARLY_RESTS: usize = 3;
+/// A bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
+const FEWEST_STEPS: u32 = 5;
 
 pub(super) struct Round {
     pub span: Range<u64>,
@@ -46,8 +48,10 @@ impl Round {
     }
 
     fn new(config: &Config, params: Params, start: u64) -> Self {
-        let (frame, steps) = (u64::from(params.frame_time), config.steps as u32);
+        let frame = u64::from(params.frame_time);
         let few = u64::from(params.delay).div_ceil(frame) as u32;
+        let steps_that_fit = (f64::from(params.frames) * config.election_share) as u32 / few.max(1);
+        let steps = steps_that_fit.max(FEWEST_STEPS).min(config.steps as u32);
         let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
         let duty = params.duty.get();
         let run_ms =

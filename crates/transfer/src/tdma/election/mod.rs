@@ -47,6 +47,7 @@ pub(super) struct Election {
     id: BoatId,
     position: Option<Position>,
     pub step: usize,
+    pub steps_left: usize,
     pub own: Claim,
     /// The score in our last beacon.
     pub bid: u16,
@@ -72,7 +73,7 @@ struct Known {
 
 impl Election {
     pub fn new(id: BoatId, position: Option<Position>) -> Self {
-        Self { id, position, step: 0, own: Claim::default(), bid: 0, own_changed: 0, obstacle: None, known: Vec::new() }
+        Self { id, position, step: 0, steps_left: 0, own: Claim::default(), bid: 0, own_changed: 0, obstacle: None, known: Vec::new() }
     }
 
     /// Takes a boat's claim, at first or second hand.
@@ -222,7 +223,7 @@ impl Election {
         let bid = self.own.score.min(self.bid);
         let rivals =
             topology.peers.iter().filter(|peer| (peer.bid, peer.id) > (bid, self.id)).filter(is_free);
-        let (gone, left) = (self.step as i32 - 1, config.steps as i32 - 1 - self.step as i32);
+        let (gone, left) = (self.step as i32 - 1, self.steps_left as i32);
         (rivals.count() as f64) < config.impatience.powi(gone).min(config.sorted_a_step.powi(left))
     }
 

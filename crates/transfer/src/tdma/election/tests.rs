@@ -20,7 +20,7 @@ impl Boat {
     fn decide(&mut self, step: usize, most_jammed: Option<f64>) -> Option<&'static str> {
         let Self { topology, plan, election } = self;
         let utility = &utility();
-        election.step = step;
+        (election.step, election.steps_left) = (step, Config::default().steps - 1 - step);
         election.decide(Situation { topology, plan, utility, most_jammed, may_claim: step > 0 });
         election.bid = election.own.score;
         election.obstacle
