@@ -10,6 +10,8 @@ use driftnet_base::Time;
 
 /// The slew in one round, once a boat has settled in: several times what two clocks drift apart.
 const SETTLED_SLEW: u64 = 3000;
+/// Each hop joins a little behind the last, and the error is passed on for this many rounds before it is made up.
+const SETTLING_ROUNDS: u8 = 5;
 /// The clock leaps only if, in one round, more than one beacon in this many was too far ahead.
 const OUTVOTED: usize = 3;
 /// And only to where this many of them agree, since each altered one says something else.
@@ -19,8 +21,10 @@ const LEADS_KEPT: usize = 32;
 pub(super) struct Clock {
     /// The schedule's clock, less ours.
     offset: u64,
-    /// The slew that this round allows, and what is left of it. It halves from round to round until it has settled.
+    /// The slew that this round allows, and what is left of it. 
     slew: u64,
+    /// Rounds until it has settled.
+    settles_in: u8,
     slew_left: u64,
     /// This round's beacons: how many came, how many were too far ahead, and by how much the first few of those were.
     heard: usize,
@@ -36,7 +40,7 @@ impl Clock {
 
     fn with_slew(offset: u64, slew: u64) -> Self {
         let slew = slew.max(SETTLED_SLEW);
-        Self { offset, slew, slew_left: slew, heard: 0, refused: 0, leads: Vec::new() }
+        Self { offset, slew, settles_in: SETTLING_ROUNDS, slew_left: slew, heard: 0, refused: 0, leads: Vec::new() }
     }
 
     pub fn read(&self, now: Time) -> u64 {
@@ -67,7 +71,8 @@ impl Clock {
         let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1] - leads[0] <= delay);
         *self = match agreed.filter(|_| self.refused * OUTVOTED > self.heard) {
             Some(leads) => Self::with_slew(self.offset.wrapping_add(leads[0]), delay),
-            None => Self::with_slew(self.offset, self.slew / 2),
+            None if self.settles_in > 1 => Self { settles_in: self.settles_in - 1, ..Self::with_slew(self.offset, self.slew) },
+            None => Self::with_slew(self.offset, 0),
         };
     }
 }

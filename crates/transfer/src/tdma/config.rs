@@ -20,7 +20,10 @@ tuning! {
     /// Under a cap, a run of symbols and the rest after it take at most this long together (journal 59).
     capped_period_ms: u64 = 400,
     /// Runs take this much of what the cap allows, which leaves the rest for talk (journal 67).
-    cap_fill: f64 = 0.94,
+    cap_fill: f64 = 0.96,
+    /// Two senders' clocks differ, so short runs hold the air for longer than they should. A cap that allows `n` frames in
+    /// ten seconds therefore leaves at least `(cap_scant_frames / n)²` of them unused (journal 67).
+    cap_scant_frames: f64 = 125.0,
     /// A round's first rests have room for this many more frames between them. Senders whose radios defer to each
     /// other spill into those, until one of them stops (journal 67).
     cap_spare_frames: f64 = 45.0,

@@ -16,6 +16,8 @@ const SLOWEST: f64 = 1.25;
 
 pub(super) struct Pings {
     to: BoatId,
+    /// The first answer starts the count afresh, since pings until then may have waited behind our own symbols.
+    is_answered: bool,
     sent: u32,
     /// When each was sent.
     unanswered: BTreeSet<u32>,
@@ -25,15 +27,11 @@ pub(super) struct Pings {
 
 impl Pings {
     pub fn new(to: BoatId) -> Self {
-        Self { to, sent: 0, unanswered: BTreeSet::new(), trips: Recent::default() }
+        Self { to, is_answered: false, sent: 0, unanswered: BTreeSet::new(), trips: Recent::default() }
     }
 
-    /// Trips that keep getting quicker were waiting behind our own symbols, as when other traffic has slowed those.
     pub fn are_enough(&self) -> bool {
-        let times = || self.trips.iter().map(round_trip);
-        let newer = times().take(PONGS / 2).sum::<i32>() / (PONGS / 2) as i32;
-        let have_settled = times().take(PONGS).skip(PONGS / 2).any(|older| older <= newer);
-        self.trips.len() >= PONGS && have_settled || self.sent >= MAX_PINGS
+        self.trips.len() >= PONGS || self.sent >= MAX_PINGS
     }
 
     pub fn ping(&mut self, now: Time) -> Message {
@@ -46,9 +44,13 @@ impl Pings {
     /// Only the first answer to a ping counts. Any other is a copy, and may have been altered.
     pub fn handle_pong(&mut self, now: Time, sender: BoatId, sent: u32, heard: u32) {
         let now = now.0 as u32;
+        if sender != self.to || !self.unanswered.remove(&sent) {
+            return;
+        }
+        if !self.is_answered {
+            *self = Self { is_answered: true, ..Self::new(self.to) };
         // A longer trip has waited in a queue. A schedule on that figure would find every beacon early.
-        if sender == self.to && self.unanswered.remove(&sent) && now.wrapping_sub(sent) <= 2 * LONGEST_LATENCY
-        {
+        } else if now.wrapping_sub(sent) <= 2 * LONGEST_LATENCY {
             self.trips.push((heard.wrapping_sub(sent) as i32, now.wrapping_sub(heard) as i32));
         }
     }
@@ -94,7 +96,7 @@ mod tests {
     #[test]
     fn the_least_latency_and_the_jitter_are_found_whatever_the_other_clock_reads() {
         let (mut pings, mut rng) = (Pings::new(BoatId(2)), Rng::with_seed(1));
-        for sent in (0..PONGS as u64).map(|count| count * 6000) {
+        for sent in (0..=PONGS as u64).map(|count| count * 6000) {
             let heard = sent + 20_000 + rng.u64(..10_000);
             pings.ping(Time(sent));
             let other_clock = (heard as u32).wrapping_add(u32::MAX - 50_000);

@@ -23,6 +23,9 @@ const OLDEST: u64 = 1 << 40;
 /// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow, as under a
 /// cap, it lasts as long as this many take to send.
 const LEASE_IN_CHUNKS: u32 = 16;
+/// A cap holds over any span this long. A schedule may always use this much of it.
+const CAP_WINDOW: Duration = seconds(10);
+const LEAST_FILL: f64 = 0.35;
 
 #[derive(Clone)]
 pub(super) struct Limits {
@@ -46,7 +49,7 @@ impl Limits {
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
-        let duty = if radio.is_capped() { Fraction::floor(radio.share * config.cap_fill) } else { Fraction::ONE };
+        let duty = if radio.is_capped() { duty(radio, config) } else { Fraction::ONE };
         let lease =
             seconds(config.lease_s).max((nominal * u32::from(symbols) * LEASE_IN_CHUNKS).div_f64(duty.get()));
         Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
@@ -80,6 +83,13 @@ impl Limits {
             && schedule.latency <= LONGEST_LATENCY
             && schedule.next.iter().chain([&schedule.params]).all(|&params| self.clamp(params) == params)
     }
+}
+
+/// The share of the time that a schedule may use under a cap.
+fn duty(radio: &Radio, config: &Config) -> Fraction {
+    let frames = radio.share * CAP_WINDOW.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM));
+    let fill = (1.0 - (config.cap_scant_frames / frames).powi(2)).min(config.cap_fill).max(LEAST_FILL);
+    Fraction::floor(radio.share * fill).max(Fraction(1))
 }
 
 #[cfg(test)]

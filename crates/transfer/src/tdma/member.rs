@@ -78,7 +78,7 @@ pub(super) struct Member {
 
     // This round.
     has_won: bool,
-    pub turn: Option<Turn>,
+    turn: Option<Turn>,
     empty_turns: u8,
     /// The sender that this round's turn might be slowed by, and whether it has been.
     suspect: Option<Interferer>,
@@ -90,6 +90,7 @@ pub(super) struct Member {
 
 /// Rounds since each thing last happened.
 struct Since {
+    joined: u8,
     /// This boat had something to give; a neighbour had; any boat had, as far as we have heard.
     gave: u8,
     neighbour_gave: u8,
@@ -118,7 +119,7 @@ impl Member {
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
             duty_cycle: DutyCycle::default(),
-            since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
+            since: Since { joined: 0, gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
             deadline: cx.now,
             volunteers_for: 0,
             speaks: is_coordinator,
@@ -158,6 +159,11 @@ impl Member {
     /// Whether any boat, however far off, is known to have had something to give lately.
     pub fn is_live(&self) -> bool {
         self.since.anyone_gave < IDLE_AFTER / 2
+    }
+
+    /// A boat that asks early on has only yet to hear of the schedule, and an answer would jam its first rounds.
+    pub fn may_answer_a_pull(&self) -> bool {
+        self.turn.is_none() && self.since.joined > DESERTED_AFTER / 2
     }
 
     fn is_starved(&self) -> bool {
@@ -327,8 +333,8 @@ impl Member {
         }
         self.learn_interferers(&mut topology.interferers, arrivals);
         arrivals.clear();
-        let Since { gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
-        for rounds in [gave, neighbour_gave, anyone_gave, served, heard, fed] {
+        let Since { joined, gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
+        for rounds in [joined, gave, neighbour_gave, anyone_gave, served, heard, fed] {
             *rounds = rounds.saturating_add(1);
         }
     }

@@ -242,7 +242,9 @@ impl Tdma {
             how,
             coordinator = coordinator.0,
             frames = params.frames,
-            frame_time = params.frame_time
+            frame_time = params.frame_time,
+            latency = timing.schedule.latency,
+            delay = params.delay
         );
         let is_new_stream = !self.carries(stream);
         (self.member, self.probe, self.quiet_until) = (Member::new(cx, self.config, timing), None, cx.now);
@@ -302,11 +304,11 @@ impl Tdma {
         let symbols = cx.chunks.code(ask.chunk).map_or(0, |code| ask.missing.min(code.needed));
         let is_charged = self.is_engaged() && (is_for_us || is_carried);
         let has_room = !is_charged || self.air_for_pulls.take(cx.now, self.pull_cost(cx, symbols));
-        let has_turn = is_carried && self.member.as_ref().is_some_and(|member| member.turn.is_some());
+        let must_wait = is_carried && self.member.as_ref().is_some_and(|member| !member.may_answer_a_pull());
         if !is_for_us {
             return;
         }
-        if !has_room || has_turn || self.shared(cx.now).is_paused {
+        if !has_room || must_wait || self.shared(cx.now).is_paused {
             return note!(cx, "not_sent", "no_air_for_a_pull", chunk = ask.chunk.number);
         }
         if self.is_worth_a_schedule(cx, ask) {

@@ -25,6 +25,8 @@ const MANIFEST_FIRST: Duration = millis(1200);
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
 const PING_EVERY: Duration = millis(6);
+/// The link to the boat that asked may have faded, so this many others are tried.
+const MOST_UNANSWERED: u8 = 4;
 /// A boat answers pings and batches only this often, once it has used up what it can save.
 const ANSWER_EVERY: Duration = millis(50);
 pub(super) const ANSWERS_SAVED: Duration = seconds(60);
@@ -87,6 +89,8 @@ pub(super) struct Probe {
     code: Code,
     coordinator: Coordinator,
     pings: Pings,
+    /// How many boats have not answered them.
+    unanswered: u8,
     only_pings: bool,
     /// When the first batch went, and how many symbols have.
     began: Time,
@@ -114,7 +118,7 @@ impl Probe {
         }
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
         let began = cx.now + if only_pings { Duration::ZERO } else { MANIFEST_FIRST };
-        Some(Self { chunk, code, coordinator, pings, only_pings, began, sent: 0, wake_at: began })
+        Some(Self { chunk, code, coordinator, pings, unanswered: 0, only_pings, began, sent: 0, wake_at: began })
     }
 
     pub fn hear(&mut self, cx: &Context, from: BoatId, message: &Message) {
@@ -141,6 +145,10 @@ impl Probe {
         self.wake_at = cx.now + PING_EVERY;
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
         let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.code.needed;
+        if self.pings.are_enough() && self.pings.latency().is_none() && self.unanswered < MOST_UNANSWERED {
+            let other = cx.rng.choice(cx.neighbours.iter().map(|(boat, _)| boat).collect::<Vec<_>>());
+            (self.pings, self.unanswered) = (Pings::new(other.unwrap_or(cx.id)), self.unanswered + 1);
+        }
         if is_late && self.sent.is_multiple_of(BATCH.into()) && !self.pings.are_enough() {
             self.began += PING_EVERY;
             cx.broadcast(&self.pings.ping(cx.now));

@@ -90,10 +90,13 @@ impl Timing {
         let is_ours = beacon.tag == self.schedule.tag()
             && beacon.schedule.is_none_or(|other| name(&other) == name(&self.schedule))
             && self.clock.read(now) <= arrival + STALE + u64::from(self.schedule.params.delay);
+        let is_behind = arrival > self.clock.read(now) + self.config.guard_us;
         if !(is_ours && self.clock.sync(now, arrival, self.config.limit_clock_slew)) {
             self.news = self.news.max(1);
             return Heard::Foreign;
         }
+        // Our other neighbours are probably as far behind, and would otherwise hear it only in the next round.
+        self.news = self.news.max(2 * u8::from(is_behind));
         let Some(other) = beacon.schedule.filter(|other| other.expires != self.schedule.expires) else {
             return Heard::InStep;
         };
