@@ -402,6 +402,11 @@ impl Member {
         (self.election.step, self.election.steps_left) = (step, steps.saturating_sub(step + 1));
         let is_delegate = topology.role.is_delegate || self.timing.coordinator.is_some();
         self.speaks = is_delegate || self.volunteers_for > 0;
+        if step > 0 && !self.speaks && !self.election.own.state.is_claimed {
+            // A listener has nothing to say or decide until the election closes.
+            self.timing.age_news();
+            return self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), step + 1);
+        }
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
         let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
         let may_claim = step > 0
@@ -465,7 +470,8 @@ impl Member {
         let (is_first_step, own) = (self.election.step == 0, self.election.own);
         // One strait that misses a change of parameters cuts off all that is behind it.
         let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
-        let invites = topology.peers.iter().any(|peer| peer.is_presumed && peer.silent > 0 && peer.is_delegate);
+        let has_not_joined = |peer: &Peer| peer.is_presumed && peer.silent > 0 && peer.is_delegate;
+        let invites = topology.peers.iter().any(has_not_joined) || self.timing.is_renewal_overdue();
         let describes =
             self.timing.is_news() || warns || is_first_step && (invites || topology.speaks(cx, DESCRIPTIONS));
         let [one_hop, two_hop] = self.election.claims_to_repeat(&self.config, topology);

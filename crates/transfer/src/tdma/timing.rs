@@ -121,6 +121,11 @@ impl Timing {
         self.round.span.end.min(self.schedule.expires)
     }
 
+    /// A neighbour that has the renewal will pass it on, once it hears that we lack it.
+    pub fn is_renewal_overdue(&self) -> bool {
+        self.schedule.expires < self.round.span.end + self.limits.lease.as_micros() as u64 / 2
+    }
+
     pub fn rounds_in_a_lease(&self) -> f64 {
         self.limits.lease.as_micros() as f64 / self.round.length() as f64
     }
