@@ -129,8 +129,7 @@ impl<F: Clone> Links<F> {
             let Reverse((_, from)) = self.timers.pop().expect("a frame is due");
             let (to, frame) = self.ports[from].on_air.take().expect("only a frame on the air ends");
             let reached = self.receiving[to].take_if(|sender| *sender == from).is_some();
-            let link = medium.hearers[from].binary_search(&to).map_or(0..0, |link| link..link + 1);
-            medium.carry(from, link, frame, |_| reached, arrive);
+            medium.carry(from, medium.towards(from, to), frame, |_| reached, arrive);
             contenders.extend([from, to]);
             contenders.extend(std::mem::take(&mut self.waiting[to]).iter().map(Station::from));
         }

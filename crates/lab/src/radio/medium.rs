@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use driftnet_release::BitSet;
 use rand::RngExt;
 
 use super::{AirUse, Arrival, Flips, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade};
@@ -18,6 +19,8 @@ pub struct Medium {
     pub(super) placings: u64,
     /// For each station, in rising order, those in range.
     pub(super) hearers: Vec<Vec<Station>>,
+    /// The same, small enough to stay in the processor's cache.
+    in_range: Vec<BitSet>,
     /// For each station, those within carrier-sense distance.
     pub(super) sensers: Vec<Vec<Station>>,
     /// In step with `hearers`.
@@ -53,6 +56,7 @@ impl Medium {
             sea: Sea::new(scenario.chart.points(), scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
             placings: 0,
             hearers: vec![Vec::new(); stations],
+            in_range: vec![BitSet::default(); stations],
             sensers: Vec::new(),
             links: vec![Vec::new(); stations],
             parted: BTreeMap::new(),
@@ -167,7 +171,13 @@ impl Medium {
     }
 
     pub(super) fn in_range(&self, a: Station, b: Station) -> bool {
-        self.sea.are_within(1.0, a, b)
+        self.in_range[a].contains(b as u16)
+    }
+
+    /// Where `to` is among the hearers of `from`, or an empty range.
+    pub(super) fn towards(&self, from: Station, to: Station) -> Range<usize> {
+        let before = self.in_range[from].count_common(&BitSet::full(to as u16));
+        before..before + usize::from(self.in_range(from, to))
     }
 
     pub(super) fn airtime(&self, length: usize) -> Micros {
@@ -228,6 +238,7 @@ impl Medium {
     fn relink(&mut self) {
         let hearers = self.sea.within(1.0);
         for (from, now) in hearers.iter().enumerate().filter(|&(from, now)| *now != self.hearers[from]) {
+            self.in_range[from] = now.iter().map(|&to| to as u16).collect();
             let before = self.hearers[from].iter().map(|&to| (from, to));
             self.parted.extend(before.zip(self.links[from].drain(..)));
             self.links[from].extend(now.iter().map(|&to| {

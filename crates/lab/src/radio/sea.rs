@@ -119,7 +119,7 @@ impl Sea {
     }
 
     /// Whether two different stations are at most `range` apart and not cut off from each other.
-    pub fn are_within(&self, range: f64, a: Station, b: Station) -> bool {
+    fn are_within(&self, range: f64, a: Station, b: Station) -> bool {
         self.square_distance(a, b) <= (range + ROUNDING).powi(2) && a != b
     }
 

@@ -15,6 +15,9 @@ use driftnet_release::{Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, Width, Xor
 
 /// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
 const CODEWORD_BUDGET: usize = 1 << 30;
+/// With one, each use of a symbol would miss the processor's cache for its reference count. With all, threads would
+/// contend for one count.
+const SYMBOLS_IN_A_BUFFER: usize = 32;
 /// The receivers of one sender decode within a round or two of each other, so few subtractions need remembering.
 const SUBTRACTIONS_KEPT: usize = 256;
 
@@ -76,10 +79,12 @@ impl SharedMath {
             (chunk.clone(), memory.codewords.get(&(code, hash)).cloned())
         };
         let codeword = known.unwrap_or_else(|| self.make_room(code, hash));
-        // A buffer for each symbol, or all threads would contend for one reference count.
-        let own = |symbol: Symbol| Bytes::copy_from_slice(&symbol.bytes);
-        let symbols =
-            codeword.get_or_init(|| code.encode(&chunk, 0..code.length()).into_iter().map(own).collect());
+        let symbols = codeword.get_or_init(|| {
+            code.encode(&chunk, 0..code.length())
+                .chunks(SYMBOLS_IN_A_BUFFER)
+                .flat_map(in_one_buffer)
+                .collect()
+        });
         Some(then(chunk, symbols))
     }
 
@@ -249,6 +254,11 @@ impl Math for SharedMath {
         self.learn().decompressed.insert(place(bytes), plain.clone());
         Some(plain)
     }
+}
+
+fn in_one_buffer(symbols: &[Symbol]) -> impl Iterator<Item = Bytes> {
+    let buffer = Bytes::from(Vec::from_iter(symbols.iter().map(|symbol| &symbol.bytes[..])).concat());
+    (0..symbols.len()).map(move |at| buffer.slice(at * SYMBOL_SIZE..(at + 1) * SYMBOL_SIZE))
 }
 
 fn has_seen(seen: &[Option<Bytes>], symbol: &Symbol) -> bool {
