@@ -372,7 +372,7 @@ impl Node {
             }
             let goals = Goals::of(installed, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
-            let in_doubt = gossip.in_doubt(link);
+            let in_doubt = next.is_some() && gossip.in_doubt(link);
             activator.poll(link.now, out, ledger, installed, next, in_doubt);
             goals
         };
