@@ -14,6 +14,8 @@ const MAX_BOATS: usize = 256;
 const FORGET_AFTER: Duration = seconds(60);
 /// A boat that has gone looks needier with every chunk, so it gets only this many offers until it speaks.
 const MAX_UNANSWERED: u8 = 5;
+/// Losses alone often leave this many offers in a row untaken, and a boat's only provider must not slow down for them.
+const CHANCE_UNTAKEN: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct Needs(BTreeMap<StreamId, Crowd>);
@@ -53,7 +55,8 @@ impl Needs {
     /// The boat rests for a time within `rest`, which doubles with each offer that it does not take.
     pub fn offered(&mut self, now: Time, boat: BoatId, stream: StreamId, rest: Range<Duration>) {
         if let Some(need) = self.0.get_mut(&stream).and_then(|crowd| crowd.boats.get_mut(boat)) {
-            need.rests_until = now + backoff(rest.start, need.untaken.into(), rest.end);
+            need.rests_until =
+                now + backoff(rest.start, need.untaken.saturating_sub(CHANCE_UNTAKEN).into(), rest.end);
             (need.unanswered, need.untaken) = (need.unanswered + 1, need.untaken.saturating_add(1));
         }
     }
