@@ -5,20 +5,27 @@ use std::{collections::VecDeque, path::PathBuf};
 use bytes::Bytes;
 pub use driftnet_release::Hook;
 use driftnet_release::{BoatId, Record, Verified, Version};
-use driftnet_store::Job;
+use driftnet_store::{Job, JobError};
 use serde::{Deserialize, Serialize};
 
 /// The queue of all that a node asks for, but for frames. Each notice keeps its place among the outputs.
-#[derive(Default)]
-pub(crate) struct Outputs(VecDeque<Queued>);
+///
+/// `E` is for code that wraps a node and has events of its own.
+pub struct Outputs<E = Event>(VecDeque<Queued<E>>);
 
-enum Queued {
-    Output(Output),
+enum Queued<E> {
+    Output(Output<E>),
     Notice(Notice),
 }
 
-impl Outputs {
-    pub fn push(&mut self, output: Output) {
+impl<E> Default for Outputs<E> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<E: From<Event>> Outputs<E> {
+    pub fn push(&mut self, output: Output<E>) {
         self.0.push_back(Queued::Output(output));
     }
 
@@ -27,7 +34,7 @@ impl Outputs {
     }
 
     /// The next output. Any notices ahead of it are dropped.
-    pub fn pop(&mut self) -> Option<Output> {
+    pub fn pop(&mut self) -> Option<Output<E>> {
         let Queued::Output(output) = self.0.pop_front()? else { return self.pop() };
         Some(output)
     }
@@ -45,12 +52,12 @@ impl Outputs {
         self.push(Output::Job(job));
     }
 
-    pub fn event(&mut self, event: Event) {
+    pub fn event(&mut self, event: E) {
         self.push(Output::Event(event));
     }
 
     pub fn disk_error(&mut self, error: &impl ToString) {
-        self.event(Event::DiskError { error: error.to_string() });
+        self.event(Event::DiskError { error: error.to_string() }.into());
     }
 
     pub fn answer(&mut self, ticket: Ticket, result: Result<(), String>) {
@@ -72,6 +79,9 @@ pub enum Notice {
     Saved(Verified<Record>),
     /// The operator handed in these new records. With a ticket, they are synced and its confirmation follows.
     HandedIn(Vec<Verified<Record>>, Option<Ticket>),
+    /// The ends of two jobs that only shore asks for.
+    NoteSaved(Result<(), JobError>),
+    Archived(Result<(), JobError>),
     /// The node has acted on all that it knows. This comes at least once a second.
     Reviewed {
         has_neighbours: bool,

@@ -5,10 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use driftnet_base::seconds;
 use driftnet_release::{Content, Record, Verified, Version};
-use driftnet_store::{Done, Job, JobError};
+use driftnet_store::{Job, JobError};
 
-use crate::{AuditAction, Author, Entry, Event, Outbox, Shore, audit::Audit};
-use driftnet_node::{Ticket, Time};
+use crate::{AuditAction, Author, Entry, Event, Shore, audit::Audit};
+use driftnet_node::{Outputs, Ticket, Time};
 
 /// How long to wait after the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
@@ -53,13 +53,13 @@ impl AuditWriter {
         }
     }
 
-    fn write(&mut self, out: &mut Outbox, entry: Entry, ticket: Option<Ticket>) {
+    fn write(&mut self, out: &mut Outputs<Event>, entry: Entry, ticket: Option<Ticket>) {
         out.job(Job::SaveNote(entry.to_note()));
         self.saving.push_back((entry, ticket));
     }
 
     /// Begins a new volume, or puts an old one away.
-    pub fn tidy(&mut self, now: Time, out: &mut Outbox) {
+    pub fn tidy(&mut self, now: Time, out: &mut Outputs<Event>) {
         // A heading must sum up all that comes before it.
         if !self.is_idle() {
             return;
@@ -76,23 +76,17 @@ impl AuditWriter {
         }
     }
 
-    /// Takes the end of any job, and ignores those that are the node's.
-    pub fn handle_done(&mut self, now: Time, out: &mut Outbox, done: &Done) {
-        if let Done::SaveNote(Err(error)) | Done::Archive(Err(error)) = done {
-            out.disk_error(error);
-        }
-        match done {
-            Done::SaveNote(result) => self.handle_saved(out, result.as_ref().copied()),
-            Done::Archive(Ok(())) => {
-                self.audit.drop_oldest(self.archiving.take().expect("it was sent from here"))
-            }
-            Done::Archive(Err(_)) => (self.archiving, self.archive_at) = (None, now + ARCHIVE_AGAIN),
-            _ => {}
+    pub fn handle_archived(&mut self, now: Time, out: &mut Outputs<Event>, result: Result<(), JobError>) {
+        let count = self.archiving.take().expect("it was sent from here");
+        match result.inspect_err(|error| out.disk_error(error)) {
+            Ok(()) => self.audit.drop_oldest(count),
+            Err(_) => self.archive_at = now + ARCHIVE_AGAIN,
         }
     }
 
     /// What shore did by itself has happened, even if the disk will not say so.
-    fn handle_saved(&mut self, out: &mut Outbox, result: Result<(), &JobError>) {
+    pub fn handle_saved(&mut self, out: &mut Outputs<Event>, result: Result<(), JobError>) {
+        let result = result.inspect_err(|error| out.disk_error(error));
         let (entry, ticket) = self.saving.pop_front().expect("each saved note was written here");
         if result.is_ok() || ticket.is_none() {
             out.event(Event::Audit { entry: Box::new(entry.clone()) });

@@ -36,7 +36,7 @@ impl Shore {
         let ticket = self.node.ticket();
         self.callers.extend(who.map(|who| (ticket, who)));
         self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
-        self.drive(now, |node| node.review_now(now));
+        self.node.review_now(now);
         ticket
     }
 

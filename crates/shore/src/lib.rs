@@ -3,7 +3,7 @@
 //! A [`Shore`] wraps a [`Node`](driftnet_node::Node), and like it has no I/O or clock. Drivers hold a [`Station`],
 //! which is either.
 //!
-//! - `shore`, `station`, `outbox`: the wrapping, and shore's own events.
+//! - `shore`, `station`, `event`: the wrapping, and shore's own events.
 //! - `signing`, `refusal`: what may be signed, and why not.
 //! - `report_table`, `boots`, `restarts`, `missing_lists`, `cohort`: what the boats have reported, telling them so, and
 //!   which of them a stage includes.
@@ -20,10 +20,10 @@ mod autopilot;
 mod boots;
 mod cohort;
 mod delivery;
+mod event;
 mod evidence;
 mod missing_lists;
 mod orders;
-mod outbox;
 mod pace;
 mod poll;
 mod refusal;
@@ -47,9 +47,9 @@ pub use self::{
     audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, a_few_more, cohort_size},
     delivery::{Delivery, Point, forecast_s},
+    event::Event,
     evidence::{Evidence, Group, Membership, Observation},
     orders::{Order, Staging},
-    outbox::Event,
     pace::Timing,
     refusal::Refusal,
     report_table::{Heard, LATELY},
@@ -63,7 +63,6 @@ pub use self::{
     view::{BoatView, FleetView, TrialView},
 };
 use self::{
-    outbox::Outbox,
     report_table::ReportTable,
     signing::{check_percent, published, stageable},
 };

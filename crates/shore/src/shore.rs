@@ -2,20 +2,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use driftnet_node::{Node, Notice, Output, Settings, Ticket, Time};
+use driftnet_node::{Node, Notice, Output, Outputs, Settings, Ticket, Time};
 use driftnet_release::{Content, Report, Stage};
 use driftnet_store::Contents;
 
 use crate::{
-    Alert, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
-    delivery::Tracker, missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial,
-    verdict::Since,
+    Alert, Author, Credentials, Event, ReportTable, Staging, audit_writer::AuditWriter, delivery::Tracker,
+    missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial, verdict::Since,
 };
 
 pub struct Shore {
     pub(crate) node: Node,
     pub(crate) now: Time,
-    pub(crate) out: Outbox,
+    pub(crate) out: Outputs<Event>,
     pub(crate) credentials: Credentials,
     pub(crate) missing_lists: MissingLists,
     pub(crate) writer: AuditWriter,
@@ -55,7 +54,7 @@ impl Shore {
             missing_lists: MissingLists::new(now),
             node,
             now,
-            out: Outbox::default(),
+            out: Outputs::default(),
             credentials,
             writer,
             trial: None,
@@ -70,14 +69,21 @@ impl Shore {
             look_at: now,
         };
         shore.audit_lost_rollbacks();
-        shore.drive(now, |_| ());
         shore
     }
 
-    /// Makes one call to the node. Then it queues the node's outputs, and acts on each notice in its place among them.
-    pub(crate) fn drive<T>(&mut self, now: Time, call: impl FnOnce(&mut Node) -> T) -> T {
-        self.now = now;
-        let result = call(&mut self.node);
+    pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
+        self.listen();
+        let output = self.out.pop()?;
+        if let Output::Submitted { ticket, .. } = &output {
+            self.callers.remove(ticket);
+        }
+        Some(output)
+    }
+
+    /// Queues the node's outputs, and acts on each notice in its place among them.
+    fn listen(&mut self) {
+        self.now = self.node.now();
         let mut withheld = None;
         loop {
             while let Some(notice) = self.node.poll_notice() {
@@ -88,9 +94,9 @@ impl Shore {
                 self.handle_notice(notice);
             }
             match self.node.poll_output() {
-                None => return result,
+                None => return,
                 Some(Output::Submitted { ticket, .. }) if withheld == Some(ticket) => {}
-                Some(output) => self.out.0.push_back(output.map_event(Event::Node)),
+                Some(output) => self.out.push(output.map_event(Event::Node)),
             }
         }
     }
@@ -117,6 +123,8 @@ impl Shore {
                 let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
                 self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
             }
+            Notice::NoteSaved(result) => self.writer.handle_saved(&mut self.out, result),
+            Notice::Archived(result) => self.writer.handle_archived(self.now, &mut self.out, result),
             Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
         }
     }

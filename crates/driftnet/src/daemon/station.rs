@@ -50,7 +50,7 @@ impl Station {
                 match input {
                     Input::Done(done) => self.node.handle_done(self.clock.now(), done),
                     Input::Detector(exit) => self.finish_command(exit),
-                    Input::Diagnosis(diagnosis) => self.node.set_diagnosis(self.clock.now(), diagnosis),
+                    Input::Diagnosis(diagnosis) => self.node.set_diagnosis(diagnosis),
                     Input::Operator(call) => {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }

@@ -15,6 +15,11 @@ impl Node {
         self.out.pop_notice()
     }
 
+    /// The time of the latest call.
+    pub fn now(&self) -> Time {
+        self.link.now
+    }
+
     /// Brings the next review forward to now.
     pub fn review_now(&mut self, now: Time) {
         self.link.now = now;

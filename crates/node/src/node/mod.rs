@@ -232,8 +232,8 @@ impl Node {
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
-            // The code that wraps the node asked for these.
-            Done::SaveNote(_) | Done::Archive(_) => {}
+            Done::SaveNote(result) => out.notice(Notice::NoteSaved(result)),
+            Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(out, release, result),
             Done::Build(_, result) => match builder.handle_built(link.now, out, installed, result) {
                 Some(Damage::Delta(release, chunks)) => table.lose(out, &release, Part::Delta, chunks.iter()),

@@ -1,10 +1,7 @@
-//! What shore asks of the world: all that its node does, and events of its own.
+//! A station's events: all of its node's, and shore's own.
 
-use std::collections::VecDeque;
-
-use driftnet_node::{self as node, Output, Ticket};
+use driftnet_node as node;
 use driftnet_release::{BoatId, Version};
-use driftnet_store::{Job, JobError};
 use serde::{Deserialize, Serialize};
 
 use crate::{AuditAction, Entry, Verdict};
@@ -38,23 +35,8 @@ impl Event {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct Outbox(pub VecDeque<Output<Event>>);
-
-impl Outbox {
-    pub fn job(&mut self, job: Job) {
-        self.0.push_back(Output::Job(job));
-    }
-
-    pub fn event(&mut self, event: Event) {
-        self.0.push_back(Output::Event(event));
-    }
-
-    pub fn disk_error(&mut self, error: &JobError) {
-        self.event(Event::Node(node::Event::DiskError { error: error.to_string() }));
-    }
-
-    pub fn answer(&mut self, ticket: Ticket, result: Result<(), String>) {
-        self.0.push_back(Output::Submitted { ticket, result });
+impl From<node::Event> for Event {
+    fn from(event: node::Event) -> Self {
+        Self::Node(event)
     }
 }
