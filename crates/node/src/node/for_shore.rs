@@ -60,16 +60,16 @@ impl Node {
 
     /// The latest missing-report list that this node has heard, and the stamp that the next must exceed.
     pub fn latest_list(&self) -> (Option<&MissingList>, Stamp) {
-        (self.router.missing_list(), self.router.stamp(self.ledger.trust()))
+        (self.router.flood.list(), self.router.flood.stamp(self.ledger.trust()))
     }
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.router.handle_missing_list(&mut self.link, self.ledger.trust(), signed);
+        self.router.flood.handle_list(&mut self.link, self.ledger.trust(), signed);
     }
 
     /// A shore that stands by attracts no reports, and relays them as a boat does.
     pub fn stand_by(&mut self, standing_by: bool) {
-        self.router.stand_by(standing_by);
+        self.router.relay.is_home = !standing_by;
     }
 }

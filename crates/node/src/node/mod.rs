@@ -175,11 +175,9 @@ impl Node {
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
+            Message::Search(adverts) => self.search.handle(link, ledger, from, adverts),
             _ => {
-                for report in self.router.handle(link, ledger.trust(), from, message) {
-                    out.notice(Notice::Report(report));
-                }
-                self.search.handle(link, ledger, from, message);
+                self.router.handle(link, out, ledger.trust(), from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {
                     self.hear(record);
                 }
@@ -393,7 +391,7 @@ impl Node {
 
     fn review_health(&mut self) {
         let Self { link, out, ledger, gossip, table, installed, activator, router, .. } = self;
-        router.review(link);
+        router.relay.review(link);
         let Some(reporter) = &mut self.reporter else {
             let (has_neighbours, in_doubt) = (link.neighbours.count() > 0, gossip.in_doubt(link));
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });

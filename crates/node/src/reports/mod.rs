@@ -11,7 +11,7 @@ mod state;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use driftnet_base::{Time, backoff, seconds};
+use driftnet_base::{BoatId, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{Diagnosis, Health, ReleaseId, Report, Secret, Stage, State, Version, Waiting, role};
 use driftnet_store::{Checkpoint, Job, version_folder};
 
@@ -24,7 +24,7 @@ use crate::{
     link::Link,
     output::{DetectorCall, Hook, Output, Outputs},
     routing::Router,
-    wire::{FloodedReport, Priority},
+    wire::{Envelope, FloodedReport, Priority},
 };
 
 /// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
@@ -43,6 +43,9 @@ const SCORE_LIFE: Duration = seconds(30);
 const DIAGNOSE_EVERY: Duration = seconds(300);
 /// The boats of a stage this small may report while a release is moving.
 pub const MOST_CANARIES: usize = 64;
+/// Neighbours named in a report. They are drawn from this many of the nearest to shore.
+const NAMED: usize = 3;
+const NAMED_AMONG: usize = 12;
 
 pub(crate) struct Reporter {
     key: Secret<role::Boat>,
@@ -175,7 +178,7 @@ impl Reporter {
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
         let news = News::new(state, &self.health(link.now, &state), stage, router.prompts());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
-        let polled = router.missing_list().is_some_and(|missing_list| missing_list.polled.contains(&link.id));
+        let polled = router.flood.list().is_some_and(|list| list.polled.contains(&link.id));
         // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
         let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
         let priority = match () {
@@ -184,13 +187,12 @@ impl Reporter {
             _ => Priority::Soon,
         };
         // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is unhealthy.
-        let unheard = router.missing_list().filter(|missing_list| {
-            let early = stage.is_some()
-                && !news.soaked
-                && news.unhealthy == missing_list.unhealthy.contains(link.id.0);
-            missing_list.misses(link.id, news.unhealthy) && !early
+        let unheard = router.flood.list().filter(|list| {
+            let early =
+                stage.is_some() && !news.soaked && news.unhealthy == list.unhealthy.contains(link.id.0);
+            list.misses(link.id, news.unhealthy) && !early
         });
-        let missed = self.flood_timer.notice(link.now, unheard.map(|missing_list| missing_list.stamp));
+        let missed = self.flood_timer.notice(link.now, unheard.map(|list| list.stamp));
         if self.news.replace(news) != Some(news) || missed {
             let (soonest, latest) = match priority {
                 Priority::Alarm | Priority::Urgent => (Duration::ZERO, Duration::ZERO),
@@ -212,23 +214,20 @@ impl Reporter {
         if self.download.follow(link, &state) {
             self.due = (link.now, priority.min(Priority::Urgent));
         }
-        if link.now >= self.due.0 && router.has_way(link, self.due.1) {
+        if link.now >= self.due.0 && router.relay.has_way(link, self.due.1) {
             let is_brief = in_a_crowd && self.repeat == FIRST_REPEAT;
             let diagnosis = if is_brief { gist.clone() } else { self.diagnosis.clone() };
             self.diagnosed.0 = gist.clone();
             let report = self.write(link, ledger, state, diagnosis, router);
-            router.post(link, report, self.due.1);
+            router.relay.post(link, Envelope { priority: self.due.1, report });
             let priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
             self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
             self.repeat = backoff(self.repeat, (!canary).into(), HEARTBEAT);
         }
         if self.flood_timer.runs_out(link, priority, &state) {
             let report = self.write(link, ledger, state, gist, router);
-            router.flooded_report(
-                link,
-                ledger.trust(),
-                &FloodedReport { licence: self.licence.clone(), report },
-            );
+            let flooded = FloodedReport { licence: self.licence.clone(), report };
+            router.flood.handle_report(link, ledger.trust(), &flooded);
         }
     }
 
@@ -248,26 +247,35 @@ impl Reporter {
         router: &Router,
     ) -> Bytes {
         self.serial += 1;
-        self.has_reported |= router.missing_list().is_some();
-        let (hops, neighbours) = router.whereabouts(link);
-        let stamp = router.missing_list().map(|missing_list| missing_list.stamp).unwrap_or_default();
-        let (boot, serial, health) = (self.boot, self.serial, self.health(link.now, &state));
-        let (download_ms, position) = (self.download.took_ms(), link.position());
+        self.has_reported |= router.flood.list().is_some();
         let report = Report {
             boat: link.id,
-            boot,
-            serial,
+            boot: self.boot,
+            serial: self.serial,
             state,
-            download_ms,
-            health,
-            hops,
-            position,
-            neighbours,
-            stamp,
+            download_ms: self.download.took_ms(),
+            health: self.health(link.now, &state),
+            hops: link.neighbours.hops(),
+            position: link.position(),
+            neighbours: named_neighbours(link),
+            stamp: router.flood.list().map(|list| list.stamp).unwrap_or_default(),
             diagnosis,
         };
         report.sign(&self.key, ledger.trust())
     }
+}
+
+/// A few neighbours, for shore's map. The first is the nearest to shore with the lowest number, which the boats around
+/// will mostly name too.
+fn named_neighbours(link: &mut Link) -> Vec<BoatId> {
+    let mut nearest: Vec<_> = link.neighbours.iter().map(|(boat, it)| (it.hops, boat)).collect();
+    nearest.retain(|&(hops, _)| hops < UNREACHABLE);
+    nearest.sort_unstable();
+    nearest.truncate(NAMED_AMONG);
+    if let [_, others @ ..] = &mut nearest[..] {
+        link.rng.shuffle(others);
+    }
+    nearest.iter().take(NAMED).map(|&(_, boat)| boat).collect()
 }
 
 impl News {

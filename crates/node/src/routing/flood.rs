@@ -19,70 +19,69 @@ use crate::{
 const ANSWERERS: f64 = 4.0;
 
 #[derive(Default)]
-pub(super) struct Flood {
+pub(crate) struct Flood {
     held: Option<Held>,
-    owes_missing_list: bool,
+    /// How many lists have come from a shore that has just started, or have polled this boat.
+    pub(super) prompts: u32,
+    owes_list: bool,
     /// Anyone can make it owe one, so the list and the reports take turns.
-    missing_list_went_last: bool,
-    flooded_reports: FloodedReports,
+    list_went_last: bool,
+    reports: FloodedReports,
     turn: Turn,
 }
 
 struct Held {
     /// A rotation ends whatever count a thief with the old key ran up.
-    rank: (Epoch, Stamp),
-    missing_list: Verified<MissingList>,
+    epoch: Epoch,
+    list: Verified<MissingList>,
     bytes: Bytes,
 }
 
 impl Flood {
-    pub fn missing_list(&self) -> Option<&MissingList> {
-        self.held.as_ref().map(|held| &*held.missing_list)
+    /// The latest missing-report list that has been heard.
+    pub fn list(&self) -> Option<&MissingList> {
+        self.held.as_ref().map(|held| &*held.list)
     }
 
+    /// The stamp that shore's next list must exceed.
     pub fn stamp(&self, trust: &Trust) -> Stamp {
-        let rank = self.held.as_ref().map(|held| held.rank);
-        rank.filter(|&(epoch, _)| epoch == trust.epoch()).map(|(_, stamp)| stamp).unwrap_or_default()
+        let current = self.held.as_ref().filter(|held| held.epoch == trust.epoch());
+        current.map(|held| held.list.stamp).unwrap_or_default()
     }
 
-    /// Stands for the missing-report list in a gradient advert.
-    pub fn tag(&self) -> u16 {
-        self.missing_list()
-            .map_or(0, |missing_list| (missing_list.stamp.number ^ missing_list.stamp.shore_boot) as u16)
+    /// Stands for the list in a gradient advert.
+    pub(super) fn tag(&self) -> u16 {
+        self.list().map_or(0, |list| (list.stamp.number ^ list.stamp.shore_boot) as u16)
     }
 
-    pub fn handle_tag(&mut self, link: &mut Link, tag: u16) {
-        if self.held.is_some()
-            && tag != self.tag()
-            && crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count())
-        {
+    pub(super) fn handle_tag(&mut self, link: &mut Link, tag: u16) {
+        let differs = self.held.is_some() && tag != self.tag();
+        if differs && crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count()) {
             self.hesitate(link);
-            self.owes_missing_list = true;
+            self.owes_list = true;
         }
     }
 
-    /// Returns whether it is new.
-    pub fn handle_missing_list(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) -> bool {
-        let Ok(claimed) = MissingList::claimed(bytes) else { return false };
-        let rank = (trust.epoch(), claimed.stamp);
-        if self.held.as_ref().is_some_and(|held| held.rank >= rank)
+    pub fn handle_list(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) {
+        let Ok(MissingList { stamp, .. }) = MissingList::claimed(bytes) else { return };
+        let epoch = trust.epoch();
+        if self.held.as_ref().is_some_and(|held| (held.epoch, held.list.stamp) >= (epoch, stamp))
             || !wire::fits(&[Message::MissingList(bytes.clone())])
         {
-            return false;
+            return;
         }
-        let Ok(missing_list) = MissingList::verify(bytes, trust) else { return false };
+        let Ok(list) = MissingList::verify(bytes, trust) else { return };
+        let shore_is_new = self.list().is_none_or(|last| last.stamp.shore_boot != stamp.shore_boot);
+        self.prompts += u32::from(shore_is_new || list.polled.contains(&link.id));
         self.hesitate(link);
-        self.flooded_reports.follow(&missing_list);
-        (self.held, self.owes_missing_list) = (Some(Held { rank, missing_list, bytes: bytes.clone() }), true);
-        true
+        self.reports.follow(&list);
+        (self.held, self.owes_list) = (Some(Held { epoch, list, bytes: bytes.clone() }), true);
     }
 
-    pub fn handle_flooded_report(&mut self, link: &mut Link, trust: &Trust, flooded_report: &FloodedReport) {
-        if let Some(held) = &self.held
-            && let Some(report) = self.flooded_reports.check(trust, &held.missing_list, flooded_report)
-        {
+    pub fn handle_report(&mut self, link: &mut Link, trust: &Trust, flooded: &FloodedReport) {
+        if let Some(report) = self.list().and_then(|list| self.reports.check(trust, list, flooded)) {
             self.hesitate(link);
-            self.flooded_reports.add(link, flooded_report, report);
+            self.reports.add(link, flooded, report);
         }
     }
 
@@ -94,18 +93,17 @@ impl Flood {
         if self.is_quiet() || !self.turn.has_come(link, Class::Flood, Wait::ForSlot) {
             return;
         }
-        self.missing_list_went_last =
-            self.owes_missing_list && (self.flooded_reports.is_empty() || !self.missing_list_went_last);
-        self.owes_missing_list &= !self.missing_list_went_last;
+        self.list_went_last = self.owes_list && (self.reports.is_empty() || !self.list_went_last);
+        self.owes_list &= !self.list_went_last;
         let messages = match &self.held {
-            Some(held) if self.missing_list_went_last => vec![Message::MissingList(held.bytes.clone())],
-            _ => self.flooded_reports.next(room(link)).into_iter().map(Message::FloodedReport).collect(),
+            Some(held) if self.list_went_last => vec![Message::MissingList(held.bytes.clone())],
+            _ => self.reports.next(room(link)).into_iter().map(Message::FloodedReport).collect(),
         };
         link.send(Class::Flood, None, &messages);
     }
 
     fn is_quiet(&self) -> bool {
-        !self.owes_missing_list && self.flooded_reports.is_empty()
+        !self.owes_list && self.reports.is_empty()
     }
 
     /// Every neighbour has heard the same frame, and they must not all repeat it at once.

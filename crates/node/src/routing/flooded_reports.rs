@@ -24,7 +24,7 @@ pub(super) struct FloodedReports {
 }
 
 struct Waiting {
-    flooded_report: FloodedReport,
+    flooded: FloodedReport,
     report: Verified<Report>,
     /// Times sent, then a random number. Neighbours that each go in their own order cover all the reports sooner.
     turn: (u8, u32),
@@ -35,29 +35,27 @@ impl FloodedReports {
     pub fn check(
         &self,
         trust: &Trust,
-        missing_list: &MissingList,
-        flooded_report: &FloodedReport,
+        list: &MissingList,
+        flooded: &FloodedReport,
     ) -> Option<Verified<Report>> {
         let is_news = |report: &Report| {
-            is_recent(report.stamp.number, missing_list)
+            is_recent(report.stamp.number, list)
                 && self.heard.get(&report.boat).is_none_or(|&last| last < report.stamp.number)
-                && missing_list.would_learn_from(report)
+                && list.would_learn_from(report)
         };
-        Report::claimed(&flooded_report.report).ok().filter(is_news)?;
-        Report::verify_licensed(&flooded_report.report, &flooded_report.licence, trust).ok()
+        Report::claimed(&flooded.report).ok().filter(is_news)?;
+        Report::verify_licensed(&flooded.report, &flooded.licence, trust).ok()
     }
 
-    pub fn add(&mut self, link: &mut Link, flooded_report: &FloodedReport, report: Verified<Report>) {
+    pub fn add(&mut self, link: &mut Link, flooded: &FloodedReport, report: Verified<Report>) {
         self.heard.insert(report.boat, report.stamp.number);
-        self.waiting.insert(
-            report.boat,
-            Waiting { flooded_report: flooded_report.clone(), report, turn: (0, link.rng.u32(..)) },
-        );
+        let turn = (0, link.rng.u32(..));
+        self.waiting.insert(report.boat, Waiting { flooded: flooded.clone(), report, turn });
     }
 
-    pub fn follow(&mut self, missing_list: &MissingList) {
-        self.heard.retain(|_, &mut number| is_recent(number, missing_list));
-        self.waiting.retain(|_, waiting| missing_list.would_learn_from(&waiting.report));
+    pub fn follow(&mut self, list: &MissingList) {
+        self.heard.retain(|_, &mut number| is_recent(number, list));
+        self.waiting.retain(|_, waiting| list.would_learn_from(&waiting.report));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -69,9 +67,9 @@ impl FloodedReports {
         let mut queue: Vec<_> = self.waiting.values_mut().collect();
         queue.sort_by_key(|waiting| waiting.turn);
         let take = |waiting: &mut Waiting| {
-            room = room.checked_sub(waiting.flooded_report.size())?;
+            room = room.checked_sub(waiting.flooded.size())?;
             waiting.turn.0 += 1;
-            Some(waiting.flooded_report.clone())
+            Some(waiting.flooded.clone())
         };
         let flooded_reports = queue.into_iter().map_while(take).collect();
         self.waiting.retain(|_, waiting| waiting.turn.0 < REPEATS);
@@ -79,6 +77,6 @@ impl FloodedReports {
     }
 }
 
-fn is_recent(number: u32, missing_list: &MissingList) -> bool {
-    missing_list.stamp.number.checked_sub(number).is_some_and(|age| age <= OVERTAKEN)
+fn is_recent(number: u32, list: &MissingList) -> bool {
+    list.stamp.number.checked_sub(number).is_some_and(|age| age <= OVERTAKEN)
 }

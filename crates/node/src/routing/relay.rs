@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     link::{Class, Link, Turn, Wait},
+    output::{Notice, Outputs},
     wire::{Batch, Envelope, Message, Priority},
 };
 
@@ -34,7 +35,8 @@ const REMEMBERED: usize = 64;
 /// And for how long. A liar can use a boat's name and next numbers, whose true batches would be taken for repeats.
 const REMEMBERED_FOR: Duration = seconds(60);
 
-pub(super) struct Relay {
+#[derive(Default)]
+pub(crate) struct Relay {
     /// Whether reports end here. They do at shore, unless it stands by for another.
     pub is_home: bool,
     queue: Queue,
@@ -79,16 +81,7 @@ struct Ack {
 
 impl Relay {
     pub fn new(link: &mut Link) -> Self {
-        Self {
-            is_home: link.id == BoatId::SHORE,
-            queue: Queue::default(),
-            flight: None,
-            number: link.rng.u16(..),
-            taken: Recent::default(),
-            batch_turn: None,
-            ack_turn: None,
-            acked_at_once: false,
-        }
+        Self { is_home: link.id == BoatId::SHORE, number: link.rng.u16(..), ..Self::default() }
     }
 
     /// A shore that stands by claims no way to shore.
@@ -106,36 +99,24 @@ impl Relay {
         self.plan(link);
     }
 
-    /// At shore, returns the reports that have arrived.
-    pub fn handle<'a>(&mut self, link: &mut Link, sender: BoatId, message: &'a Message) -> &'a [Envelope] {
-        let mut arrived = &[][..];
-        match message {
-            Message::Reports(batch)
-                if !batch.envelopes.is_empty() && batch.envelopes.iter().all(could_be_report) =>
-            {
-                // Every batch is charged to its class, whoever it is for. True reports that are refused get there by flooding.
-                let has_room =
-                    self.is_home || link.egress.admit(link.now, class(batch.priority()), batch.size());
-                if has_room
-                    && batch.to == link.id
-                    && batch.hops > self.hops(link)
-                    && self.hops(link) < UNREACHABLE
-                {
-                    arrived = self.accept(link, sender, batch);
-                    self.plan(link);
-                }
-            }
-            &Message::Taken { from, number, count } if from == link.id && count > 0 => {
-                let answered =
-                    |flight: &mut Flight| (flight.batch.to, flight.batch.number) == (sender, number);
-                if let Some(flight) = self.flight.take_if(answered) {
-                    self.queue.put_back(flight.into_envelopes().skip(count.into()));
-                }
-                self.plan(link);
-            }
-            _ => {}
+    pub(super) fn handle_batch(&mut self, link: &mut Link, out: &mut Outputs, sender: BoatId, batch: &Batch) {
+        if batch.envelopes.is_empty() || !batch.envelopes.iter().all(could_be_report) {
+            return;
         }
-        arrived
+        // Every batch is charged to its class, whoever it is for. True reports that are refused get there by flooding.
+        let has_room = self.is_home || link.egress.admit(link.now, class(batch.priority()), batch.size());
+        if has_room && batch.to == link.id && batch.hops > self.hops(link) && self.hops(link) < UNREACHABLE {
+            self.accept(link, out, sender, batch);
+            self.plan(link);
+        }
+    }
+
+    /// `sender` has the first `count` envelopes of our batch of this number.
+    pub(super) fn handle_ack(&mut self, link: &Link, sender: BoatId, number: u16, count: u8) {
+        if let Some(flight) = self.flight.take_if(|it| (it.batch.to, it.batch.number) == (sender, number)) {
+            self.queue.put_back(flight.into_envelopes().skip(count.into()));
+        }
+        self.plan(link);
     }
 
     /// Call about once a second.
@@ -174,18 +155,14 @@ impl Relay {
             return;
         }
         self.acked_at_once = wait == Wait::No;
-        for Ack { from, number, count, owed, .. } in self.taken.iter_mut() {
+        for &mut Ack { from, number, count, ref mut owed, .. } in self.taken.iter_mut() {
             if std::mem::take(owed) && link.egress.is_ready(link.now, Class::Ack) {
-                link.send(
-                    Class::Ack,
-                    Some(*from),
-                    &[Message::Taken { from: *from, number: *number, count: *count }],
-                );
+                link.send(Class::Ack, Some(from), &[Message::Taken { from, number, count }]);
             }
         }
     }
 
-    fn accept<'a>(&mut self, link: &Link, sender: BoatId, batch: &'a Batch) -> &'a [Envelope] {
+    fn accept(&mut self, link: &Link, out: &mut Outputs, sender: BoatId, batch: &Batch) {
         let earlier = self.taken.take(|taken| (taken.from, taken.number) == (sender, batch.number));
         let had = earlier.map_or(0, |taken| taken.count);
         let count = had.max(batch.envelopes.len() as u8);
@@ -198,12 +175,13 @@ impl Relay {
             is_alarm: batch.priority() == Priority::Alarm,
         });
         self.ack_turn.get_or_insert_default();
-        let new = batch.envelopes.get(had.into()..count.into()).unwrap_or_default();
-        if self.is_home {
-            return new;
+        for new in batch.envelopes.get(had.into()..count.into()).unwrap_or_default() {
+            if self.is_home {
+                out.notice(Notice::Report(new.report.clone()));
+            } else {
+                self.queue.add(link.now, new.clone());
+            }
         }
-        new.iter().for_each(|envelope| self.queue.add(link.now, envelope.clone()));
-        &[]
     }
 
     /// Begins to wait for a turn if there is a batch to send, and stops if there is none.

@@ -21,7 +21,7 @@ use super::builder::Plan;
 use crate::{
     ledger::Ledger,
     link::{Class, Link},
-    wire::{Message, StreamId, stream_id},
+    wire::{Message, RouteAdvert, StreamId, stream_id},
 };
 
 /// The bounds of Trickle's interval between route adverts.
@@ -98,8 +98,7 @@ impl Search {
         self.routes.values_mut().for_each(|route| route.idle_since = now);
     }
 
-    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, message: &Message) {
-        let Message::Search(adverts) = message else { return };
+    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, adverts: &[RouteAdvert]) {
         for release in ledger.live() {
             let Some(advert) = adverts.iter().find(|advert| advert.model == key(release).1) else { continue };
             // A second is taken off, for the time that the frame took.
