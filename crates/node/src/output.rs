@@ -4,7 +4,7 @@ use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
 pub use driftnet_release::Hook;
-use driftnet_release::{BoatId, Record, Verified, Version};
+use driftnet_release::{BoatId, Record, Stage, Verified, Version};
 use driftnet_store::{Job, JobError};
 use serde::{Deserialize, Serialize};
 
@@ -75,8 +75,8 @@ pub enum Notice {
     Report(Bytes),
     /// A new record has come from a neighbour. The job that saves it follows.
     Received(Verified<Record>),
-    /// The first save of a record has ended, or it was on the disk at the start. Its `Heard…` event follows.
-    Saved(Verified<Record>),
+    /// The first save of a stage has ended, or it was on the disk at the start. [`Event::HeardStage`] follows.
+    StageSaved(Stage),
     /// The operator handed in these new records. With a ticket, they are synced and its confirmation follows.
     HandedIn(Vec<Verified<Record>>, Option<Ticket>),
     /// The ends of two jobs that only shore asks for.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::seconds;
-use driftnet_release::{Content, Record, Verified, Version};
+use driftnet_release::{BitSet, Content, Record, Verified, Version};
 use driftnet_store::{Job, JobError};
 
 use crate::{AuditAction, Author, Entry, Event, Shore, audit::Audit};
@@ -43,14 +43,8 @@ impl AuditWriter {
 
     fn next_entry(&mut self, now: Time, version: Version, action: AuditAction) -> Entry {
         self.serial += 1;
-        Entry {
-            serial: self.serial,
-            unix_s: self.unix_s(now),
-            version,
-            action,
-            who: None,
-            scores: Vec::new(),
-        }
+        let (serial, unix_s) = (self.serial, self.unix_s(now));
+        Entry { serial, unix_s, version, action, who: None, scores: Vec::new() }
     }
 
     fn write(&mut self, out: &mut Outputs<Event>, entry: Entry, ticket: Option<Ticket>) {
@@ -99,44 +93,37 @@ impl AuditWriter {
 }
 
 impl Shore {
-    /// Adds an entry to the audit log. With a ticket, that is answered once the entry is synced.
+    /// Adds an entry to the audit log. With a ticket it is in the caller's name, who is answered once it is synced.
     pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
-        self.audit_for(ticket, version, action, ticket);
-    }
-
-    /// The same, in the name of whoever holds the ticket `asked`.
-    pub(crate) fn audit_for(
-        &mut self,
-        asked: Option<Ticket>,
-        version: Version,
-        action: AuditAction,
-        ticket: Option<Ticket>,
-    ) {
-        let mut entry = self.writer.next_entry(self.now, version, action);
-        entry.who = asked.and_then(|asked| self.callers.get(&asked).cloned());
-        if let AuditAction::RolledBack { .. } = entry.action {
-            entry.scores = self.scores.of(version);
-        }
+        let who = ticket.and_then(|ticket| self.callers.get(&ticket).cloned());
+        let entry = Entry { who, ..self.writer.next_entry(self.now, version, action) };
         self.writer.write(&mut self.out, entry, ticket);
     }
 
-    /// Audits records that this shore did not sign. The ticket goes with the last.
-    pub(crate) fn audit_records(&mut self, records: &[Verified<Record>], by: Author, ticket: Option<Ticket>) {
-        for (count, record) in (1..).zip(records) {
-            let action = match &record.content {
-                Content::Release(_) => AuditAction::Published { by },
-                Content::Stage(stage) if stage.retry > 0 => AuditAction::Retried {
-                    boats: stage.boats.as_ref().map_or(0, |boats| boats.len() as u32),
-                    by,
-                },
-                Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
-                Content::Rollback(_) => AuditAction::RolledBack { by },
-                Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },
-            };
-            let version =
-                record.content.version().unwrap_or_else(|| self.node.ledger().releases()[0].version);
-            self.audit_for(ticket, version, action, ticket.filter(|_| count == records.len()));
+    /// The same for a record. The caller waits for this entry only if it `confirms` the request.
+    pub(crate) fn audit_record(
+        &mut self,
+        record: &Record,
+        by: Author,
+        ticket: Option<Ticket>,
+        confirms: bool,
+    ) {
+        let action = match &record.content {
+            Content::Release(_) => AuditAction::Published { by },
+            Content::Stage(stage) if stage.retry > 0 => {
+                AuditAction::Retried { boats: stage.boats.as_ref().map_or(0, BitSet::len) as u32, by }
+            }
+            Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
+            Content::Rollback(_) => AuditAction::RolledBack { by },
+            Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },
+        };
+        let version = record.content.version().unwrap_or_else(|| self.node.ledger().releases()[0].version);
+        let mut entry = self.writer.next_entry(self.now, version, action);
+        entry.who = ticket.and_then(|ticket| self.callers.get(&ticket).cloned());
+        if let AuditAction::RolledBack { .. } = entry.action {
+            entry.scores = self.scores.of(version);
         }
+        self.writer.write(&mut self.out, entry, ticket.filter(|_| confirms));
     }
 
     /// A power cut may have come between saving a rollback and saving its entry. While a version's publication is
@@ -149,6 +136,6 @@ impl Shore {
                 && !actions().any(|action| matches!(action, AuditAction::RolledBack { .. }))
         };
         let lost: Vec<_> = self.node.ledger().records().filter(is_lost).cloned().collect();
-        self.audit_records(&lost, Author::Unknown, None);
+        lost.iter().for_each(|record| self.audit_record(record, Author::Unknown, None, false));
     }
 }

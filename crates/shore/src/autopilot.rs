@@ -10,12 +10,11 @@
 use std::time::Duration;
 
 use driftnet_base::seconds;
-use driftnet_node::{Ticket, Time};
+use driftnet_node::Ticket;
 use driftnet_release::{Content, Stage, Version};
 
 use crate::{
-    AuditAction, Author, Doubt, Ending, Event, Order, Refusal, Shore, Verdict, Widening,
-    orders::{Decision, Staging},
+    AuditAction, Author, Doubt, Ending, Event, Refusal, Shore, Staging, Verdict, Widening,
     signing::{self, has_twin},
     trial::{self, Trial},
 };
@@ -25,35 +24,10 @@ const LOOK_EVERY: Duration = seconds(1);
 /// hold shore up.
 const LISTEN: Duration = seconds(2);
 const DOUBT_LIMIT: Duration = seconds(120);
-/// How long an order to stage waits for that.
-const ORDER_TIMEOUT: Duration = seconds(30);
 /// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
 
 impl Shore {
-    pub(crate) fn order(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
-        self.now = now;
-        let ticket = self.node.ticket();
-        self.callers.extend(who.map(|who| (ticket, who)));
-        self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
-        self.node.review_now(now);
-        ticket
-    }
-
-    fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
-        if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(version)) {
-            return Err(Refusal::StandingBy);
-        }
-        let ledger = self.node.ledger();
-        match order.decide(ledger, &self.credentials.roster(ledger), self.writer.audit.rollout.as_ref())? {
-            Decision::Write(version, action) => self.audit(version, action, Some(ticket)),
-            Decision::Stage(staging) => self.orders.push_back((ticket, staging, self.now + ORDER_TIMEOUT)),
-            Decision::RollBack(version) => self.roll_back(ticket, version, Author::Operator)?,
-            Decision::Retry(version, boats) => self.retry(ticket, version, &boats)?,
-        }
-        Ok(())
-    }
-
     pub(crate) fn review(&mut self, has_neighbours: bool, in_doubt: bool) {
         let now = self.now;
         let listened = self.met.lasted(has_neighbours, now);
@@ -166,21 +140,16 @@ impl Shore {
         let record = self.credentials.stage(self.node.ledger(), staging, unsure, &self.reports, self.now)?;
         let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
         self.signed = Some((stage.clone(), self.now));
-        self.audit_for(
-            Some(ticket),
-            staging.version,
-            AuditAction::Staged { percent: staging.percent, by },
-            None,
-        );
+        self.audit_record(&record, by, Some(ticket), false);
         self.out.job(self.node.submit_signed(ticket, record));
         Ok(())
     }
 
-    fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {
+    pub(crate) fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {
         let ledger = self.node.ledger();
         let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
-        self.out.job(self.node.submit_signed(ticket, record));
-        self.audit_for(Some(ticket), version, AuditAction::RolledBack { by }, None);
+        self.out.job(self.node.submit_signed(ticket, record.clone()));
+        self.audit_record(&record, by, Some(ticket), false);
         Ok(())
     }
 }

@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Recent, seconds};
+use driftnet_base::{Recent, Time, seconds};
 use driftnet_release::Report;
 
 use crate::LATELY;
-use driftnet_node::Time;
 
 /// A report could be replayed once its boat has restarted this often since.
 const KEPT: usize = 16;

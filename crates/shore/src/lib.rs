@@ -42,6 +42,7 @@ mod trial;
 mod verdict;
 mod view;
 
+use self::report_table::ReportTable;
 pub use self::{
     alerts::Alert,
     audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
@@ -61,8 +62,4 @@ pub use self::{
     station::Station,
     verdict::{Circumstances, Doubt, Finding, Judge, Verdict, Widening},
     view::{BoatView, FleetView, TrialView},
-};
-use self::{
-    report_table::ReportTable,
-    signing::{check_percent, published, stageable},
 };

@@ -1,13 +1,19 @@
-//! What the operator can ask of shore, and whether it makes sense.
+//! What the operator can ask of shore, and what shore does about it.
 
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_node::{Ledger, Ticket};
 use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditAction, Picks, Plan, Refusal, Rollout, Widening, a_few_more, check_percent, cohort_size, published,
-    stageable,
+    AuditAction, Author, Picks, Plan, Refusal, Rollout, Shore, Widening, a_few_more, cohort_size,
+    signing::{check_percent, published, stageable},
 };
-use driftnet_node::Ledger;
+
+/// How long an order to stage waits for shore to compare records with a boat.
+const ORDER_TIMEOUT: Duration = seconds(30);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
@@ -33,16 +39,9 @@ pub struct Staging {
     pub picks: Picks,
 }
 
-pub(crate) enum Decision {
-    Write(Version, AuditAction),
-    Stage(Staging),
-    RollBack(Version),
-    Retry(Version, Vec<String>),
-}
-
 impl Order {
     /// The version whose stages it is about. A rollback is about none, and any shore can sign it.
-    pub(crate) fn steers(&self) -> Option<Version> {
+    fn steers(&self) -> Option<Version> {
         match *self {
             Self::Stage(Staging { version, .. })
             | Self::Begin(version, _)
@@ -53,30 +52,46 @@ impl Order {
             Self::Abort(_) => None,
         }
     }
+}
 
-    pub(crate) fn decide(
-        self,
-        ledger: &Ledger,
-        roster: &Roster,
-        rollout: Option<&Rollout>,
-    ) -> Result<Decision, Refusal> {
+impl Shore {
+    pub(crate) fn order(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
+        self.now = now;
+        let ticket = self.node.ticket();
+        self.callers.extend(who.map(|who| (ticket, who)));
+        self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        self.node.review_now(now);
+        ticket
+    }
+
+    fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
+        if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(version)) {
+            return Err(Refusal::StandingBy);
+        }
+        let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
         let under_way =
-            |version| rollout.filter(|rollout| rollout.version == version).ok_or(Refusal::NoRollout(version));
-        Ok(match self {
-            Self::Stage(staging) => Decision::Stage(staging),
-            Self::Begin(version, plan) => {
-                check_plan(ledger, roster, version, &plan)?;
-                Decision::Write(version, AuditAction::Began(plan))
+            |version| rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version));
+        match order {
+            Order::Stage(staging) => self.orders.push_back((ticket, staging, self.now + ORDER_TIMEOUT)),
+            Order::Begin(version, plan) => {
+                check_plan(ledger, &self.credentials.roster(ledger), version, &plan)?;
+                self.audit(version, AuditAction::Began(plan), Some(ticket));
             }
-            Self::Pause(version) => Decision::Write(under_way(version)?.version, AuditAction::Paused),
-            Self::Resume(version) => Decision::Write(under_way(version)?.version, AuditAction::Resumed),
-            Self::Promote(version) => {
+            Order::Pause(version) => {
+                self.audit(under_way(version)?.version, AuditAction::Paused, Some(ticket))
+            }
+            Order::Resume(version) => {
+                self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
+            }
+            Order::Promote(version) => {
                 let staged = ledger.staged_percent(published(ledger, version)?);
-                Decision::Stage(under_way(version)?.next(staged).ok_or(Refusal::LastStage(version))?)
+                let next = under_way(version)?.next(staged).ok_or(Refusal::LastStage(version))?;
+                self.orders.push_back((ticket, next, self.now + ORDER_TIMEOUT));
             }
-            Self::Abort(version) => Decision::RollBack(version),
-            Self::Retry(version, boats) => Decision::Retry(version, boats),
-        })
+            Order::Abort(version) => self.roll_back(ticket, version, Author::Operator)?,
+            Order::Retry(version, boats) => self.retry(ticket, version, &boats)?,
+        }
+        Ok(())
     }
 }
 

@@ -6,10 +6,8 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Recent, seconds};
+use driftnet_base::{Recent, Time, seconds};
 use driftnet_release::{Health, State, Version};
-
-use driftnet_node::Time;
 
 const IN_A_ROW: usize = 4;
 /// A boat that runs for this long between restarts is not restarting all the time.

@@ -3,7 +3,7 @@
 use driftnet_node::Ticket;
 use driftnet_release::{BitSet, Stage, Version};
 
-use crate::{AuditAction, Author, Refusal, Shore, stageable};
+use crate::{Author, Refusal, Shore, signing::stageable};
 
 impl Shore {
     /// It is signed as a stage, of boats that are staged already, so it lets no boat run what it could not before.
@@ -29,10 +29,9 @@ impl Shore {
         let widest = widest.ok_or(Refusal::NobodyToRetry)?;
         let earlier = stages.iter().filter(|stage| stage.epoch == epoch).map(|stage| stage.retry);
         let retry = earlier.max().unwrap_or(0).saturating_add(1);
-        let action = AuditAction::Retried { boats: boats.len() as u32, by: Author::Operator };
         let stage = Stage { epoch, boats: Some(boats), retry, ..widest.clone() };
         let record = stage.sign(self.credentials.key(ledger)?, ledger.trust())?;
-        self.audit(version, action, None);
+        self.audit_record(&record, Author::Operator, None, false);
         self.out.job(self.node.submit_signed(ticket, record));
         Ok(())
     }

@@ -9,10 +9,8 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::{MissingList, Signer, Stamp, Version};
-
-use driftnet_node::Time;
 
 /// How often the shore that stands by signs a missing-report list, which the other answers with one of its own.
 pub(crate) const REMIND_EVERY: Duration = seconds(30);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use driftnet_node::{Node, Notice, Output, Outputs, Settings, Ticket, Time};
-use driftnet_release::{Content, Report, Stage};
+use driftnet_release::{Report, Stage};
 use driftnet_store::Contents;
 
 use crate::{
@@ -112,13 +112,13 @@ impl Shore {
                     ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
                 self.reports.enter(self.now, report, staged);
             }
-            Notice::Received(record) => self.audit_records(&[record], Author::Elsewhere, None),
-            Notice::HandedIn(records, ticket) => self.audit_records(&records, Author::Operator, ticket),
-            Notice::Saved(record) => {
-                let Content::Stage(stage) = &record.content else { return };
-                if stage.retry > 0 {
-                    return;
+            Notice::Received(record) => self.audit_record(&record, Author::Elsewhere, None, false),
+            Notice::HandedIn(records, ticket) => {
+                for (count, record) in (1..).zip(&records) {
+                    self.audit_record(record, Author::Operator, ticket, count == records.len());
                 }
+            }
+            Notice::StageSaved(stage) => {
                 let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
                 let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
                 self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });

@@ -5,11 +5,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, MAX_LISTED};
 
 use crate::{Membership, Observation, ReportTable, poll::ASKED, verdict::FLOODED};
-use driftnet_node::Time;
 
 /// A boat is asked once it has not been heard for this long. Canaries report more often unasked.
 const ASK_AFTER: Duration = seconds(90);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Rng, seconds};
+use driftnet_base::{Rng, Time, seconds};
 use driftnet_release::{BoatId, Roster, Stage, Stamp};
 
 use crate::{
@@ -11,7 +11,6 @@ use crate::{
     poll::{ASKED, Poll},
     silence::Silence,
 };
-use driftnet_node::Time;
 
 /// The least time between two entries, so that a wavering verdict cannot fill the disk.
 const REST: Duration = seconds(5);

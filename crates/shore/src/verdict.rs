@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
-use driftnet_base::seconds;
+use driftnet_base::{Time, seconds};
 use driftnet_release::Watch;
 use serde::{Deserialize, Serialize};
 
 use crate::{Evidence, rules::Rules};
-use driftnet_node::Time;
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);

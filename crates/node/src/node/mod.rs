@@ -103,7 +103,7 @@ impl Node {
         let may_have = contents.detector_may_have().cloned().collect();
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
-        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record.clone()));
+        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
         let vouching =
             Vouching::new(settings.key.clone(), settings.licence, ledger.trust().fleet(), link.rng.fork());

@@ -90,7 +90,7 @@ impl Node {
                 admitted.push(record.clone());
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
-                announce(&mut self.out, self.link.id, self.unheard.swap_remove(at));
+                announce(&mut self.out, self.link.id, &self.unheard.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
                 self.unsaved.0.push(record);
@@ -143,19 +143,22 @@ impl Node {
 }
 
 /// Says that a record is heard.
-pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: Verified<Record>) {
-    out.notice(Notice::Saved(record.clone()));
-    out.event(match &record.content {
+pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: &Record) {
+    let event = match &record.content {
         Content::Release(release) => Event::HeardRelease { version: release.version },
         Content::Stage(stage) if stage.retry > 0 => {
             Event::HeardRetry { version: stage.version, included: stage.includes(boat) }
         }
-        Content::Stage(stage) => Event::HeardStage {
-            version: stage.version,
-            percent: stage.percent,
-            included: stage.includes(boat),
-        },
+        Content::Stage(stage) => {
+            out.notice(Notice::StageSaved(stage.clone()));
+            Event::HeardStage {
+                version: stage.version,
+                percent: stage.percent,
+                included: stage.includes(boat),
+            }
+        }
         Content::Rollback(rollback) => Event::HeardRollback { version: rollback.version },
         Content::Amendment(amendment) => Event::HeardAmendment { number: amendment.place + 1 },
-    });
+    };
+    out.event(event);
 }
