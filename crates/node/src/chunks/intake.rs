@@ -87,7 +87,7 @@ impl ChunkTable {
     /// Splits an XOR-coded symbol into the one chunk that is lacking, if any is, and the rest. A chunk that is being decoded
     /// counts as held, since its job is ahead in the lane.
     fn sort_out(&self, stream: &Stream, chunk: ChunkId, xor: XorSet) -> Option<(u16, XorSet)> {
-        let all = || xor.chunks().iter().copied().chain([chunk.number]);
+        let all = || xor.with(chunk.number);
         let sound =
             stream.part == Part::Delta && all().all(|other| stream.layout.can_xor(chunk.number, other));
         let mut lacking = all().filter(|&number| {
@@ -105,7 +105,7 @@ impl ChunkTable {
         chunk: &ChunkRef,
         result: &Result<(), JobError>,
     ) {
-        let id = id_of(chunk);
+        let id = stream_id(chunk.release.id(), chunk.part).chunk(chunk.number);
         let shares = self.reassembly.shares(id);
         let guilty = match result {
             Err(JobError::Damaged) => {
@@ -142,8 +142,4 @@ impl ChunkTable {
             Err(_) => out.event(Event::BadSymbols { version: chunk.release.version }),
         }
     }
-}
-
-fn id_of(chunk: &ChunkRef) -> ChunkId {
-    ChunkId { stream: stream_id(chunk.release.id(), chunk.part), number: chunk.number }
 }

@@ -20,8 +20,7 @@ pub(super) struct Reassembly {
 }
 
 struct Partial {
-    needed: u16,
-    length: u16,
+    code: Code,
     seen: BitSet,
     xor_sets: Vec<XorSet>,
     /// Each with whoever vouched for it.
@@ -53,7 +52,8 @@ impl Reassembly {
             self.remove(self.least_useful(chunk)?);
         }
         let partial = self.partials.entry(chunk).or_insert_with(|| Partial::new(code()));
-        if partial.is_full() || symbol.number >= partial.length || !partial.seen.insert(symbol.number) {
+        if partial.is_full() || symbol.number >= partial.code.length() || !partial.seen.insert(symbol.number)
+        {
             return None;
         }
         self.total -= partial.make_room_for(xor);
@@ -119,14 +119,7 @@ impl Reassembly {
 
 impl Partial {
     fn new(code: Code) -> Self {
-        Self {
-            needed: code.needed(),
-            length: code.length(),
-            seen: BitSet::default(),
-            xor_sets: Vec::new(),
-            symbols: Vec::new(),
-            suspect: None,
-        }
+        Self { code, seen: BitSet::default(), xor_sets: Vec::new(), symbols: Vec::new(), suspect: None }
     }
 
     /// Returns how many symbols that cost.
@@ -155,6 +148,6 @@ impl Partial {
     }
 
     fn is_full(&self) -> bool {
-        self.symbols.len() == usize::from(self.needed)
+        self.symbols.len() == usize::from(self.code.needed())
     }
 }

@@ -114,9 +114,9 @@ impl Air for Sender<'_> {
     fn send_symbol(&mut self, to: Option<BoatId>, id: SymbolId) -> u32 {
         let Some(symbol) = self.symbol(id) else { return 0 };
         let voucher = self.vouching.voucher_before(self.now, self.cache, to, id);
-        voucher
-            .iter()
-            .for_each(|it| self.egress.send(self.now, Class::Control, to, std::slice::from_ref(it)));
+        if let Some(voucher) = &voucher {
+            self.egress.send(self.now, Class::Control, to, std::slice::from_ref(voucher));
+        }
         self.egress.send_symbol(self.now, to, id.chunk, &symbol);
         self.sent.push(id.chunk.stream);
         1 + u32::from(voucher.is_some())

@@ -49,13 +49,8 @@ impl Node {
             }
             Err(_) => self.installed.found_damaged(&mut self.out, release),
         }
-        self.activator.handle_verified(
-            self.link.now,
-            &mut self.out,
-            &self.ledger,
-            &mut self.installed,
-            release,
-        );
+        let Self { link, out, ledger, installed, activator, .. } = self;
+        activator.handle_verified(link.now, out, ledger, installed, release);
     }
 
     pub(super) fn handle_factory_verified(&mut self, result: Result<Repairs, JobError>) {

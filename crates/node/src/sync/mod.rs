@@ -9,7 +9,6 @@
 //! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
 
 mod chain;
-mod digests;
 mod fetches;
 mod partials;
 mod reminders;
@@ -23,7 +22,6 @@ use driftnet_release::{BoatId, Content, Generation, Record, Verified};
 
 use self::{
     chain::AmendmentFetches,
-    digests::Digests,
     fetches::Fetches,
     partials::{Gain, Partials},
     reminders::Reminders,
@@ -50,6 +48,10 @@ const ANSWERERS: f64 = 8.0;
 /// So they wait for a control slot, except for this long after a new record.
 const URGENT_FOR: Duration = seconds(10);
 
+/// A strange digest that is not heard again stops counting after this long.
+const DOUBT_FOR: Duration = seconds(15);
+const DIGESTS_KEPT: usize = 16;
+
 const MAX_FETCHES: usize = 16;
 
 /// How long a record is pushed unasked, and how many are at once.
@@ -65,7 +67,8 @@ const LISTEN: Duration = seconds(2);
 const GIVE_UP: Duration = seconds(20);
 
 pub(crate) struct Gossip {
-    digests: Digests,
+    /// Our own recent digests. A neighbour with one of them knows nothing that we do not.
+    digests: Recent<Digest, DIGESTS_KEPT>,
     fetches: Fetches<MAX_FETCHES>,
     amendments: AmendmentFetches,
     /// Those of `partials`. They are known to exist, so made-up records cannot take their places or their wants.
@@ -89,8 +92,11 @@ impl Gossip {
     pub fn new(link: &mut Link, ledger: &Ledger) -> Self {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
         trickle.disagree(link.now, &mut link.rng);
+        let mut digests = Recent::default();
+        digests.push(Digest::default());
+        digests.push(ledger.digest());
         Self {
-            digests: Digests::new(ledger.digest()),
+            digests,
             fetches: Fetches::default(),
             amendments: Fetches::default(),
             begun: Fetches::default(),
@@ -116,12 +122,13 @@ impl Gossip {
     /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
     pub fn in_doubt(&self, link: &Link) -> bool {
         let is_fetching = !self.fetches.is_empty() || !self.amendments.is_empty() || !self.begun.is_empty();
-        is_fetching || self.digests.any_is_strange(link.now, &link.neighbours)
+        let mut recent = link.neighbours.iter().filter(|(_, it)| link.now - it.greeted_at < DOUBT_FOR);
+        is_fetching || recent.any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
     }
 
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, link: &mut Link, ledger: &Ledger, record: &Verified<Record>) {
-        self.digests.add(ledger.digest());
+        self.digests.push(ledger.digest());
         self.abandon(record.id.into());
         self.partials.forget(record.id);
         self.reminders.learnt();
@@ -152,11 +159,7 @@ impl Gossip {
         match message {
             Message::Hello(digest) => self.greeted(link, ledger, sender, *digest),
             Message::Inventory(tags) => {
-                if link
-                    .neighbours
-                    .get(sender)
-                    .is_some_and(|neighbour| Digest(neighbour.digest) == ledger.digest())
-                {
+                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledger.digest()) {
                     self.trickle.agree();
                 }
                 let mut has_room = true;
@@ -327,14 +330,19 @@ impl Gossip {
     }
 
     fn inventory(&mut self, ledger: &Ledger) -> Message {
-        let mut records: Vec<_> =
-            ledger.compared().filter(|record| record.content.version().is_some()).collect();
-        records.sort_by_key(|record| Reverse(record.content.version()));
+        let records = newest_first(ledger);
         let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
         let turn = older.iter().cycle().skip(self.next_listed).take(OLDER_LISTED.min(older.len()));
         self.next_listed = (self.next_listed + OLDER_LISTED) % older.len().max(1);
         Message::Inventory(newest.iter().chain(turn).map(|record| record.id.into()).collect())
     }
+}
+
+/// The records that are compared, but for the amendments.
+fn newest_first(ledger: &Ledger) -> Vec<&Verified<Record>> {
+    let mut records: Vec<_> = ledger.compared().filter(|record| record.content.version().is_some()).collect();
+    records.sort_by_key(|record| Reverse(record.content.version()));
+    records
 }
 
 fn is_rollback(record: &Record) -> bool {

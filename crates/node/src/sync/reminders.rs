@@ -4,12 +4,12 @@
 //! and then the boat lists its records regardless, and sends a piece of some unasked. That piece proves itself, and
 //! the neighbour then asks for the rest where no made-up record can get in the way.
 
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
 use driftnet_release::{Record, Verified};
 
-use super::{is_rollback, replies};
+use super::{is_rollback, newest_first, replies};
 use crate::{
     ledger::Ledger,
     link::{Class, Link, Turn, Wait},
@@ -58,13 +58,8 @@ impl Reminders {
 
 /// A rollback, and a piece of an amendment or of some other record. The newer is the likelier.
 pub(super) fn samples(link: &mut Link, ledger: &Ledger) -> Vec<Message> {
-    let (mut rollbacks, mut others): (Vec<_>, Vec<_>) = ledger
-        .compared()
-        .filter(|record| record.content.version().is_some())
-        .partition(|record| is_rollback(record));
-    for records in [&mut rollbacks, &mut others] {
-        records.sort_by_key(|record| Reverse(record.content.version()));
-    }
+    let (rollbacks, others): (Vec<_>, Vec<_>) =
+        newest_first(ledger).into_iter().partition(|it| is_rollback(it));
     let amendments: Vec<_> = ledger.amendments().into_iter().rev().collect();
     let second =
         if others.is_empty() || !amendments.is_empty() && link.rng.bool() { amendments } else { others };

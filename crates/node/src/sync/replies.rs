@@ -120,11 +120,8 @@ impl Replies {
             && let Some(reply) = self.queue.pop_front()
             && let Some(record) = ledger.record(reply.record)
         {
-            link.send(
-                Class::Reply,
-                reply.to,
-                &[piece(ledger, record, reply.number), Message::Hello(ledger.digest())],
-            );
+            let messages = [piece(ledger, record, reply.number), Message::Hello(ledger.digest())];
+            link.send(Class::Reply, reply.to, &messages);
             let airtime = link.radio.airtime(record.bytes.len().min(MAX_DATAGRAM));
             let frames = if reply.to.is_none() && Piece::count(record) > LONG { SPACING } else { 1 };
             self.next_at = link.between(airtime, airtime * frames);
