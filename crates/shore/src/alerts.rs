@@ -35,12 +35,9 @@ impl Shore {
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
-        let cloned = self.reports.cloned(now).filter_map(|boat| {
-            Some(Alert::Cloned {
-                boat,
-                name: self.credentials.roster.member(ledger.trust(), boat)?.name.clone(),
-            })
-        });
+        let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());
+        let cloned =
+            self.reports.cloned(now).filter_map(|boat| Some(Alert::Cloned { boat, name: name(boat)? }));
         of_fleet.into_iter().flatten().chain(cloned).collect()
     }
 

@@ -61,17 +61,13 @@ impl Shore {
     fn judge(&mut self) {
         let ledger = self.node.ledger();
         let Some((release, stage)) = ledger.on_trial() else { return self.trial = None };
-        let mut observations = trial::observations(
-            &self.credentials.roster(ledger),
-            ledger.stages(release),
-            &self.reports,
-            self.now,
-        );
+        let roster = self.credentials.roster(ledger);
+        let mut observations = trial::observations(&roster, ledger.stages(release), &self.reports, self.now);
         let before = self.trial.take_if(|trial| !trial.is_of(stage));
         let trial = self.trial.get_or_insert_with(|| Trial::new(stage, before));
         let rollout = self.writer.audit.rollout.as_ref();
         let widening =
-            rollout.map_or(Widening::Manual, |rollout| rollout.widening(stage, observations.len()));
+            rollout.map_or(Widening::Manual, |rollout| rollout.widening(stage, roster.boats.len()));
         let (version, stamp) = (release.version, self.missing_lists.stamp());
         if let Some(action) =
             trial.look(self.now, self.node.rng(), &mut observations, &self.reports, stamp, widening)

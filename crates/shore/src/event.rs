@@ -4,7 +4,7 @@ use driftnet_node as node;
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditAction, Entry, Verdict};
+use crate::Entry;
 
 /// Something that is worth a line in a station's log. A boat has only the `Node` kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,21 +18,6 @@ pub enum Event {
     CannotSign { reason: String },
     #[serde(untagged)]
     Node(node::Event),
-}
-
-impl Event {
-    pub fn needs_operator(&self) -> bool {
-        match self {
-            Self::Audit { entry } => match &entry.action {
-                AuditAction::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
-                action => matches!(action, AuditAction::Alerted(_)),
-            },
-            Self::Node(event) => {
-                matches!(event, node::Event::NothingToRun { .. } | node::Event::StopFailed { .. })
-            }
-            event => matches!(event, Self::CannotSign { .. }),
-        }
-    }
 }
 
 impl From<node::Event> for Event {

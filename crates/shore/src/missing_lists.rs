@@ -29,7 +29,7 @@ impl MissingLists {
     }
 
     pub fn stamp(&self) -> Stamp {
-        self.last.as_ref().map(|missing_list| missing_list.stamp).unwrap_or_default()
+        self.last.as_ref().map(|list| list.stamp).unwrap_or_default()
     }
 }
 
@@ -49,8 +49,8 @@ impl Shore {
             && let (Ok(key), Some(latest)) = (self.credentials.key(ledger), latest)
         {
             let stamp = Stamp { number: at_sea.number.saturating_add(1), ..latest.stamp };
-            let missing_list = MissingList { stamp, signer: self.second_shore.signer(), ..latest.clone() };
-            self.node.flood_list(&missing_list.sign(key, ledger.trust()));
+            let list = MissingList { stamp, signer: self.second_shore.signer(), ..latest.clone() };
+            self.node.flood_list(&list.sign(key, ledger.trust()));
             self.missing_lists.called_at = self.now;
         }
     }
@@ -59,28 +59,27 @@ impl Shore {
     pub(crate) fn call_missing_list(&mut self) {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
         let Ok(key) = self.credentials.key(ledger) else { return };
-        let missing_lists = &mut self.missing_lists;
+        let lists = &mut self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
-        let standing = missing_lists.last.as_ref().filter(|last| last.stamp == at_sea);
-        let waited = self.now - missing_lists.called_at;
+        let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
+        let waited = self.now - lists.called_at;
         if standing.is_some() && waited < SOONEST {
             return;
         }
         let stage = ledger.on_trial().map(|(_, stage)| stage);
-        let mut missing_list = draw_up(&self.credentials.roster(ledger), stage, &self.reports, self.now);
-        missing_list.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.reports)).collect();
-        missing_list.polled.extend(self.reports.restarted(self.now).take(MOST_RESTARTED));
-        (missing_list.stamp, missing_list.signer) = (at_sea, self.second_shore.signer());
-        missing_lists.repeat = match standing {
-            Some(last) if *last == missing_list && waited < missing_lists.repeat => return,
-            Some(last) if *last == missing_list => backoff(missing_lists.repeat, 1, HEARTBEAT),
+        let mut list = draw_up(&self.credentials.roster(ledger), stage, &self.reports, self.now);
+        list.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.reports)).collect();
+        list.polled.extend(self.reports.restarted(self.now).take(MOST_RESTARTED));
+        (list.stamp, list.signer) = (at_sea, self.second_shore.signer());
+        lists.repeat = match standing {
+            Some(last) if *last == list && waited < lists.repeat => return,
+            Some(last) if *last == list => backoff(lists.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
-        missing_list.stamp =
-            Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.reports.boot() };
-        self.node.flood_list(&missing_list.sign(key, ledger.trust()));
-        self.reports.note_missing_list(missing_list.stamp.number);
-        (missing_lists.last, missing_lists.called_at) = (Some(missing_list), self.now);
+        list.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.reports.boot() };
+        self.node.flood_list(&list.sign(key, ledger.trust()));
+        self.reports.note_missing_list(list.stamp.number);
+        (lists.last, lists.called_at) = (Some(list), self.now);
     }
 }
 

@@ -72,17 +72,12 @@ impl ReportTable {
         let row = self.rows.entry(report.boat).or_insert_with(new);
         // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
         let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.missing_list;
-        let is_new_boot = row.boots.is_successor(report.boot);
+        // An old boot's report that comes late, or is replayed, names an old missing-report list.
+        let restarted = row.boots.is_successor(report.boot) && report.stamp >= row.report.stamp;
         if !row.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.missing_list) {
             return;
         }
-        // An old boot's report that comes late, or is replayed, names an old missing-report list.
-        row.restarts.note(
-            now,
-            &report.state,
-            &report.health,
-            is_new_boot && report.stamp >= row.report.stamp,
-        );
+        row.restarts.note(now, &report.state, &report.health, restarted);
         row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
         (row.report, row.heard_at) = (report, now);
     }

@@ -34,9 +34,7 @@ impl SecondShore {
     pub fn review(&mut self, now: Time, latest: Option<&MissingList>, staging: Option<Version>) {
         self.own.staging = staging;
         self.running.take_if(|(_, at)| now - *at >= FORGET_AFTER);
-        let is_new = |missing_list: &&MissingList| {
-            missing_list.signer.boot != self.own.boot && missing_list.stamp != self.seen
-        };
+        let is_new = |list: &&MissingList| list.signer.boot != self.own.boot && list.stamp != self.seen;
         if let Some(&MissingList { stamp, signer, .. }) = latest.filter(is_new) {
             (self.seen, self.own.heard) = (stamp, signer.boot);
             if signer.heard == self.own.boot {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftnet_node::{Event, Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
+use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
     detector::{Detector, Exit},
@@ -21,7 +22,7 @@ use super::{
 use crate::probe::Listener;
 
 pub struct Station {
-    pub node: driftnet_shore::Station,
+    pub node: shore::Station,
     pub id: BoatId,
     pub clock: Clock,
     pub udp: Udp,
@@ -102,7 +103,7 @@ impl Station {
 
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
-            if let Output::Event(driftnet_shore::Event::Node(Event::DiskError { error })) = &output {
+            if let Output::Event(shore::Event::Node(Event::DiskError { error })) = &output {
                 self.symptoms.note(Symptom::DiskError(error.clone()));
             }
             match output {
@@ -125,11 +126,22 @@ impl Station {
                 Output::Submitted { ticket, result } => {
                     self.operator.confirm(ticket, result, &self.node, self.clock.now())
                 }
-                Output::Event(event) if event.needs_operator() => log::alert(&event),
+                Output::Event(event) if needs_operator(&event) => log::alert(&event),
                 Output::Event(event) => log::event(&event),
             }
         }
         self.workers.set_reverting(self.node.is_reverting());
+    }
+}
+
+fn needs_operator(event: &shore::Event) -> bool {
+    match event {
+        shore::Event::Audit { entry } => match &entry.action {
+            AuditAction::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
+            action => matches!(action, AuditAction::Alerted(_)),
+        },
+        shore::Event::Node(event) => matches!(event, Event::NothingToRun { .. } | Event::StopFailed { .. }),
+        event => matches!(event, shore::Event::CannotSign { .. }),
     }
 }
 
