@@ -56,6 +56,7 @@ impl Order {
 
 impl Shore {
     pub(crate) fn order(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
+        self.listen();
         self.now = now;
         let ticket = self.node.ticket();
         self.callers.extend(who.map(|who| (ticket, who)));

@@ -82,7 +82,7 @@ impl Shore {
     }
 
     /// Queues the node's outputs, and acts on each notice in its place among them.
-    fn listen(&mut self) {
+    pub(crate) fn listen(&mut self) {
         self.now = self.node.now();
         let mut withheld = None;
         loop {

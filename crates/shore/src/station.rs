@@ -7,8 +7,8 @@ use driftnet_store::Contents;
 
 use crate::{Credentials, Event, FleetView, Order, Refusal, Shore};
 
-/// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of them
-/// when the outputs are [polled](Self::poll_output).
+/// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
+/// when the outputs are [polled](Self::poll_output), or before the next call.
 pub enum Station {
     Boat(Box<Node>),
     Shore(Box<Shore>),
@@ -79,7 +79,11 @@ impl DerefMut for Station {
     fn deref_mut(&mut self) -> &mut Node {
         match self {
             Self::Boat(node) => node,
-            Self::Shore(shore) => &mut shore.node,
+            Self::Shore(shore) => {
+                // Each notice is acted on before the node has moved on, even if the outputs were not polled.
+                shore.listen();
+                &mut shore.node
+            }
         }
     }
 }
