@@ -96,14 +96,17 @@ impl ShoreAlone {
 
     pub fn publish(&mut self, version: &Published) -> Option<Result<(), String>> {
         let bundle = BundlePart { records: version.records.clone(), chunks: version.chunks.clone() };
-        let ticket = self.node.submit(self.time(), bundle);
+        self.hand_in(bundle)
+    }
+
+    fn hand_in(&mut self, bundle: BundlePart) -> Option<Result<(), String>> {
+        let now = self.time();
+        let ticket = self.node.submit(now, bundle);
         self.answer(ticket)
     }
 
     pub fn submit(&mut self, record: &Verified<Record>) -> Option<Result<(), String>> {
-        let ticket =
-            self.node.submit(self.time(), BundlePart { records: vec![record.clone()], chunks: vec![] });
-        self.answer(ticket)
+        self.hand_in(BundlePart { records: vec![record.clone()], chunks: vec![] })
     }
 
     fn answer(&mut self, ticket: Ticket) -> Option<Result<(), String>> {
@@ -187,9 +190,8 @@ impl ShoreAlone {
     }
 
     pub fn receive(&mut self, message: Message) {
-        let body = Body::Messages(vec![message]);
-        self.node
-            .handle_frame(self.time(), &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body });
+        let (now, body) = (self.time(), Body::Messages(vec![message]));
+        self.node.handle_frame(now, &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body });
         self.carry_out();
     }
 
@@ -198,7 +200,8 @@ impl ShoreAlone {
     }
 
     fn tick(&mut self) {
-        self.node.handle_timeout(self.time());
+        let now = self.time();
+        self.node.handle_timeout(now);
         self.carry_out();
     }
 
@@ -243,7 +246,8 @@ impl ShoreAlone {
         if cut {
             self.restart()
         } else {
-            self.node.handle_done(self.time(), done)
+            let now = self.time();
+            self.node.handle_done(now, done)
         }
         !cut
     }
