@@ -450,6 +450,11 @@ With the second fix 107179 settles in 719 s. Under seeds 1 to 6 it took 559, 558
 A boat that waits also drops what it overhears of a spare delta. One suspicion was not tested: a holder advertises only eight streams, and those in demand in
 order of their numbers, so that a stream may go unadvertised while many are wanted.
 
+## While making the protocol smaller
+
+The audit log did not say who had ordered a retry, though it did for every other order. That showed when three ways of writing a record's entry became one.
+`every_order_is_audited_under_the_name_of_whoever_gave_it` failed before the fix.
+
 ## Open faults in the outside check
 
 In both, a boat's detector refuses the newest version, and the older model that it then needs is too slow to come. It runs a sound, older version meanwhile.

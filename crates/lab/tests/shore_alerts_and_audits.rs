@@ -225,3 +225,19 @@ fn a_rollback_that_is_handed_in_is_audited_once_wherever_the_power_is_cut() {
         assert_eq!(entries.count(), 1, "{cut_after}");
     }
 }
+
+#[test]
+fn every_order_is_audited_under_the_name_of_whoever_gave_it() {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, well);
+    shore.wait(5);
+    let staging = Staging { version: NEW, percent: 100.0, watch: Watch::default(), picks: Picks::default() };
+    let boat = shore.view().boats.remove(0).name;
+    let orders = [Order::Stage(staging), Order::Retry(NEW, vec![boat]), Order::Begin(NEW, Plan::default())];
+    for order in orders.into_iter().chain([Order::Pause(NEW), Order::Resume(NEW), Order::Abort(NEW)]) {
+        let before = shore.view().audit.len();
+        assert_eq!(shore.order(order.clone()), Some(Ok(())));
+        let named = shore.view().audit.split_off(before).into_iter().filter_map(|entry| entry.who);
+        assert_eq!(named.collect::<Vec<_>>(), [OPERATOR], "{order:?}");
+    }
+}

@@ -38,6 +38,9 @@ pub fn key(boat: u16) -> Secret<role::Boat> {
     Secret::from_seed(Hash::of(&boat.to_le_bytes()).0)
 }
 
+/// The name under which every order is given.
+pub const OPERATOR: &str = "ada";
+
 pub struct ShoreAlone {
     pub node: Station,
     pub disk: Arc<MemoryDisk>,
@@ -90,7 +93,7 @@ impl ShoreAlone {
     /// `None` if the power was cut before the answer.
     pub fn order(&mut self, order: Order) -> Option<Result<(), String>> {
         self.answers.clear();
-        let ticket = self.node.order(self.time(), order);
+        let ticket = self.node.order_as(self.time(), order, Some(OPERATOR.into()));
         self.answer(ticket)
     }
 
