@@ -57,3 +57,17 @@ fn if_it_sends_nothing() {
 fn if_it_drips_its_symbols() {
     assert_eq!(seconds_until_the_honest_turn(100, true), Some(10));
 }
+
+/// In a crowd the regular calls are far apart, and the other providers believe that the chunk is on its way.
+#[test]
+fn the_boat_calls_for_the_chunk_again_at_once() {
+    let (mut bench, second) = (Bench::new(), FLEET.publish(&FLEET.factory, one_file(&noise(1, 20_000))));
+    let hello = Message::Hello(bench.node.ledger().digest());
+    (2..300).for_each(|boat| bench.receive(BoatId(boat), Body::Messages(vec![hello.clone()])));
+    bench.hear(&second.records[0]);
+    bench.work(&[Lane::Records]);
+    assert!(offer(&mut bench, LIAR, stream_id(second.release.id(), Part::Delta).chunk(0)));
+    (0..20).for_each(|_| bench.wait(0.1));
+    let is_call = |message: &Message| matches!(message.decode(), Some(unicast::Message::Needs { .. }));
+    assert!(bench.take_said().iter().any(is_call));
+}
