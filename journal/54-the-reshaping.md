@@ -51,6 +51,49 @@ Mean seconds with it on, and off. The first four rows have a test that compares 
 | `limit_clock_slew` | one boat that alters numbers | 93 | 107 |
 | `subtree_weights`; `xor_coding` | ten fleets; time over the yardstick | 1.16 | 1.21; 1.18 |
 | `confirm_schedules` | one boat that sends garbage | 96 | 102 |
-| `pull_when_starved`; unicast's `promise_check` | four attacks and faults; one liar | no difference | |
+| `pull_when_starved` | four attacks and faults | no difference | |
 
 The last two rows have not earned their place, and `hidden_sender_backoff` was not tried. They stay until a wider search has failed to find their use.
+
+## A second try at less code
+
+We read all of `node`, `shore`, `base` and `unicast` again, to take 1,300 lines out of them. **We took out 204, and moved 13 to the daemon.**
+
+| What was written twice | Now |
+|---|---|
+| A station wrapped each of the node's calls, and shore had its own queue of outputs | It derefs to the node, and shore acts on notices before the next call. One queue serves both. |
+| The router passed ten calls on to its halves, and reports back up | It only dispatches. |
+| An order became a `Decision` of the same shape, and three places wrote a record's audit entry | An order is obeyed where it is read, and one place writes the entry. That showed [a bug](bugs.md#while-making-the-protocol-smaller). |
+
+78 histories are the same to the byte: 30 fresh seeds of the swarm, 37 that it once failed, and eleven of rollouts, rollbacks and attackers. The first form changed
+one of them, because the simulator hands in an order before it polls.
+
+**Our wrong guess was that later rules had made earlier ones needless.** With 17 small mechanisms off at once, only four tests failed, among the node's, `sim`'s and the kept scenarios.
+We gave nine of the rest, and two of unicast's settings, runs of their own. Several looked useless on the first fleets that we tried, and earned their place on another.
+
+| Switched off | Where it shows | On | Off |
+|---|---|---|---|
+| Unicast's call after a failed download, and its list of chunks being decoded | 20 liars in the anchorage; mean of six seeds | 28 s | 45 s |
+| Five offers at most to a boat that does not answer | 40% of the bay killed; the three seeds of six that could finish | 105 s | 143 s |
+| Unicast's pacing | The bay; six seeds | 88 s | 95 s |
+| Unicast's `promise_check` | 20 liars in the bay; the five seeds of six that could finish | 105 s | 110 s |
+| | A provider that is always first to offer, and never delivers | 2 s | over 30 s |
+| Putting off a want that another boat has just made | The anchorage under a cap of 0.2; the busiest radio in six seeds | 18% | 25% |
+| Dropping a reply that another boat has just sent | The same | 18% | 22% |
+| Pushing a small new record unasked | A stage crosses the isles on `links`; four seeds | 2.9 s | 5.4 s |
+| Answering a want that is for anyone | A revocation crosses the anchorage; four seeds | 3.0 s | 4.1 s |
+| Spare deltas wait while a more urgent stream is sent | 18 kept scenarios on `channel`, until settled; 49 runs | 332 s | 402 s |
+| Proxy fetches wait for a delta that is moving | The same | 332 s | 347 s |
+
+The last is within the noise. Nothing was deleted. The call, the limit on offers and `promise_check` now have tests. These had no run of their own: turns among streams
+beyond the third, displacing queued replies, a batch that gives way, the alarm at two symbols in one place, and remembering a crowd that has gone quiet.
+
+**Not done, since it would be shorter and no simpler.** One context for the activator would save about 45 lines of parameters, and hide which steps may change the installed versions.
+Only the operator's tools build a rotation, but moving those 90 lines would delete none. `BitSet` and `BoatMap` are ours [for speed](57-what-a-run-costs.md).
+
+**One of each?** There is one `backoff`, one table of neighbours, one count of hops to shore, and one `crowd::speaks`. Four things stay beside them:
+
+- The search counts hops too, but to a model. It keeps a next hop while that is at work, where reports draw a new one for each batch.
+- Unicast keeps what each neighbour last said that it needs, for each stream, and counts unanswered offers there.
+- The flood takes its crowd to be the neighbours heard within a minute, and not the remembered crowd, which made-up names can keep large for longer.
+- Progress reports go by the lowest number in a neighbourhood, and not by chance, so that the same boats report at every mark.
