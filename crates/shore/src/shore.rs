@@ -2,20 +2,19 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use driftnet_node::{Node, Notice, Output, Settings, Ticket, Time};
-use driftnet_release::{Content, Report, Stage};
+use driftnet_node::{Node, Notice, Output, Outputs, Settings, Ticket, Time};
+use driftnet_release::{Report, Stage};
 use driftnet_store::Contents;
 
 use crate::{
-    Alert, Author, Credentials, Event, Outbox, ReportTable, Staging, audit_writer::AuditWriter,
-    delivery::Tracker, missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial,
-    verdict::Since,
+    Alert, Author, Credentials, Event, ReportTable, Staging, audit_writer::AuditWriter, delivery::Tracker,
+    missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial, verdict::Since,
 };
 
 pub struct Shore {
     pub(crate) node: Node,
     pub(crate) now: Time,
-    pub(crate) out: Outbox,
+    pub(crate) out: Outputs<Event>,
     pub(crate) credentials: Credentials,
     pub(crate) missing_lists: MissingLists,
     pub(crate) writer: AuditWriter,
@@ -55,7 +54,7 @@ impl Shore {
             missing_lists: MissingLists::new(now),
             node,
             now,
-            out: Outbox::default(),
+            out: Outputs::default(),
             credentials,
             writer,
             trial: None,
@@ -70,14 +69,21 @@ impl Shore {
             look_at: now,
         };
         shore.audit_lost_rollbacks();
-        shore.drive(now, |_| ());
         shore
     }
 
-    /// Makes one call to the node. Then it queues the node's outputs, and acts on each notice in its place among them.
-    pub(crate) fn drive<T>(&mut self, now: Time, call: impl FnOnce(&mut Node) -> T) -> T {
-        self.now = now;
-        let result = call(&mut self.node);
+    pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
+        self.listen();
+        let output = self.out.pop()?;
+        if let Output::Submitted { ticket, .. } = &output {
+            self.callers.remove(ticket);
+        }
+        Some(output)
+    }
+
+    /// Queues the node's outputs, and acts on each notice in its place among them.
+    pub(crate) fn listen(&mut self) {
+        self.now = self.node.now();
         let mut withheld = None;
         loop {
             while let Some(notice) = self.node.poll_notice() {
@@ -88,9 +94,9 @@ impl Shore {
                 self.handle_notice(notice);
             }
             match self.node.poll_output() {
-                None => return result,
+                None => return,
                 Some(Output::Submitted { ticket, .. }) if withheld == Some(ticket) => {}
-                Some(output) => self.out.0.push_back(output.map_event(Event::Node)),
+                Some(output) => self.out.push(output.map_event(Event::Node)),
             }
         }
     }
@@ -106,17 +112,19 @@ impl Shore {
                     ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
                 self.reports.enter(self.now, report, staged);
             }
-            Notice::Received(record) => self.audit_records(&[record], Author::Elsewhere, None),
-            Notice::HandedIn(records, ticket) => self.audit_records(&records, Author::Operator, ticket),
-            Notice::Saved(record) => {
-                let Content::Stage(stage) = &record.content else { return };
-                if stage.retry > 0 {
-                    return;
+            Notice::Received(record) => self.audit_record(&record, Author::Elsewhere, None, false),
+            Notice::HandedIn(records, ticket) => {
+                for (count, record) in (1..).zip(&records) {
+                    self.audit_record(record, Author::Operator, ticket, count == records.len());
                 }
+            }
+            Notice::StageSaved(stage) => {
                 let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
                 let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
                 self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
             }
+            Notice::NoteSaved(result) => self.writer.handle_saved(&mut self.out, result),
+            Notice::Archived(result) => self.writer.handle_archived(self.now, &mut self.out, result),
             Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
         }
     }

@@ -102,7 +102,7 @@ impl Node {
         let installed = Installed::new(&contents, settings.retention.versions);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
-        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record.clone()));
+        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
         let vouching =
             Vouching::new(settings.key.clone(), settings.licence, ledger.trust().fleet(), link.rng.fork());
@@ -174,11 +174,9 @@ impl Node {
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
+            Message::Search(adverts) => self.search.handle(link, ledger, from, adverts),
             _ => {
-                for report in self.router.handle(link, ledger.trust(), from, message) {
-                    out.notice(Notice::Report(report));
-                }
-                self.search.handle(link, ledger, from, message);
+                self.router.handle(link, out, ledger.trust(), from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {
                     self.hear(record);
                 }
@@ -231,8 +229,8 @@ impl Node {
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
-            // The code that wraps the node asked for these.
-            Done::SaveNote(_) | Done::Archive(_) => {}
+            Done::SaveNote(result) => out.notice(Notice::NoteSaved(result)),
+            Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(out, release, result),
             Done::Build(_, result) => match builder.handle_built(link.now, out, installed, result) {
                 Some(Damage::Delta(release, chunks)) => table.lose(out, &release, Part::Delta, chunks.iter()),
@@ -392,7 +390,7 @@ impl Node {
 
     fn review_health(&mut self) {
         let Self { link, out, ledger, gossip, table, installed, activator, router, .. } = self;
-        router.review(link);
+        router.relay.review(link);
         let Some(reporter) = &mut self.reporter else {
             let (has_neighbours, in_doubt) = (link.neighbours.count() > 0, gossip.in_doubt(link));
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });
