@@ -129,7 +129,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
     let schedule =
         Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };
     let own =
-        Claim { score: 9, chunk: 4, xor: XorSet::NONE, state: ClaimState { revision: 0, is_claimed: true } };
+        Claim { score: 9, chunk: 4, state: ClaimState { revision: 0, is_claimed: true }, ..Claim::default() };
     tdma::Message::Beacon(Box::new(Beacon {
         tag: schedule.tag(),
         clock: milliseconds * 1000 / Beacon::TICK,
@@ -142,7 +142,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
         own,
         one_hop: vec![(BoatId(3), own)],
         two_hop: Vec::new(),
-        overlap_limit: None,
+        gap: None,
         schedule: Some(schedule),
     }))
     .into()

@@ -226,7 +226,9 @@ impl Egress {
     fn share(&self, now: Time, class: Class) -> f64 {
         let share = class.share();
         match () {
-            _ if self.radio.is_capped() && self.is_busy(now) => share.capped.min(share.busy * self.radio.slowdown()),
+            _ if self.radio.is_capped() && self.is_busy(now) => {
+                share.capped.min(share.busy * self.radio.slowdown())
+            }
             _ if self.radio.is_capped() => share.capped,
             _ if self.is_busy(now) => share.busy,
             _ => share.idle,

@@ -148,7 +148,7 @@ impl Bench {
             own: tdma::Claim::default(),
             one_hop: Vec::new(),
             two_hop: Vec::new(),
-            overlap_limit: None,
+            gap: None,
             schedule: Some(schedule),
         };
         for boat in [2, 3, 4] {

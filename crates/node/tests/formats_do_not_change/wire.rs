@@ -4,7 +4,7 @@ use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_transfer::{
     pull,
-    tdma::{self, Beacon, Claim, ClaimState, Needs, OverlapLimit, Params, Schedule, Subtree},
+    tdma::{self, Beacon, Claim, ClaimState, Gap, Needs, Params, Schedule, Subtree},
     unicast,
 };
 
@@ -25,6 +25,7 @@ fn beacon() -> Beacon {
         chunk: 6,
         xor: [5, 8].into_iter().collect(),
         state: ClaimState { revision: 0, is_claimed: true },
+        position: Some([1, 2, 3, 4, 5, 6].into()),
     };
     let params = Params {
         from: 1_000_000,
@@ -47,7 +48,7 @@ fn beacon() -> Beacon {
         own: claim,
         one_hop: vec![(TO, claim)],
         two_hop: vec![],
-        overlap_limit: Some(OverlapLimit { limit: Fraction(30), age: 4 }),
+        gap: Some(Gap { is_in_metres: true, width: 4200 }),
         schedule: Some(Schedule {
             stream: STREAM,
             coordinator: TO,

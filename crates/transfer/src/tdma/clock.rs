@@ -21,7 +21,7 @@ const LEADS_KEPT: usize = 32;
 pub(super) struct Clock {
     /// The schedule's clock, less ours.
     offset: u64,
-    /// The slew that this round allows, and what is left of it. 
+    /// The slew that this round allows, and what is left of it.
     slew: u64,
     /// Rounds until it has settled.
     settles_in: u8,
@@ -40,7 +40,15 @@ impl Clock {
 
     fn with_slew(offset: u64, slew: u64) -> Self {
         let slew = slew.max(SETTLED_SLEW);
-        Self { offset, slew, settles_in: SETTLING_ROUNDS, slew_left: slew, heard: 0, refused: 0, leads: Vec::new() }
+        Self {
+            offset,
+            slew,
+            settles_in: SETTLING_ROUNDS,
+            slew_left: slew,
+            heard: 0,
+            refused: 0,
+            leads: Vec::new(),
+        }
     }
 
     pub fn read(&self, now: Time) -> u64 {
@@ -71,7 +79,9 @@ impl Clock {
         let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1] - leads[0] <= delay);
         *self = match agreed.filter(|_| self.refused * OUTVOTED > self.heard) {
             Some(leads) => Self::with_slew(self.offset.wrapping_add(leads[0]), delay),
-            None if self.settles_in > 1 => Self { settles_in: self.settles_in - 1, ..Self::with_slew(self.offset, self.slew) },
+            None if self.settles_in > 1 => {
+                Self { settles_in: self.settles_in - 1, ..Self::with_slew(self.offset, self.slew) }
+            }
             None => Self::with_slew(self.offset, 0),
         };
     }

@@ -38,7 +38,8 @@ pub(super) struct Interferers {
 impl Interferers {
     /// Whether to leave the round to this sender, if it is stronger.
     pub fn contains(&self, boat: BoatId, gap: Gap) -> bool {
-        f64::from(gap.width) < self.limits[usize::from(gap.is_in_metres)] || self.slowed_us.contains(&Some(boat))
+        f64::from(gap.width) < self.limits[usize::from(gap.is_in_metres)]
+            || self.slowed_us.contains(&Some(boat))
     }
 
     /// Call after each of this boat's turns, with the sender that seems to have slowed it.
@@ -49,13 +50,15 @@ impl Interferers {
     /// Takes a neighbour's turn as a trial, and sets the limit that would have done best over all of them.
     pub fn learn(&mut self, gap: Gap, was_slowed: bool) {
         self.trials.push((gap, was_slowed));
-        let mut trials: Vec<_> = self.trials.iter().filter(|it| it.0.is_in_metres == gap.is_in_metres).collect();
+        let mut trials: Vec<_> =
+            self.trials.iter().filter(|it| it.0.is_in_metres == gap.is_in_metres).collect();
         trials.sort_by_key(|&&(gap, was_slowed)| (gap.width, was_slowed));
         let (mut gain, mut best, mut limit) = (0, 0, 0.0);
         for (at, (gap, was_slowed)) in trials.iter().enumerate() {
             gain += if *was_slowed { CLASH_COST } else { -1 };
             if gain > best {
-                let (width, next) = (f64::from(gap.width), trials.get(at + 1).map_or(u32::MAX, |it| it.0.width));
+                let (width, next) =
+                    (f64::from(gap.width), trials.get(at + 1).map_or(u32::MAX, |it| it.0.width));
                 (best, limit) = (gain, width.midpoint(next.into()).min(width * MARGIN) + 0.5);
             }
         }

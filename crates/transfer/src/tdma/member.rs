@@ -8,13 +8,13 @@ use super::{
     beacons::BeaconTimer,
     delegates,
     delivery::WorstDelivery,
+    duty_cycle::DutyCycle,
     election::{Election, Situation},
     guard::{self, PromiseCheck},
+    interferers::{Interferer, Interferers},
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
-    duty_cycle::DutyCycle,
-    interferers::{Interferer, Interferers},
     timing::{Heard, Timing},
     topology::Topology,
     transmit::{self, Turn},
@@ -119,7 +119,15 @@ impl Member {
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
             duty_cycle: DutyCycle::default(),
-            since: Since { joined: 0, gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
+            since: Since {
+                joined: 0,
+                gave,
+                neighbour_gave: u8::MAX,
+                anyone_gave,
+                served: 0,
+                heard: 0,
+                fed: 0,
+            },
             deadline: cx.now,
             volunteers_for: 0,
             speaks: is_coordinator,
@@ -405,7 +413,12 @@ impl Member {
         if step > 0 && !self.speaks && !self.election.own.state.is_claimed {
             // A listener has nothing to say or decide until the election closes.
             self.timing.age_news();
-            return self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), step + 1);
+            return self.timer.await_step(
+                cx.rng,
+                &self.timing.round,
+                self.timing.clock.read(cx.now),
+                step + 1,
+            );
         }
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
         let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
@@ -518,7 +531,8 @@ impl Member {
         self.hear_fleet_news(cx, from, beacon);
         let peer = topology.entry(from);
         peer.hear(beacon, &self.utility);
-        peer.delivery.has_reported |= self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
+        peer.delivery.has_reported |=
+            self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
         if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {
             peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };

@@ -19,8 +19,10 @@ mod config;
 mod coordinator;
 mod delegates;
 mod delivery;
+mod duty_cycle;
 mod election;
 mod guard;
+mod interferers;
 mod latency;
 mod limits;
 mod member;
@@ -29,8 +31,6 @@ mod peer;
 mod plan;
 mod prediction;
 mod probe;
-mod interferers;
-mod duty_cycle;
 mod round;
 mod samples;
 mod subtree;
@@ -56,9 +56,7 @@ use self::{
 };
 pub use self::{
     config::Config,
-    messages::{
-        Beacon, Claim, ClaimState, Delegate, Gap, Message, Needs, Params, Schedule, Subtree,
-    },
+    messages::{Beacon, Claim, ClaimState, Delegate, Gap, Message, Needs, Params, Schedule, Subtree},
 };
 use crate::{
     Context, Input, Payload, Strategy, SymbolId,

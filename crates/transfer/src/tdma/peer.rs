@@ -103,7 +103,8 @@ impl Peer {
     }
 
     pub fn is_deaf(&self, utility: &Utility) -> bool {
-        self.delivery.best().get() < DEAF_BELOW * utility.params.delivery.get() || self.progress.is_slow(utility)
+        self.delivery.best().get() < DEAF_BELOW * utility.params.delivery.get()
+            || self.progress.is_slow(utility)
     }
 
     /// Forgets any earlier schedule. Until it speaks, or has gone, it is taken to lack these chunks.

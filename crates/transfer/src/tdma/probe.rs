@@ -118,7 +118,17 @@ impl Probe {
         }
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
         let began = cx.now + if only_pings { Duration::ZERO } else { MANIFEST_FIRST };
-        Some(Self { chunk, code, coordinator, pings, unanswered: 0, only_pings, began, sent: 0, wake_at: began })
+        Some(Self {
+            chunk,
+            code,
+            coordinator,
+            pings,
+            unanswered: 0,
+            only_pings,
+            began,
+            sent: 0,
+            wake_at: began,
+        })
     }
 
     pub fn hear(&mut self, cx: &Context, from: BoatId, message: &Message) {

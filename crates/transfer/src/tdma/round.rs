@@ -67,7 +67,8 @@ impl Round {
             let run =
                 f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;
             let is_early = duty < 1.0 && control.len() < EARLY_RESTS;
-            let spare = if is_early { config.cap_spare_frames * frame as f64 / EARLY_RESTS as f64 } else { 0.0 };
+            let spare =
+                if is_early { config.cap_spare_frames * frame as f64 / EARLY_RESTS as f64 } else { 0.0 };
             let rest = (run + spare) / duty - run;
             let length = if slots_before >= body { air / duty + rest } else { air.max(rest) } as u64
                 + 2 * config.guard_us;

@@ -12,11 +12,7 @@ use std::cmp::Reverse;
 use driftnet_base::{BitSet, BoatId, Position, crowd};
 
 use super::{
-    Claim, ClaimState, Config, Gap,
-    peer::Peer,
-    plan::Plan,
-    interferers::Interferer,
-    topology::Topology,
+    Claim, ClaimState, Config, Gap, interferers::Interferer, peer::Peer, plan::Plan, topology::Topology,
     utility::Utility,
 };
 
@@ -73,7 +69,17 @@ struct Known {
 
 impl Election {
     pub fn new(id: BoatId, position: Option<Position>) -> Self {
-        Self { id, position, step: 0, steps_left: 0, own: Claim::default(), bid: 0, own_changed: 0, obstacle: None, known: Vec::new() }
+        Self {
+            id,
+            position,
+            step: 0,
+            steps_left: 0,
+            own: Claim::default(),
+            bid: 0,
+            own_changed: 0,
+            obstacle: None,
+            known: Vec::new(),
+        }
     }
 
     /// Takes a boat's claim, at first or second hand.
@@ -101,8 +107,19 @@ impl Election {
             }
         } else if revision > 0 && self.known.len() < MAX_KNOWN {
             let is_neighbour = topology.get(boat).is_some();
-            let (gap, changed) = (Gap { is_in_metres: false, width: (1000.0 * (1.0 - topology.overlap(boat))) as u32 }, self.step);
-            self.known.push(Known { boat, claim, is_neighbour, gap, is_interferer: false, changed, stands: false });
+            let (gap, changed) = (
+                Gap { is_in_metres: false, width: (1000.0 * (1.0 - topology.overlap(boat))) as u32 },
+                self.step,
+            );
+            self.known.push(Known {
+                boat,
+                claim,
+                is_neighbour,
+                gap,
+                is_interferer: false,
+                changed,
+                stands: false,
+            });
         }
     }
 
@@ -147,7 +164,14 @@ impl Election {
         };
         let echoes = near().any(|it| (it.stands || !it.claim.state.is_claimed) && self.is_news(it.changed));
         let warns = self.known.iter().any(|it| it.is_interferer && self.step <= it.changed + 1);
-        let echo = topology.part_of(config.echo_beacons) * if echoes { 1.0 } else if warns { 0.5 } else { 0.0 };
+        let echo = topology.part_of(config.echo_beacons)
+            * if echoes {
+                1.0
+            } else if warns {
+                0.5
+            } else {
+                0.0
+            };
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
@@ -161,7 +185,9 @@ impl Election {
 
     /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears or our radio would defer to.
     pub fn claims_to_repeat(&self, config: &Config, topology: &Topology) -> [Vec<(BoatId, Claim)>; 2] {
-        let matters = |it: &&Known| it.is_neighbour || it.is_interferer || topology.peers.iter().any(|peer| peer.hears(it.boat));
+        let matters = |it: &&Known| {
+            it.is_neighbour || it.is_interferer || topology.peers.iter().any(|peer| peer.hears(it.boat))
+        };
         let mut known: Vec<_> = self.known.iter().filter(matters).collect();
         known.sort_by_key(|it| {
             Reverse((it.is_neighbour && it.stands, it.is_neighbour && self.is_news(it.changed), it.changed))
