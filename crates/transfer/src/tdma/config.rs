@@ -31,7 +31,7 @@ tuning! {
     // The coordinator.
 
     /// Standard deviations of loss that a round allows for, from chance alone (journal 14).
-    chance_margin: f64 = 2.6,
+    chance_margin: f64 = 3.0,
     /// The same for uneven links and fades. It is quicker to top some listeners up than to wait for all (journal 12).
     uneven_margin: f64 = 1.2,
     /// Frames to spare even with no loss: a sender may start late, and a listener must decode before its turn (journal 12).

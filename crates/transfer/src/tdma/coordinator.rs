@@ -16,6 +16,8 @@ const ASSUMED_DELIVERY: f64 = 0.8;
 const LEAST_DELIVERY: f64 = 0.2;
 /// The margin is never more than this share of a round.
 const MOST_MARGIN: f64 = 0.4;
+/// The margin already lets a relay start this many frames late.
+const LATE_START: u32 = 5;
 /// One standard deviation above the median, and the samples that it takes to estimate that.
 const LUCKY: f64 = 0.84;
 const FEWEST_DELIVERIES: usize = 4;
@@ -132,7 +134,7 @@ impl Coordinator {
             delay,
             delivery: Fraction::nearest(self.planned_delivery()),
             // A relay gets the end of a chunk that much late, and must still have time to pass it on.
-            frames: self.frames_for_a_chunk().saturating_add((delay / frame_time) as u16),
+            frames: self.frames_for_a_chunk().saturating_add((delay / frame_time).saturating_sub(LATE_START) as u16),
             overhead: overhead.as_micros().try_into().unwrap_or(u16::MAX),
             duty: self.limits.duty,
         };

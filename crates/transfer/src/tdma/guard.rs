@@ -31,6 +31,12 @@ const EXCUSED: f64 = 1.0;
 /// Those are forgotten after this many rounds. A relay beside a crowd may be jammed there in every round that it wins,
 /// and so never be heard to keep its word.
 const EXCUSED_AFTER: u32 = 4;
+/// Neighbours begin together. So one that is this many chunks ahead before we have our first few begins with these
+/// strikes, which are excused only while the air is idle, and there is no round to lose.
+const FAR_AHEAD: f64 = 4.0;
+const BOAST: f64 = 1.5;
+/// Rounds in which no neighbour sends, before the air counts as idle: twice what a chunk usually takes.
+const IDLE_AFTER: u8 = 6;
 /// If more strikes lapsed as soon, some boat in a crowd would always have just forgiven a liar, and would repeat its claims.
 const STRIKES_LAST: Duration = seconds(900);
 /// More symbols than a boat with a tenth of the air can save up for.
@@ -67,6 +73,10 @@ pub(super) struct ProgressCheck {
 }
 
 impl ProgressCheck {
+    pub fn has_spoken(&self) -> bool {
+        self.said.is_some()
+    }
+
     /// A boat that is busy with another stream says that it lacks nothing of this one, and has gained nothing by that.
     pub fn hear(&mut self, lacks: usize, utility: &Utility) {
         let before = if lacks == 0 { self.said.or(Some(0)) } else { self.said.replace(lacks) };
@@ -118,11 +128,21 @@ pub(super) struct PromiseCheck {
     promises: Promises,
     /// The other boats that are to send in this round, if this one is to listen.
     pub expected: Vec<BoatId>,
+    /// Rounds since any neighbour was heard to use one.
+    idle_rounds: u8,
 }
 
 impl PromiseCheck {
     pub fn has_a_say(&self, boat: BoatId, utility: &Utility) -> bool {
-        !utility.config.promise_check || self.promises.strikes(utility.now, boat) <= EXCUSED
+        let excused = if self.idle_rounds > IDLE_AFTER { BOAST } else { EXCUSED };
+        !utility.config.promise_check || self.promises.strikes(utility.now, boat) <= excused
+    }
+
+    /// For the first beacon of a neighbour, which lacks so many chunks.
+    pub fn meet(&mut self, boat: BoatId, lacks: usize, utility: &Utility) {
+        if utility.first_lack - utility.own_lack < FAR_AHEAD && utility.own_lack - lacks as f64 > FAR_AHEAD {
+            self.promises.broken(utility.now, boat, BOAST, STRIKES_LAST);
+        }
     }
 
     pub fn end_round(&mut self, now: Time, topology: &Topology, arrivals: &Arrivals, round: &Round) {
@@ -136,8 +156,10 @@ impl PromiseCheck {
                 self.promises.broken(now, boat, strikes, if is_excused { soon } else { STRIKES_LAST });
             }
         }
+        self.idle_rounds = self.idle_rounds.saturating_add(1);
         for run in arrivals.all().iter().filter(|run| showed(arrivals, run.sender)) {
             self.promises.kept(run.sender);
+            self.idle_rounds = 0;
         }
     }
 

@@ -530,6 +530,9 @@ impl Member {
         self.set_deadline(cx);
         self.hear_fleet_news(cx, from, beacon);
         let peer = topology.entry(from);
+        if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
+            self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
+        }
         peer.hear(beacon, &self.utility);
         peer.delivery.has_reported |=
             self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
