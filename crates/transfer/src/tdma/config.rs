@@ -24,6 +24,8 @@ tuning! {
     /// Two senders' clocks differ, so short runs hold the air for longer than they should. A cap that allows `n` frames in
     /// ten seconds therefore leaves at least `(cap_scant_frames / n)²` of them unused (journal 67).
     cap_scant_frames: f64 = 125.0,
+    /// The same for a chunk of `n` symbols, since short rounds are mostly election (journal 67).
+    cap_scant_symbols: f64 = 50.0,
     /// A round's first rests have room for this many more frames between them. Senders whose radios defer to each
     /// other spill into those, until one of them stops (journal 67).
     cap_spare_frames: f64 = 45.0,

@@ -124,6 +124,10 @@ impl Coordinator {
         ((needed / (1.0 - self.margin().min(MOST_MARGIN))) as u16).saturating_add(1)
     }
 
+    pub fn is_timed(&self) -> bool {
+        self.frame_times.len() > 0
+    }
+
     /// `None` until some listener has timed a batch.
     pub fn params(&self, from: u64, delay: u32) -> Option<Params> {
         let overhead = self.frame_time().saturating_sub(self.limits.nominal + NOISE);
@@ -134,11 +138,13 @@ impl Coordinator {
             delay,
             delivery: Fraction::nearest(self.planned_delivery()),
             // A relay gets the end of a chunk that much late, and must still have time to pass it on.
-            frames: self.frames_for_a_chunk().saturating_add((delay / frame_time).saturating_sub(LATE_START) as u16),
+            frames: self
+                .frames_for_a_chunk()
+                .saturating_add((delay / frame_time).saturating_sub(LATE_START) as u16),
             overhead: overhead.as_micros().try_into().unwrap_or(u16::MAX),
             duty: self.limits.duty,
         };
-        (self.frame_times.len() > 0).then(|| self.limits.clamp(params))
+        self.is_timed().then(|| self.limits.clamp(params))
     }
 
     /// Better parameters to begin at `from`, if there are any worth the change.

@@ -22,7 +22,7 @@ const MOST_OVERHEAD: u16 = 400;
 const OLDEST: u64 = 1 << 40;
 /// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow, as under a
 /// cap, it lasts as long as this many take to send.
-const LEASE_IN_CHUNKS: u32 = 16;
+const LEASE_IN_CHUNKS: f64 = 16.0;
 /// A cap holds over any span this long. A schedule may always use this much of it.
 const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
@@ -49,9 +49,9 @@ impl Limits {
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
-        let duty = if radio.is_capped() { duty(radio, config) } else { Fraction::ONE };
-        let lease =
-            seconds(config.lease_s).max((nominal * u32::from(symbols) * LEASE_IN_CHUNKS).div_f64(duty.get()));
+        let duty = if radio.is_capped() { duty(radio, config, symbols) } else { Fraction::ONE };
+        let frames = f64::from(symbols) + if radio.is_capped() { 2.0 * config.cap_spare_frames } else { 0.0 };
+        let lease = seconds(config.lease_s).max(nominal.mul_f64(frames * LEASE_IN_CHUNKS / duty.get()));
         Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
     }
 
@@ -86,9 +86,10 @@ impl Limits {
 }
 
 /// The share of the time that a schedule may use under a cap.
-fn duty(radio: &Radio, config: &Config) -> Fraction {
+fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
     let frames = radio.share * CAP_WINDOW.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM));
-    let fill = (1.0 - (config.cap_scant_frames / frames).powi(2)).min(config.cap_fill).max(LEAST_FILL);
+    let scant = (config.cap_scant_frames / frames).max(config.cap_scant_symbols / f64::from(symbols));
+    let fill = (1.0 - scant * scant).min(config.cap_fill).max(LEAST_FILL);
     Fraction::floor(radio.share * fill).max(Fraction(1))
 }
 

@@ -20,8 +20,10 @@ use crate::{Class, Code, Context, Payload, SymbolId};
 pub(super) const BATCH: u8 = 40;
 /// A longer one would break the least cap by itself. So on a radio that slow, the nominal rate is believed.
 const LONGEST_CAPPED_BATCH: Duration = seconds(1);
-/// Batches deafen the first hop, so a lone relay at the second has this long to fetch the manifest from it.
-const MANIFEST_FIRST: Duration = millis(1200);
+/// Batches deafen the first hop, so a lone relay at the second has this long to fetch the manifest from it, for
+/// each chunk that the manifest lists.
+const MANIFEST_FIRST: Duration = millis(30);
+const MOST_LISTED: u16 = 64;
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
 const PING_EVERY: Duration = millis(6);
@@ -117,7 +119,8 @@ impl Probe {
             cached.iter().for_each(|params| coordinator.hear_delivery(cx.id, params.delivery));
         }
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
-        let began = cx.now + if only_pings { Duration::ZERO } else { MANIFEST_FIRST };
+        let chunks = if only_pings { 0 } else { cx.chunks.stream(chunk.stream)?.layout.chunks };
+        let began = cx.now + MANIFEST_FIRST * chunks.min(MOST_LISTED).into();
         Some(Self {
             chunk,
             code,
@@ -165,6 +168,8 @@ impl Probe {
             return true;
         }
         let whole = self.coordinator.frames_for_a_chunk().min(self.code.length);
+        // A short chunk has only a batch or two, whose timings may all be lost. It is then sent again.
+        let whole = if self.coordinator.is_timed() { whole } else { (2 * whole).min(self.code.length) };
         let goes_on = !self.only_pings && self.sent < whole && cx.chunks.offers(self.chunk);
         if goes_on && is_ready {
             self.send_batch(cx, whole);
