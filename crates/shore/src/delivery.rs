@@ -3,12 +3,12 @@
 //! Most boats keep quiet while a release moves past them, so the curve trails the truth. It begins when shore first
 //! sees the release, and again if shore restarts. The forecast does not trail: see [`Pace`].
 
-use driftnet_node::Time;
-use driftnet_release::{Part, Report, Version};
+use driftnet_node::{Radio, Time};
+use driftnet_release::{Layout, Part, Report, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditAction, BoatView, Entry, LATELY, Shore,
+    AuditAction, BoatView, LATELY, Shore, forecast,
     pace::{Pace, Reading, Timing, quantile},
 };
 
@@ -18,8 +18,11 @@ const MAX_POINTS: usize = 512;
 const LONGEST_QUIET_S: u64 = 1800;
 /// A release is taken to be moving for this long, while no boat has said how fast.
 const FIRST_READING_S: u64 = 300;
-/// A forecast goes by this many of the last deliveries.
-const REMEMBERED: usize = 3;
+/// The first readings are few, and come from the quick boats near shore. So the fleet's last deliveries give way to
+/// them only gradually, until some boat holds this share.
+const HISTORY_UNTIL: f64 = 0.5;
+/// If there are none, the airtime stands in. It knows nothing of the weather, and counts only for this many chunks.
+const AIRTIME_UNTIL: f64 = 10.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
@@ -68,17 +71,6 @@ impl BoatView {
     }
 }
 
-/// Seconds for a delta of this size, going by the last deliveries in the audit log, if it has any.
-pub fn forecast_s<'a>(audit: impl DoubleEndedIterator<Item = &'a Entry>, delta_bytes: u64) -> Option<f64> {
-    let scaled = audit.rev().filter_map(|entry| match entry.action {
-        AuditAction::Delivered { delta_bytes: then, timing } => {
-            Some(timing.delay_s + timing.flow_s * delta_bytes as f64 / then.max(1) as f64)
-        }
-        _ => None,
-    });
-    quantile(scaled.take(REMEMBERED), 0.5)
-}
-
 pub(crate) struct Tracker {
     pub delivery: Delivery,
     seen_at: Time,
@@ -106,7 +98,8 @@ impl Tracker {
         now: Time,
         fleet: usize,
         heard: &[(&Report, f64)],
-        forecast_s: Option<f64>,
+        history_s: Option<f64>,
+        (radio, delta): (Radio, Layout),
     ) -> Option<Timing> {
         let (version, elapsed_s) = (self.delivery.version, (now - self.seen_at).as_secs_f64());
         let mut head_starts = Vec::new();
@@ -120,8 +113,15 @@ impl Tracker {
         }
         self.head_start_s = quantile(head_starts.into_iter(), 0.5).unwrap_or(0.0).max(self.head_start_s);
 
+        let hops = quantile(heard.iter().map(|(report, _)| report.hops.into()), 0.95).unwrap_or(1.0);
+        let (expected_s, until_held) = match history_s {
+            Some(history_s) => (history_s, HISTORY_UNTIL),
+            None => (forecast::by_airtime(radio, hops, delta.len), AIRTIME_UNTIL / f64::from(delta.chunks())),
+        };
+        let trust = (self.pace.most_held() / until_held.min(1.0)).min(1.0);
         let (timing, delivery) = (self.pace.timing(), &mut self.delivery);
-        let takes_s = timing.map(Timing::total_s).or(forecast_s).map(|total_s| total_s - self.head_start_s);
+        let total_s = timing.map(|timing| trust * timing.total_s() + (1.0 - trust) * expected_s);
+        let takes_s = total_s.or(history_s).map(|total_s| total_s - self.head_start_s);
         delivery.elapsed_s = elapsed_s as u64;
         let moving_s = takes_s.map_or(FIRST_READING_S.min(delivery.elapsed_s), |takes_s| takes_s as u64);
         delivery.moving_s = delivery.moving_s.max(moving_s.min(LONGEST_QUIET_S));
@@ -147,7 +147,7 @@ impl Shore {
     pub(crate) fn follow_delivery(&mut self) {
         let (ledger, now) = (self.node.ledger(), self.now);
         let release = ledger.newest_live();
-        let (version, delta_bytes) = (release.version, release.layout(Part::Delta).len);
+        let (version, delta) = (release.version, release.layout(Part::Delta));
         self.tracker.take_if(|tracker| tracker.delivery.version != version);
         if version == Version::FACTORY {
             return;
@@ -157,13 +157,14 @@ impl Shore {
             Some((self.reports.report(boat.id)?, self.reports.silence(boat.id, now)?.as_secs_f64()))
         });
         let is_logged = audit.actions(version).any(|action| matches!(action, AuditAction::Delivered { .. }));
-        let expected_s = if is_logged { Some(0.0) } else { forecast_s(audit.entries(), delta_bytes) };
+        let history_s = if is_logged { Some(0.0) } else { forecast::by_history(audit.entries(), delta.len) };
         let tracker = self.tracker.get_or_insert_with(|| Tracker::new(version, now));
-        let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), expected_s);
+        let timing =
+            tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), history_s, (self.node.radio(), delta));
         if is_logged {
             tracker.delivery.remaining_s = Some(0);
         } else if let Some(timing) = timing {
-            self.audit(version, AuditAction::Delivered { delta_bytes, timing }, None);
+            self.audit(version, AuditAction::Delivered { delta_bytes: delta.len, timing }, None);
         }
     }
 }

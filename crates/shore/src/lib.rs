@@ -21,6 +21,7 @@ mod boots;
 mod cohort;
 mod delivery;
 mod evidence;
+pub mod forecast;
 mod missing_lists;
 mod orders;
 mod outbox;
@@ -46,7 +47,7 @@ pub use self::{
     alerts::Alert,
     audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, a_few_more, cohort_size},
-    delivery::{Delivery, Point, forecast_s},
+    delivery::{Delivery, Point},
     evidence::{Evidence, Group, Membership, Observation},
     orders::{Order, Staging},
     outbox::Event,

@@ -52,6 +52,10 @@ impl Pace {
         *last = reading;
     }
 
+    pub fn most_held(&self) -> f64 {
+        self.0.values().map(|(_, last)| last.held).fold(0.0, f64::max)
+    }
+
     /// `None` until some boat has begun.
     pub fn timing(&self) -> Option<Timing> {
         let latest = || self.0.values().map(|(_, last)| last);

@@ -28,3 +28,14 @@ fn on_links_that_lose_more_than_they_should() {
 fn in_a_line() {
     check("line-channel", &["event.0.delta=9MB"]);
 }
+
+#[test]
+fn when_only_the_boats_near_shore_have_been_heard() {
+    check("bay-channel", &["event.1.percent=3", "seed=12"]);
+    check("line-channel", &["event.0.delta=9MB", "seed=13"]);
+}
+
+#[test]
+fn for_a_release_that_takes_under_a_minute() {
+    check("bay-channel", &["event.0.delta=2MB"]);
+}

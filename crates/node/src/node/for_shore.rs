@@ -1,7 +1,7 @@
 //! What shore needs of its node, beyond what a boat's driver does.
 
 use bytes::Bytes;
-use driftnet_base::{Rng, Time};
+use driftnet_base::{Radio, Rng, Time};
 use driftnet_release::{MissingList, Record, Stamp, Verified};
 use driftnet_store::Job;
 
@@ -29,6 +29,10 @@ impl Node {
     /// The station's only source of randomness, so that one seed replays all that it does.
     pub fn rng(&mut self) -> &mut Rng {
         &mut self.link.rng
+    }
+
+    pub fn radio(&self) -> Radio {
+        self.link.radio
     }
 
     pub fn ticket(&mut self) -> Ticket {

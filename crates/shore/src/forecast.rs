@@ -1,0 +1,58 @@
+//! How long a delivery should take, before any boat has said how fast it is.
+
+use driftnet_node::{Radio, RadioKind};
+
+use crate::{AuditAction, Entry, pace::quantile};
+
+/// A forecast goes by this many of the last deliveries.
+const REMEMBERED: usize = 3;
+/// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
+const FAR_SMALLER: f64 = 25.0;
+/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/59.
+const CAPPED_SCHEDULE: f64 = 1.25;
+
+/// Seconds for a delta of this size, going by the last deliveries in the audit log, if it has any.
+pub fn by_history<'a>(audit: impl DoubleEndedIterator<Item = &'a Entry>, delta_bytes: u64) -> Option<f64> {
+    let scaled = audit.rev().filter_map(|entry| {
+        let AuditAction::Delivered { delta_bytes: then, timing } = entry.action else { return None };
+        let ratio = delta_bytes as f64 / then.max(1) as f64;
+        // The delay is the first chunk's journey, and chunks grow as the root of the delta.
+        (ratio <= FAR_SMALLER).then(|| timing.delay_s * ratio.sqrt() + timing.flow_s * ratio)
+    });
+    quantile(scaled.take(REMEMBERED), 0.5)
+}
+
+/// The same for a large fleet that is `hops` deep and loses 20% of its frames.
+///
+/// It is the airtime of some copies of the delta, and of some more chunks at each hop. The counts are fitted to
+/// scenarios/kestrel-*.toml: see journal/28. On a channel, three hops in a row must take turns.
+pub fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
+    let (copies, chunks_a_hop) = match radio.kind {
+        RadioKind::Channel => (1.2 * hops.min(3.0), 4.6),
+        RadioKind::Links => (1.7, 16.7),
+    };
+    let chunk = f64::from(driftnet_node::cut(radio.kind, delta_bytes).chunk_size);
+    let is_scheduled = radio.is_capped() && radio.kind == RadioKind::Channel;
+    let slowdown = if is_scheduled { CAPPED_SCHEDULE / radio.share } else { radio.slowdown() };
+    let bytes = copies * delta_bytes as f64 + chunks_a_hop * hops * chunk;
+    slowdown * 8.0 * bytes / radio.bits_per_second as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_release::Version;
+
+    use super::*;
+    use crate::Timing;
+
+    #[test]
+    fn a_delivery_of_a_few_bytes_foretells_no_large_one() {
+        let delivered = |delta_bytes, delay_s, flow_s| {
+            let action = AuditAction::Delivered { delta_bytes, timing: Timing { delay_s, flow_s } };
+            Entry { serial: 0, unix_s: 0, version: Version(2), action, who: None, scores: Vec::new() }
+        };
+        let audit = [delivered(9_000_000, 30.0, 160.0), delivered(56, 0.0, 0.02)];
+        assert_eq!(by_history(audit.iter(), 36_000_000), Some(700.0));
+        assert_eq!(by_history(audit[1..].iter(), 36_000_000), None);
+    }
+}
