@@ -32,7 +32,7 @@ impl Shore {
         let action = AuditAction::Retried { boats: boats.len() as u32, by: Author::Operator };
         let stage = Stage { epoch, boats: Some(boats), retry, ..widest.clone() };
         let record = stage.sign(self.credentials.key(ledger)?, ledger.trust())?;
-        self.audit(version, action, None);
+        self.audit_for(Some(ticket), version, action, None);
         self.out.job(self.node.submit_signed(ticket, record));
         Ok(())
     }

@@ -39,7 +39,8 @@ fn when_the_operator_orders_it() {
     fs::write(harbour.path("brant/fixed"), "").unwrap();
     harbour.at_shore("retry 2 brant");
     harbour.wait_running("brant", 2);
-    assert!(harbour.at_shore("status --audit").contains("1 of the boats told to try again by the operator"));
+    let audit = harbour.at_shore("status --audit");
+    assert!(audit.contains("1 of the boats told to try again by the operator (tester)"), "{audit}");
     harbour.at_shore("rollback 2");
     harbour.refused("retry 2 brant --config shore/driftnet.toml", &["rolled back"]);
 }
