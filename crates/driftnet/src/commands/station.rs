@@ -127,6 +127,7 @@ impl Doctor {
 pub fn dashboard(config: &Config, format: Format) -> Result<()> {
     Client::new(config).status()?.fleet.context(NOT_SHORE)?;
     let link = fs::read_to_string(config.data.join(web::LINK_FILE))
+        .ok()
         .context("shore could not serve the dashboard; its log says why")?;
     format.tell(json!({ "url": link.trim() }), link.trim())
 }

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::route::{Route, Settings};
 use self::{queue::Queue, triggers::Triggers};
-use crate::{config::Config, control::Client, files};
+use crate::{config::Config, control::Client, files, status::StationStatus};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -80,8 +80,8 @@ fn serve(route: &Route, data: &Path, started_s: u64) {
     let mut memory = serde_json::from_slice(&saved)
         .unwrap_or_else(|_| Memory { triggers: Triggers::since(started_s), queue: Queue::default() });
     loop {
-        if let Some(fleet) = Client::at(data).status().ok().and_then(|status| status.fleet) {
-            memory.queue.extend(memory.triggers.look(&fleet, Instant::now(), unix_s()));
+        if let Ok(StationStatus { status, fleet: Some(fleet), .. }) = Client::at(data).status() {
+            memory.queue.extend(memory.triggers.look(&fleet, &status.releases, Instant::now(), unix_s()));
         }
         // A full disk must not keep anyone from being woken, so this goes on whether or not it is saved.
         let bytes = serde_json::to_vec(&memory).expect("it is plain data");

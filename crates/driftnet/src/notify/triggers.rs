@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, State, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
@@ -45,12 +46,18 @@ impl Triggers {
         }
     }
 
-    pub fn look(&mut self, fleet: &FleetView, now: Instant, unix_s: u64) -> Vec<Notification> {
+    pub fn look(
+        &mut self,
+        fleet: &FleetView,
+        releases: &[ReleaseStatus],
+        now: Instant,
+        unix_s: u64,
+    ) -> Vec<Notification> {
         let is_new = |entry: &&Entry| {
             self.serial.is_some_and(|last| entry.serial > last) || entry.unix_s > self.unix_s
         };
         let mut found: Vec<_> =
-            fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet)).collect();
+            fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
         self.serial = Some(fleet.audit.last().map_or(0, |last| last.serial));
         self.unix_s = fleet.audit.iter().map(|entry| entry.unix_s).fold(self.unix_s, u64::max);
         found.extend(self.of_boats(fleet, now, unix_s));
@@ -99,7 +106,7 @@ impl Triggers {
     }
 }
 
-fn of_entry(entry: &Entry, fleet: &FleetView) -> Option<Notification> {
+fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Option<Notification> {
     let kind = match &entry.action {
         AuditAction::RolledBack { by } if *by != Author::Operator => Kind::Recalled,
         AuditAction::Ended(Ending::Complete) => Kind::RolloutComplete,
@@ -111,7 +118,10 @@ fn of_entry(entry: &Entry, fleet: &FleetView) -> Option<Notification> {
     };
     let mut text = words::action(&entry.action);
     if !matches!(entry.action, AuditAction::Alerted(_)) {
-        text = format!("Version {}: {text}", entry.version);
+        let release = releases.iter().find(|release| release.version == entry.version);
+        let label = release.map(|release| &release.description.label).filter(|label| !label.is_empty());
+        let label = label.map(|label| format!(" ({label})")).unwrap_or_default();
+        text = format!("Version {}{label}: {text}", entry.version);
     }
     let is_grounds = |other: &&Entry| {
         other.version == entry.version
@@ -190,16 +200,16 @@ mod tests {
             AuditAction::Alerted(Alert::SecondShore { standing_by: false }),
         ];
         let (fleet, mut triggers) = (fleet(actions, &[]), Triggers::since(101));
-        let found = triggers.look(&fleet, Instant::now(), 200);
+        let found = triggers.look(&fleet, &[], Instant::now(), 200);
         assert_eq!(kinds(found), [Kind::InDoubt, Kind::Recalled, Kind::SecondShore]);
-        assert_eq!(triggers.look(&fleet, Instant::now(), 200), []);
+        assert_eq!(triggers.look(&fleet, &[], Instant::now(), 200), []);
     }
 
     #[test]
     fn boats_that_fail_together_are_told_together_and_once() {
         let (mut triggers, start) = (Triggers::since(0), Instant::now());
         let mut look = |seconds, boats: &[_]| {
-            triggers.look(&fleet(Vec::new(), boats), start + Duration::from_secs(seconds), seconds)
+            triggers.look(&fleet(Vec::new(), boats), &[], start + Duration::from_secs(seconds), seconds)
         };
         let (stopped, running) = ((None, Some(Waiting::Stopped)), (Some(1), None));
         assert_eq!(kinds(look(0, &[stopped])), [Kind::NoModel]);

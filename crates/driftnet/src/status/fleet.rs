@@ -83,13 +83,16 @@ impl Display for Summary<'_> {
 impl Display for Boats<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let width = self.0.boats.iter().map(|boat| boat.name.len()).fold(4, usize::max);
+        let newest = self.0.delivery.as_ref().map(|delivery| delivery.version);
         write!(f, "{:width$}  {:>10}  DAEMON  HOPS  HELD  HEALTH  STATE", "BOAT", "HEARD")?;
         for boat in &self.0.boats {
             let report = boat.report.as_ref();
             let heard = or_dash(boat.heard_s_ago.map(|ago| format!("{ago} s ago")));
             let daemon = or_dash(daemon(boat));
             let hops = or_dash(report.map(|report| report.hops));
-            let held = or_dash(report.map(|report| format!("{}%", report.state.held_percent)));
+            // A report from before the newest release tells what the boat held of another.
+            let current = report.filter(|report| Some(report.state.newest) >= newest);
+            let held = or_dash(current.map(|report| format!("{}%", report.state.held_percent)));
             let score = or_dash(report.and_then(|report| report.health.score));
             write!(
                 f,

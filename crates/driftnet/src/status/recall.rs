@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 
-use driftnet_release::Version;
+use driftnet_release::{BoatId, Version};
 use driftnet_shore::{AuditAction, Author, Entry, Finding, FleetView, Group, Sample, Verdict};
 use serde::Serialize;
 
@@ -17,8 +17,8 @@ pub struct Recall<'a> {
     /// The last verdict before it.
     finding: Option<&'a Finding>,
     scores: &'a [Sample],
-    /// Boats whose latest report says so.
-    still_running: usize,
+    /// Boats whose latest report has it running, or has no model at all: they may have failed to stop it.
+    not_reverted: Vec<BoatId>,
 }
 
 impl<'a> Recall<'a> {
@@ -38,13 +38,14 @@ impl<'a> Recall<'a> {
             Some((*percent, &**finding))
         });
         let reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
+        let not_reverted = reports.filter(|report| report.state.running.is_none_or(|runs| runs == version));
         Some(Self {
             version,
             unix_s: rollback.unix_s,
             why: why(rollback, judged),
             finding: judged.map(|(_, finding)| finding),
             scores: &rollback.scores,
-            still_running: reports.filter(|report| report.state.running == Some(version)).count(),
+            not_reverted: not_reverted.map(|report| report.boat).collect(),
         })
     }
 }

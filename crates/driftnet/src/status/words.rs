@@ -154,11 +154,11 @@ pub fn stages(percents: &[f64]) -> String {
     percents.iter().map(|percent| format!("{percent}%")).collect::<Vec<_>>().join(", ")
 }
 
-/// As exact as a forecast deserves, and as the dashboard writes it.
+/// As exact as a forecast deserves, and as the dashboard writes it. Half a minute is a large error in a short one.
 pub fn span(seconds: u64) -> String {
     match seconds {
-        ..120 => format!("{seconds} s"),
-        120..5400 => format!("{} min", (seconds + 30) / 60),
+        ..300 => format!("{seconds} s"),
+        300..5400 => format!("{} min", (seconds + 30) / 60),
         _ => format!("{:.1} h", seconds as f64 / 3600.0),
     }
 }

@@ -33,6 +33,15 @@ fn a_failing_command_is_quoted_and_is_remembered_through_restarts() {
 }
 
 #[test]
+fn a_boat_with_no_word_of_a_release_is_not_said_to_hold_it() {
+    let mut harbour = Harbour::running(&["auk"]);
+    wait_said(&harbour, "100%");
+    harbour.stop("auk", Signal::KILL);
+    harbour.publish(2);
+    harbour.wait_until("its share is blank", || !harbour.at_shore("status --boats").contains("100%"));
+}
+
+#[test]
 fn a_disk_that_is_full_or_read_only_is_named() {
     let unshare = || {
         let mut command = Command::new("unshare");

@@ -7,7 +7,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harbour::Harbour;
+use crate::{harbour::Harbour, stations_can_be_watched::http};
 
 /// Notes each notification in `woken`, but only while the link is up.
 const COMMAND: &str = r#"command = 'test ! -e down && echo "$DRIFTNET_KIND $DRIFTNET_TEXT" >> woken'"#;
@@ -40,9 +40,10 @@ fn a_recall_waits_for_no_link_and_is_told_after_a_kill() {
         harbour.configure(boat, &format!("[detector]\n{health}"));
     }
     harbour.start_all();
-    harbour.publish(2);
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --label run-7");
     harbour.at_shore("rollout 2 --stages 100 --soak 2s");
-    wait_woken(&harbour, "rollout_complete Version 2");
+    wait_woken(&harbour, "rollout_complete Version 2 (run-7)");
 
     fs::write(harbour.path("shore/down"), "").unwrap();
     harbour.publish(3);
@@ -69,6 +70,9 @@ fn a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert() {
     fs::write(harbour.path("auk/broken"), "").unwrap();
     harbour.at_shore("rollback 2");
     wait_woken(&harbour, "could_not_revert Could not revert, and may still run a rolled-back version: auk.");
+
+    let shown = http(&harbour, "shore", "GET /fleet", "", "");
+    assert!(shown.contains(r#""not_reverted":[1]"#), "{shown}");
 
     let first = answer(&listener, "503 Service Unavailable");
     assert_eq!(first["kind"], "could_not_revert");

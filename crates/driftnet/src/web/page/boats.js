@@ -6,6 +6,7 @@ import { $, bar, count, dot, el, fill, held, newestLive, score, sentence, span, 
 const ROW_PX = 28;
 const SPARE_ROWS = 10;
 const TROUBLES_SHOWN = 3;
+const TROUBLES_NAMED = 8;
 const WORRY = ["trouble", "silent", "older", "fetching", "holding", "newest", "unheard"];
 
 const COLUMNS = [
@@ -32,11 +33,12 @@ function state(boat) {
 /** Why the first few boats of the table are stuck. A row has no room for it. */
 function showTroubles() {
   const troubled = rows.filter((boat) => boat.why);
-  const more = troubled.length - TROUBLES_SHOWN;
+  const rest = troubled.slice(TROUBLES_SHOWN).map((boat) => boat.name);
+  const more = rest.length > TROUBLES_NAMED ? ` and ${count(rest.length - TROUBLES_NAMED)} more` : "";
   fill(
     $("#troubles"),
     troubled.slice(0, TROUBLES_SHOWN).map((boat) => el("p", el("b.warning", boat.name), ` ${boat.why}`)),
-    more > 0 && el("p.faint", `${count(more)} more report trouble. Search for a boat to see why.`),
+    rest.length > 0 && el("p.faint", `Also in trouble: ${rest.slice(0, TROUBLES_NAMED).join(", ")}${more}. Search for one to see why.`),
   );
 }
 

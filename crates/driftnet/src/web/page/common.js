@@ -43,7 +43,7 @@ export const score = (steps) => (steps == null ? "–" : (steps / 10000).toFixed
 export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 
 export function span(seconds) {
-  if (seconds < 120) return `${Math.round(seconds)} s`;
+  if (seconds < 300) return `${Math.round(seconds)} s`;
   if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
   return `${(seconds / 3600).toFixed(1)} h`;
 }

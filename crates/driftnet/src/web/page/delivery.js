@@ -1,11 +1,14 @@
 // The delivery curve: how many boats have said that they hold the newest release, and that they run it.
 
 import { axes, shape } from "./chart.js";
-import { $, count, dot, el, fill, held, span, title } from "./common.js";
+import { $, count, dot, el, fill, held, newestLive, span, title } from "./common.js";
 
-function forecast({ lacking, remaining_s }, holding, boats) {
-  if (holding === boats) return "Delivered";
-  if (lacking === 0) return `${count(boats - holding)} out of contact`;
+function forecast(fleet, holding) {
+  const { delivery: { lacking, remaining_s }, boats } = fleet;
+  if (holding === boats.length) return "Delivered";
+  if (lacking === 0) return `${count(boats.length - holding)} out of contact`;
+  const stuck = boats.filter((boat) => boat.why && !boat.silent && boat.newest === newestLive(fleet) && held(boat, fleet) < 1);
+  if (!remaining_s && stuck.length === lacking) return `Waiting for ${count(lacking)} in trouble`;
   if (remaining_s == null) return "No forecast yet";
   return remaining_s ? `About ${span(remaining_s)} left` : `Waiting to hear from ${count(lacking)}`;
 }
@@ -47,7 +50,7 @@ export function showDelivery(fleet) {
   fill(
     heading,
     title(`Delivery of version ${delivery.version}`, key("holding", holding, "hold it"), key("newest", running, "run it")),
-    el("p", el("b.figure", forecast(delivery, holding, boats.length))),
+    el("p", el("b.figure", forecast(fleet, holding))),
     el("p.faint", underWay(fleet) || "By the boats' reports, which wait while a release is moving"),
   );
   fill(plot, chart(delivery, boats.length, plot.getBoundingClientRect()));

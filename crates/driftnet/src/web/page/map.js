@@ -8,7 +8,8 @@ import { byPosition } from "./positions.js";
 const GLIDE_MS = 600;
 /** A map that moved with every report could not be read. */
 const LAYOUT_EVERY_MS = 20000;
-const MARGIN_PX = 34;
+/** Room for shore's label and the caption below it. */
+const MARGIN_PX = 52;
 const LEAST_KM = 0.1;
 const ISLANDS_NAMED = 6;
 

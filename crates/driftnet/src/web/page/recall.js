@@ -41,14 +41,14 @@ export function showRecall(fleet) {
   const { recall } = fleet;
   $("main").classList.toggle("recalled", Boolean(recall));
   if (!recall) return;
-  const left = recall.still_running;
+  const left = recall.not_reverted;
   fill(
     story,
     el("h2.headline", `Version ${recall.version}`, el("span.pill.trouble", "Recalled"), el("time.faint", TIME.format(1000 * recall.unix_s))),
     description(fleet.releases.find(({ version }) => version === recall.version)),
     el("p", recall.why),
     names("Unhealthy:", recall.finding?.evidence.unhealthy ?? [], fleet),
-    el(left ? "p.alert" : "p.faint", left ? `${boatCount(left)} had not yet reverted when last heard.` : "No boat says that it still runs it."),
+    names(`${boatCount(left.length)} had not yet reverted when last heard:`, left, fleet, "alert") || el("p.faint", "No boat says that it still runs it."),
   );
   scores.figure.hidden = unhealthy.figure.hidden = recall.scores.length === 0;
   if (recall.scores.length === 0) return;

@@ -84,10 +84,10 @@ function group(name, { boats, unhealthy, score: now, baseline }, tone) {
   );
 }
 
-export function names(label, ids, fleet) {
+export function names(label, ids, fleet, tone = "faint") {
   const all = fleet.boats.filter((boat) => ids.includes(boat.id)).map((boat) => boat.name);
   const more = all.length > NAMES_SHOWN ? " and others" : "";
-  return all.length > 0 && el("p.faint", `${label} ${all.slice(0, NAMES_SHOWN).join(", ")}${more}`);
+  return all.length > 0 && el(`p.${tone}`, `${label} ${all.slice(0, NAMES_SHOWN).join(", ")}${more}`);
 }
 
 export function showHealth(fleet) {
