@@ -1,7 +1,7 @@
 //! How fast a release is arriving, by the boats' own clocks.
 //!
 //! Chunks flow through the fleet as through a pipe. Most boats gain at about the same rate, and those further out
-//! begin later. So the rate is a mean over all boats, and the end is that of the boats that lag most.
+//! begin later. So the rate is a mean over all boats, and the end is that of the boat that lags most.
 //!
 //! Shore's neighbours are quicker than the rest, and are heard sooner and more often. So a boat counts for no more
 //! because it has gained more, and one that has been heard only once counts too.
@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use driftnet_release::BoatId;
 use serde::{Deserialize, Serialize};
 
-/// The share of boats that the forecast is for. The rest may be half out of range, or lying.
-const MOST: f64 = 0.9;
+/// A boat that would end this many times later than the median is left out. It may be half out of range, or lying.
+const TOO_LATE: f64 = 2.5;
 /// For the same reason, a boat that is this many times slower than the median does not count towards the rate.
 const OUTLIER: f64 = 4.0;
 /// With only one reading, a late start passes for a slow rate. Such a boat counts in full once it holds this share.
@@ -61,7 +61,9 @@ impl Pace {
         let latest = || self.0.values().map(|(_, last)| last);
         // One reading cannot tell the delay from the flow, but the quickest boat has had least delay.
         let flow_s = self.flow_s().or_else(|| quantile(latest().map(|it| it.took_s / it.held), 0.0))?;
-        let total_s = quantile(latest().map(|it| it.took_s + (1.0 - it.held) * flow_s), MOST)?;
+        let ends = latest().map(|it| it.took_s + (1.0 - it.held) * flow_s);
+        let median = quantile(ends.clone(), 0.5)?;
+        let total_s = ends.filter(|&end| end <= TOO_LATE * median).fold(0.0, f64::max);
         Some(Timing { delay_s: (total_s - flow_s).max(0.0), flow_s: flow_s.min(total_s) })
     }
 
@@ -102,6 +104,14 @@ mod tests {
         }
         pace.note(BoatId(1), Reading { held: 0.2, took_s: 1e6 });
         assert_eq!(pace.timing().unwrap().total_s().round(), 140.0);
+    }
+
+    #[test]
+    fn a_few_boats_behind_a_strait_are_waited_for_when_the_rest_are_done() {
+        let mut pace = Pace::default();
+        (1..=50).for_each(|boat| pace.note(BoatId(boat), Reading { held: 1.0, took_s: 300.0 }));
+        pace.note(BoatId(51), Reading { held: 0.5, took_s: 310.0 });
+        assert_eq!(pace.timing().unwrap().total_s().round(), 460.0);
     }
 
     #[test]
