@@ -58,8 +58,8 @@ counts too, with a weight of three times the share that it holds, up to one. Bot
 | 100, channel, 2 MB | 1 | **−38** to −2% | **−26** to +3% |
 
 The price is a later forecast on links. A fixed weight for one reading failed on fresh seeds: a fifth gave +20% on lossy links, and an eighth −22% on the channel.
-**Open:** so does this weight. On the seed of the tests, the three runs give −9 to −1%, −10 to +5% and −6 to +6%. But of five runs on fresh seeds, the channel
-gave **−25%** with seed 12, and the line **−20%** with seed 13. The other three were within −12 to +16%. We have not looked into those two.
+So does this weight. On the seed of the tests, the three runs give −9 to −1%, −10 to +5% and −6 to +6%. But of five runs on fresh seeds, the channel
+gave **−25%** with seed 12, and the line **−20%** with seed 13. The other three were within −12 to +16%. [The check below](#an-independent-check) found why.
 
 In a plain delivery the reports cost nothing that one seed can show. Without and with them, the last boat held the release after 860 and 837 s among the islands,
 195 and 197 s in the bay on a channel, and 88 and 85 s on links.
@@ -99,3 +99,39 @@ shore showed no score for five minutes. It did so in 3 of 3 tries before this wo
 ## The map
 
 A report carries the boat's position, in seven bytes. If most stations have one, the map is drawn from them, and the rest go among their neighbours.
+
+## An independent check
+
+Someone who had written none of this followed the README and the tutorial on a fresh clone, and asked the three questions in Chromium, on real daemons.
+Both ran as written. The quick tests took 2 min 32 s on four cores of a busy machine. The page told why each boat was stuck (a failing `check`, `activate` or
+`health`, a full disk, a read-only one, five restarts) and why a version was recalled. Notifications outlasted a dead webhook and a kill. The pipeline, the three wireless
+recipes, the 12 alert rules and the 12 panels' queries passed. **Grafana itself was not to be had, so its dashboard has still never been loaded.**
+[bugs.md](bugs.md#from-following-the-docs) has what was wrong. Besides, the page named only three stuck boats, and notifications lacked the label.
+
+The forecast failed. It was tried in `sim` on the bay, the line and all ten kinds of fleet with 150 boats, on both radios, mostly with 9 MB. Two rules were wrong.
+
+**The first reading replaced all that shore knew.** On a channel, reports from far boats take 20 to 60 s, so at a fifth shore has often heard only its
+neighbours. And they are quick until the release is three hops out, since nobody else needs the air. No other use of those readings helped much: we tried
+a delay for each unheard hop, and weights by hops and by gain, and the best of 576 mixes missed in 13 runs of 109, as before. Now the readings take over gradually:
+from the fleet's last releases until a boat holds half, or else from the airtime for the fleet's depth until a boat holds ten chunks. With 45 MB that is over by a quarter.
+
+**The forecast was for nine boats in ten.** On links, a few boats behind a slow relay take up to 70% longer. Once the rest were done, shore said that nothing was left,
+with 190 s of 509 to go. It now waits for the last boat that reports, unless that is 2.5 times later than the median. Giving each boat its own rate was no better.
+
+| Runs in `sim` | Rules | Outside 20% | Errors |
+|---|---|---|---|
+| 75 on fresh seeds | old | 17 | −50 to +22% |
+| The same | first mended | 5, all on links | −28 to +20% |
+| A second release on 20 of those fleets | first mended | 3 | −28 to +14% |
+| 61 on other fresh seeds | both mended | 7: three on a channel, four on links | **−37** to +19% |
+| 45 MB on a channel, 3 fleets that had missed with 9 MB | both mended | 0 | −12 to +4% |
+| 45 MB on links, 6 such fleets | first mended; both | 5; 5 | −38 to +4%; **−26** to +11% |
+
+The price is paid on harsh air with a short first release: with wide carrier sense and 9 MB, the reports of three runs give misses of up to −32%, where one had missed, by −23%.
+
+With real daemons and the old rules, five runs on both radios were within −15 to +19%. Later the machine was so busy that frames came up to 5 s late, and deliveries took up to
+twice as long, at an uneven pace. Fourteen runs with mended rules were then off by **−39 to +81%**, and hardly any was within 20%. The old program beside them missed too (+35%),
+and the old rules did no better on the reports of two of the worst.
+
+**Open:** the new rules have not been timed with real daemons on a quiet machine, and about one run in nine still misses in `sim`. On links the slowest boat is often not one that reports.
+A boat that finds itself far behind could speak up, at some cost in air.

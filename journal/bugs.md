@@ -324,6 +324,10 @@ so they were arriving. It keeps the blocks, and asks for the rest again if the d
 | Under a cap, far boats took a slow delta for a lost one | They fetched the model, broke the cap, and some fleets never finished | The wait grows with the cap | `far_boats_wait_for_a_capped_release` |
 | The dashboard's time left believed reports that had waited minutes for free air | "21 min left" when all had it, and a cut-off island was excused for as long | Only canaries count | `only_canaries_tell_the_pace` |
 | A command could try to join its process group before that existed | Under an emulator, `check` and `health` failed at random | The parent makes the group too | The arm64 package's test |
+| A recall counted only the boats that confirmed the recalled version | "No boat says that it still runs it", while one said that `stop` had failed | It names every boat with no confirmed model too | `a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert` |
+| `publish` scaled up any earlier delivery, however small | After the tutorial's 56 bytes, it foretold 51 minutes for 9 MB on loopback | Far smaller ones do not count | `a_delivery_of_a_few_bytes_foretells_no_large_one` |
+| `retry` was audited under no name | Nobody could tell who gave that order | It has the caller's | `when_the_operator_orders_it` |
+| `status --boats` gave a boat's share of the release before | 100% held, on a boat with no word of the newest | It is left blank | `a_boat_with_no_word_of_a_release_is_not_said_to_hold_it` |
 
 ## The third independent check
 
