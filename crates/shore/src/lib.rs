@@ -22,6 +22,7 @@ mod cohort;
 mod delivery;
 mod event;
 mod evidence;
+pub mod forecast;
 mod missing_lists;
 mod orders;
 mod pace;
@@ -47,7 +48,7 @@ pub use self::{
     alerts::Alert,
     audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, a_few_more, cohort_size},
-    delivery::{Delivery, Point, forecast_s},
+    delivery::{Delivery, Point},
     event::Event,
     evidence::{Evidence, Group, Membership, Observation},
     orders::{Order, Staging},
