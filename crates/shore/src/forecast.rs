@@ -8,8 +8,8 @@ use crate::{AuditAction, Entry, pace::quantile};
 const REMEMBERED: usize = 3;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
-/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/59.
-const CAPPED_SCHEDULE: f64 = 1.25;
+/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/67.
+const CAPPED_SCHEDULE: f64 = 1.13;
 
 /// Seconds for a delta of this size, going by the last deliveries in the audit log, if it has any.
 pub fn by_history<'a>(audit: impl DoubleEndedIterator<Item = &'a Entry>, delta_bytes: u64) -> Option<f64> {

@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use driftnet_base::Time;
 
-use super::{Beacon, Config, Schedule, clock::Clock, coordinator::Coordinator, limits::Limits, round::Round};
+use super::{
+    Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, limits::Limits, round::Round,
+};
 use crate::ControlSlots;
 
 /// For this many steps of the election, a renewal or a newcomer makes the schedule worth describing.
@@ -19,8 +21,10 @@ const LONGEST_NOTICE: u64 = 10;
 const ROUNDS_FOR_MORE_NOTICE: u64 = 4;
 /// But the notice is no more than this part of a lease, and a lease is renewed once this part of it has gone.
 const LEASE_PARTS: u64 = 3;
-/// One change is under way at a time, so the first waits this many rounds for news from the second hop.
+/// One change is under way at a time, so the first waits this many rounds for news from the second hop. It waits
+/// twice as long unless the rounds must grow by this much, since short rounds cost far more than long ones.
 const FIRST_CHANGE: u64 = 3;
+const URGENT: f64 = 1.04;
 /// A beacon this much later than usual, in microseconds, is taken for a replay.
 const STALE: u64 = 100_000;
 
@@ -150,8 +154,12 @@ impl Timing {
             (self.round.span.start / length, self.limits.lease.as_micros() as u64 / LEASE_PARTS);
         let notice =
             (SHORTEST_NOTICE + age / ROUNDS_FOR_MORE_NOTICE).min(LONGEST_NOTICE).min(part.div_ceil(length));
-        let may_change = self.schedule.next.is_none() && age >= FIRST_CHANGE;
-        let change = coordinator.revise(&self.schedule.params, end + notice * length).filter(|_| may_change);
+        let air = |params: &Params| f64::from(params.frames) * f64::from(params.frame_time);
+        let may_change = |new: &Params| {
+            let is_urgent = air(new) > air(&self.schedule.params) * URGENT;
+            self.schedule.next.is_none() && age >= if is_urgent { FIRST_CHANGE } else { 2 * FIRST_CHANGE }
+        };
+        let change = coordinator.revise(&self.schedule.params, end + notice * length).filter(may_change);
         if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
             self.schedule.next = self.schedule.next.or(change);
             (self.schedule.expires, self.news) = (self.limits.expiry(self.clock.read(now)), NEWS_FOR);
