@@ -25,3 +25,9 @@ pub enum Misbehaviour {
     /// `check` alters the model, and passes it.
     Spoils,
 }
+
+impl Misbehaviour {
+    pub fn fails_sound_versions(self) -> bool {
+        matches!(self, Self::Refuses | Self::Hangs | Self::Spoils)
+    }
+}

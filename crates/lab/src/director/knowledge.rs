@@ -41,6 +41,10 @@ pub(crate) struct State {
     pub snapshot: Option<BTreeSet<Version>>,
     /// The versions whose manifests it has lost to corruption. Such a model is only bytes.
     pub orphans: BTreeSet<Version>,
+    /// The versions that it may have given up because the lab made its detector fail them.
+    pub condemned: BTreeSet<Version>,
+    /// Whether the lab has ever made its detector fail sound versions.
+    is_unfair: bool,
     /// The newest version there was when the lab last corrupted its records.
     corrupted_up_to: Version,
     last_ran: Option<Version>,
@@ -119,6 +123,10 @@ impl Knowledge {
                 state.corrupt.remove(&version);
             }
             Happening::Stopped => state.running = None,
+            Happening::Detector { misbehaviour } => state.is_unfair |= misbehaviour.fails_sound_versions(),
+            Happening::LoadFailed { version } if state.is_unfair && version > state.last_ran() => {
+                _ = state.condemned.insert(version)
+            }
             Happening::Refused { version } => _ = state.holds.remove(&version),
             Happening::Snapshot => state.snapshot = Some(state.corrupt.clone()),
             Happening::Restore => state.corrupt = state.snapshot.clone().unwrap_or_default(),
@@ -198,8 +206,18 @@ impl Knowledge {
         {
             handed.retain(|&via| via != station);
         }
-        let State { life, corrupt, snapshot, corrupted_up_to, .. } = std::mem::take(state);
-        *state = State { life, corrupt, snapshot, corrupted_up_to, forgot_at: at, ..State::default() };
+        let State { life, corrupt, snapshot, corrupted_up_to, condemned, is_unfair, .. } =
+            std::mem::take(state);
+        *state = State {
+            life,
+            corrupt,
+            snapshot,
+            corrupted_up_to,
+            condemned,
+            is_unfair,
+            forgot_at: at,
+            ..State::default()
+        };
         if station == SHORE {
             (self.rollout, self.confirming) = (None, false);
         }

@@ -110,7 +110,8 @@ fn is_settled(
     let is_live = |version: &Version| !island.rollbacks.contains(version);
     let live = knowledge.releases.keys().rev().copied().filter(is_live);
     let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
-    let mut newer = live.take_while(|&version| version > running);
+    let mut newer =
+        live.take_while(|&version| version > running).filter(|version| !state.condemned.contains(version));
 
     let mut stages =
         island.stages.iter().filter(|(version, _)| is_live(version) && knowledge.is_recent(**version));

@@ -5,6 +5,7 @@
 //! Its [`Tactic`] decides which of the puppet's frames go out, and which `tricks` are played besides.
 
 mod edges;
+mod extremes;
 mod forgery;
 mod lure;
 mod puppet;
@@ -45,6 +46,7 @@ pub enum Tactic {
     Edges,
     Usurp,
     Spoil,
+    Extremes,
 }
 
 impl Tactic {
@@ -63,7 +65,7 @@ impl Tactic {
     ];
 
     fn claims_everything(self) -> bool {
-        matches!(self, Self::Pollute | Self::Lie)
+        matches!(self, Self::Pollute | Self::Lie | Self::Extremes)
     }
 
     /// Every tactic keeps up with the records and swallows the reports that it is given. None passes either on.
@@ -135,6 +137,7 @@ impl Attacker {
                 }
             };
             if wanted && self.spent_to - now < savings {
+                let body = self.tricks.alter(body);
                 sent.extend(self.fire(now, Shot::Frame { name, to, body }, 0));
             }
         }

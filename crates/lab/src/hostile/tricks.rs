@@ -17,7 +17,15 @@ use driftnet_node::{
 use driftnet_release::{BitSet, BoatId, MissingList, Part, Record, Secret, Symbol, role};
 use rand::{RngExt, seq::IteratorRandom};
 
-use super::{Shot, Tactic, edges::Edges, forgery, lure::Lure, spoil::Spoiler, usurp::Usurper};
+use super::{
+    Shot, Tactic,
+    edges::Edges,
+    extremes::{self, Extremes},
+    forgery,
+    lure::Lure,
+    spoil::Spoiler,
+    usurp::Usurper,
+};
 use crate::seed::{Dice, dice};
 
 /// Of the newest frames, and of all frames ever heard.
@@ -52,6 +60,7 @@ pub(super) struct Tricks {
     missing_list: MissingList,
     lure: Lure,
     edges: Edges,
+    extremes: Extremes,
     usurper: Usurper,
     spoiler: Spoiler,
 }
@@ -74,6 +83,7 @@ impl Tricks {
             missing_list: MissingList::default(),
             lure: Lure::default(),
             edges: Edges::default(),
+            extremes: Extremes::default(),
             usurper: Usurper::new(&mut dice(settings.seed, "usurper", 0)),
             spoiler: Spoiler::default(),
         }
@@ -90,7 +100,18 @@ impl Tricks {
         }
         if matches!(self.tactic, Tactic::Replay | Tactic::Garbage) {
             self.keep(frame);
+        } else if self.tactic == Tactic::Extremes {
+            self.extremes.hear(frame.sender, &frame.body);
         }
+    }
+
+    /// What goes out in place of one of the puppet's frames.
+    pub fn alter(&mut self, body: Body) -> Body {
+        if self.tactic != Tactic::Extremes {
+            return body;
+        }
+        self.extremes.hear(self.id, &body);
+        if self.dice.random() { extremes::distort(body, &mut self.dice) } else { body }
     }
 
     /// How many frames a broadcast takes on links.
@@ -125,6 +146,7 @@ impl Tricks {
             Tactic::Edges => {
                 self.edges.lie(&mut self.dice).map(|(name, lie)| (name, Body::Messages(vec![lie])))?
             }
+            Tactic::Extremes => self.extremes.lie(&mut self.dice)?,
             Tactic::Usurp => (name, Body::Messages(vec![self.usurper.lie(now, name)?])),
         };
         Some(Shot::Frame { name, to: Some(to), body })

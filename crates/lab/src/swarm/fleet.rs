@@ -15,13 +15,26 @@ pub struct Fleet {
     pub pirates: usize,
     /// In kB.
     pub deltas: Range<u64>,
+    /// In kB.
+    pub model: u64,
+    pub kind: &'static str,
+    pub mbps: u32,
     pub loss: f64,
-    /// The rest of `[fleet]`, and `[radio]`.
-    pub settings: String,
+    pub drifts: bool,
+    /// The rest of `[fleet]`.
+    pub stations: String,
+    /// All of `[radio]`.
+    pub radio: String,
     pub positions: String,
+    /// Whether its story may have the faults and tactics that came later.
+    pub is_wide: bool,
 }
 
 impl Fleet {
+    pub fn is_crowd(&self) -> bool {
+        self.boats >= 100
+    }
+
     pub fn draw(dice: &mut Dice) -> Self {
         let (boats, deltas, model) = if dice.random_ratio(1, BIG) {
             (dice.random_range(10..30), 1000..4000, 5000)
@@ -33,16 +46,17 @@ impl Fleet {
         let loss = pick(dice, &[0.0, 0.1, 0.2, 0.2, 0.3, 0.4]);
         // Drift cannot be healed, so boats that drift start close enough to stay in reach for a hundred minutes.
         let (drift, gap) = pick(dice, &[(0.0, 0.95), (0.0, 0.95), (0.0, 0.95), (0.0, 0.95), (0.15, 0.5)]);
-        let settings = [
-            format!("model = '{model}kB'"),
+        let stations = [
             // The slowest takes as long over the largest model as a real disk over a real one.
             format!("disk = '{}MB/s'", pick(dice, &[1, 10, 100])),
             format!("keep.deltas = {}", pick(dice, &[1, 2, 12, 12])),
             format!("clock_ppm = {}", pick(dice, &[0, 50, 50, 200])),
             format!("drift = {drift}"),
-            "[radio]".into(),
+        ];
+        let mbps = pick(dice, &[1, 2, 2, 5]);
+        let radio = [
             format!("kind = '{kind}'"),
-            format!("rate = '{}Mbps'", pick(dice, &[1, 2, 2, 5])),
+            format!("rate = '{mbps}Mbps'"),
             format!("loss = {loss}"),
             format!("loss_spread = {}", pick(dice, &[0.0, loss / 2.0])),
             format!("loss_burst = '{}ms'", pick(dice, &[0, 0, 100, 1000])),
@@ -57,9 +71,15 @@ impl Fleet {
             boats,
             pirates,
             deltas,
+            model,
+            kind,
+            mbps,
             loss,
-            settings: settings.join("\n") + "\n",
+            drifts: drift > 0.0,
+            stations: stations.join("\n") + "\n",
+            radio: radio.join("\n") + "\n",
             positions: positions(boats, pirates, gap, dice),
+            is_wide: false,
         }
     }
 }
@@ -71,8 +91,8 @@ fn positions(boats: usize, pirates: usize, gap: f64, dice: &mut Dice) -> String 
     let (reach, turn) = (pick(dice, &[1, 3, boats]), pick(dice, &[TAU / 4.0, TAU]));
     for boat in 1..=boats {
         let (x, y): (f64, f64) = pick(dice, &points[boat.saturating_sub(reach)..]);
-        let (distance, gradient_advert) = (dice.random_range(0.2..gap), dice.random_range(0.0..turn));
-        let (x, y) = (x + distance * gradient_advert.cos(), y + distance * gradient_advert.sin());
+        let (distance, bearing) = (dice.random_range(0.2..gap), dice.random_range(0.0..turn));
+        let (x, y) = (x + distance * bearing.cos(), y + distance * bearing.sin());
         points.push((x, y));
         rows += &format!("boat{boat},{x:.3},{y:.3},{}\n", if boat > boats / 2 { "far" } else { "near" });
     }

@@ -3,8 +3,10 @@
 //!
 //! A draw is an ordinary scenario, so a failure replays with `sim`.
 
+mod drawn;
 mod fleet;
 mod story;
+mod wide;
 
 use std::{
     fmt, fs,
@@ -17,6 +19,8 @@ use anyhow::{Context, Result};
 use rand::RngExt;
 use rayon::prelude::*;
 
+pub use self::drawn::Drawn;
+use self::fleet::Fleet;
 use crate::{
     checker::Violation,
     director::Outcome,
@@ -32,6 +36,8 @@ use crate::{
 const NEAR_MISS: f64 = 0.5;
 /// The tests have always played the seeds below this, so their stories stay as they are.
 pub const PINNED: u64 = 300;
+/// The journal names seeds below this, so only the later ones draw crowds, real air, caps and bad detectors.
+pub const WIDE: u64 = 1_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -39,7 +45,7 @@ pub struct Options {
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
     /// The first of them
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = WIDE)]
     from: u64,
     /// How many to run at once [default: one for each core]
     #[arg(long, value_name = "N")]
@@ -47,16 +53,28 @@ pub struct Options {
     /// Also write each failure's scenario and positions into this folder
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+    /// Run nothing: only say what the seeds draw, and write every scenario to `--out`
+    #[arg(long)]
+    dry_run: bool,
 }
 
 /// Returns whether every seed passed.
 pub fn run(options: &Options) -> Result<bool> {
     let threads = options.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-    let failures = search(options.from..options.from + options.seeds, threads)?;
+    let seeds = options.from..options.from + options.seeds;
+    if options.dry_run {
+        if let Some(folder) = &options.out {
+            seeds.clone().try_for_each(|seed| Draw::new(seed).save(folder))?;
+        }
+        print!("{}", drawn(seeds)?);
+        return Ok(true);
+    }
+    let failures = search(seeds.clone(), threads)?;
     for failure in &failures {
         println!("{failure}");
         options.out.iter().try_for_each(|folder| failure.draw.save(folder))?;
     }
+    print!("{}", drawn(seeds)?);
     println!("{} passed, {} failed", options.seeds - failures.len() as u64, failures.len());
     Ok(failures.is_empty())
 }
@@ -70,11 +88,24 @@ pub fn search(seeds: Range<u64>, threads: NonZero<usize>) -> Result<Vec<Failure>
     Ok(failures)
 }
 
-/// The tactic that takes the place of the first pirate's, in a third of the seeds that are not pinned.
+/// What these seeds draw. It runs none of them.
+pub fn drawn(seeds: Range<u64>) -> Result<Drawn> {
+    let mut drawn = Drawn::default();
+    for seed in seeds {
+        drawn.add(&Draw::new(seed).parse()?);
+    }
+    Ok(drawn)
+}
+
+/// The tactic that takes the place of the first pirate's, in some of the seeds that are not pinned.
 fn later_tactic(seed: u64) -> Option<Tactic> {
     let mut dice = dice(seed, "swarm's later tactics", 0);
-    (seed >= PINNED && dice.random_ratio(1, 3))
-        .then(|| fleet::pick(&mut dice, &[Tactic::Usurp, Tactic::Spoil]))
+    match seed {
+        ..PINNED => None,
+        _ if dice.random_ratio(1, 3) => Some(fleet::pick(&mut dice, &[Tactic::Usurp, Tactic::Spoil])),
+        WIDE.. => dice.random_ratio(1, 3).then_some(Tactic::Extremes),
+        _ => None,
+    }
 }
 
 struct Draw {
@@ -85,16 +116,25 @@ struct Draw {
 
 impl Draw {
     fn new(seed: u64) -> Self {
-        let fleet = fleet::Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
+        let mut fleet = Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
+        if seed >= WIDE {
+            wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));
+        }
         let story = story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed));
-        let scenario =
-            format!("seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\n{}", fleet.settings);
-        Self { seed, scenario, positions: fleet.positions }
+        let Fleet { model, stations, radio, positions, .. } = fleet;
+        let scenario = format!(
+            "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
+        );
+        Self { seed, scenario, positions }
+    }
+
+    fn parse(&self) -> Result<Scenario> {
+        let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
+        scenario.with_context(|| format!("seed {} is no scenario", self.seed))
     }
 
     fn try_out(self) -> Result<Option<Failure>> {
-        let scenario = Scenario::parse(&self.scenario, Chart::read(self.positions.as_bytes())?);
-        let scenario = scenario.with_context(|| format!("seed {} is no scenario", self.seed))?;
+        let scenario = self.parse()?;
         let outcome = sim::play(&scenario, false, |_| {}, |_| {})?;
         let allowed = scenario.expect.settled_within.map_or(f64::MAX, |limit| seconds(limit.0));
         if let Some(took) = outcome.report.settled_s.filter(|&took| took > allowed * NEAR_MISS) {

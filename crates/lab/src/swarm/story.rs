@@ -36,6 +36,21 @@ const FAULTS: [Fault; 14] = [
     ("'skew', by = '1000h'", None),
 ];
 
+/// Only a wide draw has these.
+const LATER_FAULTS: [Fault; 10] = [
+    ("'detector', misbehaviour = 'refuses'", BEHAVES),
+    ("'detector', misbehaviour = 'hangs'", BEHAVES),
+    ("'detector', misbehaviour = 'confirms-late'", BEHAVES),
+    ("'detector', misbehaviour = 'escapes'", BEHAVES),
+    ("'detector', misbehaviour = 'only-current'", BEHAVES),
+    ("'detector', misbehaviour = 'spoils'", BEHAVES),
+    ("'read-only'", Some("'writable'")),
+    ("'fail-disk', what = 'descriptors', over = '40s'", None),
+    ("'fail-disk', what = 'device', over = '15s'", None),
+    ("'fail-disk', what = 'reads', over = '4s'", None),
+];
+const BEHAVES: Option<&str> = Some("'detector', misbehaviour = 'none'");
+
 /// What may be amiss with a release.
 const QUIRKS: [&str; 4] = [
     "starts = false",
@@ -60,10 +75,13 @@ struct Story<'a> {
 pub fn tell(fleet: &Fleet, dice: Dice, mut first_tactic: Option<Tactic>) -> String {
     let mut story =
         Story { fleet, dice, events: String::new(), clock: 0, staged: Vec::new(), endings: Vec::new() };
-    let faults: Vec<_> = FAULTS.into_iter().filter(|_| story.dice.random_ratio(2, 5)).collect();
+    let mut faults: Vec<_> = FAULTS.into_iter().filter(|_| story.dice.random_ratio(2, 5)).collect();
+    if fleet.is_wide && story.dice.random() {
+        faults.extend(LATER_FAULTS.into_iter().filter(|_| story.dice.random_ratio(2, 5)));
+    }
     (1..=fleet.pirates).for_each(|pirate| story.capture(pirate, first_tactic.take()));
     story.publish(&faults);
-    for _ in 0..story.dice.random_range(5..60) {
+    for _ in 0..story.dice.random_range(5..if fleet.is_crowd() { 20 } else { 60 }) {
         match story.dice.random_range(0..20) {
             0..3 => story.publish(&[]),
             3..5 => story.stage(),
@@ -79,8 +97,9 @@ pub fn tell(fleet: &Fleet, dice: Dice, mut first_tactic: Option<Tactic>) -> Stri
         (SETTLE_MINUTES, SETTLE_MINUTES)
     };
     story.heal(pirates_stay);
-    let running =
-        if story.dice.random() { format!("running = {}, ", story.last_word()) } else { String::new() };
+    // A detector that misbehaved may have condemned any release so far, and then only a new one shows that the boat is well.
+    let has_last_word = story.dice.random() || story.events.contains("'detector'");
+    let running = if has_last_word { format!("running = {}, ", story.last_word()) } else { String::new() };
     format!(
         "warm_up = '10s'\nlimit = '{}m'\nsettled_for = '150s'\nevent = [\n{}]\n\
          expect = {{ {running}settled_within = '{minutes}m' }}",
