@@ -2,7 +2,10 @@
 
 mod bench;
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+};
 
 use bench::{Bench, FLEET, publish};
 use driftnet_node::{RadioKind, wire::*};
@@ -65,10 +68,57 @@ fn nor_do_true_messages_with_a_few_fields_changed() {
     }
 }
 
+/// Some kinds are heeded only there.
+#[test]
+fn nor_does_any_kind_under_a_cap() {
+    let mut seen = BTreeMap::<_, usize>::new();
+    survives_with_share(0.3, |dice, names| {
+        let message = mutant(dice, names)?;
+        *seen.entry(kind_of(&message)).or_default() += usize::from(describe(&message).is_some());
+        Some(message)
+    });
+    for kind in known_kinds() {
+        assert!(seen.get(&kind) > Some(&1000), "{kind:?}: {seen:?}");
+    }
+}
+
+/// The tests here and the fuzzer's seeds begin from the vectors.
+#[test]
+fn the_vectors_have_every_kind_that_a_boat_can_read() {
+    let kinds = VECTORS.iter().map(|(protocol, vector)| (*protocol, hex::decode(vector).unwrap()[0]));
+    assert_eq!(BTreeSet::from_iter(kinds), known_kinds());
+}
+
+/// The protocol of a strategy's message, and its place in its enum.
+type Kind = (Option<u8>, u8);
+
+fn kind_of(message: &Message) -> Kind {
+    match message {
+        Message::Transfer(payload) => (Some(payload.kind().0), payload.kind().1),
+        _ => (None, postcard::to_stdvec(message).unwrap()[0]),
+    }
+}
+
+/// Asks the parser, since any kind that it knows can be read with all its fields zero.
+fn known_kinds() -> BTreeSet<Kind> {
+    let kinds =
+        (0..8).map(Some).chain([None]).flat_map(|protocol| (0..128).map(move |kind| (protocol, kind)));
+    let is_known = |&(protocol, kind): &Kind| {
+        let zeros = [vec![kind], vec![0; 100]].concat();
+        let bytes = protocol.map_or(zeros.clone(), |it| postcard::to_stdvec(&(TRANSFER, it, zeros)).unwrap());
+        postcard::from_bytes(&bytes).is_ok_and(|message| describe(&message).is_some())
+    };
+    kinds.filter(is_known).collect()
+}
+
 /// `message` is given the names of real streams, and last that of a real record.
-fn survives(mut message: impl FnMut(&mut Rng, &[Vec<u8>]) -> Option<Message>) {
+fn survives(message: impl FnMut(&mut Rng, &[Vec<u8>]) -> Option<Message>) {
+    survives_with_share(1.0, message)
+}
+
+fn survives_with_share(share: f64, mut message: impl FnMut(&mut Rng, &[Vec<u8>]) -> Option<Message>) {
     for kind in [RadioKind::Links, RadioKind::Channel] {
-        let (mut bench, mut dice) = (Bench::on(kind), Rng::with_seed(1));
+        let (mut bench, mut dice) = (Bench::capped(kind, share), Rng::with_seed(1));
         let (held, wanted) = (publish(2, &FLEET.factory), publish(3, &FLEET.factory));
         bench.deliver(&held);
         bench.hear(&wanted.records[0]);

@@ -1,7 +1,8 @@
-//! Frames, and all that a station does on hearing them. The first byte chooses the station and its radio. Each
-//! part after it is `sender ‖ pause ‖ body`, as a captured boat could seal it.
+//! Frames, and all that a station does on hearing them. The first byte chooses the station, its radio and its cap.
+//! Each part after it is `sender ‖ pause ‖ body`, as a captured boat could seal it. The statements in it are then
+//! signed, unless the sender's number is odd.
 
-use std::time::Duration;
+use std::{mem::discriminant, time::Duration};
 
 use driftnet_node::{
     RadioKind,
@@ -16,23 +17,43 @@ use driftnet_release::{BitSet, BoatId, Fingerprint, Part, SYMBOL_SIZE, Symbol, V
 
 use crate::{
     FLEET, boat_key, joined, parts,
+    statements::{missing_list, report, signed, unsigned},
     station::{LICENCE, MOVING, Station},
 };
 
 pub fn run(input: &[u8]) {
     let [setting, frames @ ..] = input else { return };
     let kind = if setting & 2 == 0 { RadioKind::Channel } else { RadioKind::Links };
-    let mut station = Station::new(BoatId((setting & 1).into()), kind);
+    let share = if setting & 4 == 0 { 1.0 } else { 0.3 };
+    let mut station = Station::capped(BoatId((setting & 1).into()), kind, share);
     assert!(Frame::open(station.node.keyring(), frames).is_err());
     for part in parts(frames) {
         let [sender, pause, body @ ..] = part else { continue };
         let sender = BoatId((*sender).into());
         match Body::parse(body.to_vec().into()) {
+            Some(Body::Messages(messages)) if sender.0.is_multiple_of(2) => {
+                station.hear(sender, Body::Messages(messages.into_iter().map(with_signatures).collect()))
+            }
             Some(body) => station.hear(sender, body),
             None => burst(&mut station, sender, body),
         }
         station.wait(Duration::from_micros(u64::from(*pause).pow(3)));
     }
+}
+
+fn with_signatures(mut message: Message) -> Message {
+    match &mut message {
+        Message::Voucher(statement) | Message::MissingList(statement) => *statement = signed(statement),
+        Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
+        Message::Reports(batch) => {
+            batch.envelopes.iter_mut().for_each(|envelope| envelope.report = signed(&envelope.report))
+        }
+        Message::FloodedReport(FloodedReport { licence, report }) => {
+            (*licence, *report) = (signed(licence), signed(report))
+        }
+        _ => {}
+    }
+    message
 }
 
 /// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
@@ -53,7 +74,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let (held, all) = (ChunkId { stream, number: 0 }, BitSet::full(6));
     let receipt = unicast::Receipt { chunk: held, next: 0, missing: 64 };
     let rollback = FLEET.rollback(&MOVING.0);
-    let envelope = Envelope { priority: Priority::Urgent, report: vec![17; 80].into() };
+    let envelope = Envelope { priority: Priority::Urgent, report: unsigned(&report()) };
     let model = stream_id(MOVING.0.id(), Part::Model);
     let route_advert =
         RouteAdvert { model, lasts_s: 600, hops: Some(1), next_hop: Some(us), asks: true, is_asked: false };
@@ -73,6 +94,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Reports(Batch { to: us, number: 1, hops: 9, envelopes: vec![envelope] }),
         Message::Search(vec![route_advert]),
         Message::Shelved(vec![MOVING.0.version]),
+        Message::Taken { from: us, number: 0, count: 1 },
+        Message::MissingList(unsigned(&missing_list())),
+        Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
+        Message::Chain { first: 0, tags: vec![rollback.id.into()] },
         Message::WantVouchers,
         pull::Message::Contention { senders: 3 }.into(),
         pull::Message::SlowBurst { sender: BoatId(1), number: 7 }.into(),
@@ -81,11 +106,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::Neighbours(vec![1, 2]).into(),
         pull::Message::Adverts(vec![pull::Advert { stream, have: all.clone(), wants: false }]).into(),
         pull::Message::Ask(pull::Ask { provider: us, chunk: held, missing: 64, lacking: 6 }).into(),
+        tdma::Message::Ping { to: us, sent: 1 }.into(),
+        tdma::Message::TimeBatch { last: 63 }.into(),
         tdma::Message::Pong { to: us, sent: 1, heard: 20_000 }.into(),
         tdma::Message::Timing { to: us, frame_time: 6000, delivery: Fraction(200) }.into(),
         beacon(stream, 0),
         beacon(stream, 30),
         beacon(stream, 60),
+        tdma::Message::Backlog { sender: us, slot: 4, late: 3 }.into(),
         unicast::Message::Needs { stream, chunks: all }.into(),
         unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
         unicast::Message::Receipt(receipt).into(),
@@ -94,26 +122,39 @@ pub fn seeds() -> Vec<Vec<u8>> {
             record: rollback.id.into(),
             number: 0,
             count: 1,
-            bytes: rollback.bytes.clone(),
+            bytes: unsigned(&rollback.bytes),
         }),
     ];
+    assert_has_every_kind(&talk);
     let frame = |message: &Message| {
         postcard::to_extend(&postcard::to_stdvec(message).unwrap()[..], vec![2, 30, 1]).unwrap()
     };
     let burst = |fill| [&[2, 30, 0][..], &stream.0.to_le_bytes(), &[4, 0, 0, 0, fill, 64]].concat();
     let script = |from: usize| joined(talk[from..].iter().take(5).map(frame).chain([burst(1), burst(0)]));
-    (0..4)
+    (0..8)
         .flat_map(|setting| (0..talk.len()).map(move |from| [vec![setting], script(from)].concat()))
         .chain([include_bytes!("../findings/sounding-runs-off-the-code").to_vec()])
         .collect()
 }
 
+/// The test vectors have one message of each kind, and a test keeps that so.
+fn assert_has_every_kind(talk: &[Message]) {
+    let kind = |message: &Message| match message {
+        Message::Transfer(payload) => (discriminant(message), payload.kind()),
+        _ => (discriminant(message), (0, 0)),
+    };
+    for line in include_str!("../../vectors/messages.txt").lines() {
+        let (name, bytes) = line.split_once(" = ").unwrap();
+        let vector = postcard::from_bytes(&hex::decode(bytes).unwrap()).unwrap();
+        assert!(talk.iter().any(|message| kind(message) == kind(&vector)), "no seed has a {name}");
+    }
+}
+
 fn voucher(stream: StreamId) -> Message {
     let symbol = |number| Symbol { number, xor: XorSet::NONE, bytes: vec![1; SYMBOL_SIZE].into() };
     let symbols = (0..8).map(|number| Fingerprint::of(stream.0, 4, &symbol(number))).collect();
-    Message::Voucher(
-        Voucher { licence: LICENCE.clone(), symbols }.sign(&boat_key(BoatId(1)), FLEET.trust.fleet()),
-    )
+    let voucher = Voucher { licence: LICENCE.clone(), symbols };
+    Message::Voucher(unsigned(&voucher.sign(&boat_key(BoatId(1)), FLEET.trust.fleet())))
 }
 
 fn beacon(stream: StreamId, milliseconds: u64) -> Message {

@@ -16,26 +16,35 @@ pub fn run(input: &[u8]) {
         match request {
             Request::Order(order, who) => _ = shore.node.order_as(shore.now, order, Some(who.name())),
             Request::Hold(lease) => _ = shore.node.hold(shore.now, lease),
+            Request::Outline => _ = shore.node.ledger().outline().count(),
             _ => _ = (shore.node.status(), shore.node.fleet(shore.now)),
         }
         shore.wait(Duration::from_secs(5));
     }
 }
 
-pub(crate) fn orders() -> [Order; 5] {
+pub(crate) fn orders() -> [Order; 7] {
     let (version, picks) = (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()] });
     [
         Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks }),
         Order::Begin(version, Plan::default()),
         Order::Pause(version),
+        Order::Resume(version),
         Order::Promote(version),
+        Order::Retry(version, vec!["1".into()]),
         Order::Abort(version),
     ]
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let requests =
-        orders().into_iter().map(|order| Request::Order(order, Who::on_the_dashboard("ana"))).chain([Request::Status, Request::Hold(Duration::MAX)]);
+        orders().into_iter().map(|order| Request::Order(order, Who::on_the_dashboard("ana"))).chain([
+            Request::Status,
+            Request::Records,
+            Request::Outline,
+            Request::Submit(Who::on_the_dashboard("ana")),
+            Request::Hold(Duration::MAX),
+        ]);
     let requests: Vec<_> = requests.map(|request| postcard::to_stdvec(&request).unwrap()).collect();
     (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
 }

@@ -28,7 +28,7 @@ pub fn run(input: &[u8]) {
     let _ = store.recover(&contents, || false);
     store.run(Job::Build { release: FLEET.factory.release.clone(), base: None });
     store.run(Job::Forget(Past { records: contents.records.clone(), before: Version(9), kept: Vec::new() }));
-    let station = Station::start(BoatId((file >> 7).into()), RadioKind::Links, contents);
+    let station = Station::start(BoatId((file >> 7).into()), RadioKind::Links, 1.0, contents);
     station.node.fleet(station.now);
 }
 
@@ -44,7 +44,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let record = postcard::to_stdvec(&(0u8, &SECOND.records[0].bytes[..])).unwrap();
     let mark = postcard::to_stdvec(&(1u8, 0u8, SECOND.release.id(), Some(0u8))).unwrap();
     let note = postcard::to_stdvec(&(2u8, &[2u8, 0, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0][..])).unwrap();
-    let log = joined([record.clone(), mark, note]);
+    let later_marks = [1u8, 2, 3]
+        .map(|kind| postcard::to_stdvec(&(1u8, kind, SECOND.release.id(), Some(kind), [1u8; 12])).unwrap());
+    let checkpoint = postcard::to_stdvec(&(3u8, SECOND.release.id(), [9u8; 4])).unwrap();
+    let log = joined([record.clone(), mark, note, checkpoint].into_iter().chain(later_marks));
     vec![
         [&[0], &log[..]].concat(),
         [vec![1], entry(&record)].concat(),

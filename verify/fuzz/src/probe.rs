@@ -18,7 +18,8 @@ pub fn run(input: &[u8]) {
     }
 }
 
-/// A test of each kind, and a question.
+/// A test of each kind, a question and an answer.
 pub fn seeds() -> Vec<Vec<u8>> {
-    vec![joined((0..3).map(|kind| vec![0, 1, kind, kind, 9]).chain([vec![1, 1, 0]]))]
+    let answer = vec![2, 1, 1, 9, 0, 1, 0, 2, 8, 90, 1, 4, 1, 40];
+    vec![joined((0..3).map(|kind| vec![0, 1, kind, kind, 9]).chain([vec![1, 1, 0], answer]))]
 }

@@ -1,5 +1,7 @@
-//! Charters, rosters, records, reports, missing-report lists and vouchers. The input is one statement, and is tried
-//! bare and then signed.
+//! Charters, rosters, records, licences, reports, missing-report lists and vouchers. The input is one statement, and is
+//! tried bare and then signed.
+
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use driftnet_node::{Ledger, RadioKind};
@@ -12,6 +14,7 @@ use crate::{
 };
 
 const SIGNATURE: usize = 64;
+static REPORT: LazyLock<Bytes> = LazyLock::new(report);
 
 pub fn run(input: &[u8]) {
     let mut ledger = Ledger::with_records(FLEET.trust.clone(), SECOND.records.clone());
@@ -21,6 +24,7 @@ pub fn run(input: &[u8]) {
     let _ = Roster::verify(&statement, ledger.trust());
     let _ = Report::verify(&statement, &roster(), ledger.trust());
     let _ = Report::verify_licensed(&statement, &LICENCE, ledger.trust());
+    let _ = Report::verify_licensed(&REPORT, &statement, ledger.trust());
     let _ = MissingList::verify(&statement, ledger.trust());
     let _ = Voucher::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
@@ -42,7 +46,7 @@ pub fn run(input: &[u8]) {
 }
 
 /// As docs/wire.md says, with the key that the first byte calls for.
-fn signed(statement: &[u8]) -> Bytes {
+pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3) => 2,
         Some(4 | 5 | 20) => 3,
@@ -53,12 +57,14 @@ fn signed(statement: &[u8]) -> Bytes {
     [statement, &SigningKey::from_bytes(&[seed; 32]).sign(name.as_bytes()).to_bytes()].concat().into()
 }
 
-pub fn seeds() -> Vec<Vec<u8>> {
-    let (trust, id) = (&FLEET.trust, BoatId(1));
+pub(crate) fn unsigned(statement: &Bytes) -> Bytes {
+    statement.slice(..statement.len() - SIGNATURE)
+}
+
+pub(crate) fn report() -> Bytes {
     let state = State { running: None, newest: Version(2), held_percent: 0, waiting: None, refused: None };
     let report = Report {
-download_ms: 1000, position: None,
-        boat: id,
+        boat: BoatId(1),
         boot: 1,
         serial: 1,
         state,
@@ -67,7 +73,19 @@ download_ms: 1000, position: None,
         neighbours: vec![],
         stamp: Stamp::default(),
         diagnosis: Default::default(),
+        download_ms: 1000,
+        position: None,
     };
+    report.sign(&boat_key(BoatId(1)), &FLEET.trust)
+}
+
+pub(crate) fn missing_list() -> Bytes {
+    let list = MissingList { awaited: BitSet::full(3), polled: vec![BoatId(1)], ..MissingList::default() };
+    list.sign(&FLEET.rollout_key, &FLEET.trust)
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let (trust, id) = (&FLEET.trust, BoatId(1));
     let changes = [
         Change::Enrol { boats: roster().boats, frame_key: None },
         Change::revoke([BoatId(2)].into(), &roster(), boat_key(BoatId::SHORE).public(), [[7; 32], [8; 32]]),
@@ -80,11 +98,12 @@ download_ms: 1000, position: None,
         Voucher { licence: LICENCE.clone(), symbols: Vec::new() }.sign(&boat_key(id), trust.fleet());
     let others = [
         voucher,
-        MissingList::default().sign(&FLEET.rollout_key, trust),
+        missing_list(),
+        LICENCE.clone(),
         trust.bytes().clone(),
         roster().sign(&FLEET.root, trust),
-        report.sign(&boat_key(id), trust),
+        report(),
     ];
     let all = records.map(|record| record.bytes.clone()).chain(others);
-    all.map(|bytes| bytes[..bytes.len() - SIGNATURE].to_vec()).collect()
+    all.map(|bytes| unsigned(&bytes).to_vec()).collect()
 }

@@ -46,6 +46,10 @@ pub struct Station {
 impl Station {
     /// Awake, and in the middle of a download.
     pub fn new(id: BoatId, kind: RadioKind) -> Self {
+        Self::capped(id, kind, 1.0)
+    }
+
+    pub fn capped(id: BoatId, kind: RadioKind, share: f64) -> Self {
         let (release, record) = MOVING.clone();
         let contents = Contents {
             trust: FLEET.trust.clone(),
@@ -57,17 +61,17 @@ impl Station {
             checkpoints: Default::default(),
             notes: Vec::new(),
         };
-        Self::start(id, kind, contents)
+        Self::start(id, kind, share, contents)
     }
 
-    pub fn start(id: BoatId, kind: RadioKind, contents: Contents) -> Self {
+    pub fn start(id: BoatId, kind: RadioKind, share: f64, contents: Contents) -> Self {
         let settings = Settings {
             strategy: driftnet_node::transfer::Config::default().build(kind).unwrap(),
             id,
             key: KEYS[usize::from(id.0)].clone(),
             licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
-            radio: Radio { kind, bits_per_second: 2_000_000, share: 1.0 },
+            radio: Radio { kind, bits_per_second: 2_000_000, share },
             sample_every: None,
             retention: Retention::BOAT,
             seed: 1,
