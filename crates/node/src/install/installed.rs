@@ -190,10 +190,14 @@ impl Installed {
             self.waiting.get_or_insert_with(|| release.clone());
             return false;
         }
-        if !self.unfinished.contains(release) {
+        self.note_unfinished(release);
+        true
+    }
+
+    pub fn note_unfinished(&mut self, release: &Release) {
+        if self.all().all(|other| other != release) {
             self.unfinished.push(release.clone());
         }
-        true
     }
 
     pub fn add(&mut self, release: &Release, now: Time) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{Position, Radio, Time, seconds};
-use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Secret, Verified, Version, role};
+use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Release, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
@@ -84,6 +84,8 @@ pub struct Node {
     unheard: Vec<Verified<Record>>,
     /// Records that the disk refused, and when to try again.
     unsaved: (Vec<Verified<Record>>, Time),
+    /// Models and deltas that the disk would not remove. They are tried again with the records.
+    unremoved: Vec<(Release, Part)>,
     /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
     lapsed: Vec<Verified<Record>>,
     review_at: Time,
@@ -127,6 +129,7 @@ impl Node {
             boot,
             unheard: Vec::new(),
             unsaved: (Vec::new(), now),
+            unremoved: Vec::new(),
             lapsed: Vec::new(),
             review_at: now,
             key: settings.key,
@@ -249,14 +252,14 @@ impl Node {
             Done::Mark(_, Mark::Loaded, result) => {
                 activator.handle_marked_loaded(link.now, out, installed, result)
             }
-            Done::RemoveVersion(_, result) => {
+            Done::RemoveVersion(release, result) => {
                 installed.handle_removed();
-                result.unwrap_or_else(|error| out.disk_error(&error));
+                self.handle_removed(release, Part::Model, result);
             }
+            Done::RemoveDelta(release, result) => self.handle_removed(release, Part::Delta, result),
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
             Done::Mark(_, Mark::Failed | Mark::FailedAfter(_) | Mark::Tried(_), result)
             | Done::SaveCheckpoint(result)
-            | Done::RemoveDelta(_, result)
             | Done::Forget(result) => {
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
@@ -336,7 +339,7 @@ impl Node {
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
         self.review_at = self.link.now + REVIEW;
-        self.save_again();
+        self.try_the_disk_again();
         self.gossip.try_to_wake(&self.link);
         self.activator.command(self.link.now, &mut self.out, &self.ledger);
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));

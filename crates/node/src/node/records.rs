@@ -14,7 +14,7 @@ use crate::{
     submissions::BundlePart,
 };
 
-/// How long to wait after the disk refuses a record.
+/// How long to wait after the disk refuses a record or a removal.
 const SAVE_AGAIN: Duration = seconds(10);
 
 impl Node {
@@ -135,9 +135,27 @@ impl Node {
         }
     }
 
-    pub(super) fn save_again(&mut self) {
-        if self.link.now >= self.unsaved.1 && !self.unsaved.0.is_empty() {
+    pub(super) fn handle_removed(&mut self, release: Release, part: Part, result: Result<(), JobError>) {
+        if let Err(error) = result {
+            self.out.disk_error(&error);
+            self.unremoved.push((release, part));
+            self.unsaved.1 = self.link.now + SAVE_AGAIN;
+        }
+    }
+
+    pub(super) fn try_the_disk_again(&mut self) {
+        if self.link.now < self.unsaved.1 {
+            return;
+        }
+        if !self.unsaved.0.is_empty() {
             self.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
+        }
+        // It may be wanted again by now. So it is only counted as begun, and the review clears it away if it is not.
+        for (release, part) in self.unremoved.drain(..) {
+            match part {
+                Part::Delta => self.table.add(&mut self.out, &release, []),
+                _ => self.installed.note_unfinished(&release),
+            }
         }
     }
 }
