@@ -169,6 +169,10 @@ impl Pull {
         (self.request, self.answer) = (None, None);
     }
 
+    pub fn stop_answering(&mut self, stream: StreamId) {
+        self.answer.take_if(|answer| answer.chunk.stream == stream);
+    }
+
     pub fn is_answering(&self) -> bool {
         self.answer.is_some()
     }

@@ -259,10 +259,14 @@ impl Tdma {
         if let Some((provider, chunk)) = member.chunk_to_pull(cx, &self.topology) {
             self.pull.ask_for(cx, provider, chunk);
         }
-        if !member.begin_round(cx, &mut self.topology, &mut self.arrivals, !self.pull.is_answering()) {
+        // Under a cap an answer can take a hundred rounds, and nobody else would send in those that this boat won.
+        let is_free = !self.pull.is_answering() || cx.radio.is_capped();
+        if !member.begin_round(cx, &mut self.topology, &mut self.arrivals, is_free) {
             note!(cx, "schedule", "left");
             self.member = None;
             cx.air.set_control_slots(None);
+        } else if member.turn.is_some() {
+            self.pull.stop_answering(member.stream());
         }
     }
 
