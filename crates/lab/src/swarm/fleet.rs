@@ -20,6 +20,8 @@ pub struct Fleet {
     pub kind: &'static str,
     pub mbps: u32,
     pub loss: f64,
+    /// The cap, or one.
+    pub share: f64,
     pub drifts: bool,
     /// The rest of `[fleet]`.
     pub stations: String,
@@ -75,6 +77,7 @@ impl Fleet {
             kind,
             mbps,
             loss,
+            share: 1.0,
             drifts: drift > 0.0,
             stations: stations.join("\n") + "\n",
             radio: radio.join("\n") + "\n",

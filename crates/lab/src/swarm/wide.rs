@@ -10,6 +10,7 @@ use crate::{scenario::Point, seed::Dice};
 /// One draw in so many is a crowd of hundreds, which costs as much as all the others together.
 const CROWD: u32 = 40;
 const LONE_RELAY: u32 = 6;
+const CAP: u32 = 5;
 /// Any two points of a cluster hear each other.
 const CLUSTER: f64 = 0.2;
 
@@ -25,7 +26,8 @@ pub fn widen(fleet: &mut Fleet, dice: &mut Dice) {
         fleet.positions = clusters(fleet, 1, dice);
     }
     fleet.stations += &stations(fleet, dice);
-    fleet.radio += &radio(fleet, dice);
+    let radio = radio(fleet, dice);
+    fleet.radio += &radio;
 }
 
 fn stations(fleet: &Fleet, dice: &mut Dice) -> String {
@@ -40,13 +42,18 @@ fn stations(fleet: &Fleet, dice: &mut Dice) -> String {
     some_of(settings, dice)
 }
 
-fn radio(fleet: &Fleet, dice: &mut Dice) -> String {
+fn radio(fleet: &mut Fleet, dice: &mut Dice) -> String {
     let physical = format!("propagation = 'physical'\nshadowing = {:?}", pick(dice, &[0.0, 3.0, 3.0]));
     let air =
         if fleet.kind == "links" { "" } else { pick(dice, &[&*physical, &physical, "interference = 1.3"]) };
     // The documents promise less where the cap leaves under 400 kbps.
     let share = f64::max(pick(dice, &[0.2, 0.3, 0.5, 0.8]), 0.4 / f64::from(fleet.mbps));
-    some_of([(2, air.to_owned()), (5, format!("share = {share}"))], dice)
+    let mut radio = some_of([(2, air.to_owned())], dice);
+    if dice.random_ratio(1, CAP) {
+        fleet.share = share;
+        radio += &format!("share = {share}\n");
+    }
+    radio
 }
 
 /// Each setting is taken in one draw of so many.
