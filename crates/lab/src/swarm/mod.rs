@@ -4,11 +4,13 @@
 //! A draw is an ordinary scenario, so a failure replays with `sim`.
 
 mod drawn;
+mod exceptions;
 mod fleet;
 mod story;
 mod wide;
 
 use std::{
+    collections::BTreeSet,
     fmt, fs,
     num::NonZero,
     ops::Range,
@@ -20,13 +22,11 @@ use rand::RngExt;
 use rayon::prelude::*;
 
 pub use self::drawn::Drawn;
-use self::fleet::Fleet;
+use self::{exceptions::exception, fleet::Fleet};
 use crate::{
-    checker::Violation,
     director::Outcome,
-    history::{Happening, Line},
     hostile::Tactic,
-    scenario::{Chart, FACTORY, Rot, Scenario},
+    scenario::{Chart, Scenario},
     seed::dice,
     sim,
     units::seconds,
@@ -140,6 +140,10 @@ impl Draw {
         if let Some(took) = outcome.report.settled_s.filter(|&took| took > allowed * NEAR_MISS) {
             eprintln!("seed {}: settled after {took:.0} s of {allowed:.0}", self.seed);
         }
+        let exceptions = outcome.report.violations.iter().filter_map(|it| exception(it, &outcome.history));
+        BTreeSet::from_iter(exceptions)
+            .iter()
+            .for_each(|it| eprintln!("seed {}: a stated exception: {it}", self.seed));
         let complaints = complaints(&outcome);
         complaints.iter().take(1).for_each(|complaint| eprintln!("seed {}: {complaint}", self.seed));
         Ok((!complaints.is_empty()).then_some(Failure { draw: self, complaints }))
@@ -154,43 +158,9 @@ impl Draw {
 
 /// A random operator asks for much that shore rightly refuses, so that is no failure.
 pub fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
-    let violations =
-        report.violations.iter().filter(|violation| !had_nothing_to_revert_to(violation, history));
+    let violations = report.violations.iter().filter(|violation| exception(violation, history).is_none());
     let unmet = report.unmet.iter().filter(|unmet| !unmet.contains("was refused")).cloned();
     violations.map(ToString::to_string).chain(unmet).collect()
-}
-
-/// A corrupt model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
-/// but a boat whose last resort, the factory version, is past its parity can only stop the detector in time.
-fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
-    let before = history.iter().filter(|line| line.boat == violation.boat && line.t <= violation.t);
-    let (mut corrupt, mut in_snapshot) = (false, false);
-    for line in before {
-        match &line.event {
-            Happening::Rot { what: Rot::Running, versions } => corrupt |= versions.contains(&FACTORY),
-            Happening::FactoryMended | Happening::Wipe => corrupt = false,
-            Happening::Snapshot => in_snapshot = corrupt,
-            Happening::Restore => corrupt = in_snapshot,
-            _ => {}
-        }
-    }
-    let is_slow_revert = violation.promise == 2 && violation.what.starts_with("stopped version");
-    corrupt && is_slow_revert && !went_to_a_sound_fallback(violation, history)
-}
-
-/// Whether what it ran next was on its disk and unharmed all along, so that the factory version was not needed.
-fn went_to_a_sound_fallback(violation: &Violation, history: &[Line]) -> bool {
-    let mut sound = Vec::new();
-    for line in history.iter().filter(|line| line.boat == violation.boat) {
-        match &line.event {
-            Happening::Running { version, .. } if line.t > violation.t => return sound.contains(version),
-            Happening::Running { version, .. } if *version != FACTORY => sound.push(*version),
-            Happening::Rot { what: Rot::Running, versions } => sound.retain(|ran| !versions.contains(ran)),
-            Happening::Rot { what: Rot::Records, .. } | Happening::Wipe | Happening::Restore => sound.clear(),
-            _ => {}
-        }
-    }
-    false
 }
 
 pub struct Failure {
