@@ -99,18 +99,23 @@ impl Adverts {
         }
     }
 
-    fn all(&mut self, cx: &Context) -> Vec<Advert> {
+    fn all(&mut self, cx: &mut Context) -> Vec<Advert> {
         self.demand.retain(|_, until| cx.now - *until < REMEMBERED);
         let wanted = &cx.chunks.wanted()[..cx.chunks.wanted().len().min(MAX_WANTED)];
         let demanded = self.demand.iter().filter(|&(id, &until)| cx.now < until && !wanted.contains(id));
         let have = |stream| cx.chunks.offered(stream).cloned().unwrap_or_default();
         let wants = wanted.iter().map(|&stream| Advert { stream, have: have(stream), wants: true });
         let offers = demanded.map(|(&stream, _)| Advert { stream, have: have(stream), wants: false });
+        let mut offers = Vec::from_iter(offers.filter(|advert| !advert.have.is_empty()));
+        // Or the same streams would be left out for as long as the others are wanted.
+        if wanted.len() + offers.len() > MAX_ADVERTS {
+            cx.rng.shuffle(&mut offers);
+        }
         let mut room = ROOM;
         let fits = |advert: &Advert| {
             let size = advert.have.iter().last().map_or(0, |last| usize::from(last / 8));
             room.checked_sub(size).inspect(|&left| room = left).is_some()
         };
-        wants.chain(offers.filter(|advert| !advert.have.is_empty())).take(MAX_ADVERTS).filter(fits).collect()
+        wants.chain(offers).take(MAX_ADVERTS).filter(fits).collect()
     }
 }
