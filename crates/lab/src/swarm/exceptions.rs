@@ -1,10 +1,11 @@
-//! The exceptions that docs/promises.md states, and that the checker reports all the same. Each needs the lab's own
-//! fault on that boat, at that time.
+//! The exceptions that the documents state, and that a run reports all the same. Each needs the lab's own fault, at
+//! that place and time.
 
 use crate::{
     checker::Violation,
     history::{Happening, Line},
     misbehaviour::{Misbehaviour, SLOWNESS},
+    report::Report,
     scenario::{FACTORY, Rot, Version},
     units::seconds,
 };
@@ -30,6 +31,13 @@ pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str
     } else {
         None
     }
+}
+
+/// A cap does not bind a captured boat, and each takes up to a tenth of the air.
+pub fn pirates_broke_the_cap(unmet: &str, report: &Report, history: &[Line]) -> bool {
+    let cap = unmet.strip_prefix("radio.share").and_then(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok());
+    let pirates = history.iter().filter(|line| matches!(line.event, Happening::Hostile { .. })).count();
+    cap.zip(report.air.busiest_share).is_some_and(|(cap, used)| used <= cap + pirates as f64 / 10.0)
 }
 
 fn disk_failed_within(lines: &[&Line], from: f64, to: f64) -> bool {
