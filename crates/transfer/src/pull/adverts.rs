@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{StreamId, Time, TokenBucket, Trickle, millis, seconds};
+use driftnet_base::{BoatId, StreamId, Time, TokenBucket, Trickle, millis, seconds};
 
 use super::{Advert, Config, Message, Shared};
 use crate::{Class, Context, Payload};
@@ -63,7 +63,7 @@ impl Adverts {
     }
 
     /// `is_useful` says whether the advert offers a chunk that this boat wants.
-    pub fn hear(&mut self, cx: &mut Context, advert: &Advert, is_useful: bool) {
+    pub fn hear(&mut self, cx: &mut Context, from: BoatId, advert: &Advert, is_useful: bool) {
         let Some(own) = cx.chunks.stream(advert.stream) else { return };
         if advert.wants {
             self.note_demand(cx, advert.stream);
@@ -73,6 +73,8 @@ impl Adverts {
         } else if advert.have == own.have
             && advert.wants != own.want.is_empty()
             && cx.neighbours.count() > FEW
+            // Nor can a crowd speak for its relay.
+            && !(cx.neighbours.is_further_out(from) || cx.neighbours.is_nearer(from))
         {
             self.trickle.agree();
         }

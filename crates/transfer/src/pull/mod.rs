@@ -197,7 +197,7 @@ impl Pull {
         let Some(own) = cx.chunks.stream(advert.stream) else { return };
         let mut on_offer = own.want.common(&advert.have).map(|number| advert.stream.chunk(number));
         let next = on_offer.find(|&chunk| cx.chunks.missing(chunk) > 0);
-        self.adverts.hear(cx, advert, next.is_some());
+        self.adverts.hear(cx, from, advert, next.is_some());
         let gives_way =
             cx.now - self.earlier_at <= millis(self.config.give_way_ms).mul_f64(cx.radio.slowdown());
         let may_ask = cx.chunks.wanted().contains(&advert.stream) && !cx.chunks.is_banned(from);
