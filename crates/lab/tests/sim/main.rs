@@ -6,6 +6,7 @@ mod simulated;
 mod a_backlog_keeps_the_radios_pace;
 mod a_cap_leaves_air_for_others;
 mod a_corrupt_fallback_does_not_delay_a_revert;
+mod a_crowds_reports_do_not_jam_the_air;
 mod a_disk_error_is_not_corruption;
 mod a_lie_does_not_outlast_its_liar;
 mod a_misbehaving_detector_cannot_keep_a_bad_model;

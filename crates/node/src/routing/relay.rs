@@ -262,8 +262,11 @@ impl Relay {
         flight.tries += 1;
         // The ack waits for the next control slot, and a repeat there would only drown it.
         let slot = if class == Class::Alarm { now } else { link.egress.next_slot(now, false) };
+        // Frames that collide are charged to no pool. So repeats leave time for every neighbour to send as much.
+        let contention = link.radio.airtime(flight.batch.size()) * link.egress.listeners() as u32;
         // On a slow radio, the frame's own time in the air counts.
-        let wait = (ACK_WAIT + (slot - now)) * flight.tries.into() + (link.egress.idle_at() - now);
+        let wait =
+            (ACK_WAIT.max(contention) + (slot - now)) * flight.tries.into() + (link.egress.idle_at() - now);
         flight.retry_at = link.between(wait, wait * 2).min(now + LONGEST_RETRY);
         self.flight = Some(flight);
     }

@@ -1,0 +1,31 @@
+//! A boat keeps to its share by what it overhears, and it cannot overhear frames that collide. So a crowd that
+//! repeats its reports too eagerly takes the air for idle, and repeats them for good.
+
+use driftnet_lab::{scenario::Scenario, sim};
+use driftnet_node::wire::{Body, Message};
+
+use crate::common;
+
+const CROWD: usize = 300;
+
+#[test]
+fn when_every_boat_behind_a_relay_falls_sick_at_once() {
+    let crowd = (0..CROWD).map(|boat| [1.4 + boat as f64 / 2000.0, 0.0]);
+    let boats = Vec::from_iter([[0.7, 0.0]].into_iter().chain(crowd));
+    let text = "warm_up = '20s'
+        limit = '3m'
+        fleet = { positions = '', model = '200kB' }
+        radio = { rate = '1Mbps', loss = 0.3 }
+        event = [
+            { at = '0s', do = 'publish', version = 2, delta = '10kB', health = 0.5 },
+            { at = '20s', do = 'stage', version = 2, percent = 100 },
+        ]";
+    let scenario = Scenario::parse(text, common::chart(&boats)).unwrap();
+    let mut batches = 0;
+    let outcome = sim::run_tapped(&scenario, Default::default(), |frame| {
+        let Body::Messages(messages) = &frame.body else { return };
+        batches += messages.iter().filter(|message| matches!(message, Message::Reports(_))).count();
+    });
+    let report = outcome.unwrap().report;
+    assert!(report.passed() && batches < 15 * CROWD, "{batches} batches: {report}");
+}
