@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{StreamId, Time, TokenBucket, Trickle, millis, seconds};
+use driftnet_base::{BoatId, StreamId, Time, TokenBucket, Trickle, millis, seconds};
 
 use super::{Advert, Config, Message, Shared};
 use crate::{Class, Context, Payload};
@@ -63,7 +63,7 @@ impl Adverts {
     }
 
     /// `is_useful` says whether the advert offers a chunk that this boat wants.
-    pub fn hear(&mut self, cx: &mut Context, advert: &Advert, is_useful: bool) {
+    pub fn hear(&mut self, cx: &mut Context, from: BoatId, advert: &Advert, is_useful: bool) {
         let Some(own) = cx.chunks.stream(advert.stream) else { return };
         if advert.wants {
             self.note_demand(cx, advert.stream);
@@ -73,6 +73,8 @@ impl Adverts {
         } else if advert.have == own.have
             && advert.wants != own.want.is_empty()
             && cx.neighbours.count() > FEW
+            // Nor can a crowd speak for its relay.
+            && !(cx.neighbours.is_further_out(from) || cx.neighbours.is_nearer(from))
         {
             self.trickle.agree();
         }
@@ -99,18 +101,23 @@ impl Adverts {
         }
     }
 
-    fn all(&mut self, cx: &Context) -> Vec<Advert> {
+    fn all(&mut self, cx: &mut Context) -> Vec<Advert> {
         self.demand.retain(|_, until| cx.now - *until < REMEMBERED);
         let wanted = &cx.chunks.wanted()[..cx.chunks.wanted().len().min(MAX_WANTED)];
         let demanded = self.demand.iter().filter(|&(id, &until)| cx.now < until && !wanted.contains(id));
         let have = |stream| cx.chunks.offered(stream).cloned().unwrap_or_default();
         let wants = wanted.iter().map(|&stream| Advert { stream, have: have(stream), wants: true });
         let offers = demanded.map(|(&stream, _)| Advert { stream, have: have(stream), wants: false });
+        let mut offers = Vec::from_iter(offers.filter(|advert| !advert.have.is_empty()));
+        // Or the same streams would be left out for as long as the others are wanted.
+        if wanted.len() + offers.len() > MAX_ADVERTS {
+            cx.rng.shuffle(&mut offers);
+        }
         let mut room = ROOM;
         let fits = |advert: &Advert| {
             let size = advert.have.iter().last().map_or(0, |last| usize::from(last / 8));
             room.checked_sub(size).inspect(|&left| room = left).is_some()
         };
-        wants.chain(offers.filter(|advert| !advert.have.is_empty())).take(MAX_ADVERTS).filter(fits).collect()
+        wants.chain(offers).take(MAX_ADVERTS).filter(fits).collect()
     }
 }

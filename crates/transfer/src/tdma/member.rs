@@ -78,7 +78,7 @@ pub(super) struct Member {
 
     // This round.
     has_won: bool,
-    turn: Option<Turn>,
+    pub turn: Option<Turn>,
     empty_turns: u8,
     /// The sender that this round's turn might be slowed by, and whether it has been.
     suspect: Option<Interferer>,
