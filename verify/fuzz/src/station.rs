@@ -57,6 +57,7 @@ impl Station {
             deltas: vec![(release, BitSet::full(4))],
             built: vec![FLEET.factory.release.clone()],
             marks: vec![(FLEET.factory.release.clone(), Mark::Loaded)],
+            detector_may_have: vec![FLEET.factory.release.clone()],
             unfinished: Vec::new(),
             checkpoints: Default::default(),
             notes: Vec::new(),
