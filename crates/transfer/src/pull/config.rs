@@ -22,15 +22,15 @@ tuning! {
     /// The answers that it gets first: more than loss or a busy provider usually explains (journal 27).
     free_answers: f64 = 12.0,
 
-    /// Under a cap, this many senders at the full pace fill seven tenths of it, which leaves the rest for talk (journal 31).
-    senders_at_full_pace: f64 = 1.7,
+    /// Under a cap, this many senders at the full pace fill six tenths of it, which leaves the rest for talk (journal 67).
+    senders_at_full_pace: f64 = 1.5,
     /// A TDMA schedule fills as much by itself, so a pull beside one goes this many times slower (journal 31).
     slowdown_beside_schedule: f64 = 3.0,
     /// Under a cap, whether a sender slows down when its radio defers to senders that nobody near it can hear (journal 31).
     hidden_sender_backoff: bool = true,
-    /// Each sign of one multiplies the slowdown by the first figure, up to the second (journal 31).
+    /// Each sign of one multiplies the slowdown by the first figure, up to the second (journal 67).
     backoff_factor: f64 = 4.0,
-    most_backoff: f64 = 10.0,
+    most_backoff: f64 = 5.0,
     /// The slowdown falls by 1.0 in this time, so that it is gone within two minutes of the last sign (journal 53).
-    backoff_decay_s: u64 = 12,
+    backoff_decay_s: u64 = 27,
 }
