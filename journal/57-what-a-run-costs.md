@@ -55,3 +55,58 @@ stood out, and the gain was a third. Profile a whole run.
 
 **What is left** in the transfer is `Topology`'s binary search through large `Peer`s (4 to 7%), `Arrivals::heard` (3 to 4%), and making
 the plan afresh at every step (about 4%). Mending all three would not reach the aim either.
+
+## A second pass
+
+**The aim was met only in crowds.** Core-seconds for a whole run on one thread, with a load of 50 to 170 on 32 cores. The same run varied by a
+tenth or more, so each pair was run at the same time, except where it says otherwise. Much of the channel's gain came from the reshaped transfer.
+
+| 1,000 boats, 45 MB | `16f234b` | Before this pass | After | After, of `16f234b` |
+|---|---|---|---|---|
+| A drawn marina on a channel; one after the other | 333 | 151 | 122 | 0.37 |
+| Drawn waterways on a channel | 217 | | 105 | 0.48 |
+| `kestrel-channel` | 144 | | 140 | 0.97 |
+COSTROWS
+
+A drawn marina on links with 6 MB, before this pass, was stopped after 580 core-seconds, 95% of them in the radio. It now takes 75.
+So the `16f234b` that was raced on links was given the new `radio/links.rs`, which changes no history.
+
+**What was kept.** All but the last leave histories as they were, byte for byte, on seven small runs (drift, corruption, a cap, kills) and on the
+1,000-boat marina and waterways.
+
+| Change | What it removed |
+|---|---|
+| On links, a sender keeps the set of stations that it has frames for | Hundreds of senders waited on one boat, and after each of its frames all searched their queues and its list of waiters. |
+| A node gives its driver an `Unsealed` frame | The simulator sealed each frame and opened it at once: 28% of a run on links, and 3 to 5% on a channel. Tests still do both for every frame, and compare. |
+| `Math::subtract` remembers | Each receiver of an XOR-coded frame took its own chunks out of it: 3 to 7% on a channel. |
+| `Topology` has an index by boat | A binary search through large `Peer`s. |
+| Links by a bit set; 32 symbols to a buffer; alternate directions through the fleet | Cache misses. Each is within the noise of our timings, and was chosen from the profile. |
+| A provider draws needy boats without reading them all | It walked a B-tree of 256 every 15 ms: a third of a crowd's run, and real boats did the same. |
+
+**What was tried and dropped.** Whole-program optimisation with one codegen unit took 58.2 s against 57.5, and an allocator that never returns
+memory took 11.2 against 11.6. Delivering frames in batches was already done: a window is as long as the latency allows.
+
+**What is left on a channel** is flat, and falls on single loads that miss the cache. In a fleet of waterways the election's steps are 17%,
+hearing beacons 8%, and `Topology::poll` 6%. Letting listeners sit out every step but the first brought the 17% to 10% in one run. That changes
+histories, so it belongs with a race of the election.
+
+## Two stalls on links
+
+Nobody had run a large crowd on links. Both faults were in `16f234b` too.
+
+**A crowd drowned its last needy boats.** In a marina of 1,000 with 6 MB the median boat took 57 s, and one still lacked it after half an hour.
+Each of 380 holders made it an offer every 250 ms, which is all that its radio can receive, and each refusal counted as a sign of life.
+Now the gap between offers to one boat doubles while it takes none, until a whole crowd's offers would fill a twentieth of its radio.
+
+| | `16f234b` | Before | Doubling at once | Doubling after three |
+|---|---|---|---|---|
+| That marina, last boat | 71 | never | 62 | |
+| 1 MB to a latecomer among 300 | 26 | 31 | 9 | 9 |
+| An anchorage of 300, 9 MB, four seeds | | 135, 129, 130, 110 | 139, 130, 132, 110 | 133, 130, 126, 108 |
+
+Doubling at once took 145 s on a seed that was meant for reporting, against 127 at `16f234b`. A lone relay fell behind there, and we took the cause to
+be that its provider in the crowd backed off for mere losses. So the first three are free, and the results are from the next two seeds.
+
+**A crowd's only relay was forgotten.** Calls had a fixed share of the radio, so among 900 they were three minutes apart, and a neighbour forgets
+one after a minute. The relay got no offer in the first 70 s. Calls are now at most half a minute apart, and its first chunk came at 40 s.
+It still receives at only a third of its radio's rate while the boats that feed it also feed each other. That was not mended.

@@ -450,6 +450,15 @@ With the second fix 107179 settles in 719 s. Under seeds 1 to 6 it took 559, 558
 A boat that waits also drops what it overhears of a spare delta. One suspicion was not tested: a holder advertises only eight streams, and those in demand in
 order of their numbers, so that a stream may go unadvertised while many are wanted.
 
+## Large crowds on links
+
+Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#two-stalls-on-links) has the figures.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| Every holder in a crowd made the same boat four offers a second | The last needy boats heard nothing else, and could lack a release for good | Offers that are not taken back off | `a_latecomer_is_not_drowned_by_a_crowds_offers` |
+| Among 900, calls were three minutes apart, and forgotten after one | A crowd's only relay went unfed for minutes | Calls are at most half a minute apart | `it_calls_in_every_minute_among_900_boats` |
+
 ## Open faults in the outside check
 
 In both, a boat's detector refuses the newest version, and the older model that it then needs is too slow to come. It runs a sound, older version meanwhile.

@@ -1,5 +1,5 @@
 //! Runs a scenario in virtual time, in one process, on the shipped protocol and store. Only the clock, the
-//! radio and the disk's lowest layer are simulated.
+//! radio and the disk's lowest layer are simulated, and a frame that no radio can damage is passed on unsealed.
 //!
 //! Time passes in windows no longer than the radio's latency. Nothing sent in a window can arrive within
 //! it, so the boats go through it side by side, and then the radio does. Boats share nothing but remembered
