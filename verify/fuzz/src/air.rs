@@ -38,7 +38,8 @@ pub fn run(input: &[u8]) {
 /// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
 fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
     let [head @ .., fill, count] = part else { return };
-    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().as_slice())
+    let Some(Body::Symbol(chunk, mut symbol)) =
+        Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().as_slice())
     else {
         return;
     };
