@@ -21,7 +21,7 @@ mod uploads;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, MAX_DATAGRAM, Time, millis, seconds};
+use driftnet_base::{BoatId, MAX_DATAGRAM, Time, millis};
 
 pub use self::{
     config::Config,
@@ -32,9 +32,6 @@ use crate::{Class, Code, Context, Input, Payload, Strategy};
 
 /// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
 const SHORTEST_CALL: Duration = millis(200);
-/// Neighbours soon forget a call, and it can be lost. So calls slow down no further in a large crowd, whose only relay
-/// would otherwise go unfed for minutes.
-const LONGEST_CALL: Duration = seconds(30);
 /// A boat that is far behind calls for a few streams at a time.
 const MAX_CALLED: usize = 4;
 
@@ -136,7 +133,7 @@ impl Unicast {
             period += cx.air.period(Class::Background, needs.frame_len());
             cx.air.send(Class::Control, None, vec![needs]);
         }
-        let period = period.clamp(SHORTEST_CALL, cx.radio.patience(LONGEST_CALL));
+        let period = period.max(SHORTEST_CALL);
         let is_done = cx.chunks.wanted().is_empty();
         self.call_at = if is_done { Time::NEVER } else { cx.between(period * 3 / 4, period * 5 / 4) };
     }
