@@ -458,6 +458,14 @@ order of their numbers, so that a stream may go unadvertised while many are want
 
 The audit log did not say who had ordered a retry, though it did for every other order. That showed when three ways of writing a record's entry became one.
 `every_order_is_audited_under_the_name_of_whoever_gave_it` failed before the fix.
+## Large crowds on links
+
+Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#two-stalls-on-links) has the figures.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| Every holder in a crowd made the same boat four offers a second | The last needy boats heard nothing else, and could lack a release for good | Offers that are not taken back off | `a_latecomer_is_not_drowned_by_a_crowds_offers` |
+| Among 900, calls were three minutes apart, and forgotten after one | A crowd's only relay went unfed for minutes | Calls are at most half a minute apart | `it_calls_in_every_minute_among_900_boats` |
 
 ## Open faults in the outside check
 
