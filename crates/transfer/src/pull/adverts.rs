@@ -62,6 +62,11 @@ impl Adverts {
         }
     }
 
+    /// Whether no neighbour has lately wanted any other stream.
+    pub fn is_only_demand(&self, stream: StreamId) -> bool {
+        self.demand.keys().all(|&other| other == stream)
+    }
+
     /// `is_useful` says whether the advert offers a chunk that this boat wants.
     pub fn hear(&mut self, cx: &mut Context, advert: &Advert, is_useful: bool) {
         let Some(own) = cx.chunks.stream(advert.stream) else { return };

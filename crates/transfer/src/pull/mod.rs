@@ -173,6 +173,10 @@ impl Pull {
         self.answer.is_some()
     }
 
+    pub fn is_only_demand(&self, stream: StreamId) -> bool {
+        self.adverts.is_only_demand(stream)
+    }
+
     pub fn poll_beside(&mut self, cx: &mut Context, shared: Shared) {
         self.adverts.poll(cx, shared, self.answer.is_some());
         self.ask(cx);

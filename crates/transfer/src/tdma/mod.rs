@@ -67,6 +67,9 @@ use crate::{
 /// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
 const FEWEST_CHUNKS: usize = 3;
 const FEWEST_SYMBOLS: u16 = 50;
+/// Under a cap, a schedule slows every pull until its own delta has reached the last boat. So a delta with fewer chunks
+/// to go than this is pulled if other streams are wanted too.
+const FEWEST_CHUNKS_UNDER_A_CAP: u16 = 7;
 /// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
 const PROBE_LASTS: Duration = millis(600);
 /// Neighbours' probes get at most half of the time, once they have used up this much.
@@ -328,7 +331,11 @@ impl Tdma {
         let is_free = !self.carries(chunk.stream) && !self.is_engaged() && !self.pull.is_answering();
         // Two schedules rest at different times, so a station between them would be over a cap.
         let would_break_a_cap = cx.radio.is_capped() && self.member.as_ref().is_some_and(Member::is_live);
+        let would_starve_others = cx.radio.is_capped()
+            && lacking < FEWEST_CHUNKS_UNDER_A_CAP
+            && !self.pull.is_only_demand(chunk.stream);
         is_free
+            && !would_starve_others
             && !would_break_a_cap
             && cx.now >= self.probe_at
             && cx.chunks.offers(chunk)
