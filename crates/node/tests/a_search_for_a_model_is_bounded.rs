@@ -186,3 +186,78 @@ fn spare_deltas_wait_for_a_model_that_has_been_found_unless_it_never_comes() {
     assert!(!takes_the_spare_after(60));
     assert!(takes_the_spare_after(200));
 }
+
+/// A boat that is staged for versions 3 to 6 and has their deltas, but not the way to the first of them.
+fn far_behind() -> (Bench, Vec<Published>) {
+    let (mut bench, mut versions) = (Bench::new(), vec![publish(3, &publish(2, &FLEET.factory))]);
+    (4..=6).for_each(|number| versions.push(publish(number, versions.last().unwrap())));
+    bench.pass(20);
+    versions.iter().for_each(|version| bench.deliver(version));
+    (bench, versions)
+}
+
+/// The model that the boat last asked a next hop for, and which.
+fn last_asked(bench: &mut Bench, versions: &[Published]) -> Option<(u32, BoatId)> {
+    let adverts = bench.take_said().into_iter().rev().find_map(|message| match message {
+        Message::Search(route_adverts) => Some(route_adverts),
+        _ => None,
+    })?;
+    let asked = adverts.into_iter().find(|advert| advert.asks)?;
+    let version = versions.iter().find(|version| route_advert(version).model == asked.model)?;
+    Some((version.release.version.0, asked.next_hop?))
+}
+
+fn offer(bench: &mut Bench, sender: BoatId, hops: u8, versions: &[Published]) {
+    let advert = |version| RouteAdvert { hops: Some(hops), is_asked: true, ..route_advert(version) };
+    tell(bench, sender, versions.iter().map(advert).collect());
+}
+
+#[test]
+fn one_model_is_enough_however_many_versions_the_detector_refuses() {
+    let (mut bench, versions) = far_behind();
+    offer(&mut bench, BoatId(3), 8, &versions);
+    bench.pass(10);
+    assert_eq!(last_asked(&mut bench, &versions), Some((4, BoatId(3))));
+    for part in [Part::Index, Part::Model] {
+        bench.hear_part(&versions[1], part);
+        bench.work(&Lane::ALL);
+    }
+    for refused in [6, 5] {
+        assert_eq!(bench.call.as_ref().map(|call| call.version.0), Some(refused));
+        bench.answer(false);
+        bench.work(&Lane::ALL);
+    }
+    bench.pass(2);
+    assert!(bench.runs(&versions[1]));
+}
+
+#[test]
+fn a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them() {
+    let ((mut bench, versions), liar, honest) = (far_behind(), BoatId(3), BoatId(4));
+    for _ in 0..14 {
+        offer(&mut bench, liar, 0, &versions);
+        offer(&mut bench, honest, 3, &versions[3..]);
+        bench.pass(10);
+    }
+    assert_eq!(last_asked(&mut bench, &versions), Some((6, honest)));
+}
+
+#[test]
+fn a_next_hop_that_has_the_model_must_send_it_soon_and_one_that_must_build_it_says_so() {
+    let ((mut bench, second), liar, honest) = (bystander(), BoatId(3), BoatId(4));
+    let second = [second];
+    for _ in 0..6 {
+        tell(&mut bench, SEEKER, vec![ask(&second[0])]);
+        offer(&mut bench, liar, 0, &second);
+        offer(&mut bench, honest, 3, &second);
+        bench.pass(10);
+    }
+    assert_eq!(last_asked(&mut bench, &second), Some((2, honest)));
+
+    bench.hear_part(&second[0], Part::Delta);
+    for (lanes, hops) in [(&[Lane::Chunks][..], 1), (&Lane::ALL[..], 0)] {
+        bench.work(lanes);
+        (0..5).for_each(|_| bench.wait(1.0));
+        assert_eq!(last_said(&mut bench).unwrap().hops, Some(hops));
+    }
+}

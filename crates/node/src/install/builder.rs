@@ -6,7 +6,11 @@ use driftnet_base::{Radio, Time, seconds};
 use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{Goals, Installed, LASTING, ReadErrors, Search, relay_set::RelaySet, route::Route};
+use super::{
+    Goals, Installed, LASTING, ReadErrors, Search,
+    relay_set::RelaySet,
+    route::{Route, oldest_base},
+};
 use crate::{
     chunks::{ChunkTable, Want},
     ledger::Ledger,
@@ -149,15 +153,18 @@ impl Builder {
     ) -> Option<Want> {
         let route = Route::to(goal, installed, stock);
         self.build_from_delta(installed, stock, &route, plan);
-        plan.ingredients.extend(route.shortcut.cloned());
+        let model = self.choose(stock.search, &route.shortcuts);
+        let begun = route.shortcuts.iter().copied().max_by_key(|model| self.fetched(model));
+        plan.ingredients
+            .extend([model, begun, oldest_base(goal, installed, stock)].into_iter().flatten().cloned());
         if !route.by_blocks {
             plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
         }
-        let shortcut = route.shortcut.filter(|_| route.by_blocks || self.starving)?;
-        plan.sought.extend([goal.clone(), shortcut.clone()]);
+        let model = model.filter(|_| route.by_blocks || self.starving)?;
+        plan.sought.extend(route.shortcuts.iter().copied().cloned());
         // A version that the detector refused has most of the blocks of the one before.
         plan.ingredients.extend(installed.sound().find(|built| installed.has_failed(built)).cloned());
-        let mut blocks = self.fetch_blocks(stock.now, installed, self.choose(stock.search, goal, shortcut));
+        let mut blocks = self.fetch_blocks(stock.now, installed, model);
         plan.wants.extend(blocks.take_if(|_| route.by_blocks));
         blocks
     }
@@ -171,7 +178,7 @@ impl Builder {
         };
         let route = Route::to(model, installed, stock);
         self.build_from_delta(installed, stock, &route, plan);
-        if route.shortcut.is_some() && stock.now >= self.proxy_fetch_at {
+        if !route.shortcuts.is_empty() && stock.now >= self.proxy_fetch_at {
             plan.wants.extend(self.fetch_blocks(stock.now, installed, model));
         }
         plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
@@ -188,13 +195,17 @@ impl Builder {
     }
 
     /// Whose blocks to ask for. Of those that have been found, and not asked for in vain: the one that has begun to
-    /// arrive, or else the nearer, or else the shortcut, which boats with other goals may share.
-    fn choose<'a>(&self, search: &Search, goal: &'a Release, shortcut: &'a Release) -> &'a Release {
-        let fetched = |model: &Release| self.lacks.get(&model.id()).map_or(0, |lacks| lacks.fetched.len());
-        let found = [shortcut, goal].into_iter().filter_map(|model| Some((model, search.hops_to(model)?)));
-        found
-            .min_by_key(|&(model, hops)| (search.is_in_vain(model), Reverse(fetched(model)), hops))
-            .map_or(shortcut, |(model, _)| model)
+    /// arrive, or else the nearest, or else the first. A liar may claim them all, so after one in vain comes the last.
+    fn choose<'a>(&self, search: &Search, models: &[&'a Release]) -> Option<&'a Release> {
+        let is_misled = models.iter().any(|model| search.is_in_vain(model));
+        models.iter().copied().min_by_key(|model| {
+            let (hops, is_put_off) = (search.hops_to(model), is_misled && Some(model) != models.last());
+            (hops.is_none(), search.is_in_vain(model), Reverse(self.fetched(model)), is_put_off, hops)
+        })
+    }
+
+    fn fetched(&self, model: &Release) -> usize {
+        self.lacks.get(&model.id()).map_or(0, |lacks| lacks.fetched.len())
     }
 
     fn fetch_blocks(&mut self, now: Time, installed: &mut Installed, model: &Release) -> Option<Want> {

@@ -4,6 +4,8 @@
 //! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
 //! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
 
+use std::iter::successors;
+
 use driftnet_release::{Part, Release};
 
 use super::{Installed, Stock};
@@ -19,8 +21,8 @@ pub(super) struct Route<'a> {
     pub chain: Vec<(&'a Release, &'a Release)>,
     /// Whether to ask for blocks from the start, and not only when no delta comes.
     pub by_blocks: bool,
-    /// Of the models whose blocks would help, the one that neighbours most likely have.
-    pub shortcut: Option<&'a Release>,
+    /// The models whose blocks would help, best first.
+    pub shortcuts: Vec<&'a Release>,
 }
 
 impl<'a> Route<'a> {
@@ -35,17 +37,32 @@ impl<'a> Route<'a> {
         let gone = gone.or((!is_rooted(&chain, installed)).then_some(0));
         let gap = gone.or_else(|| chain.iter().position(lacks));
         if chain.is_empty() || installed.is_damaged(goal) && gap.is_some() {
-            return Self { chain: Vec::new(), by_blocks: true, shortcut: Some(goal) };
+            return Self { chain: Vec::new(), by_blocks: true, shortcuts: vec![goal] };
         }
         let beyond = chain[gap.unwrap_or(chain.len())..].iter().map(|&(release, _)| release);
         let mut live = beyond.filter(|release| !ledger.is_rolled_back(release));
+        if gone.is_some() {
+            // The oldest is best. Every boat fetches the kept deltas anyway, and can then build any later version from
+            // it, should the detector refuse the goal. So one model serves all the boats that are this far behind.
+            return Self { chain: Vec::new(), by_blocks: true, shortcuts: live.collect() };
+        }
         // Neighbours run the newest version that is staged for all, or else they keep their anchor.
         let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
         let shortcut = for_all.or_else(|| live.next());
-        let by_blocks =
-            gone.is_some() || shortcut.is_some_and(|model| is_cheaper(model, &chain, table, model_cost));
-        Self { chain: if gone.is_some() { Vec::new() } else { chain }, by_blocks, shortcut }
+        let by_blocks = shortcut.is_some_and(|model| is_cheaper(model, &chain, table, model_cost));
+        Self { chain, by_blocks, shortcuts: shortcut.into_iter().flat_map(|model| [model, goal]).collect() }
     }
+}
+
+/// The oldest built model from which the kept deltas lead to `goal`.
+pub(super) fn oldest_base<'a>(
+    goal: &'a Release,
+    installed: &Installed,
+    stock: &Stock<'a>,
+) -> Option<&'a Release> {
+    let base =
+        |release: &&Release| stock.ledger.base_of(release).filter(|_| stock.in_demand.contains(release));
+    successors(Some(goal), base).filter(|model| installed.has(model)).last()
 }
 
 /// Whether what is left of the model costs less than what is left of the deltas that lead to it.

@@ -110,7 +110,7 @@ pub struct RouteAdvert {
     pub model: StreamId,
     /// Seconds for which the search goes on, unless the station that needs the model renews it.
     pub lasts_s: u16,
-    /// To the nearest station that has it, or can build it.
+    /// To the nearest station that has it. Building it counts as a hop.
     pub hops: Option<u8>,
     /// The neighbour that the sender would ask for it.
     pub next_hop: Option<BoatId>,

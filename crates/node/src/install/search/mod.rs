@@ -13,7 +13,7 @@ mod route;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{Time, Trickle, seconds};
+use driftnet_base::{Promises, Time, Trickle, seconds};
 use driftnet_release::{BoatId, Part, Release, Version};
 
 use self::route::Route;
@@ -39,12 +39,18 @@ const MAX_ADVERTS: usize = 64;
 
 pub(crate) struct Search {
     routes: BTreeMap<(Version, StreamId), Route>,
+    /// A neighbour that brought nothing of one model is avoided for all.
+    promises: Promises,
     trickle: Trickle,
 }
 
 impl Default for Search {
     fn default() -> Self {
-        Self { routes: BTreeMap::new(), trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX) }
+        Self {
+            routes: BTreeMap::new(),
+            promises: Promises::default(),
+            trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX),
+        }
     }
 }
 
@@ -95,7 +101,7 @@ impl Search {
 
     /// Call when any chunk has come. A next hop that has yet to bring its model may then only be busy.
     pub fn handle_fetched(&mut self, now: Time) {
-        self.routes.values_mut().for_each(|route| route.idle_since = now);
+        self.routes.values_mut().for_each(|route| route.handle_fetched(now));
     }
 
     pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, message: &Message) {
@@ -104,7 +110,11 @@ impl Search {
             let Some(advert) = adverts.iter().find(|advert| advert.model == key(release).1) else { continue };
             // A second is taken off, for the time that the frame took.
             self.prolong(link, release, seconds(advert.lasts_s.saturating_sub(1).into()).min(LASTS));
-            if self.routes.get_mut(&key(release)).is_some_and(|route| route.hear(link, sender, advert)) {
+            if self
+                .routes
+                .get_mut(&key(release))
+                .is_some_and(|route| route.hear(link, &self.promises, sender, advert))
+            {
                 self.trickle.disagree(link.now, &mut link.rng);
             }
         }
@@ -116,14 +126,19 @@ impl Search {
         link: &mut Link,
         ledger: &Ledger,
         plan: &Plan,
-        at_hand: impl Fn(&Release) -> bool,
+        at_hand: impl Fn(&Release) -> Option<u8>,
     ) {
         plan.sought.iter().for_each(|release| self.prolong(link, release, LASTS));
         self.routes.retain(|_, route| link.now < route.ends_at && !ledger.is_rolled_back(&route.release));
         for route in self.routes.values_mut() {
             let want =
                 plan.wants.iter().find(|want| want.part != Part::Delta && want.release == route.release);
-            if route.review(link.now, at_hand(&route.release), want.map(|want| want.chunks.len())) {
+            if route.review(
+                link,
+                &mut self.promises,
+                at_hand(&route.release),
+                want.map(|want| want.chunks.len()),
+            ) {
                 self.trickle.disagree(link.now, &mut link.rng);
             }
         }

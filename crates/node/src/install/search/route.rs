@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Promises, Recent, Time, UNREACHABLE, seconds};
+use driftnet_base::{Promises, Recent, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{BoatId, Part, Release};
 
 use crate::{
@@ -15,12 +15,15 @@ use crate::{
 
 /// A route advert is believed for this long, in which about nine should come.
 const ADVERT_LASTS: Duration = seconds(110);
-/// A next hop breaks its promise if no block comes for this long. One that is still fetching the model itself is
-/// excused while it says that it is being asked.
-const PATIENCE: Duration = seconds(180);
-/// A liar can say that for ever, so on idle air the excuse lasts only this long. Each hop adds time for a block on a
-/// bad radio, and so the boat beside the liar is the first to look elsewhere.
-const EXCUSE_LASTS: Duration = seconds(120);
+/// A next hop breaks its promise if no chunk comes for this long. Blocks may only be slow here, so each time doubles it.
+const FIRST_PATIENCE: Duration = seconds(40);
+const LONGEST_PATIENCE: Duration = seconds(180);
+/// A model is in vain once a promise is broken after this long a wait: longer than the first, which one liar explains.
+const IN_VAIN_AFTER: Duration = seconds(60);
+/// A next hop that has yet to fetch or build the model is excused while it says that it is being asked. A liar can say
+/// that for ever, so the excuse lasts only this long. Each hop adds time for a block on a bad radio, and so the boat
+/// beside the liar is the first to look elsewhere.
+const EXCUSE_LASTS: Duration = seconds(260);
 const EXCUSE_A_HOP: Duration = seconds(30);
 /// How long a broken promise is held against a neighbour.
 const AVOIDED_FOR: Duration = seconds(900);
@@ -30,16 +33,16 @@ const MAX_ASKERS: usize = 8;
 pub(super) struct Route {
     pub release: Release,
     pub ends_at: Time,
-    /// Whether this station has the model, or can build it.
-    at_hand: bool,
+    /// This station's own count of hops: none if it has the model, and one if it has only to build it.
+    at_hand: Option<u8>,
     next_hop: Option<NextHop>,
-    promises: Promises,
-    /// Whether a next hop has broken its promise on idle air since a block last came.
+    broken_promises: u32,
+    /// Whether asking has brought nothing for long, since a block last came.
     pub in_vain: bool,
     /// While this boat asks for the model: when the next hop last gave a good sign, and how many blocks were lacking.
     asking: Option<(Time, usize)>,
     /// Since when this boat has been asking, and no chunk at all has come.
-    pub idle_since: Time,
+    idle_since: Time,
     /// The neighbours that ask this boat for it, and when each last said so.
     askers: Recent<(BoatId, Time), MAX_ASKERS>,
     pub asked_at: Time,
@@ -61,9 +64,9 @@ impl Route {
         Self {
             release: release.clone(),
             ends_at,
-            at_hand: false,
+            at_hand: None,
             next_hop: None,
-            promises: Promises::default(),
+            broken_promises: 0,
             in_vain: false,
             asking: None,
             idle_since: Time::default(),
@@ -78,7 +81,7 @@ impl Route {
     }
 
     /// Takes in a neighbour's advert. Returns whether this boat's own should go soon.
-    pub fn hear(&mut self, link: &Link, sender: BoatId, advert: &RouteAdvert) -> bool {
+    pub fn hear(&mut self, link: &Link, promises: &Promises, sender: BoatId, advert: &RouteAdvert) -> bool {
         let (now, before) = (link.now, self.news());
         let through_us = advert.next_hop == Some(link.id);
         self.askers.retain(|&(asker, _)| asker != sender);
@@ -92,7 +95,7 @@ impl Route {
         let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us);
         let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.next_hop, heard_at: now });
         let present = self.next_hop.filter(|next| next.boat != sender);
-        let is_avoided = |boat| !self.promises.is_clean(now, boat);
+        let is_avoided = |boat| !promises.is_clean(now, boat);
         // Every count changes as each relay finishes. So a next hop that is at work gives way only to one twice as near.
         let is_at_work = |next: &NextHop| self.asking.is_some() && next.boat != sender;
         let hops = |next: &NextHop| if is_at_work(next) { next.hops.div_ceil(2) } else { next.hops };
@@ -109,13 +112,19 @@ impl Route {
     }
 
     /// Returns whether this boat's advert should go soon. `lacking` counts the blocks that are being fetched, if any are.
-    pub fn review(&mut self, now: Time, at_hand: bool, lacking: Option<usize>) -> bool {
-        let before = self.news();
+    pub fn review(
+        &mut self,
+        link: &Link,
+        promises: &mut Promises,
+        at_hand: Option<u8>,
+        lacking: Option<usize>,
+    ) -> bool {
+        let (now, before) = (link.now, self.news());
         self.at_hand = at_hand;
         self.next_hop.take_if(|next| now - next.heard_at > ADVERT_LASTS);
         // Boats that avoid their only route to a model point at each other in a circle, and their counts rise.
         if self.next_hop.is_some_and(|next| next.hops > UNREACHABLE / 2) {
-            self.promises = Promises::default();
+            *promises = Promises::default();
         }
         self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
         let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
@@ -123,14 +132,22 @@ impl Route {
             self.idle_since = now;
         }
         self.asking = self.next_hop.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
+        let patience = link.radio.patience(backoff(FIRST_PATIENCE, self.broken_promises, LONGEST_PATIENCE));
         if let Some(next) = self.next_hop
-            && self.asking.take_if(|(since, _)| now - *since > PATIENCE).is_some()
+            && self.asking.take_if(|(since, _)| now - *since > patience).is_some()
         {
-            self.promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
-            self.in_vain |= now - self.idle_since > PATIENCE;
+            promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
+            self.broken_promises += 1;
+            self.in_vain |= now - self.idle_since > link.radio.patience(IN_VAIN_AFTER);
         }
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked(now)
+    }
+
+    /// Some chunk has come, so the next hop may only be busy.
+    pub fn handle_fetched(&mut self, now: Time) {
+        self.idle_since = now;
+        self.asking = self.asking.map(|(_, lacking)| (now, lacking));
     }
 
     pub fn is_asked(&self, now: Time) -> bool {
@@ -146,9 +163,9 @@ impl Route {
     pub fn advert(&self, now: Time) -> RouteAdvert {
         RouteAdvert {
             model: stream_id(self.release.id(), Part::Model),
-            lasts_s: if self.at_hand { 0 } else { (self.ends_at - now).as_secs() as u16 },
-            hops: if self.at_hand { Some(0) } else { self.hops() },
-            next_hop: self.next_hop.filter(|_| !self.at_hand).map(|next| next.boat),
+            lasts_s: if self.at_hand.is_some() { 0 } else { (self.ends_at - now).as_secs() as u16 },
+            hops: self.at_hand.or(self.hops()),
+            next_hop: self.next_hop.filter(|_| self.at_hand.is_none()).map(|next| next.boat),
             asks: self.asking.is_some(),
             is_asked: self.is_asked(now),
         }
