@@ -261,3 +261,16 @@ fn a_next_hop_that_has_the_model_must_send_it_soon_and_one_that_must_build_it_sa
         assert_eq!(last_said(&mut bench).unwrap().hops, Some(hops));
     }
 }
+
+#[test]
+fn a_wait_for_a_next_hop_adds_up_though_the_asking_pauses() {
+    let ((mut bench, second), liar, honest) = (bystander(), BoatId(3), BoatId(4));
+    let second = [second];
+    for asks in [true, true, true, false, true, true, true] {
+        tell(&mut bench, SEEKER, vec![RouteAdvert { asks, ..ask(&second[0]) }]);
+        offer(&mut bench, liar, 0, &second);
+        offer(&mut bench, honest, 3, &second);
+        bench.pass(10);
+    }
+    assert_eq!(last_asked(&mut bench, &second), Some((2, honest)));
+}

@@ -227,7 +227,7 @@ impl Node {
                 if result.is_ok() {
                     link.gained_at = Some(now);
                     builder.handle_fetched(now, &chunk);
-                    self.search.handle_fetched(now);
+                    self.search.handle_fetched();
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),

@@ -100,8 +100,8 @@ impl Search {
     }
 
     /// Call when any chunk has come. A next hop that has yet to bring its model may then only be busy.
-    pub fn handle_fetched(&mut self, now: Time) {
-        self.routes.values_mut().for_each(|route| route.handle_fetched(now));
+    pub fn handle_fetched(&mut self) {
+        self.routes.values_mut().for_each(Route::wait_afresh);
     }
 
     pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, message: &Message) {

@@ -20,11 +20,12 @@ const FIRST_PATIENCE: Duration = seconds(40);
 const LONGEST_PATIENCE: Duration = seconds(180);
 /// A model is in vain once a promise is broken after this long a wait: longer than the first, which one liar explains.
 const IN_VAIN_AFTER: Duration = seconds(60);
-/// A next hop that has yet to fetch or build the model is excused while it says that it is being asked. A liar can say
-/// that for ever, so the excuse lasts only this long. Each hop adds time for a block on a bad radio, and so the boat
+/// A next hop that has yet to build or fetch the model is excused while it says that it is being asked. A liar can say
+/// that for ever, so it has only this long in all. Each hop adds time for a block on a bad radio, and so the boat
 /// beside the liar is the first to look elsewhere.
-const EXCUSE_LASTS: Duration = seconds(260);
-const EXCUSE_A_HOP: Duration = seconds(30);
+const TO_BUILD: Duration = seconds(180);
+const TO_FETCH: Duration = seconds(300);
+const TO_FETCH_A_HOP: Duration = seconds(30);
 /// How long a broken promise is held against a neighbour.
 const AVOIDED_FOR: Duration = seconds(900);
 /// An asker that is crowded out soon asks again.
@@ -39,10 +40,12 @@ pub(super) struct Route {
     broken_promises: u32,
     /// Whether asking has brought nothing for long, since a block last came.
     pub in_vain: bool,
-    /// While this boat asks for the model: when the next hop last gave a good sign, and how many blocks were lacking.
+    /// While this boat asks for the model: when that was last reviewed, and how many blocks were lacking.
     asking: Option<(Time, usize)>,
-    /// Since when this boat has been asking, and no chunk at all has come.
-    idle_since: Time,
+    /// For how long it has asked since any chunk came or a promise was broken, and since the next hop was last excused.
+    /// These only pause with the asking, or a boat that wavers between two models would never find either in vain.
+    waited: Duration,
+    unexcused: Duration,
     /// The neighbours that ask this boat for it, and when each last said so.
     askers: Recent<(BoatId, Time), MAX_ASKERS>,
     pub asked_at: Time,
@@ -69,7 +72,8 @@ impl Route {
             broken_promises: 0,
             in_vain: false,
             asking: None,
-            idle_since: Time::default(),
+            waited: Duration::ZERO,
+            unexcused: Duration::ZERO,
             askers: Recent::default(),
             asked_at: Time::default(),
             kept_until: Time::default(),
@@ -102,11 +106,13 @@ impl Route {
         let rank = |next: &NextHop| (is_avoided(next.boat), next.via.is_some_and(is_avoided), hops(next));
         self.next_hop = present.into_iter().chain(offer).min_by_key(rank);
         let is_excused = |next: NextHop| {
-            let excuse_lasts = link.radio.patience(EXCUSE_LASTS + EXCUSE_A_HOP * next.hops.into());
-            next.boat == sender && next.hops > 0 && now - self.idle_since < excuse_lasts
+            let allowed =
+                if next.via.is_some() { TO_FETCH + TO_FETCH_A_HOP * next.hops.into() } else { TO_BUILD };
+            let excuse_lasts = link.radio.patience(allowed.saturating_sub(self.patience()));
+            next.boat == sender && next.hops > 0 && self.waited < excuse_lasts
         };
         if advert.is_asked && self.next_hop.is_some_and(is_excused) {
-            self.asking = self.asking.map(|(_, lacking)| (now, lacking));
+            self.unexcused = Duration::ZERO;
         }
         self.news() != before
     }
@@ -127,27 +133,25 @@ impl Route {
             *promises = Promises::default();
         }
         self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
-        let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
-        if unchanged.is_none() {
-            self.idle_since = now;
-        }
-        self.asking = self.next_hop.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
-        let patience = link.radio.patience(backoff(FIRST_PATIENCE, self.broken_promises, LONGEST_PATIENCE));
-        if let Some(next) = self.next_hop
-            && self.asking.take_if(|(since, _)| now - *since > patience).is_some()
-        {
+        let passed = self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
+        (self.waited, self.unexcused) = (self.waited + passed, self.unexcused + passed);
+        self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
+        if let Some(next) = self.next_hop.filter(|_| self.unexcused > link.radio.patience(self.patience())) {
             promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
             self.broken_promises += 1;
-            self.in_vain |= now - self.idle_since > link.radio.patience(IN_VAIN_AFTER);
+            self.in_vain |= self.waited > link.radio.patience(IN_VAIN_AFTER);
+            self.wait_afresh();
         }
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked(now)
     }
 
-    /// Some chunk has come, so the next hop may only be busy.
-    pub fn handle_fetched(&mut self, now: Time) {
-        self.idle_since = now;
-        self.asking = self.asking.map(|(_, lacking)| (now, lacking));
+    fn patience(&self) -> Duration {
+        backoff(FIRST_PATIENCE, self.broken_promises, LONGEST_PATIENCE)
+    }
+
+    pub fn wait_afresh(&mut self) {
+        (self.waited, self.unexcused) = (Duration::ZERO, Duration::ZERO);
     }
 
     pub fn is_asked(&self, now: Time) -> bool {
