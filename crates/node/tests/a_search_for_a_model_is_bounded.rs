@@ -232,9 +232,9 @@ fn one_model_is_enough_however_many_versions_the_detector_refuses() {
 }
 
 #[test]
-fn a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them() {
+fn a_neighbour_that_says_it_has_every_model_and_sends_none_is_not_tried_for_each() {
     let ((mut bench, versions), liar, honest) = (far_behind(), BoatId(3), BoatId(4));
-    for _ in 0..14 {
+    for _ in 0..20 {
         offer(&mut bench, liar, 0, &versions);
         offer(&mut bench, honest, 3, &versions[3..]);
         bench.pass(10);

@@ -18,8 +18,9 @@ const ADVERT_LASTS: Duration = seconds(110);
 /// A next hop breaks its promise if no chunk comes for this long. Blocks may only be slow here, so each time doubles it.
 const FIRST_PATIENCE: Duration = seconds(40);
 const LONGEST_PATIENCE: Duration = seconds(180);
-/// A model is in vain once a promise is broken after this long a wait: longer than the first, which one liar explains.
-const IN_VAIN_AFTER: Duration = seconds(60);
+/// A model is in vain once a promise has been broken, and no chunk has come for this long. The boat then turns to another
+/// model, which is too costly to do for a fade.
+const IN_VAIN_AFTER: Duration = seconds(180);
 /// A next hop that has yet to build or fetch the model is excused while it says that it is being asked. A liar can say
 /// that for ever, so it has only this long in all. Each hop adds time for a block on a bad radio, and so the boat
 /// beside the liar is the first to look elsewhere.
@@ -34,7 +35,7 @@ const MAX_ASKERS: usize = 8;
 pub(super) struct Route {
     pub release: Release,
     pub ends_at: Time,
-    /// This station's own count of hops: none if it has the model, and one if it has only to build it.
+    /// This station's own count of hops: zero if it has the model, and one if it has only to build it.
     at_hand: Option<u8>,
     next_hop: Option<NextHop>,
     broken_promises: u32,
@@ -42,15 +43,22 @@ pub(super) struct Route {
     pub in_vain: bool,
     /// While this boat asks for the model: when that was last reviewed, and how many blocks were lacking.
     asking: Option<(Time, usize)>,
-    /// For how long it has asked since any chunk came or a promise was broken, and since the next hop was last excused.
-    /// These only pause with the asking, or a boat that wavers between two models would never find either in vain.
-    waited: Duration,
-    unexcused: Duration,
+    wait: Wait,
     /// The neighbours that ask this boat for it, and when each last said so.
     askers: Recent<(BoatId, Time), MAX_ASKERS>,
     pub asked_at: Time,
     /// A model that was fetched for others is kept while the search is heard of, since another boat may come to ask.
     pub kept_until: Time,
+}
+
+/// The time spent asking since any chunk came. It only pauses with the asking, or a boat that wavers between two models
+/// would never find either in vain.
+#[derive(Default)]
+struct Wait {
+    length: Duration,
+    /// How long it was when a promise was last broken, and when the next hop was last excused or given up.
+    at_break: Duration,
+    at_excuse: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -72,8 +80,7 @@ impl Route {
             broken_promises: 0,
             in_vain: false,
             asking: None,
-            waited: Duration::ZERO,
-            unexcused: Duration::ZERO,
+            wait: Wait::default(),
             askers: Recent::default(),
             asked_at: Time::default(),
             kept_until: Time::default(),
@@ -109,10 +116,10 @@ impl Route {
             let allowed =
                 if next.via.is_some() { TO_FETCH + TO_FETCH_A_HOP * next.hops.into() } else { TO_BUILD };
             let excuse_lasts = link.radio.patience(allowed.saturating_sub(self.patience()));
-            next.boat == sender && next.hops > 0 && self.waited < excuse_lasts
+            next.boat == sender && next.hops > 0 && self.wait.length - self.wait.at_break < excuse_lasts
         };
         if advert.is_asked && self.next_hop.is_some_and(is_excused) {
-            self.unexcused = Duration::ZERO;
+            self.wait.at_excuse = self.wait.length;
         }
         self.news() != before
     }
@@ -133,15 +140,17 @@ impl Route {
             *promises = Promises::default();
         }
         self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
-        let passed = self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
-        (self.waited, self.unexcused) = (self.waited + passed, self.unexcused + passed);
+        self.wait.length += self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
         self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
-        if let Some(next) = self.next_hop.filter(|_| self.unexcused > link.radio.patience(self.patience())) {
+        let Wait { length, at_break, at_excuse } = self.wait;
+        if let Some(next) =
+            self.next_hop.filter(|_| length - at_excuse > link.radio.patience(self.patience()))
+        {
             promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
             self.broken_promises += 1;
-            self.in_vain |= self.waited > link.radio.patience(IN_VAIN_AFTER);
-            self.wait_afresh();
+            self.wait = Wait { length, at_break: length, at_excuse: length };
         }
+        self.in_vain |= !at_break.is_zero() && length > link.radio.patience(IN_VAIN_AFTER);
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked(now)
     }
@@ -151,7 +160,7 @@ impl Route {
     }
 
     pub fn wait_afresh(&mut self) {
-        (self.waited, self.unexcused) = (Duration::ZERO, Duration::ZERO);
+        self.wait = Wait::default();
     }
 
     pub fn is_asked(&self, now: Time) -> bool {
