@@ -119,7 +119,7 @@ A withdrawn manifest stays in the log for good if the daemon restarts before its
 ## What was left
 
 **A needless `stop`.** A start took every marked folder for one that the detector may have, but a mark reads the same whether `check` or `activate` had the
-version. The outside check saw sound detectors stopped in both of two runs: for a version that was only checked, and for one that had been refused, replaced by
+version. The outside check saw sound detectors stopped in each of three runs: for a version that was only checked, and for one that had been refused, replaced by
 the fallback, and then built again as an ingredient.
 
 | Option | |

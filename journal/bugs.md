@@ -450,11 +450,15 @@ With the second fix 107179 settles in 719 s. Under seeds 1 to 6 it took 559, 558
 A boat that waits also drops what it overhears of a spare delta. One suspicion was not tested: a holder advertises only eight streams, and those in demand in
 order of their numbers, so that a stream may go unadvertised while many are wanted.
 
-## Open faults in the outside check
+## The outside check's last open faults
 
-In both, a boat's detector refuses the newest version, and the older model that it then needs is too slow to come. It runs a sound, older version meanwhile.
+`capped` 304 and `captured` 428 and 474 were open for long. [65](65-boats-far-behind.md) has the runs, and [48](48-an-unkind-detector.md#what-was-left) the last two bugs here.
 
-- **`capped` 304 on `channel`:** two boats of 30 are behind after 900 s, in two of the last three runs. The run that passed had time for only 14 releases, and the
-  others for 18 and 19. [Pulls are now some three times quicker](31-the-cap.md#whole-models-under-a-cap), and the cap held.
-- **`captured` on `channel`** (428 and 474; the other seven runs there passed): one boat is behind after 480 s. Both captured boats had the model, and each such liar on the way costs
-  three minutes or more. That is the likely cause, and was not traced.
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A boat far behind fetched the newest model, from which no older one can be built | Each refusal cost another model from shore | It fetches the oldest that will do | `one_model_is_enough_however_many_versions_the_detector_refuses` |
+| Under a cap, a small delta's schedule slowed every pull until that delta had reached the last boat. The rule against it had been removed with the old cap | Catching up took half as long again | The rule is back | `found/far-boats-refuse-the-newest.toml` |
+| A liar that said it had a model cost three minutes, at each of its neighbours and for each model | A boat waited 460 s for its second model | 40 s, and once for all models | `a_next_hop_that_has_the_model_must_send_it_soon_and_one_that_must_build_it_says_so` |
+| A boat that wavered between two models began its wait afresh each time | It never gave up on a liar (311347) | The wait only pauses | `a_wait_for_a_next_hop_adds_up_though_the_asking_pauses` |
+| A start took any marked version for one that the detector may have | A sound detector was stopped, at every start | The log lists what was offered | `but_a_restart_does_not_stop_a_detector_that_cannot_have_it` |
+| An `activate` that alters one model | The boat changed versions twice a minute, for ever | A growing pause | `a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_given_up` |

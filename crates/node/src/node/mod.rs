@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{Position, Radio, Time, seconds};
-use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Release, Secret, Verified, Version, role};
+use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Secret, Verified, Version, role};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
@@ -376,10 +376,8 @@ impl Node {
             goals
         };
         let mut plan = builder.plan(out, installed, &stock, goals);
-        let hops = |release: &Release| u8::from(!installed.has(release));
-        search.review(link, ledger, &plan, |release| {
-            is_at_hand(release, ledger, installed, table).then(|| hops(release))
-        });
+        search
+            .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());

@@ -16,8 +16,8 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::{Promises, Time, Trickle, seconds};
 use driftnet_release::{BoatId, Part, Release, Version};
 
-use self::route::Route;
-use super::builder::Plan;
+use self::route::{AtHand, Route};
+use super::{Installed, builder::Plan};
 use crate::{
     ledger::Ledger,
     link::{Class, Link},
@@ -126,19 +126,18 @@ impl Search {
         link: &mut Link,
         ledger: &Ledger,
         plan: &Plan,
-        at_hand: impl Fn(&Release) -> Option<u8>,
+        installed: &Installed,
+        is_at_hand: impl Fn(&Release) -> bool,
     ) {
         plan.sought.iter().for_each(|release| self.prolong(link, release, LASTS));
         self.routes.retain(|_, route| link.now < route.ends_at && !ledger.is_rolled_back(&route.release));
         for route in self.routes.values_mut() {
             let want =
                 plan.wants.iter().find(|want| want.part != Part::Delta && want.release == route.release);
-            if route.review(
-                link,
-                &mut self.promises,
-                at_hand(&route.release),
-                want.map(|want| want.chunks.len()),
-            ) {
+            let how =
+                if installed.has(&route.release) { AtHand::Built } else { AtHand::ToBeBuiltBy(link.id) };
+            let at_hand = is_at_hand(&route.release).then_some(how);
+            if route.review(link, &mut self.promises, at_hand, want.map(|want| want.chunks.len())) {
                 self.trickle.disagree(link.now, &mut link.rng);
             }
         }

@@ -35,8 +35,7 @@ const MAX_ASKERS: usize = 8;
 pub(super) struct Route {
     pub release: Release,
     pub ends_at: Time,
-    /// This station's own count of hops: zero if it has the model, and one if it has only to build it.
-    at_hand: Option<u8>,
+    at_hand: Option<AtHand>,
     next_hop: Option<NextHop>,
     broken_promises: u32,
     /// Whether asking has brought nothing for long, since a block last came.
@@ -49,6 +48,14 @@ pub(super) struct Route {
     pub asked_at: Time,
     /// A model that was fetched for others is kept while the search is heard of, since another boat may come to ask.
     pub kept_until: Time,
+}
+
+/// A station that needs nothing more from the air for a model.
+#[derive(Clone, Copy)]
+pub(super) enum AtHand {
+    Built,
+    /// Building counts as a hop, and the station names itself as its next.
+    ToBeBuiltBy(BoatId),
 }
 
 /// The time spent asking since any chunk came. It only pauses with the asking, or a boat that wavers between two models
@@ -113,8 +120,11 @@ impl Route {
         let rank = |next: &NextHop| (is_avoided(next.boat), next.via.is_some_and(is_avoided), hops(next));
         self.next_hop = present.into_iter().chain(offer).min_by_key(rank);
         let is_excused = |next: NextHop| {
-            let allowed =
-                if next.via.is_some() { TO_FETCH + TO_FETCH_A_HOP * next.hops.into() } else { TO_BUILD };
+            let allowed = if next.via == Some(next.boat) {
+                TO_BUILD
+            } else {
+                TO_FETCH + TO_FETCH_A_HOP * next.hops.into()
+            };
             let excuse_lasts = link.radio.patience(allowed.saturating_sub(self.patience()));
             next.boat == sender && next.hops > 0 && self.wait.length - self.wait.at_break < excuse_lasts
         };
@@ -129,7 +139,7 @@ impl Route {
         &mut self,
         link: &Link,
         promises: &mut Promises,
-        at_hand: Option<u8>,
+        at_hand: Option<AtHand>,
         lacking: Option<usize>,
     ) -> bool {
         let (now, before) = (link.now, self.news());
@@ -174,11 +184,16 @@ impl Route {
 
     /// A station that has the model at hand carries the search no further.
     pub fn advert(&self, now: Time) -> RouteAdvert {
+        let (hops, next_hop) = match self.at_hand {
+            Some(AtHand::Built) => (Some(0), None),
+            Some(AtHand::ToBeBuiltBy(us)) => (Some(1), Some(us)),
+            None => (self.hops(), self.next_hop.map(|next| next.boat)),
+        };
         RouteAdvert {
             model: stream_id(self.release.id(), Part::Model),
             lasts_s: if self.at_hand.is_some() { 0 } else { (self.ends_at - now).as_secs() as u16 },
-            hops: self.at_hand.or(self.hops()),
-            next_hop: self.next_hop.filter(|_| self.at_hand.is_none()).map(|next| next.boat),
+            hops,
+            next_hop,
             asks: self.asking.is_some(),
             is_asked: self.is_asked(now),
         }
