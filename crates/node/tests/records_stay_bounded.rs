@@ -163,3 +163,20 @@ fn a_corrupt_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever() {
     bench.pass(600);
     assert!(bench.runs(&third) && !folder.exists());
 }
+
+#[test]
+fn a_model_is_not_kept_for_others_once_the_fleet_has_forgotten_it() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.hear(&second.records[0]);
+    bench.pass(30);
+    let model = stream_id(second.release.id(), Part::Model);
+    for number in 3..80 {
+        let (hops, next_hop, asks) = (Some(9), Some(BoatId(1)), number == 3);
+        let advert = RouteAdvert { model, lasts_s: 600, hops, next_hop, asks, is_asked: false };
+        bench.receive(BoatId(2), Body::Messages(vec![Message::Search(vec![advert])]));
+        bench.pass(1);
+        records_of(number).iter().for_each(|record| bench.hear(record));
+    }
+    bench.pass(5);
+    assert!(bench.node.ledger().live().all(|release| *release != second.release));
+}

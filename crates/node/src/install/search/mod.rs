@@ -132,6 +132,10 @@ impl Search {
         plan.sought.iter().for_each(|release| self.prolong(link, release, LASTS));
         self.routes.retain(|_, route| link.now < route.ends_at && !ledger.is_rolled_back(&route.release));
         for route in self.routes.values_mut() {
+            // The fleet has forgotten it, so no other boat will come to ask.
+            if !ledger.is_recent(route.release.version) {
+                route.kept_until = link.now;
+            }
             let want =
                 plan.wants.iter().find(|want| want.part != Part::Delta && want.release == route.release);
             let how =
