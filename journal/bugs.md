@@ -452,7 +452,7 @@ order of their numbers, so that a stream may go unadvertised while many are want
 
 ## The outside check's last open faults
 
-`capped` 304 and `captured` 428 and 474 were open for long. [65](65-boats-far-behind.md) has the runs, and [48](48-an-unkind-detector.md#what-was-left) the last two bugs here.
+`capped` 304 and `captured` 428 and 474 were open for long. [65](65-boats-far-behind.md) has the runs, and [48](48-an-unkind-detector.md#what-was-left) the two bugs about the detector.
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
@@ -462,3 +462,4 @@ order of their numbers, so that a stream may go unadvertised while many are want
 | A boat that wavered between two models began its wait afresh each time | It never gave up on a liar (311347) | The wait only pauses | `a_wait_for_a_next_hop_adds_up_though_the_asking_pauses` |
 | A start took any marked version for one that the detector may have | A sound detector was stopped, at every start | The log lists what was offered | `but_a_restart_does_not_stop_a_detector_that_cannot_have_it` |
 | An `activate` that alters one model | The boat changed versions twice a minute, for ever | A growing pause | `a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_given_up` |
+| A relay kept a model for others after the fleet had forgotten it (forgetting 430) | Its manifest stayed for ten minutes more | It is let go | `a_model_is_not_kept_for_others_once_the_fleet_has_forgotten_it` |
