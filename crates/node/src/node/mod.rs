@@ -228,7 +228,7 @@ impl Node {
                 if result.is_ok() {
                     link.gained_at = Some(now);
                     builder.handle_fetched(now, &chunk);
-                    self.search.handle_fetched(now);
+                    self.search.handle_fetched();
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
@@ -377,7 +377,8 @@ impl Node {
             goals
         };
         let mut plan = builder.plan(out, installed, &stock, goals);
-        search.review(link, ledger, &plan, |release| is_at_hand(release, ledger, installed, table));
+        search
+            .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Promises, Recent, Time, UNREACHABLE, seconds};
+use driftnet_base::{Promises, Recent, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{BoatId, Part, Release};
 
 use crate::{
@@ -15,13 +15,18 @@ use crate::{
 
 /// A route advert is believed for this long, in which about nine should come.
 const ADVERT_LASTS: Duration = seconds(110);
-/// A next hop breaks its promise if no block comes for this long. One that is still fetching the model itself is
-/// excused while it says that it is being asked.
-const PATIENCE: Duration = seconds(180);
-/// A liar can say that for ever, so on idle air the excuse lasts only this long. Each hop adds time for a block on a
-/// bad radio, and so the boat beside the liar is the first to look elsewhere.
-const EXCUSE_LASTS: Duration = seconds(120);
-const EXCUSE_A_HOP: Duration = seconds(30);
+/// A next hop breaks its promise if no chunk comes for this long. Blocks may only be slow here, so each time doubles it.
+const FIRST_PATIENCE: Duration = seconds(40);
+const LONGEST_PATIENCE: Duration = seconds(180);
+/// A model is in vain once a promise has been broken, and no chunk has come for this long. The boat then turns to another
+/// model, which is too costly to do for a fade.
+const IN_VAIN_AFTER: Duration = seconds(180);
+/// A next hop that has yet to build or fetch the model is excused while it says that it is being asked. A liar can say
+/// that for ever, so it has only this long in all. Each hop adds time for a block on a bad radio, and so the boat
+/// beside the liar is the first to look elsewhere.
+const TO_BUILD: Duration = seconds(180);
+const TO_FETCH: Duration = seconds(300);
+const TO_FETCH_A_HOP: Duration = seconds(30);
 /// How long a broken promise is held against a neighbour.
 const AVOIDED_FOR: Duration = seconds(900);
 /// An asker that is crowded out soon asks again.
@@ -30,21 +35,37 @@ const MAX_ASKERS: usize = 8;
 pub(super) struct Route {
     pub release: Release,
     pub ends_at: Time,
-    /// Whether this station has the model, or can build it.
-    at_hand: bool,
+    at_hand: Option<AtHand>,
     next_hop: Option<NextHop>,
-    promises: Promises,
-    /// Whether a next hop has broken its promise on idle air since a block last came.
+    broken_promises: u32,
+    /// Whether asking has brought nothing for long, since a block last came.
     pub in_vain: bool,
-    /// While this boat asks for the model: when the next hop last gave a good sign, and how many blocks were lacking.
+    /// While this boat asks for the model: when that was last reviewed, and how many blocks were lacking.
     asking: Option<(Time, usize)>,
-    /// Since when this boat has been asking, and no chunk at all has come.
-    pub idle_since: Time,
+    wait: Wait,
     /// The neighbours that ask this boat for it, and when each last said so.
     askers: Recent<(BoatId, Time), MAX_ASKERS>,
     pub asked_at: Time,
     /// A model that was fetched for others is kept while the search is heard of, since another boat may come to ask.
     pub kept_until: Time,
+}
+
+/// A station that needs nothing more from the air for a model.
+#[derive(Clone, Copy)]
+pub(super) enum AtHand {
+    Built,
+    /// Building counts as a hop, and the station names itself as its next.
+    ToBeBuiltBy(BoatId),
+}
+
+/// The time spent asking since any chunk came. It only pauses with the asking, or a boat that wavers between two models
+/// would never find either in vain.
+#[derive(Default)]
+struct Wait {
+    length: Duration,
+    /// How long it was when a promise was last broken, and when the next hop was last excused or given up.
+    at_break: Duration,
+    at_excuse: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -61,12 +82,12 @@ impl Route {
         Self {
             release: release.clone(),
             ends_at,
-            at_hand: false,
+            at_hand: None,
             next_hop: None,
-            promises: Promises::default(),
+            broken_promises: 0,
             in_vain: false,
             asking: None,
-            idle_since: Time::default(),
+            wait: Wait::default(),
             askers: Recent::default(),
             asked_at: Time::default(),
             kept_until: Time::default(),
@@ -78,7 +99,7 @@ impl Route {
     }
 
     /// Takes in a neighbour's advert. Returns whether this boat's own should go soon.
-    pub fn hear(&mut self, link: &Link, sender: BoatId, advert: &RouteAdvert) -> bool {
+    pub fn hear(&mut self, link: &Link, promises: &Promises, sender: BoatId, advert: &RouteAdvert) -> bool {
         let (now, before) = (link.now, self.news());
         let through_us = advert.next_hop == Some(link.id);
         self.askers.retain(|&(asker, _)| asker != sender);
@@ -92,45 +113,64 @@ impl Route {
         let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us);
         let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.next_hop, heard_at: now });
         let present = self.next_hop.filter(|next| next.boat != sender);
-        let is_avoided = |boat| !self.promises.is_clean(now, boat);
+        let is_avoided = |boat| !promises.is_clean(now, boat);
         // Every count changes as each relay finishes. So a next hop that is at work gives way only to one twice as near.
         let is_at_work = |next: &NextHop| self.asking.is_some() && next.boat != sender;
         let hops = |next: &NextHop| if is_at_work(next) { next.hops.div_ceil(2) } else { next.hops };
         let rank = |next: &NextHop| (is_avoided(next.boat), next.via.is_some_and(is_avoided), hops(next));
         self.next_hop = present.into_iter().chain(offer).min_by_key(rank);
         let is_excused = |next: NextHop| {
-            let excuse_lasts = link.radio.patience(EXCUSE_LASTS + EXCUSE_A_HOP * next.hops.into());
-            next.boat == sender && next.hops > 0 && now - self.idle_since < excuse_lasts
+            let allowed = if next.via == Some(next.boat) {
+                TO_BUILD
+            } else {
+                TO_FETCH + TO_FETCH_A_HOP * next.hops.into()
+            };
+            let excuse_lasts = link.radio.patience(allowed.saturating_sub(self.patience()));
+            next.boat == sender && next.hops > 0 && self.wait.length - self.wait.at_break < excuse_lasts
         };
         if advert.is_asked && self.next_hop.is_some_and(is_excused) {
-            self.asking = self.asking.map(|(_, lacking)| (now, lacking));
+            self.wait.at_excuse = self.wait.length;
         }
         self.news() != before
     }
 
     /// Returns whether this boat's advert should go soon. `lacking` counts the blocks that are being fetched, if any are.
-    pub fn review(&mut self, now: Time, at_hand: bool, lacking: Option<usize>) -> bool {
-        let before = self.news();
+    pub fn review(
+        &mut self,
+        link: &Link,
+        promises: &mut Promises,
+        at_hand: Option<AtHand>,
+        lacking: Option<usize>,
+    ) -> bool {
+        let (now, before) = (link.now, self.news());
         self.at_hand = at_hand;
         self.next_hop.take_if(|next| now - next.heard_at > ADVERT_LASTS);
         // Boats that avoid their only route to a model point at each other in a circle, and their counts rise.
         if self.next_hop.is_some_and(|next| next.hops > UNREACHABLE / 2) {
-            self.promises = Promises::default();
+            *promises = Promises::default();
         }
         self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
-        let unchanged = self.asking.filter(|&(_, lacked)| Some(lacked) == lacking);
-        if unchanged.is_none() {
-            self.idle_since = now;
-        }
-        self.asking = self.next_hop.and(unchanged.or(lacking.map(|lacking| (now, lacking))));
-        if let Some(next) = self.next_hop
-            && self.asking.take_if(|(since, _)| now - *since > PATIENCE).is_some()
+        self.wait.length += self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
+        self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
+        let Wait { length, at_break, at_excuse } = self.wait;
+        if let Some(next) =
+            self.next_hop.filter(|_| length - at_excuse > link.radio.patience(self.patience()))
         {
-            self.promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
-            self.in_vain |= now - self.idle_since > PATIENCE;
+            promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
+            self.broken_promises += 1;
+            self.wait = Wait { length, at_break: length, at_excuse: length };
         }
+        self.in_vain |= !at_break.is_zero() && length > link.radio.patience(IN_VAIN_AFTER);
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked(now)
+    }
+
+    fn patience(&self) -> Duration {
+        backoff(FIRST_PATIENCE, self.broken_promises, LONGEST_PATIENCE)
+    }
+
+    pub fn wait_afresh(&mut self) {
+        self.wait = Wait::default();
     }
 
     pub fn is_asked(&self, now: Time) -> bool {
@@ -144,11 +184,16 @@ impl Route {
 
     /// A station that has the model at hand carries the search no further.
     pub fn advert(&self, now: Time) -> RouteAdvert {
+        let (hops, next_hop) = match self.at_hand {
+            Some(AtHand::Built) => (Some(0), None),
+            Some(AtHand::ToBeBuiltBy(us)) => (Some(1), Some(us)),
+            None => (self.hops(), self.next_hop.map(|next| next.boat)),
+        };
         RouteAdvert {
             model: stream_id(self.release.id(), Part::Model),
-            lasts_s: if self.at_hand { 0 } else { (self.ends_at - now).as_secs() as u16 },
-            hops: if self.at_hand { Some(0) } else { self.hops() },
-            next_hop: self.next_hop.filter(|_| !self.at_hand).map(|next| next.boat),
+            lasts_s: if self.at_hand.is_some() { 0 } else { (self.ends_at - now).as_secs() as u16 },
+            hops,
+            next_hop,
             asks: self.asking.is_some(),
             is_asked: self.is_asked(now),
         }
