@@ -74,6 +74,11 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.hops < self.hops).map(|(boat, _)| boat)
     }
 
+    /// How many neighbours are as far from shore as this station is. A crowd's only relay has few.
+    pub fn abreast(&self) -> usize {
+        self.iter().filter(|(_, neighbour)| neighbour.hops == self.hops).count()
+    }
+
     pub fn is_nearer(&self, boat: BoatId) -> bool {
         self.get(boat).is_some_and(|neighbour| neighbour.hops < self.hops)
     }

@@ -5,6 +5,8 @@
 //!   ack to fake. So one honest path is enough.
 //! - A neighbourhood spends a fixed share of its air on it at most, and none on reports while shore hears all.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use driftnet_base::{Time, crowd};
 use driftnet_release::{BoatId, Epoch, MissingList, Stamp, Trust, Verified};
@@ -17,6 +19,8 @@ use crate::{
 
 /// Of a neighbourhood, about this many answer a boat that holds another missing-report list.
 const ANSWERERS: f64 = 4.0;
+/// And about this many repeat a frame as soon as they can.
+const PROMPT: f64 = 4.0;
 
 #[derive(Default)]
 pub(crate) struct Flood {
@@ -81,6 +85,9 @@ impl Flood {
     pub fn handle_report(&mut self, link: &mut Link, trust: &Trust, flooded: &FloodedReport) {
         if let Some(report) = self.list().and_then(|list| self.reports.check(trust, list, flooded)) {
             self.hesitate(link);
+            if report.boat == link.id {
+                self.turn = Turn::after(link.egress.spread(link.now, Class::Flood));
+            }
             self.reports.add(link, flooded, report);
         }
     }
@@ -100,6 +107,7 @@ impl Flood {
             _ => self.reports.next(room(link)).into_iter().map(Message::FloodedReport).collect(),
         };
         link.send(Class::Flood, None, &messages);
+        self.turn = next_turn(link, link.now);
     }
 
     fn is_quiet(&self) -> bool {
@@ -110,8 +118,17 @@ impl Flood {
     fn hesitate(&mut self, link: &mut Link) {
         if self.is_quiet() {
             let is_first = link.id == BoatId::SHORE;
-            self.turn =
-                Turn::after(if is_first { link.now } else { link.egress.spread(link.now, Class::Flood) });
+            let soon = if is_first { link.now } else { link.egress.spread(link.now, Class::Flood) };
+            self.turn = next_turn(link, soon);
         }
     }
+}
+
+/// A crowd that all went `soon` would collide, and frames that nobody hears are charged to no pool. So only a few of
+/// those that could go in each other's place do, and the rest spread over their equal part of the air.
+fn next_turn(link: &mut Link, soon: Time) -> Turn {
+    let period = link.egress.period(link.now, Class::Flood, room(link) / 2);
+    let is_prompt =
+        link.egress.listeners() == 1 || crowd::speaks(&mut link.rng, PROMPT, link.neighbours.abreast());
+    Turn::after(if is_prompt { soon } else { link.between(Duration::ZERO, 2 * period) })
 }
