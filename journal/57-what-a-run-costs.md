@@ -63,16 +63,16 @@ tenth or more, so each pair was run at the same time, except where it says other
 
 | 1,000 boats, 45 MB | `16f234b` | Before this pass | After | After, of `16f234b` |
 |---|---|---|---|---|
-| A drawn marina on a channel; one after the other | 333 | 151 | 122 | 0.37 |
+| A drawn marina on a channel; one after the other | 333 | 151 | 112 | 0.34 |
 | Drawn waterways on a channel | 217 | | 105 | 0.48 |
 | `kestrel-channel` | 144 | | 140 | 0.97 |
-COSTROWS
+| Drawn waterways on links, but 6 MB | 96 | | 69 | 0.72 |
 
-A drawn marina on links with 6 MB, before this pass, was stopped after 580 core-seconds, 95% of them in the radio. It now takes 75.
+A drawn marina on links with 6 MB, before this pass, was stopped after 580 core-seconds, 95% of them in the radio. It now takes 75, and 410 with 45 MB.
 So the `16f234b` that was raced on links was given the new `radio/links.rs`, which changes no history.
 
 **What was kept.** All but the last leave histories as they were, byte for byte, on seven small runs (drift, corruption, a cap, kills) and on the
-1,000-boat marina and waterways.
+1,000-boat marina on a channel.
 
 | Change | What it removed |
 |---|---|
@@ -92,7 +92,7 @@ histories, so it belongs with a race of the election.
 
 ## Two stalls on links
 
-Nobody had run a large crowd on links. Both faults were in `16f234b` too.
+Nobody had run a large crowd on links. With 45 MB, `16f234b` left a marina unfinished after 720 s, and a crowd of 900 after 1,080. They now take 320 and 418 s.
 
 **A crowd drowned its last needy boats.** In a marina of 1,000 with 6 MB the median boat took 57 s, and one still lacked it after half an hour.
 Each of 380 holders made it an offer every 250 ms, which is all that its radio can receive, and each refusal counted as a sign of life.
@@ -107,6 +107,11 @@ Now the gap between offers to one boat doubles while it takes none, until a whol
 Doubling at once took 145 s on a seed that was meant for reporting, against 127 at `16f234b`. A lone relay fell behind there, and we took the cause to
 be that its provider in the crowd backed off for mere losses. So the first three are free, and the results are from the next two seeds.
 
-**A crowd's only relay was forgotten.** Calls had a fixed share of the radio, so among 900 they were three minutes apart, and a neighbour forgets
-one after a minute. The relay got no offer in the first 70 s. Calls are now at most half a minute apart, and its first chunk came at 40 s.
-It still receives at only a third of its radio's rate while the boats that feed it also feed each other. That was not mended.
+**A crowd's only relay is forgotten. This is not mended.** Calls have a fixed share of the radio, so among 900 they are three minutes apart, and a
+neighbour forgets one after a minute. In one run the relay got no symbol in the first 70 s. With calls at most half a minute apart, its first chunk came
+at 40 s. Another such fleet gained nothing: it had 45 MB in 423 s with the bound, and in 418 s without.
+
+That bound was taken back, because `a_liar_keeps_no_record_from_a_boat` then failed: on links, under the lie "agreement", two cases took over 300 s,
+where the six took 3 to 34 s without it. Calls and records share no budget, so the extra frames probably only moved the test's losses. If so, the
+fault is in gossip, and is there now. Made-up names make each broadcast cost 1,024 copies, so inventories and reminders can be three minutes apart,
+and two losses are enough. That was read from the code, and not shown. Mend it before trying the bound again.

@@ -457,7 +457,7 @@ Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | Every holder in a crowd made the same boat four offers a second | The last needy boats heard nothing else, and could lack a release for good | Offers that are not taken back off | `a_latecomer_is_not_drowned_by_a_crowds_offers` |
-| Among 900, calls were three minutes apart, and forgotten after one | A crowd's only relay went unfed for minutes | Calls are at most half a minute apart | `it_calls_in_every_minute_among_900_boats` |
+| Among 900, calls are three minutes apart, and forgotten after one | A crowd's only relay can go unfed for over a minute | **Open.** A bound on the gap shortens the wait, but makes `a_liar_keeps_no_record_from_a_boat` fail, probably by a fault in gossip | |
 
 ## Open faults in the outside check
 
