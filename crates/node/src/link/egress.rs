@@ -284,7 +284,7 @@ impl Egress {
         self.slots = slots;
     }
 
-    pub(super) fn has_control_slots(&self) -> bool {
+    pub fn has_control_slots(&self) -> bool {
         self.slots.is_some()
     }
 

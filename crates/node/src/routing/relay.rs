@@ -242,6 +242,11 @@ impl Relay {
         let slot = if class == Class::Alarm { now } else { link.egress.next_slot(now, false) };
         // Frames that collide are charged to no pool. So repeats leave time for every neighbour to send as much.
         let contention = link.radio.airtime(flight.batch.size()) * link.egress.listeners() as u32;
+        // While a release moves, a crowd's routine repeats would overflow every control slot.
+        let crowded = link.egress.period(now, class, flight.batch.size()) * link.neighbours.abreast() as u32
+            / link.neighbours.crowd().max(1) as u32;
+        let contention =
+            if class == Class::Routine && link.egress.has_control_slots() { crowded } else { contention };
         // On a slow radio, the frame's own time in the air counts.
         let wait =
             (ACK_WAIT.max(contention) + (slot - now)) * flight.tries.into() + (link.egress.idle_at() - now);

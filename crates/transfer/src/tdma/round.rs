@@ -18,6 +18,9 @@ use super::{Config, Params, Schedule};
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
 /// than symbols do.
 const BEACONS_A_FRAME: f64 = 9.0;
+/// The steps are tuned for rounds of this many frames. A shorter round loses less by a wrong choice, and has shorter ones.
+const USUAL_ROUND: f64 = 1000.0;
+const LEAST_SCALE: f64 = 0.75;
 /// Under a cap, two senders that defer to each other have found that out after this many runs.
 const EARLY_RESTS: usize = 3;
 /// A bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
@@ -58,7 +61,8 @@ impl Round {
             if duty < 1.0 { config.capped_period_ms as f64 * duty } else { config.open_slot_every_ms as f64 };
         let parts = body.min((f64::from(body) * frame as f64 / (run_ms * 1000.0)).ceil() as u32);
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
-        let frames_of = |step| if step == 0 { config.first_step_frames } else { config.step_frames };
+        let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(LEAST_SCALE, 1.0);
+        let frames_of = |step| scale * if step == 0 { config.first_step_frames } else { config.step_frames };
         let election = (0..steps).map(|step| (body + step * few, frames_of(step)));
         let (mut control, mut silent) = (Vec::<ControlSlot>::new(), 0);
         for (slots_before, frames) in open.chain(election) {
