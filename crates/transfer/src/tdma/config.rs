@@ -24,8 +24,8 @@ tuning! {
     /// Two senders' clocks differ, so short runs hold the air for longer than they should. A cap that allows `n` frames in
     /// ten seconds therefore leaves at least `(cap_scant_frames / n)²` of them unused (journal 67).
     cap_scant_frames: f64 = 125.0,
-    /// The same for a chunk of `n` symbols, since short rounds are mostly election (journal 67).
-    cap_scant_symbols: f64 = 50.0,
+    /// Short rounds are much election. So with chunks of `n` symbols, at least `cap_scant_symbols / n` is unused (journal 67).
+    cap_scant_symbols: f64 = 32.0,
     /// A round's first rests have room for this many more frames between them. Senders whose radios defer to each
     /// other spill into those, until one of them stops (journal 67).
     cap_spare_frames: f64 = 45.0,
@@ -95,7 +95,7 @@ tuning! {
     learn_interferers: bool = true,
     /// Whether a boat that has repeated too many chunks waits for a round in which nobody is jammed (journal 58).
     duty_cycle: bool = true,
-    /// The repeats that it is allowed for each chunk of the delta. Once through costs 1.4 copies of two (journal 58).
+    /// The repeats that it is allowed for each chunk of the delta. Once through costs 1.4 copies of two (journal 66).
     repeats_a_chunk: f64 = 0.25,
 
     // Beacons in one control slot. Most are for a whole neighbourhood together.

@@ -4,11 +4,12 @@
 
 use driftnet_base::BitSet;
 
-use super::Config;
+use super::{peer::Peer, utility::Utility};
 
-/// When the limit begins, listeners already lack about this many chunks that must be repeated.
-const STILL_TO_COME: f64 = 3.3;
-/// The most of its utility that other winners may then jam, even weaker ones.
+/// In a delta of a few chunks, one unlucky round is no reason for a limit.
+const FEWEST_ALLOWED: f64 = 2.0;
+
+/// The most of its utility that other winners may jam once the limit holds, even weaker ones.
 const TOLERATED: f64 = 0.1;
 
 #[derive(Default)]
@@ -24,25 +25,38 @@ impl DutyCycle {
         self.repeats += if self.sent.insert(chunk) { 0.0 } else { share };
     }
 
-    /// The share of this boat's utility that other winners may jam, if there is a limit. The delta has so many `chunks`.
-    pub fn most_jammed(&self, config: &Config, chunks: u16) -> Option<f64> {
-        let allowed = (config.repeats_a_chunk * f64::from(chunks) - STILL_TO_COME).max(1.0);
-        (config.duty_cycle && self.repeats > allowed).then_some(TOLERATED)
+    /// The share of this boat's utility that other winners may jam, if there is a limit. Chunks that it has sent, and that
+    /// a neighbour missed, count as repeats already.
+    pub fn most_jammed(&self, peers: &[Peer], utility: &Utility) -> Option<f64> {
+        let listeners = peers.iter().filter(|peer| !peer.is_deaf(utility));
+        let owed = listeners.map(|peer| peer.needs.chunks.count_common(&self.sent)).max().unwrap_or(0);
+        let allowed = (utility.config.repeats_a_chunk * f64::from(utility.layout.chunks)).max(FEWEST_ALLOWED);
+        (utility.config.duty_cycle && self.repeats + owed as f64 > allowed).then_some(TOLERATED)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tdma::testing::{peer, utility};
+
+    /// Whether a boat is held back after sending these chunks, beside a neighbour that lacks those.
+    fn is_held_back(sent: impl Iterator<Item = u16>, lacked: impl Iterator<Item = u16>) -> bool {
+        let mut duty = DutyCycle::default();
+        sent.for_each(|chunk| duty.sends(chunk, 1.0));
+        duty.most_jammed(&[peer(1, &[], &Vec::from_iter(lacked))], &utility()).is_some()
+    }
 
     #[test]
     fn a_boat_may_repeat_one_chunk_in_ten_and_not_every_other() {
-        for (every, is_held_back) in [(10, false), (2, true)] {
-            let (mut duty, config) = (DutyCycle::default(), Config::default());
-            for chunk in 0..30 {
-                (0..=u16::from(chunk % every == 0)).for_each(|_| duty.sends(chunk, 1.0));
-            }
-            assert_eq!(duty.most_jammed(&config, 30).is_some(), is_held_back);
-        }
+        let all = 0..utility().layout.chunks;
+        assert!(!is_held_back(all.clone().chain(all.clone().step_by(10)), 0..0));
+        assert!(is_held_back(all.clone().chain(all.step_by(2)), 0..0));
+    }
+
+    #[test]
+    fn a_chunk_that_a_neighbour_missed_counts_before_it_is_repeated() {
+        let all = 0..utility().layout.chunks;
+        assert!(is_held_back(all.clone(), all.clone().step_by(2)) && !is_held_back(0..1, all));
     }
 }

@@ -88,8 +88,9 @@ impl Limits {
 /// The share of the time that a schedule may use under a cap.
 fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
     let frames = radio.share * CAP_WINDOW.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM));
-    let scant = (config.cap_scant_frames / frames).max(config.cap_scant_symbols / f64::from(symbols));
-    let fill = (1.0 - scant * scant).min(config.cap_fill).max(LEAST_FILL);
+    let unused =
+        (config.cap_scant_frames / frames).powi(2).max(config.cap_scant_symbols / f64::from(symbols));
+    let fill = (1.0 - unused).min(config.cap_fill).max(LEAST_FILL);
     Fraction::floor(radio.share * fill).max(Fraction(1))
 }
 
