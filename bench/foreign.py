@@ -39,10 +39,10 @@ class Network:
 
 WIFI = ("radio.preamble=386us", "radio.window=32")
 ETHERNET = ("radio.preamble=56us",)  # The kernel counts its 14 bytes of header.
-# Far over water, power falls with the fourth power of distance. 1.3 was then measured between three stations.
+# Far over water, power falls with the fourth power of distance, as it does on the lab's physical radio.
 NETWORKS = {
     "ns-3": Network("channel", WIFI),
-    "ns-3-path-loss": Network("channel", (*WIFI, "radio.interference=1.3"), exponent=4),
+    "ns-3-path-loss": Network("channel", (*WIFI, "radio.propagation=physical"), exponent=4),
     "kernel": Network("links", ETHERNET),
     "kernel-listed": Network("links", ETHERNET, lists_neighbours=True),
 }
