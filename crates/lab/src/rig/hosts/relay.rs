@@ -28,7 +28,7 @@ use crate::{
         radio::{
             Antennas, BACKLOG, Lateness, Listener, Sent, Stop,
             courier::{self, Delivery},
-            join, spawn,
+            join, spawn_urgent,
         },
     },
     units::{Micros, SECOND},
@@ -65,10 +65,10 @@ impl Relay {
         let sweeper = Listener::new(antennas.clone(), 0..antennas.count(), clock)?;
         let shared = Arc::new(Shared { port, offset, kept: Mutex::default() });
         let (its, goes_on) = (shared.clone(), stop.watch());
-        let listener = spawn("listener", move || its.listen(sweeper, tap, goes_on))?;
+        let listener = spawn_urgent("listener", move || its.listen(sweeper, tap, goes_on))?;
         let goes_on = stop.watch();
-        let receiver = spawn("receiver", move || shared.receive(&outbox, other, goes_on))?;
-        let courier = spawn("courier", move || courier::run(&antennas, clock, &inbox))?;
+        let receiver = spawn_urgent("receiver", move || shared.receive(&outbox, other, goes_on))?;
+        let courier = spawn_urgent("courier", move || courier::run(&antennas, clock, &inbox))?;
         Ok(Self { stop, listener, receiver, courier })
     }
 

@@ -22,7 +22,7 @@ use crate::{
     radio::{Arrival, Radio},
     rig::{
         clock::Clock,
-        radio::{Lateness, join, spawn},
+        radio::{Lateness, join, spawn_urgent},
     },
     scenario::Scenario,
     units::{MILLISECOND, Micros},
@@ -59,7 +59,7 @@ impl Umpire {
     ) -> io::Result<Self> {
         let model = Arc::new(Mutex::new(Radio::new(scenario)));
         let shared = model.clone();
-        Ok(Self { model, thread: spawn("radio", move || run(&shared, &port, clock, &stamps))? })
+        Ok(Self { model, thread: spawn_urgent("radio", move || run(&shared, &port, clock, &stamps))? })
     }
 
     /// The air stands still while this is held.

@@ -15,6 +15,7 @@ mod listener;
 use std::{
     io, mem,
     num::NonZero,
+    process::Command,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering},
@@ -26,6 +27,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use nix::unistd::gettid;
 
 pub use self::{
     antennas::{Antennas, Sent},
@@ -181,6 +183,19 @@ pub fn spawn<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<JoinHandle<T>> {
     thread::Builder::new().name(name.into()).spawn(work)
+}
+
+/// The same in the kernel's real-time class, where the rig is allowed that. On a host with few cores, each daemon that
+/// the radio wakes would otherwise take the core from it, with the rest of the frames still in its hands.
+pub fn spawn_urgent<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<JoinHandle<T>> {
+    spawn(name, || {
+        // If this is refused the thread runs as any other, and the lag says whether that was good enough.
+        let _ = Command::new("chrt").args(["--fifo", "--pid", "1", &gettid().to_string()]).output();
+        work()
+    })
 }
 
 pub fn join<T>(thread: JoinHandle<T>) -> T {
