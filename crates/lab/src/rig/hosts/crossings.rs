@@ -16,7 +16,9 @@ pub struct Crossings {
     pub p99_ms: Vec<Option<f64>>,
     /// The share of deliveries that never reached their host. Unknown if any host was away for a time.
     pub lost: Option<f64>,
-    /// Those that lost power, or were replaced, paused or cut off.
+    /// Deliveries that are left out of `lag`, because they fell due while their boat's host was down or paused.
+    pub untimed: u64,
+    /// The hosts that lost power, or were replaced, paused or cut off.
     pub away: Vec<Host>,
     /// Those that had not handed in all their results when the hub stopped waiting.
     pub missing: Vec<Host>,
