@@ -139,9 +139,13 @@ fn a_host_that_dies_or_pauses_loses_no_history() {
     assert_eq!(report.rig.unwrap().between_hosts.unwrap().away, [1, 2]);
     let history = history::read(&hosts.read("history.jsonl")).unwrap();
     let count = |boat, event| history.iter().filter(|line| line.boat == boat && line.event == event).count();
-    for (boat, event) in
-        [("a", Happening::PowerCut), ("b", Happening::Start), ("a", Happening::Cut), ("d", Happening::Pause)]
-    {
+    for (boat, event) in [
+        ("a", Happening::PowerCut),
+        ("b", Happening::Start),
+        ("a", Happening::Cut),
+        ("a", Happening::Heal),
+        ("d", Happening::Pause),
+    ] {
         assert!(count(boat, event.clone()) > 0, "{boat} has no {event:?}");
     }
     let said = hosts.read("1/stations/a/log.jsonl");

@@ -131,6 +131,13 @@ impl Watch<'_> {
             // All that the boats ever claimed is checked against what the power loss left, before they can repair it.
             self.crew.inspector.wait();
             self.log_for_all(wall_clock(), &Happening::Start)?;
+            let mut latest_first = self.reporter.lines.iter().rev().map(|(.., event)| event);
+            if latest_first.find(|event| matches!(event, Happening::Cut | Happening::Heal))
+                == Some(&Happening::Cut)
+            {
+                // It died cut off, and has just reached the hub.
+                self.log_for_all(wall_clock(), &Happening::Heal)?;
+            }
         }
         self.operator.stations.clone().for_each(|boat| self.crew.start(boat, &self.operator, Clock::Wall));
         Ok(())
