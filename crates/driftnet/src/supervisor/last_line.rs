@@ -3,10 +3,15 @@
 //! A thread does that, so a log that is stuck can never keep the supervisor from killing the command.
 
 use std::{
-    io::{self, PipeWriter, Read, Write},
+    io::{self, PipeReader, PipeWriter, Read, Write},
     sync::{Arc, Mutex, mpsc},
     thread,
     time::Duration,
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, poll},
+    io::{ioctl_fionread, retry_on_intr},
 };
 
 /// Of a longer line, only so many of the first bytes are kept.
@@ -15,9 +20,16 @@ const KEPT: usize = 256;
 const PATIENCE: Duration = Duration::from_millis(200);
 
 pub struct LastLine {
-    lines: Arc<Mutex<Lines>>,
+    output: Arc<Output>,
     /// Hangs up once the output has ended.
     ended: mpsc::Receiver<()>,
+}
+
+struct Output {
+    pipe: PipeReader,
+    /// Held from reading the pipe until those bytes are passed on.
+    turn: Mutex<()>,
+    lines: Mutex<Lines>,
 }
 
 #[derive(Default)]
@@ -29,24 +41,41 @@ struct Lines {
 
 impl LastLine {
     pub fn start() -> io::Result<(Self, PipeWriter)> {
-        let ((mut output, writer), (alive, ended)) = (io::pipe()?, mpsc::channel());
-        let lines = Arc::<Mutex<Lines>>::default();
-        let shared = lines.clone();
+        let ((pipe, writer), (alive, ended)) = (io::pipe()?, mpsc::channel());
+        let output = Arc::new(Output { pipe, turn: Mutex::default(), lines: Mutex::default() });
+        let shared = output.clone();
         thread::Builder::new().spawn(move || {
-            let (_alive, mut buffer) = (alive, [0; 8192]);
-            while let Ok(len @ 1..) = output.read(&mut buffer) {
-                shared.lock().expect("nothing here panics").add(&buffer[..len]);
-                // A full disk may cost lines of the log, and nothing else.
-                let _ = io::stderr().write_all(&buffer[..len]);
-            }
+            let _alive = alive;
+            let readable = || retry_on_intr(|| poll(&mut [PollFd::new(&shared.pipe, PollFlags::IN)], None));
+            while readable().is_ok() && shared.pass_on() {}
         })?;
-        Ok((Self { lines, ended }, writer))
+        Ok((Self { output, ended }, writer))
     }
 
     /// Waits briefly until all is passed on.
     pub fn wait(&self) -> String {
         let _ = self.ended.recv_timeout(PATIENCE);
-        String::from_utf8_lossy(&self.lines.lock().expect("nothing here panics").last).trim().to_owned()
+        String::from_utf8_lossy(&self.output.lines.lock().expect("nothing here panics").last)
+            .trim()
+            .to_owned()
+    }
+
+    /// Passes on all that has been printed so far. On a busy machine the thread may not have had a core yet.
+    pub fn finish(self) {
+        self.output.pass_on();
+    }
+}
+
+impl Output {
+    /// Takes what is in the pipe now. Returns whether there was anything.
+    fn pass_on(&self) -> bool {
+        let _turn = self.turn.lock().expect("nothing here panics");
+        let mut bytes = Vec::new();
+        let _ = (&self.pipe).take(ioctl_fionread(&self.pipe).unwrap_or(0)).read_to_end(&mut bytes);
+        self.lines.lock().expect("nothing here panics").add(&bytes);
+        // A full disk may cost lines of the log, and nothing else.
+        let _ = io::stderr().write_all(&bytes);
+        !bytes.is_empty()
     }
 }
 

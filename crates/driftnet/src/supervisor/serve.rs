@@ -63,7 +63,7 @@ impl Supervise {
         if let (false, Ok(own)) = (is_reaper, env::var(TAG_TO_GIVE)) {
             super::kill_tagged(|tag| tag == own);
         }
-        last_line.wait();
+        last_line.finish();
         Ok(watched?)
     }
 
