@@ -14,6 +14,7 @@ mod detector_takes_part;
 mod doctor_finds_what_is_wrong;
 mod keys_are_never_published;
 mod keys_change_at_sea;
+mod last_words_are_kept;
 mod later_formats_are_ignored;
 mod publishing_tells_the_cost_first;
 mod real_broadcast_crosses_hops;
