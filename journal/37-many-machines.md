@@ -75,7 +75,7 @@ So the fleet met its `[expect]`, and the rig failed its own bound. Frames that w
 ### Not yet shown
 
 Machines were not to be had for more. `kestrel-links` and the fault run are from before the protocol's last changes, and the fault run is a failure until
-it passes on hosts with more cores. No fault run was made on `channel`. [Later runs](47-what-real-processes-lost.md#measured-afterwards) add that one, and repeat both main jobs.
+it passes on hosts with more cores. No fault run was made on `channel`. [Later runs](47-what-real-processes-lost.md#measured-afterwards) add that one, and repeat both main jobs. [Both fault runs have since passed](#keeping-time-while-machines-fail).
 
 ## What went wrong
 
@@ -101,3 +101,50 @@ a host. With that, more cores and a later protocol, which were not tried apart, 
 priority, their median p99 was 6.4, 5.9 and 5.2 ms.
 
 **A machine vanished** in one run, and its replacement would have joined with an empty disk and no word of it in the history. It now says `wipe`.
+
+## Keeping time while machines fail
+
+Both fault runs had failed the bound on lag. A scratch build counted late frames each second, at each step of their way, with 210 boats on seven hosts. There were three causes.
+
+**The daemons took the radio's cores.** On the worst host, 1.7% of frames arrived over 10 ms late, but 14% were handed over that late: each frame wakes a daemon, which takes the core while the courier has more to deliver.
+The radio's threads now run in the real-time class. On hosts of two cores, 0.9 to 14% of frames were late before, and 0.03 to 0.17% after, on other machines of the same kind. Our earlier trial had shown little, perhaps because those hosts had 20 boats and not 30.
+
+**Frames waited for a host that was frozen or still starting,** in its socket, and were counted as late by all that time. By the scenario's rules nothing reaches such a boat, and on one machine the same wait is in the daemon's
+socket, and was never timed. They are now counted apart, as `untimed`, but only for a pause that the history has too. Frames *from* a frozen host still count. The bound is unchanged.
+
+**Two cores are too few for 28 boats on `links`,** once the tunnels have 36 peers. No priority mends that.
+
+Every run with 1,000 boats is listed. All had an MTU of 1,500, round trips of 2 ms and seed 1. The fault runs had a `warm_up` of 20 s, and the others 30 s, with 2 s of `settled_for`.
+
+| Scenario | Code | Hosts, cores each | Last boat, s | `sim`, no faults | Radio late, p99 | `untimed` | Result |
+|---|---|---|---|---|---|---|---|
+| `hosts-fail` | `c9ad411` | 36, 2 | 404 and **545** | 341 and 164 | **14.7 ms** | 0.18% | **fail**: lag, and promise 2 |
+| `hosts-fail` | `d9820e1` | 36, 4 | 378 and 202 | the same | 0.6 ms | 0.21% | pass |
+| `hosts-fail-channel` | `d9820e1` | 20, 4 | 418 and 297 | 351 and 200 | 1.4 ms | 0.38% | pass |
+| The main job on `fleet marina --seed 2000001`, with a 60 MB model that every boat ran | `d9820e1` | 10, 8 | 798 | 810 | 3.9 ms | none | pass |
+| `physical-channel` | `d9820e1` | 10, 8 | **1,172** | 1,081 | 1.4 ms | none | **fail**: 950 s is allowed, which `sim` misses too |
+
+Both runs on `links` had the same faults at the same times: 20 power losses, 13 pauses and 16 cuts, laid out [as before](#machines-that-fail). `channel` had 18, 13 and 14. In the runs that passed, the last boat heard the rollback
+after 47 and 44 s, as its host came back, and the slowest reverts took 4.2 and 2.2 s. On `channel`, 43 boats lost power between hearing it and reverting. On `links` none did: the reverts were over by then.
+
+**The broken promise was a lost line.** One boat seemed to stay on a rolled-back version for 119 s. Its log has the detector's `loading` a second after the rollback, and `activated` five seconds later, so the command had succeeded. But it lacks the
+`running` line that the command prints before it does. A supervisor waited only 200 ms for the thread that passes such output on, and that host was starved. Holding the output up loses the line in the same way, and
+that is [mended](bugs.md#on-many-machines). In the same run, one host whose boats all had to catch up at once had no core left for decoding, and took six minutes longer than the rest.
+
+## One machine that is too busy
+
+`canary-links` with 1,000 daemons on 32 cores [took 10% longer](47-what-real-processes-lost.md#measured-afterwards) than `sim`. The daemons used some 24 cores, and the rig 3 to 5 more, so the machine was about 90% busy. We gave smaller
+fleets as few cores for each boat, with the daemons in the idle class as in a crowd: 9 MB to `fleet waterways --seed 2000001` at `c9ad411`, one run each.
+
+| Boats | Cores | Busy | Median wait for a core, s | Last boat, s | `sim` | Gap |
+|---|---|---|---|---|---|---|
+| 120 | 6 | 48% | 13 | 86 | 87 | -1% |
+| 100 | 4 | 56% | 11 | 99 | 102 | -3% |
+| 140 | 6 | 67% | 11 | 81 | 83 | -2% |
+| 100 | 3 | 87% | 27 | 103 | 102 | +1% |
+| 120 | 3 | 90% | 31 | 91 | 87 | +4% |
+| 100 | 2 | 92% | 23 | 105 | 102 | +3% |
+| 140 | 3 | 95% | 41 | **106** | 83 | **+29%** |
+
+So the gap comes with a full machine, and goes when the same fleet has more cores. The radio kept its bound in all seven, so `lag` does not show it; `waited_s` does. We did not run 1,000 daemons on one machine again.
+A first series, on `bay`, had to share its cores with other work: 86, 88, 119 and 138 s on 32, 4, 3 and 2 of them, for 87 in `sim`, and all four failed on lag.

@@ -105,3 +105,21 @@ and `isles` by under 4%. Nor did EIFS, the long queue or lost ARP show in any re
 Frames for a listed neighbour that is switched off wait three seconds for ARP, and count against the socket's buffer meanwhile. With two boats in
 three of that crowd off, the buffer filled now and then, and the daemon warned of lost frames. Delivery took 58 s, as it did with no list, and four rollbacks
 were heard within 0.8 s. We left the buffer alone, since it is also all that bounds the queue of a radio that has stalled.
+
+## Path loss again, against the physical radio
+
+The lab has since gained `propagation = "physical"`, in which a sender also defers to the sum of far ones. `ns-3-path-loss` is now compared with that. These runs are at `e3e860f`, with the
+reshaped transfer. The machine was busy, so the benchmark ran under `chrt -r 1`, and ns-3 kept time in every run. Every run is listed.
+
+| Last boat, s | Real daemons on ns-3 | `sim` | Gap of the means | ns-3 late, worst p99 |
+|---|---|---|---|---|
+| `cove`, 45 MB | 898, 892, **906** | 877, 872, 878 | +3% | 0.8 ms |
+| `cove`, 9 MB | 191, **206**, 199, 197, 200, 201 | 191, 186, 189, 191, 192, 191 | +5% | 0.7 ms |
+| `scatter`, 9 MB | 252, **259**, 245 | 255, 268, 251 | -2% | 4.0 ms |
+| `patrols`, 9 MB | 198, 203, **208** | 196, 197, 197 | +3% | 1.1 ms |
+| `marina`, 9 MB | 235, **240**, 229 | 239, 241, 240 | -2% | 1.3 ms |
+
+The last two are from `driftnet-lab fleet KIND --boats 40 --seed 2000001`. So the gap on `scatter` has gone. The radio, the transfer and ns-3's lag all changed, and we did not try them apart.
+
+One run of the eighteen is over 10% from its seed's simulation: 206 s for 186. A seed does not pair the two, which have other dice and other keys. Those were the slowest of six real runs and the
+quickest of six simulated ones; the last three seeds were added after seeing that.

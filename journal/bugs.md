@@ -373,6 +373,8 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | The rig: a host that came back with an empty disk said nothing of it | The checker would blame its boats for what they had forgotten | It records `wipe` | `a_host_that_comes_back_with_an_empty_disk_has_wiped_its_boats` |
 | The rig encoded a chunk on the radio's thread, to check its first symbol | Turns began late, and `channel` took [up to 9% longer](47-what-real-processes-lost.md) | It encodes when it packs | None: it shows only as time on a wall clock |
 | In a beat, a report was repeated in the pause that its receipt needed | Reports multiplied, and rounds grew by 2% | The repeat waits out that pause | `canaries_that_are_still_downloading_add_little_talk` |
+| A supervisor waited only 200 ms for its command's output to be passed on | On a starved machine the detector's last line was lost, and so a revert that had happened [seemed not to have](37-many-machines.md#keeping-time-while-machines-fail) | It empties the pipe itself before it ends | `the_supervisor_passes_on_everything_before_it_ends` |
+| The rig: a host that lost power while it was cut off never said `heal` | The history left its boats cut off | It says so when it reaches the hub | `a_host_that_dies_or_pauses_loses_no_history` |
 | A sender gave way to the last round's symbols | Five slots of every turn were empty | Those are not counted | None: 0.5% is within the noise of a seed |
 
 ## Under a cap
