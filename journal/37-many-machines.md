@@ -124,6 +124,8 @@ Every run with 1,000 boats is listed. All had an MTU of 1,500, round trips of 2 
 | The main job on `fleet marina --seed 2000001`, with a 60 MB model that every boat ran | `d9820e1` | 10, 8 | 798 | 810 | 3.9 ms | none | pass |
 | `physical-channel` | `d9820e1` | 10, 8 | **1,172** | 1,081 | 1.4 ms | none | **fail**: 950 s is allowed, which `sim` misses too |
 
+The 8% on the physical radio is within `sim`'s own spread: with the warm-up one and two seconds longer it took 1,193 and 1,191 s, and 1,202 with decodes of 100 ms and encodes of 30.
+
 Both runs on `links` had the same faults at the same times: 20 power losses, 13 pauses and 16 cuts, laid out [as before](#machines-that-fail). `channel` had 18, 13 and 14. In the runs that passed, the last boat heard the rollback
 after 47 and 44 s, as its host came back, and the slowest reverts took 4.2 and 2.2 s. On `channel`, 43 boats lost power between hearing it and reverting. On `links` none did: the reverts were over by then.
 
