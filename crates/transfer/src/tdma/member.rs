@@ -41,8 +41,6 @@ const BLIND_CLAIMS: f64 = 2.0;
 /// is long, since a schedule that is busy with needier boats is doing right.
 const DESERTED_AFTER: u8 = 12;
 const HUNGRY_AFTER: f64 = 4.0;
-/// The rounds that a chunk usually takes.
-const BUSY_FOR: u8 = 3;
 /// After this many turns in a row in which no symbol was ready, the disk is too slow for the schedule. The boat then
 /// takes only one turn in so many, since a boat that has a turn answers no pull.
 const EMPTY_TURNS: u8 = 3;
@@ -164,11 +162,6 @@ impl Member {
     /// Whether this boat, or a neighbour that it can serve, still gains by the schedule.
     pub fn is_engaged(&self) -> bool {
         self.since.served <= 1 || !self.prediction.needs.chunks.is_empty() && !self.is_starved()
-    }
-
-    /// Whether it is taking the air here. A schedule can stand idle while boats fetch something more urgent.
-    pub fn is_busy(&self) -> bool {
-        self.is_engaged() && (self.since.served <= 1 || self.since.heard <= BUSY_FOR)
     }
 
     /// Whether any boat, however far off, is known to have had something to give lately.

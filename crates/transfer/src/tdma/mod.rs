@@ -178,7 +178,7 @@ impl Tdma {
         Shared {
             stream: self.member.as_ref().map(Member::stream),
             is_paused: self.probe.is_some() || now < self.quiet_until,
-            is_busy: self.member.as_ref().is_some_and(Member::is_busy),
+            is_busy: self.is_engaged(),
             is_full: self.is_engaged() && now < self.air_for_pulls.ready_at(),
         }
     }
