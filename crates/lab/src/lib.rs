@@ -3,6 +3,7 @@
 //! A [`director`] plays a [`scenario`] on a fleet behind the [`radio`], and keeps the [`history`]. The
 //! [`checker`] and the [`report`] read that history.
 
+pub mod attack;
 pub mod checker;
 pub mod demo;
 pub mod director;

@@ -2,7 +2,7 @@ use std::{io, num::NonZero, process::ExitCode};
 
 use clap::Parser;
 use driftnet_lab::{
-    demo, fleets, race, rig,
+    attack, demo, fleets, race, rig,
     run::{self, RunArgs, ScenarioArgs},
     sim, swarm, verdicts, watch, yardstick,
 };
@@ -52,6 +52,8 @@ enum Command {
     Yardstick(ScenarioArgs),
     /// Race strategies, settings or builds over many fleets, radios and seeds, against the yardstick
     Race(race::Options),
+    /// Search for the attack by which one captured boat slows a channel most
+    Attack(attack::Options),
     /// Measure how often shore's verdict is right
     Verdicts {
         /// Of each kind
@@ -87,6 +89,7 @@ fn main() -> ExitCode {
             Ok(true)
         }),
         Command::Race(options) => run::exit_code(race::run(&options)),
+        Command::Attack(options) => run::exit_code(attack::run(&options)),
         Command::Verdicts { rollouts, seed } => {
             println!("{}", verdicts::table(rollouts, seed));
             ExitCode::SUCCESS

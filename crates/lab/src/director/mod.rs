@@ -209,9 +209,11 @@ impl<'a> Director<'a> {
         self.record(now, SHORE, Happening::End);
         self.history.sort_by(|a, b| a.t.total_cmp(&b.t));
         let last_event = self.events.iter().filter_map(|event| event.fired).max();
+        let drowned = fleet.with_medium(|medium| medium.drowned()).into_iter();
         let ending = Ending {
             hops: self.hops.unwrap_or(0),
             air: fleet.with_medium(|medium| medium.air_use(self.scenario.total_delta())),
+            drowned: drowned.map(|boat| self.scenario.chart.name(boat).to_owned()).collect(),
             settled_after: self
                 .settled_since
                 .map(|since| since.saturating_sub(last_event.unwrap_or(self.scenario.warm_up.0))),

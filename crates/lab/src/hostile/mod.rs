@@ -8,6 +8,8 @@ mod edges;
 mod forgery;
 mod lure;
 mod puppet;
+mod scheme;
+mod schemer;
 mod spoil;
 mod tariff;
 mod tricks;
@@ -24,8 +26,12 @@ use driftnet_release::BoatId;
 use driftnet_store::Contents;
 use serde::{Deserialize, Serialize};
 
-pub use self::tariff::{Charge, Tariff};
-use self::{puppet::Puppet, tricks::Tricks};
+use self::{puppet::Puppet, schemer::Schemer, tricks::Tricks};
+pub use self::{
+    scheme::{Lie, Moment, Names, Scheme},
+    tariff::{Charge, Tariff},
+};
+use crate::seed::dice;
 
 /// The time that it can save up.
 const SAVINGS: Duration = Duration::from_secs(1);
@@ -45,6 +51,7 @@ pub enum Tactic {
     Edges,
     Usurp,
     Spoil,
+    Scheme(Scheme),
 }
 
 impl Tactic {
@@ -69,6 +76,7 @@ impl Tactic {
     /// Every tactic keeps up with the records and swallows the reports that it is given. None passes either on.
     fn lets_out(self, message: &Message) -> bool {
         match message {
+            _ if matches!(self, Self::Scheme(_)) => false,
             Message::Piece(_) | Message::Reports(_) | Message::MissingList(_) | Message::FloodedReport(_) => {
                 false
             }
@@ -91,6 +99,8 @@ pub struct Attacker {
     tactic: Tactic,
     puppet: Puppet,
     tricks: Tricks,
+    /// It takes the place of the tricks.
+    schemer: Option<Schemer>,
     radio: Radio,
     tariff: Tariff,
     /// The moment up to which its share of the air is used.
@@ -101,8 +111,14 @@ pub struct Attacker {
 impl Attacker {
     pub fn new(tactic: Tactic, tariff: Tariff, settings: Settings, contents: Contents, now: Time) -> Self {
         let (radio, tricks) = (settings.radio, Tricks::new(tactic, &settings));
+        let schemer = match tactic {
+            Tactic::Scheme(scheme) => {
+                Some(Schemer::new(scheme, settings.id, dice(settings.seed, "schemer", 0), now))
+            }
+            _ => None,
+        };
         let puppet = Puppet::new(settings, contents, tactic.claims_everything(), now);
-        Self { tactic, puppet, tricks, radio, tariff, spent_to: now, sequence: 0 }
+        Self { tactic, puppet, tricks, schemer, radio, tariff, spent_to: now, sequence: 0 }
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -112,6 +128,7 @@ impl Attacker {
     pub fn hear(&mut self, now: Time, frame: &Frame) {
         self.puppet.node.handle_frame(now, frame);
         self.tricks.hear(now, frame);
+        self.schemer.iter_mut().for_each(|schemer| schemer.hear(now, frame));
     }
 
     pub fn handle_position(&mut self, now: Time, position: Option<Position>) {
@@ -119,7 +136,10 @@ impl Attacker {
     }
 
     pub fn deadline(&self) -> Time {
-        self.puppet.node.poll_timeout().min(self.spent_to)
+        self.puppet
+            .node
+            .poll_timeout()
+            .min(self.schemer.as_ref().map_or(self.spent_to, |schemer| schemer.deadline))
     }
 
     /// Call after `hear`, and at the deadline. Returns datagrams, each for one neighbour or for all.
@@ -137,6 +157,10 @@ impl Attacker {
             if wanted && self.spent_to - now < savings {
                 sent.extend(self.fire(now, Shot::Frame { name, to, body }, 0));
             }
+        }
+        if let Some(schemer) = &mut self.schemer {
+            let shot = schemer.play(now, self.puppet.node.ledger());
+            return shot.and_then(|shot| self.fire(now, shot, 0)).into_iter().collect();
         }
         let least = self.tariff.least_length();
         while now >= self.spent_to {

@@ -108,7 +108,7 @@ impl Tricks {
             Tactic::Pollute => self.pollute(now, ledger)?,
             Tactic::Forge => (name, Body::Messages(self.forge(ledger)?)),
             Tactic::Replay => self.replay(ledger)?,
-            Tactic::Lie => return None,
+            Tactic::Lie | Tactic::Scheme(_) => return None,
             Tactic::Greedy => (name, Body::Messages(vec![self.beg(ledger, to)?])),
             Tactic::Slander => return self.report(ledger, 0.0),
             Tactic::Flatter => return self.report(ledger, 1.0),

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::HEADERS;
-use crate::scenario::Station;
+use crate::{scenario::Station, units::Micros};
 
 /// Datagrams shorter than this count as control.
 const CONTROL_BELOW: usize = 1200;
@@ -28,8 +28,30 @@ pub(super) struct Meter {
     pub sent_by: Vec<u64>,
     /// Stations whose frames and links are not counted.
     pub left_out: Vec<bool>,
+    pub shadows: Vec<Shadow>,
     counted: u64,
     control: u64,
+}
+
+/// How often a full frame would meet one of a captured boat's, if its sender could not hear that boat.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Shadow {
+    last_ended: Option<Micros>,
+    /// The time that was watched, and the part of it in which such a frame could not have begun.
+    watched: Micros,
+    covered: Micros,
+}
+
+impl Shadow {
+    /// A frame ends `now`. It meets any that began within `reach` before that.
+    pub fn note(&mut self, now: Micros, reach: Micros) {
+        let gap = now - self.last_ended.replace(now).unwrap_or(now);
+        (self.watched, self.covered) = (self.watched + gap, self.covered + gap.min(reach));
+    }
+
+    pub fn share(self) -> f64 {
+        self.covered as f64 / self.watched.max(1) as f64
+    }
 }
 
 impl Meter {
@@ -38,6 +60,7 @@ impl Meter {
             counting: false,
             sent_by: vec![0; stations],
             left_out: vec![false; stations],
+            shadows: vec![Shadow::default(); stations],
             counted: 0,
             control: 0,
         }

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, ops::Range};
 
 use rand::RngExt;
 
-use super::{AirUse, Arrival, Flips, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade};
+use super::{
+    AirUse, Arrival, Flips, MAX_DATAGRAM, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade,
+};
 use crate::{
     scenario::{Point, RadioKind, RadioSettings, SHORE, Scenario, Station},
     seed::{Dice, dice},
@@ -158,6 +160,24 @@ impl Medium {
         AirUse { busiest_share, ..self.meter.read(links.map(|link| link.bytes), copy) }
     }
 
+    /// The honest boats that shore reaches only through a captured boat, or over a link on which such boats spoil half
+    /// of the symbols. They do that where the listener hears them and the sender does not sense them.
+    pub fn drowned(&self) -> Vec<Station> {
+        let is_captured = &self.meter.left_out;
+        let is_clear = |from: Station, to: Station| {
+            let near = self.hearers[to].iter().filter(|&&boat| is_captured[boat]);
+            let hidden =
+                near.filter(|boat| self.sensers.get(from).is_some_and(|sensed| !sensed.contains(boat)));
+            hidden.map(|&boat| 1.0 - self.meter.shadows[boat].share()).product::<f64>() > 0.5
+        };
+        let (mut reached, mut left) =
+            (vec![SHORE], Vec::from_iter((1..is_captured.len()).filter(|&it| !is_captured[it])));
+        while let Some(from) = reached.pop() {
+            reached.extend(left.extract_if(.., |&mut to| self.in_range(from, to) && is_clear(from, to)));
+        }
+        if is_captured.contains(&true) { left } else { Vec::new() }
+    }
+
     pub(super) fn advance(&mut self, now: Micros) {
         self.now = self.now.max(now);
         if self.now >= self.stale_at {
@@ -186,6 +206,10 @@ impl Medium {
     ) {
         let Self { settings, dice, intact, corrupted, .. } = self;
         let bytes = self.meter.note(from, length);
+        if self.meter.left_out[from] && self.meter.counting {
+            self.meter.shadows[from]
+                .note(self.now, settings.airtime(length) + settings.airtime(MAX_DATAGRAM));
+        }
         intact.clear();
         corrupted.clear();
         for (&to, link) in self.hearers[from][towards.clone()].iter().zip(&mut self.links[from][towards]) {

@@ -28,6 +28,9 @@ pub struct Report {
     pub releases: Vec<ReleaseFigures>,
     pub rollbacks: Vec<RollbackFigures>,
     pub air: AirUse,
+    /// The boats that have no honest path along which captured boats spoil under half of the symbols.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub drowned: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rig: Option<RigFigures>,
 }
@@ -57,6 +60,7 @@ pub struct RollbackFigures {
 pub(crate) struct Ending {
     pub hops: usize,
     pub air: AirUse,
+    pub drowned: Vec<String>,
     pub settled_after: Option<Micros>,
     pub unmet: Vec<String>,
 }
@@ -91,6 +95,7 @@ impl Report {
                 .map(|(&version, &at)| rollback(version, at, &up))
                 .collect(),
             air: ending.air,
+            drowned: ending.drowned,
             rig: None,
         };
         report.unmet.extend(expect::unmet(&scenario.expect, &report, &up));
@@ -202,6 +207,9 @@ impl fmt::Display for Report {
         write!(f, ", {copies_sent_per_boat:.2} a boat; control {:.1}%", control_share * 100.0)?;
         if let Some(share) = busiest_share {
             write!(f, "; at most {:.1}% of the air", share * 100.0)?;
+        }
+        if !self.drowned.is_empty() {
+            write!(f, "; {} drowned by captured boats", self.drowned.len())?;
         }
         if let Some(rig) = &self.rig {
             write!(f, "; {rig}")?;

@@ -39,6 +39,9 @@ pub struct Scenario {
     /// How long the fleet must stay settled for the run to end before its limit.
     #[serde(default = "default_settled_for")]
     pub settled_for: Span,
+    /// In `sim`: captured boats' frames are heard, and mean nothing. That tells their noise from their lies.
+    #[serde(default)]
+    pub noise_only: bool,
     pub fleet: FleetSettings,
     #[serde(default)]
     pub radio: RadioSettings,

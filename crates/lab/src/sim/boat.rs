@@ -220,7 +220,8 @@ impl Boat {
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
         let frames = inbox.drain(..arriving);
         if let Some(attacker) = &mut self.attacker {
-            let own_turn = captured::run(attacker, self.station, window, frames, &mut self.sent);
+            let own_turn =
+                captured::run(attacker, self.station, world.noise_only, window, frames, &mut self.sent);
             self.jot(Notebook::take_events);
             return inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at));
         }

@@ -2,7 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use driftnet_node::{Frame, Time};
+use driftnet_node::{
+    Frame, Time,
+    wire::{Body, Message, size},
+};
 
 use super::packet::{Incoming, Outgoing, Packet};
 use crate::{hostile::Attacker, scenario::Station, units::Micros};
@@ -11,6 +14,7 @@ use crate::{hostile::Attacker, scenario::Station, units::Micros};
 pub(super) fn run(
     attacker: &mut Attacker,
     from: Station,
+    noise_only: bool,
     window: Range<Micros>,
     frames: impl Iterator<Item = Incoming>,
     sent: &mut Vec<Outgoing>,
@@ -28,8 +32,16 @@ pub(super) fn run(
         }
         for (to, datagram) in attacker.poll(Time(at)) {
             let (length, frame) = (datagram.len(), Frame::open(attacker.keyring(), &datagram).ok());
+            let frame = frame.map(|frame| if noise_only { meaningless(frame, length) } else { frame });
             let packet = Arc::new(Packet { frame, datagram: Some(datagram) });
             sent.push(Outgoing { at, from, to: to.map(|to| to.0.into()), length, packet });
         }
     }
+}
+
+/// A boat makes room for this as for any frame of its length, and then ignores it, since it repeats a kind of message.
+fn meaningless(frame: Frame, length: usize) -> Frame {
+    let messages =
+        |padding| vec![Message::Voucher(vec![0; padding].into()), Message::Voucher(Default::default())];
+    Frame { body: Body::Messages(messages(length.saturating_sub(size(&messages(0))))), ..frame }
 }

@@ -29,6 +29,7 @@ pub(super) struct World {
     pub radio: Radio,
     /// The truth, which only prices a captured boat's frames.
     pub true_radio: RadioSettings,
+    pub noise_only: bool,
     pub processor: Processor,
     pub transfer: driftnet_node::transfer::Config,
     pub kept_deltas: usize,
@@ -62,6 +63,7 @@ impl World {
             licences: Vec::new(),
             radio: scenario.radio.as_told(),
             true_radio: scenario.radio.clone(),
+            noise_only: scenario.noise_only,
             processor: Processor::new(&scenario.fleet),
             transfer: scenario.transfer.clone(),
             kept_deltas: scenario.fleet.keep.deltas(),

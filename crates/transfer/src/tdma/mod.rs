@@ -58,6 +58,7 @@ pub use self::{
     messages::{
         Beacon, Claim, ClaimState, Delegate, Message, Needs, OverlapLimit, Params, Schedule, Subtree,
     },
+    round::Round,
 };
 use crate::{
     Context, Input, Payload, Strategy, SymbolId,

@@ -19,7 +19,7 @@ use super::{Config, Params, Schedule};
 /// than symbols do.
 const BEACONS_A_FRAME: f64 = 9.0;
 
-pub(super) struct Round {
+pub struct Round {
     pub span: Range<u64>,
     pub params: Params,
     /// Symbols in the round, one to a slot.
