@@ -95,6 +95,12 @@ impl Run {
         (f64::from(self.heard) / f64::from(self.span())).min(1.0)
     }
 
+    /// The mean time from one symbol that was heard to the next, lately. `None` while the run is short.
+    pub fn pace(&self) -> Option<Duration> {
+        let &(_, oldest) = self.arrivals.get(ARRIVALS_KEPT - 1)?;
+        Some((self.heard_at - oldest) / ARRIVALS_KEPT as u32)
+    }
+
     /// The microseconds from one symbol to the next, fitted by least squares to the `count` that end at `last`.
     pub fn spacing(&self, last: u16, count: u8) -> Option<f64> {
         let end = self.furthest.1 + i32::from(last) - i32::from(self.furthest.0);

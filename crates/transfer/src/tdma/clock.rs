@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::Time;
+use driftnet_base::{BoatId, Time};
 
 /// The slew in one round, once a boat has settled in: several times what two clocks drift apart.
 const SETTLED_SLEW: u64 = 3000;
@@ -25,7 +25,7 @@ pub(super) struct Clock {
     /// This round's beacons: how many came, how many were too far ahead, and by how much the first few of those were.
     heard: usize,
     refused: usize,
-    leads: Vec<u64>,
+    leads: Vec<(u64, Option<BoatId>)>,
 }
 
 impl Clock {
@@ -48,13 +48,16 @@ impl Clock {
         now + Duration::from_micros(at.saturating_sub(self.read(now)))
     }
 
-    /// A beacon shows that the clock reads `at_least` so much. Returns whether that is believed.
-    pub fn sync(&mut self, now: Time, at_least: u64, is_limited: bool) -> bool {
+    /// A beacon shows that the clock reads `at_least` so much. Returns whether that is believed. A `witness` cannot
+    /// make it leap alone.
+    pub fn sync(&mut self, now: Time, witness: Option<BoatId>, at_least: u64, is_limited: bool) -> bool {
         let lead = at_least.saturating_sub(self.read(now));
         self.heard += 1;
         if is_limited && lead > self.slew_left {
             self.refused += 1;
-            self.leads.extend((self.leads.len() < LEADS_KEPT).then_some(lead));
+            let said = self.leads.iter().filter(|it| witness.is_some() && it.1 == witness).count();
+            self.leads
+                .extend((self.leads.len() < LEADS_KEPT && said < AGREEING - 1).then_some((lead, witness)));
             return false;
         }
         (self.offset, self.slew_left) = (self.offset.wrapping_add(lead), self.slew_left.saturating_sub(lead));
@@ -64,9 +67,9 @@ impl Clock {
     /// Leaps if the neighbours have outvoted it, as when an island comes back with a clock that ran faster.
     pub fn end_round(&mut self, delay: u64) {
         self.leads.sort_unstable();
-        let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1] - leads[0] <= delay);
+        let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1].0 - leads[0].0 <= delay);
         *self = match agreed.filter(|_| self.refused * OUTVOTED > self.heard) {
-            Some(leads) => Self::with_slew(self.offset.wrapping_add(leads[0]), delay),
+            Some(leads) => Self::with_slew(self.offset.wrapping_add(leads[0].0), delay),
             None => Self::with_slew(self.offset, self.slew / 2),
         };
     }
@@ -81,7 +84,7 @@ mod tests {
     /// What a clock that reads zero reads after a round with these beacons.
     fn after(beacons: &[u64]) -> u64 {
         let mut clock = Clock::new(Time(0), 0, 0);
-        beacons.iter().for_each(|&at_least| _ = clock.sync(Time(0), at_least, true));
+        beacons.iter().for_each(|&at_least| _ = clock.sync(Time(0), None, at_least, true));
         clock.end_round(DELAY);
         clock.read(Time(0))
     }

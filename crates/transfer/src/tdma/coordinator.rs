@@ -73,12 +73,13 @@ impl Coordinator {
         }
     }
 
-    pub fn hear_timing(&mut self, frame_time: u32) {
+    /// A timing `from` a boat replaces its earlier one of this round.
+    pub fn hear_timing(&mut self, from: Option<BoatId>, frame_time: u32) {
         let nominal = self.limits.nominal.as_secs_f64() * 1e6;
         let measured = f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0);
         self.frame_times.add(
             self.round,
-            None,
+            from,
             (measured * (1.0 - self.contention)).max(measured.min(nominal)),
         );
     }
@@ -195,7 +196,7 @@ mod tests {
     /// The frame time that these timings give on a radio that should take 6,250 microseconds, in whole hundreds.
     fn pace(contention: f64, timings: &[u32]) -> u128 {
         let mut coordinator = Coordinator { contention, ..coordinator() };
-        timings.iter().for_each(|&timing| coordinator.hear_timing(timing));
+        timings.iter().for_each(|&timing| coordinator.hear_timing(None, timing));
         coordinator.frame_time().as_micros() / 100 * 100
     }
 

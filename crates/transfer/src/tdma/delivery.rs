@@ -4,7 +4,7 @@
 //! each beacon passes the worst figure towards shore, where the [coordinator](super::coordinator) usually is. A figure
 //! never goes the other way, so it cannot circle, and it is gone as soon as its source stops giving it.
 
-use driftnet_base::Fraction;
+use driftnet_base::{BoatId, Fraction};
 
 /// A round in which two senders met says little about the next, so this many are kept.
 const ROUNDS: usize = 5;
@@ -79,6 +79,8 @@ pub(super) struct WorstDelivery {
     here: Option<Fraction>,
     /// The two worst figures from further out in this round. The second counts, since the first may be altered.
     told: [Option<Fraction>; 2],
+    /// The boat that gave the worst, unless it has proven itself. It cannot give the second too.
+    teller: Option<BoatId>,
     /// What counted in the last round.
     earlier: Option<Fraction>,
 }
@@ -89,7 +91,13 @@ impl WorstDelivery {
     }
 
     /// From a neighbour that is further from shore.
-    pub fn hear(&mut self, figure: Fraction) {
+    pub fn hear(&mut self, witness: Option<BoatId>, figure: Fraction) {
+        if witness.is_some() && witness == self.teller {
+            return;
+        }
+        if self.told[0].is_none_or(|worst| figure < worst) {
+            self.teller = witness;
+        }
         let mut all = [self.told[0], self.told[1], Some(figure)];
         all.sort_unstable_by_key(|figure| (figure.is_none(), *figure));
         self.told = [all[0], all[1]];
@@ -103,7 +111,7 @@ impl WorstDelivery {
             [Some(only), None] => self.earlier.map(|earlier| earlier.max(only)),
             [_, second] => second,
         };
-        *self = Self { here: here.get(place).copied(), told: [None; 2], earlier };
+        *self = Self { here: here.get(place).copied(), earlier, ..Self::default() };
     }
 }
 
@@ -116,10 +124,10 @@ mod tests {
     #[test]
     fn one_figure_is_not_enough_and_two_are_forgotten_with_their_source() {
         let mut worst = WorstDelivery::default();
-        worst.hear(POOR);
+        worst.hear(None, POOR);
         worst.end_round(vec![POOR, Fraction::ONE]);
         assert_eq!(worst.get(), Fraction::ONE);
-        [Fraction::ZERO, POOR, Fraction::ONE].into_iter().for_each(|figure| worst.hear(figure));
+        [Fraction::ZERO, POOR, Fraction::ONE].into_iter().for_each(|figure| worst.hear(None, figure));
         worst.end_round(Vec::new());
         assert_eq!(worst.get(), POOR);
         worst.end_round(Vec::new());

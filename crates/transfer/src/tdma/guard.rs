@@ -1,14 +1,17 @@
 //! All distrust of beacons. Nothing in one is signed, so this stands between them and the election.
 //!
-//! - A schedule spreads through the whole fleet, so it takes two beacons that agree on it. That stops altered and
-//!   replayed beacons. One that is made up with care is bounded by the [limits](super::limits) and the lease.
+//! - Some words steer many boats: a schedule, the clock, the worst delivery, a complaint to a sender. They count only
+//!   from two boats, or from one that has *proven* itself by sending more symbols than a liar has air for. A lone relay
+//!   has always done that. What gets through is bounded by the [limits](super::limits) and the lease.
 //! - A listener that gains nothing of what it is sent weighs less, and is then passed over.
 //! - A sender that wins rounds and sends nothing loses its say until it is heard to send. An honest one goes on
-//!   sending when it wins, and so gets its say back.
+//!   sending when it wins, and so gets its say back. For a claim that came at second hand, the teller answers.
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Progress, ProgressRule, Promises, Recent, Time, seconds};
+use driftnet_base::{
+    BitSet, BoatId, MAX_DATAGRAM, Progress, ProgressRule, Promises, Radio, Recent, Time, seconds,
+};
 
 use super::{
     Beacon, Config, Schedule,
@@ -18,6 +21,8 @@ use super::{
 };
 
 const DESCRIPTIONS_KEPT: usize = 8;
+/// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
+const OUTRUN_SHARE: f64 = 0.25;
 
 /// Each chunk that a listener gains makes up for this many that it wasted: the rounds that a chunk usually takes.
 const CREDIT: f64 = 3.0;
@@ -40,20 +45,54 @@ const SHOWN: u32 = 20;
 /// A sender is taken to have sent if one witness in this many says so.
 const FEW_WITNESSES: u32 = 5;
 
-/// Schedules that have been described, each with its clock less ours.
-#[derive(Default)]
-pub(super) struct Confirmations(Recent<(Schedule, i64), DESCRIPTIONS_KEPT>);
+/// Who described a schedule, and its clock less ours.
+type Description = (BoatId, Schedule, i64);
 
-impl Confirmations {
+/// Whose word counts, where it steers more than its speaker.
+#[derive(Default)]
+pub(super) struct Witnesses {
+    proven: BitSet,
+    /// Each boat's last.
+    descriptions: Recent<Description, DESCRIPTIONS_KEPT>,
+    /// One that only its teller has confirmed, as a lone relay does before its first turn.
+    unproven: Option<Description>,
+    last_complainer: Option<BoatId>,
+}
+
+impl Witnesses {
+    pub fn is_proven(&self, boat: BoatId) -> bool {
+        boat == BoatId::SHORE || self.proven.contains(boat.0)
+    }
+
+    /// If the run has just proven its sender: a beacon that says again what that boat said of the schedule.
+    pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &Run) -> Option<Beacon> {
+        let outruns = run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
+        (outruns && self.proven.insert(run.sender.0)).then_some(())?;
+        let (_, schedule, offset) = self.unproven.take_if(|(boat, ..)| *boat == run.sender)?;
+        let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
+        Some(Beacon { clock, schedule: Some(schedule), ..Beacon::default() })
+    }
+
     /// Whether an earlier beacon agreed with this one, on the schedule and on the time.
-    pub fn confirm(&mut self, now: Time, schedule: Schedule, beacon: &Beacon) -> bool {
+    pub fn confirm(&mut self, now: Time, from: BoatId, schedule: Schedule, beacon: &Beacon) -> bool {
         let offset = beacon.sent_at().wrapping_sub(now.0) as i64;
-        let agrees = |&(other, then): &(Schedule, i64)| {
-            other == schedule && then.abs_diff(offset) <= schedule.params.delay.into()
+        let agrees = |&(_, other, then): &Description| {
+            beacon.tag == schedule.tag()
+                && other == schedule
+                && then.abs_diff(offset) <= schedule.params.delay.into()
         };
-        let is_confirmed = beacon.tag == schedule.tag() && self.0.iter().any(agrees);
-        self.0.push((schedule, offset));
+        let is_repeated = self.descriptions.take(|&(boat, ..)| boat == from).is_some_and(|it| agrees(&it));
+        let is_confirmed = is_repeated && self.is_proven(from) || self.descriptions.iter().any(agrees);
+        self.descriptions.push((from, schedule, offset));
+        if is_repeated && !is_confirmed {
+            self.unproven = Some((from, schedule, offset));
+        }
         is_confirmed
+    }
+
+    /// Whether to heed a complaint about our turn. Listeners take turns at that, so one that goes on alone is lying.
+    pub fn heeds_complaint(&mut self, from: BoatId, neighbours: usize) -> bool {
+        self.last_complainer.replace(from) != Some(from) || self.is_proven(from) || neighbours <= 1
     }
 }
 
@@ -124,6 +163,8 @@ pub(super) struct PromiseCheck {
     promises: Promises,
     /// The other boats that are to send in this round, if this one is to listen.
     pub expected: Vec<BoatId>,
+    /// Those of them whose claim came at second hand, each with the boat that told of it.
+    pub hearsay: Vec<(BoatId, BoatId)>,
     /// Rounds since any neighbour was heard to use one.
     idle_rounds: u8,
 }
@@ -143,11 +184,14 @@ impl PromiseCheck {
 
     pub fn end_round(&mut self, now: Time, topology: &Topology, arrivals: &Arrivals, slots: u32) {
         let was_filled = arrivals.all().iter().any(|run| run.is_steady() && run.span() > slots / 2);
-        for &boat in &self.expected {
-            let is_absent = topology.get(boat).is_some() && !arrivals.of(boat).is_some_and(Run::is_steady);
-            if is_absent && (was_filled || self.went_unheard(boat, topology)) {
-                self.promises.broken(now, boat, if was_filled { GAVE_WAY } else { NO_SHOW }, STRIKES_LAST);
-            }
+        let is_absent = |&&boat: &&BoatId| {
+            topology.get(boat).is_some()
+                && !arrivals.of(boat).is_some_and(Run::is_steady)
+                && (was_filled || self.went_unheard(boat, topology))
+        };
+        let teller = |&boat: &BoatId| self.hearsay.iter().find(|it| it.0 == boat).map_or(boat, |it| it.1);
+        for boat in self.expected.iter().filter(is_absent).map(teller).collect::<Vec<_>>() {
+            self.promises.broken(now, boat, if was_filled { GAVE_WAY } else { NO_SHOW }, STRIKES_LAST);
         }
         self.idle_rounds = self.idle_rounds.saturating_add(1);
         for run in arrivals.all().iter().filter(|run| showed(arrivals, run.sender)) {

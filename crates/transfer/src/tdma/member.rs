@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, crowd};
 
 use super::{
-    Beacon, Config, Message,
+    Beacon, Config, Message, Needs,
     arrivals::Arrivals,
     beacons::BeaconTimer,
     delegates,
@@ -19,7 +19,7 @@ use super::{
     transmit::{self, Turn},
     utility::Utility,
 };
-use crate::{Class, Context, Payload};
+use crate::{Class, Context, Payload, pull::Advert};
 
 /// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
 const DESCRIPTIONS: f64 = 8.0;
@@ -140,6 +140,15 @@ impl Member {
         topology.peers.iter_mut().for_each(|peer| peer.presume(&lacks, &self.utility));
     }
 
+    /// A boat that advertises our stream has not joined. It will once it hears us send.
+    pub fn hear_adverts(&self, topology: &mut Topology, from: BoatId, adverts: &[Advert]) {
+        if let Some(advert) = adverts.iter().find(|advert| advert.stream == self.stream() && advert.wants) {
+            let chunks = BitSet::full(self.utility.layout.chunks).without(&advert.have).collect();
+            let (needs, peer) = (Needs { chunks, partial: Vec::new() }, topology.entry(from));
+            peer.hear(&Beacon { needs, is_delegate: peer.is_delegate, ..Beacon::default() }, &self.utility);
+        }
+    }
+
     pub fn stream(&self) -> StreamId {
         self.timing.schedule.stream
     }
@@ -172,14 +181,21 @@ impl Member {
             .map(|(provider, number)| (provider, self.stream().chunk(number)))
     }
 
-    pub fn hear(&mut self, cx: &mut Context, topology: &mut Topology, from: BoatId, message: &Message) {
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        topology: &mut Topology,
+        from: BoatId,
+        is_proven: bool,
+        message: &Message,
+    ) {
         match *message {
-            Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, beacon),
+            Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, is_proven, beacon),
             Message::Timing { to, frame_time, .. } if to == cx.id && !cx.radio.is_capped() => {
                 self.timing
                     .coordinator
                     .iter_mut()
-                    .for_each(|coordinator| coordinator.hear_timing(frame_time));
+                    .for_each(|coordinator| coordinator.hear_timing(Some(from), frame_time));
             }
             Message::Backlog { sender, slot, late } if sender == cx.id => {
                 topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
@@ -266,6 +282,7 @@ impl Member {
         self.has_won = self.takes_turn(cx, is_free);
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
+        self.promises.hearsay = self.election.hearsay().collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
         for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
@@ -469,8 +486,17 @@ impl Member {
         cx.air.send(class, None, vec![beacon]);
     }
 
-    fn hear_beacon(&mut self, cx: &mut Context, topology: &mut Topology, from: BoatId, beacon: &Beacon) {
-        match self.timing.hear(cx.now, beacon) {
+    fn hear_beacon(
+        &mut self,
+        cx: &mut Context,
+        topology: &mut Topology,
+        from: BoatId,
+        is_proven: bool,
+        beacon: &Beacon,
+    ) {
+        // A boat that has not proven itself counts once, however often it speaks.
+        let witness = (!is_proven).then_some(from);
+        match self.timing.hear(cx.now, witness, beacon) {
             Heard::Foreign => return,
             Heard::InStep => {}
             Heard::Realigned => {
@@ -480,7 +506,7 @@ impl Member {
             }
         }
         self.set_deadline(cx);
-        self.hear_fleet_news(cx, from, beacon);
+        self.hear_fleet_news(cx, from, witness, beacon);
         let peer = topology.entry(from);
         if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
@@ -493,12 +519,12 @@ impl Member {
                 [(from, beacon.own)].into_iter().chain(beacon.one_hop.iter().chain(&beacon.two_hop).copied());
             claims
                 .filter(|&(boat, _)| has_a_say(boat))
-                .for_each(|(boat, claim)| self.election.hear(topology, boat, claim));
+                .for_each(|(boat, claim)| self.election.hear(topology, from, boat, claim));
         }
     }
 
     /// What a beacon says beyond its sender's own needs and claims.
-    fn hear_fleet_news(&mut self, cx: &Context, from: BoatId, beacon: &Beacon) {
+    fn hear_fleet_news(&mut self, cx: &Context, from: BoatId, witness: Option<BoatId>, beacon: &Beacon) {
         if beacon.ttl > 1 {
             self.since.neighbour_gave = 0;
         }
@@ -510,11 +536,13 @@ impl Member {
                 .into_iter()
                 .for_each(|delivery| coordinator.hear_delivery(from, delivery));
         }
-        if let Some(limit) = beacon.overlap_limit.filter(|_| self.config.learn_interferers) {
+        if let Some(limit) =
+            beacon.overlap_limit.filter(|_| self.config.learn_interferers && witness.is_none())
+        {
             self.interferers.hear(limit);
         }
         if cx.neighbours.is_further_out(from) {
-            self.worst_delivery.hear(beacon.worst_delivery);
+            self.worst_delivery.hear(witness, beacon.worst_delivery);
         }
     }
 

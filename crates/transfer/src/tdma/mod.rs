@@ -46,7 +46,7 @@ use driftnet_base::{BoatId, MAX_DATAGRAM, Neighbours, StreamId, Time, TokenBucke
 
 use self::{
     arrivals::Arrivals,
-    guard::Confirmations,
+    guard::Witnesses,
     limits::Limits,
     member::Member,
     probe::{CachedEstimate, Probe},
@@ -62,7 +62,7 @@ pub use self::{
 };
 use crate::{
     Context, Input, Payload, Strategy, SymbolId,
-    pull::{Ask, Pull, Shared},
+    pull::{self, Ask, Pull, Shared},
 };
 
 /// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
@@ -88,7 +88,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         probe_at: Time::default(),
         quiet_until: Time::default(),
         cached: CachedEstimate::default(),
-        confirmations: Confirmations::default(),
+        witnesses: Witnesses::default(),
         air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
@@ -108,7 +108,7 @@ struct Tdma {
     /// Until when the air is left to a neighbour's probe.
     quiet_until: Time,
     cached: CachedEstimate,
-    confirmations: Confirmations,
+    witnesses: Witnesses,
     air_for_probes: TokenBucket,
     air_for_answers: TokenBucket,
     air_for_pulls: TokenBucket,
@@ -121,7 +121,12 @@ impl Strategy for Tdma {
                 self.member.iter_mut().for_each(|it| it.overhear(cx, len, is_symbol))
             }
             Input::Message { from, payload } => {
-                payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
+                payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
+                if let Some((member, pull::Message::Adverts(adverts))) =
+                    self.member.as_ref().zip(payload.decode())
+                {
+                    member.hear_adverts(&mut self.topology, from, adverts);
+                }
             }
             Input::Symbol { from, symbol, of } => {
                 self.hear_symbol(cx, from, symbol, of.map(|chunk| chunk.number))
@@ -194,8 +199,9 @@ impl Tdma {
         self.topology.hear(cx, &self.config, from, message);
         probe::assist(cx, &self.topology, &self.arrivals, &mut self.air_for_answers, from, message);
         self.probe.iter_mut().for_each(|probe| probe.hear(cx, from, message));
+        let is_proven = self.witnesses.is_proven(from);
         match message {
-            Message::Beacon(beacon) if !self.believes_schedule_of(cx, beacon) => {
+            Message::Beacon(beacon) if !self.believes_schedule_of(cx, from, beacon) => {
                 return self.hear(
                     cx,
                     from,
@@ -203,19 +209,26 @@ impl Tdma {
                 );
             }
             Message::Beacon(beacon) => self.consider_joining(cx, beacon),
-            Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() => {
+            Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() && is_proven => {
                 self.give_way_to_probe(cx, from)
+            }
+            Message::Backlog { sender, .. }
+                if *sender == cx.id && !self.witnesses.heeds_complaint(from, cx.neighbours.count()) =>
+            {
+                return;
             }
             _ => {}
         }
-        self.member.iter_mut().for_each(|member| member.hear(cx, &mut self.topology, from, message));
+        self.member
+            .iter_mut()
+            .for_each(|member| member.hear(cx, &mut self.topology, from, is_proven, message));
     }
 
-    fn believes_schedule_of(&mut self, cx: &Context, beacon: &Beacon) -> bool {
+    fn believes_schedule_of(&mut self, cx: &Context, from: BoatId, beacon: &Beacon) -> bool {
         let is_new =
             |other: &Schedule| self.member.as_ref().is_none_or(|member| member.timing.schedule != *other);
         let new = beacon.schedule.filter(|other| self.config.confirm_schedules && is_new(other));
-        new.is_none_or(|schedule| self.confirmations.confirm(cx.now, schedule, beacon))
+        new.is_none_or(|schedule| self.witnesses.confirm(cx.now, from, schedule, beacon))
     }
 
     fn consider_joining(&mut self, cx: &mut Context, beacon: &Beacon) {
@@ -290,6 +303,8 @@ impl Tdma {
             return;
         };
         let is_steady = self.arrivals.heard(cx.now, from, chunk, symbol.number, code.length);
+        let proves = self.arrivals.of(from).and_then(|run| self.witnesses.hear_run(cx.now, &cx.radio, run));
+        proves.into_iter().for_each(|beacon| self.consider_joining(cx, &beacon));
         if let Some(member) = self.member.as_mut().filter(|member| member.stream() == stream) {
             member.hear_symbol(cx, from, chunk.number, is_steady.then_some((symbol.number, code.length)));
         }

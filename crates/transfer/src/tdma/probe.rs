@@ -107,7 +107,7 @@ impl Probe {
         if only_pings {
             // The estimate may be false, and a schedule that is too quick cannot find that out.
             let frame_time = cached.map_or(0, |params| params.frame_time).max(nominal.as_micros() as u32);
-            (0..CACHED_TIMINGS).for_each(|_| coordinator.hear_timing(frame_time));
+            (0..CACHED_TIMINGS).for_each(|_| coordinator.hear_timing(None, frame_time));
             cached.iter().for_each(|params| coordinator.hear_delivery(cx.id, params.delivery));
         }
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
@@ -120,7 +120,7 @@ impl Probe {
                 self.pings.handle_pong(cx.now, from, sent, heard)
             }
             Message::Timing { to, frame_time, delivery } if to == cx.id => {
-                self.coordinator.hear_timing(frame_time);
+                self.coordinator.hear_timing(None, frame_time);
                 self.coordinator.hear_delivery(from, delivery);
             }
             _ => {}

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use driftnet_base::Time;
+use driftnet_base::{BoatId, Time};
 
 use super::{Beacon, Config, Schedule, clock::Clock, coordinator::Coordinator, limits::Limits, round::Round};
 use crate::ControlSlots;
@@ -84,13 +84,13 @@ impl Timing {
             && earliest_arrival(beacon, other) > self.clock.read(now)
     }
 
-    pub fn hear(&mut self, now: Time, beacon: &Beacon) -> Heard {
+    pub fn hear(&mut self, now: Time, witness: Option<BoatId>, beacon: &Beacon) -> Heard {
         let name = |schedule: &Schedule| (schedule.stream, schedule.coordinator);
         let arrival = earliest_arrival(beacon, &self.schedule);
         let is_ours = beacon.tag == self.schedule.tag()
             && beacon.schedule.is_none_or(|other| name(&other) == name(&self.schedule))
             && self.clock.read(now) <= arrival + STALE + u64::from(self.schedule.params.delay);
-        if !(is_ours && self.clock.sync(now, arrival, self.config.limit_clock_slew)) {
+        if !(is_ours && self.clock.sync(now, witness, arrival, self.config.limit_clock_slew)) {
             self.news = self.news.max(1);
             return Heard::Foreign;
         }

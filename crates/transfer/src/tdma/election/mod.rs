@@ -61,6 +61,8 @@ pub(super) struct Election {
 struct Known {
     boat: BoatId,
     claim: Claim,
+    /// Who told us of this revision: the boat itself, or else the first to repeat it.
+    teller: BoatId,
     is_neighbour: bool,
     changed: usize,
     /// It is claimed, and not overridden by a stronger claim next to it.
@@ -73,7 +75,7 @@ impl Election {
     }
 
     /// Takes a boat's claim, at first or second hand.
-    pub fn hear(&mut self, topology: &Topology, boat: BoatId, claim: Claim) {
+    pub fn hear(&mut self, topology: &Topology, teller: BoatId, boat: BoatId, claim: Claim) {
         let revision = claim.state.revision;
         if usize::from(revision) > REVISIONS_A_STEP * (self.step + 2) {
             return;
@@ -92,12 +94,12 @@ impl Election {
             if revision != known.claim.state.revision {
                 known.changed = self.step;
             }
-            if revision > known.claim.state.revision {
-                known.claim = claim;
+            if revision > known.claim.state.revision || teller == boat && claim == known.claim {
+                (known.claim, known.teller) = (claim, teller);
             }
         } else if revision > 0 && self.known.len() < MAX_KNOWN {
             let is_neighbour = topology.get(boat).is_some();
-            self.known.push(Known { boat, claim, is_neighbour, changed: self.step, stands: false });
+            self.known.push(Known { boat, claim, teller, is_neighbour, changed: self.step, stands: false });
         }
     }
 
@@ -120,6 +122,11 @@ impl Election {
     /// The other boats that will send, as far as we know.
     pub fn winners(&self) -> impl Iterator<Item = (BoatId, Claim)> {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
+    }
+
+    /// The boats whose claims came only at second hand, each with its teller.
+    pub fn hearsay(&self) -> impl Iterator<Item = (BoatId, BoatId)> {
+        self.known.iter().filter(|known| known.teller != known.boat).map(|known| (known.boat, known.teller))
     }
 
     /// The winner that is likeliest to slow us: the nearest that has not been cleared, even if we share no neighbour.

@@ -28,7 +28,7 @@ impl Boat {
 
     fn hear(&mut self, boat: u16, score: u16, revision: u8, is_claimed: bool) {
         let claim = Claim { score, state: ClaimState { revision, is_claimed }, ..Claim::default() };
-        self.election.hear(&self.topology, BoatId(boat), claim);
+        self.election.hear(&self.topology, BoatId(boat), BoatId(boat), claim);
     }
 }
 
@@ -60,7 +60,7 @@ fn winners(fleet: &[(u16, u16)]) -> Vec<usize> {
                     .filter(|peer| usize::from(peer.id.0) == from)
                     .for_each(|peer| peer.bid = own.score);
                 for &(boat, claim) in repeated.iter().chain(&[(BoatId(from as u16), own)]) {
-                    election.hear(topology, boat, claim);
+                    election.hear(topology, boat, boat, claim);
                 }
             }
         }
