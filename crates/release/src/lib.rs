@@ -52,4 +52,4 @@ pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
 pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range};
 pub use trust::{Charter, Epoch, FleetId, Trust};
-pub use voucher::{Fingerprint, Licence, Voucher};
+pub use voucher::{Fingerprint, Licence, Talk, Voucher};

@@ -59,6 +59,7 @@ pub(crate) mod kind {
     pub const LICENCE: u8 = 18;
     pub const VOUCHER: u8 = 19;
     pub const MISSING_LIST: u8 = 20;
+    pub const TALK: u8 = 21;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {
@@ -101,7 +102,7 @@ pub(crate) fn peek<T: Statement>(bytes: &[u8]) -> Result<T, VerifyError> {
     postcard::from_bytes(body).map_err(|_| VerifyError::Malformed)
 }
 
-fn encode<T: Statement>(statement: &T) -> Vec<u8> {
+pub(crate) fn encode<T: Statement>(statement: &T) -> Vec<u8> {
     postcard::to_extend(statement, vec![T::KIND]).expect("a Vec always has room")
 }
 

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, FleetId, Public, Secret, Symbol, Trust, Verified, VerifyError, role,
+    BoatId, FleetId, Hash, Public, Secret, Symbol, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -28,6 +28,25 @@ pub struct Voucher {
     pub symbols: Vec<Fingerprint>,
 }
 
+/// What a boat said in one frame. Only the signature travels.
+#[derive(Serialize, Deserialize)]
+pub struct Talk(pub Hash);
+
+impl Statement for Talk {
+    const KIND: u8 = kind::TALK;
+    type Signer = role::Boat;
+}
+
+impl Talk {
+    pub fn sign(&self, key: &Secret<role::Boat>, fleet: FleetId) -> Bytes {
+        signed::sign(self, key, fleet).split_off(signed::encode(self).len())
+    }
+
+    pub fn is_signed(&self, signature: &[u8], key: &Public<role::Boat>, fleet: FleetId) -> bool {
+        signed::verify::<Self>(&[&signed::encode(self), signature].concat(), key, fleet).is_ok()
+    }
+}
+
 impl Statement for Licence {
     const KIND: u8 = kind::LICENCE;
     type Signer = role::Root;
@@ -43,8 +62,13 @@ impl Licence {
         signed::sign(self, root, trust.fleet())
     }
 
+    /// Reads one without believing it.
+    pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
+        signed::peek(bytes)
+    }
+
     /// A rotation cannot reach the licences at sea, so any root that the fleet has had will do.
-    pub(crate) fn verify(bytes: &[u8], trust: &Trust) -> Result<Self, VerifyError> {
+    pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Self, VerifyError> {
         let mut roots = [trust.charter().root].into_iter().chain(trust.rotations().map(|r| r.keys.root));
         let found = roots.find_map(|root| signed::verify::<Self>(bytes, &root, trust.fleet()).ok());
         let standing = found.map(|(licence, _)| licence).filter(|licence| !trust.is_revoked(licence.station));

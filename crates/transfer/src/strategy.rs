@@ -23,6 +23,16 @@ pub trait Strategy: Send {
         None
     }
 
+    /// Whether the node signs this strategy's messages, all but a greeting that goes without a beacon. It then passes on
+    /// only those that the boat which they name has signed, and those that `heeds_unsigned` allows.
+    fn signs_its_talk(&self) -> bool {
+        false
+    }
+
+    fn heeds_unsigned(&self, _payload: &Payload) -> bool {
+        false
+    }
+
     /// Whether one stream takes all of the air. If so, the node wants no stream while a more urgent one is moving.
     fn moves_one_stream_at_a_time(&self) -> bool {
         false

@@ -20,9 +20,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
-    wire::{Body, Message, Sealer, fits},
+    wire::{Body, Message, Sealer, Signature, fits},
 };
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Secret, role};
 use driftnet_store::Contents;
 use serde::{Deserialize, Serialize};
 
@@ -96,11 +96,14 @@ enum Shot {
 }
 
 pub struct Attacker {
+    id: BoatId,
     tactic: Tactic,
     puppet: Puppet,
     tricks: Tricks,
     /// It takes the place of the tricks.
     schemer: Option<Schemer>,
+    /// Its key and licence, if talk is signed.
+    credentials: Option<(Secret<role::Boat>, Bytes)>,
     radio: Radio,
     tariff: Tariff,
     /// The moment up to which its share of the air is used.
@@ -110,15 +113,17 @@ pub struct Attacker {
 
 impl Attacker {
     pub fn new(tactic: Tactic, tariff: Tariff, settings: Settings, contents: Contents, now: Time) -> Self {
-        let (radio, tricks) = (settings.radio, Tricks::new(tactic, &settings));
+        let (id, radio, tricks) = (settings.id, settings.radio, Tricks::new(tactic, &settings));
         let schemer = match tactic {
             Tactic::Scheme(scheme) => {
                 Some(Schemer::new(scheme, settings.id, dice(settings.seed, "schemer", 0), now))
             }
             _ => None,
         };
+        let credentials =
+            settings.strategy.signs_its_talk().then(|| (settings.key.clone(), settings.licence.clone()));
         let puppet = Puppet::new(settings, contents, tactic.claims_everything(), now);
-        Self { tactic, puppet, tricks, schemer, radio, tariff, spent_to: now, sequence: 0 }
+        Self { id, tactic, puppet, tricks, schemer, credentials, radio, tariff, spent_to: now, sequence: 0 }
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -186,12 +191,26 @@ impl Attacker {
         Some((to, datagram))
     }
 
+    /// What it says under another name keeps any signature that it had, so that a replay passes.
+    fn sign(&self, name: BoatId, messages: &mut Vec<Message>) {
+        let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
+        if let Some((key, licence)) = self.credentials.as_ref().filter(|_| has_talk && name == self.id) {
+            messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
+            let signature = Signature::new(messages, key, self.puppet.node.ledger().trust().fleet());
+            messages.push(Message::Signature(signature));
+            messages.extend(self.sequence.is_multiple_of(16).then(|| Message::Licence(licence.clone())));
+        }
+    }
+
     fn seal(&mut self, name: BoatId, body: Body) -> Option<Bytes> {
         self.sequence += 1;
         let mut sealer = Sealer::new(self.keyring().clone(), name, self.sequence);
         match body {
             Body::Symbol(chunk, symbol) => Some(sealer.seal_symbol(chunk, &forgery::pass_off(symbol))),
-            Body::Messages(messages) => fits(&messages).then(|| sealer.seal_messages(&messages)),
+            Body::Messages(mut messages) => {
+                self.sign(name, &mut messages);
+                fits(&messages).then(|| sealer.seal_messages(&messages))
+            }
         }
     }
 }

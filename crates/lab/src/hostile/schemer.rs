@@ -33,6 +33,7 @@ const LEADS: [i64; 9] = [-110, -60, -20, 2, 10, 100, 1000, 30_000, 200_000];
 const LEASE: u64 = 80_000_000;
 const LEASE_STEP: u64 = 5_000_000;
 const ALIAS_LASTS: u64 = 6_000_000;
+const ROOM_TO_SIGN: usize = 190;
 /// Aliases are numbered from here.
 const NO_BOAT: u16 = 2000;
 
@@ -178,7 +179,7 @@ impl Schemer {
             name = asked;
         }
         if let Some(level) = lies.get(Lie::Padding) {
-            let room = MAX_DATAGRAM.saturating_sub(size(&messages) + 8);
+            let room = MAX_DATAGRAM.saturating_sub(size(&messages) + ROOM_TO_SIGN);
             messages
                 .push(Message::Voucher(vec![0; room * usize::from(level) / usize::from(Scheme::TOP)].into()));
         }

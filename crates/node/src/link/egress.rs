@@ -16,6 +16,7 @@ use super::{
     paced::Paced,
     rollback::Rollback,
     shares::{CLASSES, Class},
+    signer::Signer,
 };
 use crate::wire::{self, Message, Sealer};
 
@@ -41,6 +42,8 @@ const LONGEST_BUSY: Duration = seconds(1800);
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
+    /// If the strategy has its talk signed.
+    pub signer: Option<Signer>,
     radio: Radio,
     rng: Rng,
     /// How many neighbours there are.
@@ -61,6 +64,7 @@ impl Egress {
     pub fn new(radio: Radio, sealer: Sealer, rng: Rng) -> Self {
         Self {
             sealer,
+            signer: None,
             radio,
             rng,
             crowd: 0,
@@ -94,6 +98,9 @@ impl Egress {
             if !wire::fits(&messages) {
                 messages.to_mut().pop();
             }
+        }
+        if let Some(signer) = &self.signer {
+            signer.sign(&mut self.rng, messages.to_mut(), class == Class::Beacon);
         }
         let datagram = self.sealer.seal_messages(&messages);
         if class.can_be_paced() && self.radio.kind == RadioKind::Links && self.radio.is_capped() {

@@ -3,6 +3,7 @@
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
 //! - `rollback`: the quiet period and the repeats that get a rollback past symbols.
+//! - `signer`: who is speaking, for a strategy that must know.
 //! - `paced`: broadcasts that go to one neighbour at a time.
 
 mod budget;
@@ -10,6 +11,7 @@ mod egress;
 mod paced;
 mod rollback;
 mod shares;
+mod signer;
 mod turn;
 
 use std::time::Duration;
@@ -20,6 +22,7 @@ use driftnet_release::FrameKey;
 pub(crate) use self::{
     egress::Egress,
     shares::Class,
+    signer::Signer,
     turn::{Turn, Wait},
 };
 use crate::wire::{Keyring, Message, Sealer};

@@ -22,7 +22,7 @@ use crate::{
         is_at_hand,
     },
     ledger::Ledger,
-    link::Link,
+    link::{Link, Signer},
     output::{Hook, Notice, Output, Outputs},
     reports::{self, Reporter},
     retention::Retention,
@@ -105,6 +105,8 @@ impl Node {
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record.clone()));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
+        let signer = || Signer::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet());
+        link.egress.signer = settings.strategy.signs_its_talk().then(signer);
         let vouching =
             Vouching::new(settings.key.clone(), settings.licence, ledger.trust().fleet(), link.rng.fork());
         for (release, chunks) in &contents.deltas {
@@ -160,7 +162,11 @@ impl Node {
             }
             Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
                 self.link.neighbours.heard(now, from);
-                self.keyring().heeded(frame, messages).for_each(|message| self.handle_message(from, message));
+                let signer = self.link.egress.signer.as_mut();
+                let is_believed = signer.is_none_or(|it| it.check(self.ledger.trust(), from, messages));
+                self.keyring()
+                    .heeded(frame, messages)
+                    .for_each(|message| self.handle_message(from, is_believed, message));
             }
             _ => {}
         }
@@ -169,9 +175,12 @@ impl Node {
         }
     }
 
-    fn handle_message(&mut self, from: BoatId, message: &Message) {
+    /// `is_believed` is false if the strategy's messages should have been signed, and are not.
+    fn handle_message(&mut self, from: BoatId, is_believed: bool, message: &Message) {
         let Self { link, out, ledger, .. } = self;
         match message {
+            Message::Transfer(payload) if !is_believed && !self.transfer.strategy.heeds_unsigned(payload) => {
+            }
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),

@@ -4,6 +4,7 @@ mod frame;
 mod keyring;
 mod message;
 mod reports;
+mod signature;
 
 pub use driftnet_base::{ChunkId, Fraction, MAX_DATAGRAM, StreamId, UNREACHABLE};
 pub use frame::{BadFrame, Body, Frame, Sealer, fits, size};
@@ -11,3 +12,4 @@ pub use keyring::Keyring;
 pub(crate) use message::repeats_a_kind;
 pub use message::{Digest, Message, PIECE_SIZE, Piece, RecordTag, RouteAdvert, stream_id};
 pub use reports::{Batch, Envelope, FloodedReport, GradientAdvert, Priority};
+pub use signature::Signature;

@@ -110,6 +110,10 @@ tuning! {
 
     // The guard.
 
+    /// Whether messages are signed, so that a captured boat has only its own name to lie in (journal 63).
+    signed_talk: bool = true,
+    /// Control slots are then this many times as long, to hold the signatures (journal 63).
+    signed_slots: f64 = 1.4,
     /// Whether a schedule is believed only once two beacons agree on it (journal 27).
     confirm_schedules: bool = true,
     /// Whether beacons may put the clock forward only a little in each round (journal 27).

@@ -167,6 +167,14 @@ impl Strategy for Tdma {
         Some(Payload::new(&self.topology.greeting(&self.config, neighbours)))
     }
 
+    fn signs_its_talk(&self) -> bool {
+        self.config.signed_talk
+    }
+
+    fn heeds_unsigned(&self, payload: &Payload) -> bool {
+        self.member.is_none() && matches!(payload.decode(), Some(Message::Greeting { .. }))
+    }
+
     fn moves_one_stream_at_a_time(&self) -> bool {
         true
     }
