@@ -163,7 +163,8 @@ impl Place {
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [x, y] = self.chart.points()[self.captured];
-        write!(f, "{} {}, {:.1} ranges out, {:.0} s", self.kind, self.seed, x.hypot(y), self.peace_s)
+        let (Self { kind, seed, peace_s, .. }, boat) = (self, self.chart.name(self.captured));
+        write!(f, "{kind} {seed}, {boat}, {:.1} ranges out, {peace_s:.0} s", x.hypot(y))
     }
 }
 

@@ -125,6 +125,8 @@ tuning! {
     greedy_after_chunks: f64 = 4.5,
     /// It also weighs less once this boat has gained this many chunks without it (journal 43).
     left_behind_chunks: f64 = 6.0,
+    /// One that has never been heard to send weighs at most this many times the next (journal 63).
+    lone_weight: f64 = 3.0,
     /// Whether a boat that wins rounds and sends nothing loses its say until it is heard to send (journal 43).
     promise_check: bool = true,
 

@@ -27,6 +27,8 @@ const OUTRUN_SHARE: f64 = 0.25;
 /// Each chunk that a listener gains makes up for this many that it wasted: the rounds that a chunk usually takes.
 const CREDIT: f64 = 3.0;
 
+const KEPT_BY_A_LEAF: f64 = 4.0;
+
 /// Strikes for a round that a winner left empty, and for one that another boat filled, to which it may have given way.
 const NO_SHOW: f64 = 1.0;
 const GAVE_WAY: f64 = 0.4;
@@ -105,6 +107,8 @@ pub(super) struct ProgressCheck {
     /// What we lacked when it last kept up with us. In a crowd the election would always find a sender that has yet to
     /// waste a round on it, so it is judged by that too.
     kept_up_at: f64,
+    /// The chunks that it has been sent since it was last known to be proven.
+    kept: f64,
 }
 
 impl ProgressCheck {
@@ -133,6 +137,16 @@ impl ProgressCheck {
 
     pub fn serve(&mut self, chunks: f64, utility: &Utility) {
         self.progress.serve(utility.now, chunks, rule(utility));
+        self.kept += chunks;
+    }
+
+    pub fn prove(&mut self) {
+        self.kept = 0.0;
+    }
+
+    /// A relay soon passes on what it is sent. Any other boat feeds nobody, whatever it says, and so can wait.
+    pub fn most_weight(&self, utility: &Utility) -> f64 {
+        if self.kept > KEPT_BY_A_LEAF { utility.most_weight } else { f64::MAX }
     }
 
     /// The most chunks that it can be believed to lack.
@@ -215,6 +229,14 @@ impl PromiseCheck {
         });
         heard * FEW_WITNESSES < all
     }
+}
+
+/// A listener that has not proven itself weighs at most a few times the next. A liar could otherwise stay a few chunks
+/// behind, gain one now and then, and have most of the rounds. An honest straggler only waits until others need less.
+pub(super) fn most_weight(topology: &Topology, utility: &Utility) -> f64 {
+    let mut weights: Vec<_> = topology.peers.iter().map(|peer| peer.weight).collect();
+    weights.sort_by(|a, b| b.total_cmp(a));
+    utility.config.lone_weight * utility.weight(utility.own_lack).max(weights.get(1).copied().unwrap_or(0.0))
 }
 
 /// Whether the boat was heard to use this round.

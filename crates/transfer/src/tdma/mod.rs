@@ -74,6 +74,9 @@ const PROBE_LASTS: Duration = millis(600);
 const PROBES_SAVED: Duration = seconds(60);
 /// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
 const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
+/// About this many boats answer a schedule that they cannot join yet, each only this often.
+const HAILERS: f64 = 3.0;
+const HAIL_EVERY: Duration = seconds(1);
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
 const LONGEST_DEBT: Duration = seconds(60);
 
@@ -92,6 +95,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
+        air_for_hails: TokenBucket::new(HAIL_EVERY * 2),
     })
 }
 
@@ -112,6 +116,7 @@ struct Tdma {
     air_for_probes: TokenBucket,
     air_for_answers: TokenBucket,
     air_for_pulls: TokenBucket,
+    air_for_hails: TokenBucket,
 }
 
 impl Strategy for Tdma {
@@ -210,6 +215,7 @@ impl Tdma {
         let is_proven = self.witnesses.is_proven(from);
         match message {
             Message::Beacon(beacon) if !self.believes_schedule_of(cx, from, beacon) => {
+                self.hail(cx, beacon);
                 return self.hear(
                     cx,
                     from,
@@ -237,6 +243,22 @@ impl Tdma {
             |other: &Schedule| self.member.as_ref().is_none_or(|member| member.timing.schedule != *other);
         let new = beacon.schedule.filter(|other| self.config.confirm_schedules && is_new(other));
         new.is_none_or(|schedule| self.witnesses.confirm(cx.now, from, schedule, beacon))
+    }
+
+    /// A boat that cannot join on this beacon's word says what it lacks, while the control slot may still last. An honest
+    /// teller then sends to it, and so proves itself.
+    fn hail(&mut self, cx: &mut Context, beacon: &Beacon) {
+        let stream = beacon
+            .schedule
+            .map(|it| it.stream)
+            .filter(|&it| !self.carries(it) && cx.chunks.wanted().contains(&it));
+        if let Some(stream) = stream
+            && cx.speaks(HAILERS)
+            && self.air_for_hails.take(cx.now, HAIL_EVERY)
+        {
+            let have = cx.chunks.stream(stream).map(|it| it.have.clone()).unwrap_or_default();
+            cx.broadcast(&pull::Message::Adverts(vec![pull::Advert { stream, have, wants: true }]));
+        }
     }
 
     fn consider_joining(&mut self, cx: &mut Context, beacon: &Beacon) {

@@ -40,7 +40,6 @@ impl Peer {
         Self {
             id,
             is_delegate: false,
-
             hears: BitSet::default(),
             doubted_list: None,
             subtree: Subtree::LEAF,
@@ -154,11 +153,7 @@ impl Peer {
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.
-        // One that has yet to join may be waiting to hear us send, so it is presumed to lack everything until then.
-        let is_unserved = !self.progress.has_spoken()
-            && self.needs.chunks.len() == usize::from(utility.layout.chunks)
-            && self.needs.partial.is_empty();
-        if !self.is_delegate || self.silent > utility.config.needs_last_rounds && !is_unserved {
+        if !self.is_delegate || self.silent > utility.config.needs_last_rounds {
             (self.needs, self.weight) = (Needs::default(), 0.0);
         }
     }
@@ -181,5 +176,6 @@ impl Peer {
         } else {
             importance * utility.weight(lack)
         };
+        self.weight = self.weight.min(self.progress.most_weight(utility));
     }
 }
