@@ -147,6 +147,7 @@ impl Place {
         let text = format!("limit = '{limit_s:.0}s'\n{text}[[event]]\nat = '0s'\nboats = '{boat}'\n{fate}");
         let options = sim::Options { threads: NonZero::new(1), progress: false };
         let scenario = Scenario::parse(&text, self.chart.clone())?;
+        // On a thread of its own, or this one would take up other runs while it waited.
         let outcome = std::thread::scope(|scope| scope.spawn(|| sim::run(&scenario, options)).join())
             .expect("no panic")?;
         anyhow::ensure!(

@@ -58,7 +58,8 @@ pub enum Lie {
     Echo,
     /// Says that those who have claimed it have withdrawn.
     Withdraw,
-    /// Lacks nothing, at level 1. Above that, it lacks ever more of the chunks that its neighbours have.
+    /// Lacks nothing, at level 1. Above that, it lacks ever more of the chunks that its neighbours have: the first ones
+    /// at even levels, and at odd ones the latest, as if it were following some way behind.
     Needs,
     /// Gives tenths as its own delivery ratio, or as the worst further out.
     Delivery,

@@ -262,8 +262,10 @@ impl Schemer {
             .chain(withdrawn.map(|(&boat, _)| (boat, claim(0, false))));
         let all = ledger.live().next()?.layout(Part::Delta).all();
         let needs = lies.get(Lie::Needs).map(|level| {
-            let held = all.without(&model.needs.chunks).take(usize::from(level).pow(2));
-            let chunks = held.chain(model.needs.chunks.iter().skip(1 + usize::from(level % 2) * 2));
+            let held: Vec<_> = all.without(&model.needs.chunks).collect();
+            let count = held.len().min(usize::from(level).pow(2) / 2 + 2);
+            let held = if level.is_multiple_of(2) { &held[..count] } else { &held[held.len() - count..] };
+            let chunks = held.iter().copied().chain(model.needs.chunks.iter().skip(1));
             Needs {
                 chunks: if level > 1 { chunks.collect() } else { BitSet::default() },
                 partial: Vec::new(),

@@ -29,4 +29,5 @@ mod scenario_files_are_checked;
 mod shore_says_when_it_will_be_done;
 mod silence_and_restarts_hide_no_sickness;
 mod sim_plays_the_scenario;
+mod the_best_attacks_stay_mended;
 mod the_transfer_can_be_watched;

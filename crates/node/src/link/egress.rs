@@ -99,8 +99,8 @@ impl Egress {
                 messages.to_mut().pop();
             }
         }
-        if let Some(signer) = &self.signer {
-            signer.sign(&mut self.rng, messages.to_mut(), class == Class::Beacon);
+        if let Some(signer) = &mut self.signer {
+            signer.sign(messages.to_mut(), class == Class::Beacon);
         }
         let datagram = self.sealer.seal_messages(&messages);
         if class.can_be_paced() && self.radio.kind == RadioKind::Links && self.radio.is_capped() {

@@ -4,35 +4,37 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftnet_base::Rng;
 use driftnet_release::{BoatId, FleetId, Licence, Public, Secret, Trust, role};
 
 use crate::wire::{self, Message, Signature};
 
-/// One greeting in this many carries the licence.
-const LICENCE_EVERY: u8 = 4;
+/// The first few greetings carry the licence, and then one in this many.
+const FIRST_LICENCES: u64 = 4;
+const LICENCE_EVERY: u64 = 4;
 
 pub(crate) struct Signer {
     key: Secret<role::Boat>,
     licence: Bytes,
     fleet: FleetId,
+    greetings: u64,
     /// Only licensed stations can be here.
     keys: BTreeMap<BoatId, Public<role::Boat>>,
 }
 
 impl Signer {
     pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId) -> Self {
-        Self { key, licence, fleet, keys: BTreeMap::new() }
+        Self { key, licence, fleet, greetings: 0, keys: BTreeMap::new() }
     }
 
     /// Adds what a frame with the strategy's messages needs, if there is room. A hello that goes alone is not signed.
-    pub(super) fn sign(&self, rng: &mut Rng, messages: &mut Vec<Message>, is_beacon: bool) {
+    pub(super) fn sign(&mut self, messages: &mut Vec<Message>, is_beacon: bool) {
         let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
         let has_hello = messages.iter().any(|message| matches!(message, Message::Hello(_)));
         let signature = (has_talk && (is_beacon || !has_hello))
             .then(|| Message::Signature(Signature::new(messages, &self.key, self.fleet)));
-        let licence = (has_talk && has_hello && rng.u8(..LICENCE_EVERY) == 0)
-            .then(|| Message::Licence(self.licence.clone()));
+        self.greetings += u64::from(has_talk && has_hello);
+        let is_due = self.greetings <= FIRST_LICENCES || self.greetings.is_multiple_of(LICENCE_EVERY);
+        let licence = (has_talk && has_hello && is_due).then(|| Message::Licence(self.licence.clone()));
         for message in signature.into_iter().chain(licence) {
             messages.push(message);
             if !wire::fits(messages) {

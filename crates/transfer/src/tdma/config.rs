@@ -111,7 +111,7 @@ tuning! {
     // The guard.
 
     /// Whether messages are signed, so that a captured boat has only its own name to lie in (journal 63).
-    signed_talk: bool = true,
+    signed_talk: bool = false,
     /// Control slots are then this many times as long, to hold the signatures (journal 63).
     signed_slots: f64 = 1.4,
     /// Whether a schedule is believed only once two beacons agree on it (journal 27).
@@ -125,8 +125,6 @@ tuning! {
     greedy_after_chunks: f64 = 4.5,
     /// It also weighs less once this boat has gained this many chunks without it (journal 43).
     left_behind_chunks: f64 = 6.0,
-    /// One that has never been heard to send weighs at most this many times the next (journal 63).
-    lone_weight: f64 = 3.0,
     /// Whether a boat that wins rounds and sends nothing loses its say until it is heard to send (journal 43).
     promise_check: bool = true,
 

@@ -24,10 +24,11 @@ const DESCRIPTIONS_KEPT: usize = 8;
 /// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
 const OUTRUN_SHARE: f64 = 0.25;
 
-/// Each chunk that a listener gains makes up for this many that it wasted: the rounds that a chunk usually takes.
-const CREDIT: f64 = 3.0;
-
-const KEPT_BY_A_LEAF: f64 = 4.0;
+/// Each chunk that a listener gains makes up for this many that it was sent. With more, a liar could keep step with its
+/// neighbours and have a round to itself for each chunk.
+const CREDIT: f64 = 1.25;
+/// And for this many that we gained without it: the rounds that a chunk usually takes.
+const CATCHES_UP: f64 = 3.0;
 
 /// Strikes for a round that a winner left empty, and for one that another boat filled, to which it may have given way.
 const NO_SHOW: f64 = 1.0;
@@ -75,8 +76,16 @@ impl Witnesses {
         Some(Beacon { clock, schedule: Some(schedule), ..Beacon::default() })
     }
 
-    /// Whether an earlier beacon agreed with this one, on the schedule and on the time.
-    pub fn confirm(&mut self, now: Time, from: BoatId, schedule: Schedule, beacon: &Beacon) -> bool {
+    /// Whether an earlier beacon agreed with this one, on the schedule and on the time. Waiting for a second name
+    /// costs a round at some straits, and is worth that only if names are signed for.
+    pub fn confirm(
+        &mut self,
+        now: Time,
+        config: &Config,
+        from: BoatId,
+        schedule: Schedule,
+        beacon: &Beacon,
+    ) -> bool {
         let offset = beacon.sent_at().wrapping_sub(now.0) as i64;
         let agrees = |&(_, other, then): &Description| {
             beacon.tag == schedule.tag()
@@ -84,7 +93,8 @@ impl Witnesses {
                 && then.abs_diff(offset) <= schedule.params.delay.into()
         };
         let is_repeated = self.descriptions.take(|&(boat, ..)| boat == from).is_some_and(|it| agrees(&it));
-        let is_confirmed = is_repeated && self.is_proven(from) || self.descriptions.iter().any(agrees);
+        let is_confirmed = is_repeated && (self.is_proven(from) || !config.signed_talk)
+            || self.descriptions.iter().any(agrees);
         self.descriptions.push((from, schedule, offset));
         if is_repeated && !is_confirmed {
             self.unproven = Some((from, schedule, offset));
@@ -107,8 +117,6 @@ pub(super) struct ProgressCheck {
     /// What we lacked when it last kept up with us. In a crowd the election would always find a sender that has yet to
     /// waste a round on it, so it is judged by that too.
     kept_up_at: f64,
-    /// The chunks that it has been sent since it was last known to be proven.
-    kept: f64,
 }
 
 impl ProgressCheck {
@@ -131,22 +139,12 @@ impl ProgressCheck {
         if self.most_lacked() > most_lacked {
             self.kept_up_at = utility.own_lack;
         } else if gained > 0.0 {
-            self.kept_up_at = (self.kept_up_at - CREDIT * gained).max(utility.own_lack);
+            self.kept_up_at = (self.kept_up_at - CATCHES_UP * gained).max(utility.own_lack);
         }
     }
 
     pub fn serve(&mut self, chunks: f64, utility: &Utility) {
         self.progress.serve(utility.now, chunks, rule(utility));
-        self.kept += chunks;
-    }
-
-    pub fn prove(&mut self) {
-        self.kept = 0.0;
-    }
-
-    /// A relay soon passes on what it is sent. Any other boat feeds nobody, whatever it says, and so can wait.
-    pub fn most_weight(&self, utility: &Utility) -> f64 {
-        if self.kept > KEPT_BY_A_LEAF { utility.most_weight } else { f64::MAX }
     }
 
     /// The most chunks that it can be believed to lack.
@@ -229,14 +227,6 @@ impl PromiseCheck {
         });
         heard * FEW_WITNESSES < all
     }
-}
-
-/// A listener that has not proven itself weighs at most a few times the next. A liar could otherwise stay a few chunks
-/// behind, gain one now and then, and have most of the rounds. An honest straggler only waits until others need less.
-pub(super) fn most_weight(topology: &Topology, utility: &Utility) -> f64 {
-    let mut weights: Vec<_> = topology.peers.iter().map(|peer| peer.weight).collect();
-    weights.sort_by(|a, b| b.total_cmp(a));
-    utility.config.lone_weight * utility.weight(utility.own_lack).max(weights.get(1).copied().unwrap_or(0.0))
 }
 
 /// Whether the boat was heard to use this round.

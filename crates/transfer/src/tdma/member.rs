@@ -298,7 +298,6 @@ impl Member {
             return false;
         };
         self.utility.begin_round(cx.now, stream, &self.timing);
-        self.utility.most_weight = guard::most_weight(topology, &self.utility);
         self.open_election(cx);
         self.since.anyone_gave <= IDLE_AFTER
     }
@@ -511,9 +510,6 @@ impl Member {
         let peer = topology.entry(from);
         if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
-        }
-        if is_proven {
-            peer.progress.prove();
         }
         peer.hear(beacon, &self.utility);
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);

@@ -129,6 +129,7 @@ impl Strategy for Tdma {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
                 if let Some((member, pull::Message::Adverts(adverts))) =
                     self.member.as_ref().zip(payload.decode())
+                    && self.config.signed_talk
                 {
                     member.hear_adverts(&mut self.topology, from, adverts);
                 }
@@ -242,7 +243,7 @@ impl Tdma {
         let is_new =
             |other: &Schedule| self.member.as_ref().is_none_or(|member| member.timing.schedule != *other);
         let new = beacon.schedule.filter(|other| self.config.confirm_schedules && is_new(other));
-        new.is_none_or(|schedule| self.witnesses.confirm(cx.now, from, schedule, beacon))
+        new.is_none_or(|schedule| self.witnesses.confirm(cx.now, &self.config, from, schedule, beacon))
     }
 
     /// A boat that cannot join on this beacon's word says what it lacks, while the control slot may still last. An honest
@@ -253,6 +254,7 @@ impl Tdma {
             .map(|it| it.stream)
             .filter(|&it| !self.carries(it) && cx.chunks.wanted().contains(&it));
         if let Some(stream) = stream
+            && self.config.signed_talk
             && cx.speaks(HAILERS)
             && self.air_for_hails.take(cx.now, HAIL_EVERY)
         {

@@ -23,23 +23,12 @@ pub(super) struct Utility {
     /// The chunks that this boat lacks, and those that it lacked when it joined the schedule.
     pub own_lack: f64,
     pub first_lack: f64,
-    /// What a listener can weigh on its own word.
-    pub most_weight: f64,
 }
 
 impl Utility {
     pub fn new(now: Time, config: Config, stream: &Stream, params: Params) -> Self {
         let (layout, lack) = (stream.layout, stream.want.len() as f64);
-        Self {
-            config,
-            now,
-            layout,
-            symbols: layout.usual.needed,
-            params,
-            own_lack: lack,
-            first_lack: lack,
-            most_weight: f64::MAX,
-        }
+        Self { config, now, layout, symbols: layout.usual.needed, params, own_lack: lack, first_lack: lack }
     }
 
     pub fn begin_round(&mut self, now: Time, stream: &Stream, timing: &Timing) {

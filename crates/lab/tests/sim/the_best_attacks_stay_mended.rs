@@ -1,0 +1,102 @@
+//! Attacks that `driftnet-lab attack` has found, each in the place where it did most harm. The figure beside each is
+//! the harm that it did then. Above 3, the fleet had not finished. Talk is signed here, or another name would do.
+
+use driftnet_lab::{
+    attack::{self, LIMIT, Place},
+    history::Happening,
+    scenario::Point,
+    sim,
+    units::Size,
+};
+
+use crate::{common, simulated::event};
+
+#[track_caller]
+fn assert_mended(place: u64, schemes: &[&str]) {
+    let signed = "transfer.tdma.signed_talk=true".parse().unwrap();
+    let place = Place::draw(place, 60, Size(9_000_000), &[signed]).unwrap();
+    for scheme in schemes {
+        let harm = place.harm(attack::parse(scheme).unwrap()).unwrap();
+        assert!(harm <= LIMIT, "{place}: {scheme} does {harm:.2}");
+    }
+}
+
+#[test]
+fn other_names_gain_nothing() {
+    // 4.0, 3.3 and 3.1.
+    assert_mended(1006, &["{ names = 'alias', moment = 'early-steps', lies = { claim = 9 } }"]);
+    assert_mended(
+        1002,
+        &[
+            "{ names = 'aliases', moment = 'slots' }",
+            "{ names = 'neighbours', moment = 'late-steps', lies = { change = 4, echo = 9, frames = 4 } }",
+        ],
+    );
+}
+
+#[test]
+fn the_teller_answers_for_a_false_claim() {
+    // 3.1.
+    assert_mended(1009, &["{ moment = 'late-steps', lies = { echo = 6 } }"]);
+}
+
+#[test]
+fn one_boats_word_does_not_change_the_schedule() {
+    // 2.1, 1.9 and 1.4.
+    assert_mended(
+        1003,
+        &[
+            "{ moment = 'slots', lies = { frames = 8 } }",
+            "{ moment = 'slots', lies = { usurp = 1, clock = 8, frames = 8 } }",
+            "{ moment = 'slots', lies = { clock = 7 } }",
+        ],
+    );
+}
+
+#[test]
+fn nor_does_it_slow_every_sender() {
+    // 1.35, 1.9, 1.4 and 1.4.
+    assert_mended(
+        1005,
+        &[
+            "{ moment = 'slots', lies = { worst-delivery = 3 } }",
+            "{ moment = 'slots', lies = { backlog = 9 } }",
+            "{ moment = 'slots', lies = { timing = 7 } }",
+            "{ moment = 'slots', lies = { ping = 9 } }",
+        ],
+    );
+    // 1.34.
+    assert_mended(1001, &["{ moment = 'slots', lies = { overlap = 9 } }"]);
+}
+
+#[test]
+fn a_boat_that_stays_behind_does_not_have_most_of_the_rounds() {
+    // 1.5.
+    assert_mended(1003, &["{ moment = 'slots', lies = { needs = 2 } }"]);
+}
+
+/// Shore and boat 3 hear the captured boat 5. Of those that could send to boat 3, boat 2 hears that boat too, and boat 1 does not.
+const BESIDE_A_JAMMER: [Point; 5] = [[0.7, 0.6], [0.8, -0.3], [1.5, 0.1], [2.3, 0.5], [0.75, -0.5]];
+
+#[test]
+fn a_boat_is_served_along_the_one_link_that_is_not_drowned() {
+    let play = |more: &str| {
+        let capture = event("at = '0s'", "hostile", "boats = 'boat5'\ntactic = 'greedy'\ncharge = 'airtime'");
+        let publish = event("at = '0s'", "publish", "version = 2\ndelta = '2MB'");
+        sim::run(
+            &common::scenario(&BESIDE_A_JAMMER, &format!("{more}{capture}{publish}")),
+            Default::default(),
+        )
+        .unwrap()
+    };
+    let run = play("");
+    let has_it = |boat| {
+        run.history.iter().any(|line| line.boat == boat && matches!(line.event, Happening::Delivered { .. }))
+    };
+    assert!(has_it("boat3") && has_it("boat4"), "{:#?}", run.report);
+    assert!(run.report.drowned.is_empty(), "{:?}", run.report.drowned);
+    // Out of shore's range, it drowns every way into its own.
+    let drowned =
+        play(&event("at = '0s'", "move", "boats = 'boat5'\nby = [0.75, -0.2]\nover = '1s'")).report.drowned;
+    assert_eq!(drowned, ["boat2", "boat3", "boat4"]);
+}
