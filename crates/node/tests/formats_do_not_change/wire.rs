@@ -1,6 +1,6 @@
 //! Frames are from boat 7, under a frame key of all 9s.
 
-use driftnet_node::wire::*;
+use driftnet_node::wire::{Signature, *};
 use driftnet_release::*;
 use driftnet_transfer::{
     pull,
@@ -60,6 +60,7 @@ fn beacon() -> Beacon {
 }
 
 fn messages() -> Vec<(&'static str, Message)> {
+    let talk = [tdma::Message::TimeBatch { last: 39 }.into()];
     let receipt = unicast::Receipt { chunk: CHUNK, next: 20, missing: 5 };
     let route_advert = RouteAdvert {
         model: STREAM,
@@ -122,6 +123,11 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("contention", pull::Message::Contention { senders: 3 }.into()),
         ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),
         ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
+        (
+            "signature",
+            Message::Signature(Signature::new(&talk, &Secret::from_seed([7; 32]), FleetId(Hash([8; 32])))),
+        ),
+        ("licence", Message::Licence("licence".into())),
     ]
 }
 

@@ -1,11 +1,13 @@
-//! All distrust of beacons. Nothing in one is signed, so this stands between them and the election.
+//! All distrust of beacons. Any captured boat can send one, so this stands between them and the election.
 //!
-//! - Some words steer many boats: a schedule, the clock, the worst delivery, a complaint to a sender. They count only
-//!   from two boats, or from one that has *proven* itself by sending more symbols than a liar has air for. A lone relay
-//!   has always done that. What gets through is bounded by the [limits](super::limits) and the lease.
+//! - A schedule spreads through the whole fleet, so it takes two beacons that agree on it. That stops altered and
+//!   replayed beacons. One that is made up with care is bounded by the [limits](super::limits) and the lease.
+//! - Where talk is signed, a word that steers many boats counts only from two of them, or from one that has *proven*
+//!   itself by sending symbols faster than a liar can afford to. A lone relay does that in its first turn.
 //! - A listener that gains nothing of what it is sent weighs less, and is then passed over.
 //! - A sender that wins rounds and sends nothing loses its say until it is heard to send. An honest one goes on
-//!   sending when it wins, and so gets its say back. For a claim that came at second hand, the teller answers.
+//!   sending when it wins, and so gets its say back. Where talk is signed, the teller answers for a claim that came
+//!   at second hand.
 
 use std::time::Duration;
 
@@ -24,11 +26,11 @@ const DESCRIPTIONS_KEPT: usize = 8;
 /// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
 const OUTRUN_SHARE: f64 = 0.25;
 
-/// Each chunk that a listener gains makes up for this many that it was sent. With more, a liar could keep step with its
-/// neighbours and have a round to itself for each chunk.
-const CREDIT: f64 = 1.25;
-/// And for this many that we gained without it: the rounds that a chunk usually takes.
-const CATCHES_UP: f64 = 3.0;
+/// Each chunk that a listener gains makes up for this many that it wasted: the rounds that a chunk usually takes.
+const CREDIT: f64 = 3.0;
+/// With that much, a liar can keep step with its neighbours and still have most of the rounds. An honest boat needs it
+/// only while others can say in its name what it lacks.
+const CREDIT_IF_SIGNED: f64 = 1.25;
 
 /// Strikes for a round that a winner left empty, and for one that another boat filled, to which it may have given way.
 const NO_SHOW: f64 = 1.0;
@@ -54,8 +56,9 @@ type Description = (BoatId, Schedule, i64);
 /// Whose word counts, where it steers more than its speaker.
 #[derive(Default)]
 pub(super) struct Witnesses {
+    /// Unless they are, a liar could use up what is allowed to an honest name, and so every name counts as proven.
+    names_are_signed: bool,
     proven: BitSet,
-    /// Each boat's last.
     descriptions: Recent<Description, DESCRIPTIONS_KEPT>,
     /// One that only its teller has confirmed, as a lone relay does before its first turn.
     unproven: Option<Description>,
@@ -63,38 +66,35 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
+    pub fn new(config: &Config) -> Self {
+        Self { names_are_signed: config.signed_talk, ..Self::default() }
+    }
+
     pub fn is_proven(&self, boat: BoatId) -> bool {
-        boat == BoatId::SHORE || self.proven.contains(boat.0)
+        !self.names_are_signed || boat == BoatId::SHORE || self.proven.contains(boat.0)
     }
 
     /// If the run has just proven its sender: a beacon that says again what that boat said of the schedule.
     pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &Run) -> Option<Beacon> {
-        let outruns = run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
+        let outruns =
+            !self.is_proven(run.sender) && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
         (outruns && self.proven.insert(run.sender.0)).then_some(())?;
         let (_, schedule, offset) = self.unproven.take_if(|(boat, ..)| *boat == run.sender)?;
         let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
         Some(Beacon { clock, schedule: Some(schedule), ..Beacon::default() })
     }
 
-    /// Whether an earlier beacon agreed with this one, on the schedule and on the time. Waiting for a second name
-    /// costs a round at some straits, and is worth that only if names are signed for.
-    pub fn confirm(
-        &mut self,
-        now: Time,
-        config: &Config,
-        from: BoatId,
-        schedule: Schedule,
-        beacon: &Beacon,
-    ) -> bool {
+    /// Whether an earlier beacon agreed with this one, on the schedule and on the time.
+    pub fn confirm(&mut self, now: Time, from: BoatId, schedule: Schedule, beacon: &Beacon) -> bool {
         let offset = beacon.sent_at().wrapping_sub(now.0) as i64;
         let agrees = |&(_, other, then): &Description| {
             beacon.tag == schedule.tag()
                 && other == schedule
                 && then.abs_diff(offset) <= schedule.params.delay.into()
         };
-        let is_repeated = self.descriptions.take(|&(boat, ..)| boat == from).is_some_and(|it| agrees(&it));
-        let is_confirmed = is_repeated && (self.is_proven(from) || !config.signed_talk)
-            || self.descriptions.iter().any(agrees);
+        let said = |by_it| self.descriptions.iter().any(|it| (it.0 == from) == by_it && agrees(it));
+        let is_repeated = said(true);
+        let is_confirmed = is_repeated && self.is_proven(from) || said(false);
         self.descriptions.push((from, schedule, offset));
         if is_repeated && !is_confirmed {
             self.unproven = Some((from, schedule, offset));
@@ -139,7 +139,7 @@ impl ProgressCheck {
         if self.most_lacked() > most_lacked {
             self.kept_up_at = utility.own_lack;
         } else if gained > 0.0 {
-            self.kept_up_at = (self.kept_up_at - CATCHES_UP * gained).max(utility.own_lack);
+            self.kept_up_at = (self.kept_up_at - CREDIT * gained).max(utility.own_lack);
         }
     }
 
@@ -166,7 +166,8 @@ impl ProgressCheck {
 
 fn rule(utility: &Utility) -> ProgressRule {
     let round = Duration::from_micros(utility.params.frame_time.into()) * utility.params.frames.into();
-    ProgressRule { free: utility.config.greedy_after_chunks, credit: CREDIT, first_rest: round }
+    let credit = if utility.config.signed_talk { CREDIT_IF_SIGNED } else { CREDIT };
+    ProgressRule { free: utility.config.greedy_after_chunks, credit, first_rest: round }
 }
 
 /// Whether neighbours send in the rounds that they win.

@@ -189,13 +189,15 @@ impl Member {
         is_proven: bool,
         message: &Message,
     ) {
+        // A boat that has not proven itself counts once, however often it speaks.
+        let witness = (!is_proven).then_some(from);
         match *message {
-            Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, is_proven, beacon),
+            Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, witness, beacon),
             Message::Timing { to, frame_time, .. } if to == cx.id && !cx.radio.is_capped() => {
                 self.timing
                     .coordinator
                     .iter_mut()
-                    .for_each(|coordinator| coordinator.hear_timing(Some(from), frame_time));
+                    .for_each(|coordinator| coordinator.hear_timing(witness, frame_time));
             }
             Message::Backlog { sender, slot, late } if sender == cx.id => {
                 topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
@@ -282,7 +284,7 @@ impl Member {
         self.has_won = self.takes_turn(cx, is_free);
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
-        self.promises.hearsay = self.election.hearsay().collect();
+        self.promises.hearsay = self.election.hearsay().filter(|_| self.config.signed_talk).collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
         for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
@@ -491,11 +493,9 @@ impl Member {
         cx: &mut Context,
         topology: &mut Topology,
         from: BoatId,
-        is_proven: bool,
+        witness: Option<BoatId>,
         beacon: &Beacon,
     ) {
-        // A boat that has not proven itself counts once, however often it speaks.
-        let witness = (!is_proven).then_some(from);
         match self.timing.hear(cx.now, witness, beacon) {
             Heard::Foreign => return,
             Heard::InStep => {}

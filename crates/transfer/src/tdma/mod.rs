@@ -8,7 +8,7 @@
 //! - **Electing.** Each boat makes a `prediction` of its needs from the `arrivals` so far, and sends it in `beacons`. From
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
 //! - **Sending.** The winners `transmit`. `reuse` keeps them apart, and `delivery` fits rounds to the worst place.
-//! - **Distrust.** Nothing in a beacon is signed. `guard` stands in front of the election.
+//! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`](crate::pull) moves whatever no schedule does.
 
@@ -91,7 +91,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         probe_at: Time::default(),
         quiet_until: Time::default(),
         cached: CachedEstimate::default(),
-        witnesses: Witnesses::default(),
+        witnesses: Witnesses::new(&config.tdma),
         air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
@@ -243,7 +243,7 @@ impl Tdma {
         let is_new =
             |other: &Schedule| self.member.as_ref().is_none_or(|member| member.timing.schedule != *other);
         let new = beacon.schedule.filter(|other| self.config.confirm_schedules && is_new(other));
-        new.is_none_or(|schedule| self.witnesses.confirm(cx.now, &self.config, from, schedule, beacon))
+        new.is_none_or(|schedule| self.witnesses.confirm(cx.now, from, schedule, beacon))
     }
 
     /// A boat that cannot join on this beacon's word says what it lacks, while the control slot may still last. An honest

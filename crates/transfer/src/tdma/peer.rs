@@ -168,7 +168,8 @@ impl Peer {
     fn weigh(&mut self, utility: &Utility) {
         let lack = self.lack(utility).min(self.progress.most_lacked());
         let importance = if utility.config.subtree_weights { self.subtree.importance() } else { 1.0 };
-        let importance = if self.progress.is_slow(utility) { importance.min(1.0) } else { importance };
+        let is_wasteful = utility.config.signed_talk && self.progress.is_slow(utility);
+        let importance = if is_wasteful { importance.min(1.0) } else { importance };
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
         self.weight = if self.progress.is_greedy(utility) {
             0.0
