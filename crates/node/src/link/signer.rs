@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use driftnet_release::{BoatId, FleetId, Licence, Public, Secret, Trust, role};
 
-use crate::wire::{self, Message, Signature};
+use crate::wire::{self, Message, TalkSignature};
 
 /// The first few greetings carry the licence, and then one in this many.
 const FIRST_LICENCES: u64 = 4;
@@ -31,7 +31,7 @@ impl Signer {
         let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
         let has_hello = messages.iter().any(|message| matches!(message, Message::Hello(_)));
         let signature = (has_talk && (is_beacon || !has_hello))
-            .then(|| Message::Signature(Signature::new(messages, &self.key, self.fleet)));
+            .then(|| Message::Signature(TalkSignature::new(messages, &self.key, self.fleet)));
         self.greetings += u64::from(has_talk && has_hello);
         let is_due = self.greetings <= FIRST_LICENCES || self.greetings.is_multiple_of(LICENCE_EVERY);
         let licence = (has_talk && has_hello && is_due).then(|| Message::Licence(self.licence.clone()));

@@ -9,7 +9,7 @@ use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseI
 use driftnet_transfer::{Payload, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, FloodedReport, GradientAdvert, Signature, StreamId};
+use super::{Batch, FloodedReport, GradientAdvert, StreamId, TalkSignature};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -74,7 +74,7 @@ pub enum Message {
     /// The versions that I run or might, and know no rollback of.
     Shelved(Vec<Version>),
     /// For the `Transfer` messages in this frame.
-    Signature(Signature),
+    Signature(TalkSignature),
     /// My signed [`Licence`](driftnet_release::Licence), by which my signatures are checked.
     Licence(Bytes),
 }

@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 use super::Message;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Signature {
+pub struct TalkSignature {
     bytes: Bytes,
     /// It is checked only once, however many read the frame.
     #[serde(skip)]
     checked: OnceLock<Option<Public<role::Boat>>>,
 }
 
-impl Signature {
+impl TalkSignature {
     pub fn new(messages: &[Message], key: &Secret<role::Boat>, fleet: FleetId) -> Self {
         Self { bytes: talk(messages).sign(key, fleet), checked: OnceLock::new() }
     }

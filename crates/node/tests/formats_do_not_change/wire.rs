@@ -1,6 +1,6 @@
 //! Frames are from boat 7, under a frame key of all 9s.
 
-use driftnet_node::wire::{Signature, *};
+use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_transfer::{
     pull,
@@ -125,7 +125,11 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
         (
             "signature",
-            Message::Signature(Signature::new(&talk, &Secret::from_seed([7; 32]), FleetId(Hash([8; 32])))),
+            Message::Signature(TalkSignature::new(
+                &talk,
+                &Secret::from_seed([7; 32]),
+                FleetId(Hash([8; 32])),
+            )),
         ),
         ("licence", Message::Licence("licence".into())),
     ]
