@@ -511,6 +511,7 @@ impl Member {
         if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
         }
+        peer.unproven = witness.map_or(0, |_| peer.unproven);
         peer.hear(beacon, &self.utility);
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
         if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {

@@ -12,6 +12,8 @@ const DEAF_WEIGHT: f64 = 0.3;
 const OUT_OF_REACH: f64 = 0.1;
 /// After this many rounds without a beacon, a delegate is taken to have gone.
 const GONE_AFTER: u8 = 6;
+/// A relay has had a turn within this many rounds.
+const LEAF_AFTER: u8 = 8;
 /// A list of neighbours that drops more than this share of the last may have been altered.
 const MOST_DROPPED: f64 = 0.15;
 
@@ -29,6 +31,8 @@ pub(super) struct Peer {
     pub bid: u16,
     /// Rounds since its last beacon.
     pub silent: u8,
+    /// Rounds for which it has not been [proven](super::guard) to send.
+    pub unproven: u8,
     pub delivery: Delivery,
     pub progress: ProgressCheck,
     /// Who should be sending it how many chunks in this round. `None` is this boat.
@@ -47,6 +51,7 @@ impl Peer {
             weight: 0.0,
             bid: 0,
             silent: 0,
+            unproven: 0,
             delivery: Delivery::default(),
             progress: ProgressCheck::default(),
             due: None,
@@ -88,6 +93,12 @@ impl Peer {
     pub fn decodes(&self, main: u16, xor: XorSet) -> Option<u16> {
         let mut lacked = xor.with(main).filter(|&chunk| self.needs.chunks.contains(chunk));
         lacked.next().filter(|_| lacked.next().is_none())
+    }
+
+    /// A boat that has long passed nothing on feeds nobody, whatever it says.
+    pub fn importance(&self) -> f64 {
+        let is_leaf = self.unproven > LEAF_AFTER && !self.is_gone();
+        self.subtree.importance().min(if is_leaf { 1.0 } else { f64::MAX })
     }
 
     pub fn is_gone(&self) -> bool {
@@ -150,6 +161,7 @@ impl Peer {
             self.progress.serve(chunks, utility);
         }
         self.delivery.end_round();
+        self.unproven = self.unproven.saturating_add(1);
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.
@@ -167,9 +179,7 @@ impl Peer {
 
     fn weigh(&mut self, utility: &Utility) {
         let lack = self.lack(utility).min(self.progress.most_lacked());
-        let importance = if utility.config.subtree_weights { self.subtree.importance() } else { 1.0 };
-        let is_wasteful = utility.config.signed_talk && self.progress.is_slow(utility);
-        let importance = if is_wasteful { importance.min(1.0) } else { importance };
+        let importance = if utility.config.subtree_weights { self.importance() } else { 1.0 };
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
         self.weight = if self.progress.is_greedy(utility) {
             0.0

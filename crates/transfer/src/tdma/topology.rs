@@ -134,9 +134,10 @@ impl Topology {
             cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_AFTER
         });
         self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
-        let parts = |subtree: Subtree| subtree.importance().powf(config.relay_voice).max(1.0);
-        let others: f64 = self.speakers().map(|peer| parts(peer.subtree)).sum();
-        self.voice = parts(self.subtree) / (others + parts(self.subtree));
+        let parts = |importance: f64| importance.powf(config.relay_voice).max(1.0);
+        let others: f64 = self.speakers().map(|peer| parts(peer.importance())).sum();
+        let own = parts(self.subtree.importance());
+        self.voice = own / (others + own);
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
         self.role.review(cx, config, list.iter().map(BoatId));
         if cx.now >= self.list_at && self.role.is_delegate {
