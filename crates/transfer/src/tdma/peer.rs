@@ -35,6 +35,7 @@ pub(super) struct Peer {
     pub unproven: u8,
     pub delivery: Delivery,
     pub progress: ProgressCheck,
+    was_slow: bool,
     /// Who should be sending it how many chunks in this round. `None` is this boat.
     due: Option<(Option<BoatId>, f64)>,
 }
@@ -54,6 +55,7 @@ impl Peer {
             unproven: 0,
             delivery: Delivery::default(),
             progress: ProgressCheck::default(),
+            was_slow: false,
             due: None,
         }
     }
@@ -97,8 +99,11 @@ impl Peer {
 
     /// A boat that has long passed nothing on feeds nobody, whatever it says.
     pub fn importance(&self) -> f64 {
-        let is_leaf = self.unproven > LEAF_AFTER && !self.is_gone();
-        self.subtree.importance().min(if is_leaf { 1.0 } else { f64::MAX })
+        self.subtree.importance().min(if self.is_leaf() { 1.0 } else { f64::MAX })
+    }
+
+    fn is_leaf(&self) -> bool {
+        self.unproven > LEAF_AFTER && !self.is_gone()
     }
 
     pub fn is_gone(&self) -> bool {
@@ -160,6 +165,7 @@ impl Peer {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.progress.serve(chunks, utility);
         }
+        self.was_slow |= self.progress.is_slow(utility);
         self.delivery.end_round();
         self.unproven = self.unproven.saturating_add(1);
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
@@ -183,6 +189,9 @@ impl Peer {
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
         self.weight = if self.progress.is_greedy(utility) {
             0.0
+        } else if self.is_leaf() && self.was_slow {
+            // It gets the rounds that nobody else wants. A liar would wipe out a milder verdict with each true gain.
+            DEAF_WEIGHT * utility.weight(0.0)
         } else if self.is_deaf(utility) {
             importance * DEAF_WEIGHT * utility.weight(lack.min(utility.own_lack + 1.0))
         } else {
