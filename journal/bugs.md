@@ -458,3 +458,8 @@ In both, a boat's detector refuses the newest version, and the older model that 
   others for 18 and 19. [Pulls are now some three times quicker](31-the-cap.md#whole-models-under-a-cap), and the cap held.
 - **`captured` on `channel`** (428 and 474; the other seven runs there passed): one boat is behind after 480 s. Both captured boats had the model, and each such liar on the way costs
   three minutes or more. That is the likely cause, and was not traced.
+
+## The search for attacks
+
+[A search](63-a-search-for-attacks.md) found that one captured boat can stop a release on a channel. That entry lists each wrong rule, and the tests are in `the_best_attacks_stay_mended`.
+They are mended only with `signed_talk`, which is off by default. With it, two attacks still slow a small release by 45 to 80% in some places.

@@ -70,6 +70,12 @@ fn nor_does_it_slow_every_sender() {
 }
 
 #[test]
+fn a_boat_that_never_sends_does_not_feed_thousands() {
+    // 1.7.
+    assert_mended(2000, &["{ moment = 'late-steps', lies = { subtree = 9, withdraw = 5 } }"]);
+}
+
+#[test]
 fn a_boat_that_stays_behind_does_not_have_most_of_the_rounds() {
     // 1.5.
     assert_mended(1003, &["{ moment = 'slots', lies = { needs = 2 } }"]);

@@ -111,7 +111,7 @@ tuning! {
     // The guard.
 
     /// Whether messages are signed, so that a captured boat has only its own name to lie in, and the guard can be strict.
-    /// It costs a few percent in peace, and is not yet fit for a cap (journal 63).
+    /// It is off for what it costs in peace (journal 63).
     signed_talk: bool = false,
     /// Control slots are then this many times as long, to hold the signatures (journal 63).
     signed_slots: f64 = 1.4,

@@ -1,4 +1,4 @@
-//! What a schedule may ask of a boat. Nothing in a beacon is signed, so a boat keeps no schedule that is outside
+//! What a schedule may ask of a boat. A beacon may lie, so a boat keeps no schedule that is outside
 //! these limits. It works them out alone, from its radio's settings and the size of the release's chunks.
 
 use std::{ops::RangeInclusive, time::Duration};
