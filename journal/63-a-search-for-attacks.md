@@ -41,7 +41,7 @@ With one name, the liar still had these. The figures are the worst of six to ten
 | 200 boats and 45 MB, three fresh places: claims under new names | 1.66 at worst | 1.00 |
 | The same: a false schedule | 1.83 | 1.02 |
 | The same: staying behind; wrong symbols; that best attack | | 1.12; 1.12; 1.29 |
-| Peace: ten kinds of 120 boats, 45 MB, one seed | mean 861 s | mean 910 s. One crowd went from 843 to **1,187**, which we have not traced |
+| Peace: ten kinds of 120 boats, 45 MB, one seed | mean 861 s | mean 884 s, and 6% more at worst |
 | Kestrel's fleet with 5% captured, one seed, against 1,578 s for their noise alone | 3,410 s: **2.16 times** | 2,314 s: **1.47 times**, before the last two rules above |
 
 So the 30% is missed by default, and nearly met with signed talk. **The 1.25 for fifty captured boats is missed either way.** Those runs had a 46 MB model, ten staged boats,
@@ -61,6 +61,7 @@ Tiny frames hit every symbol whose sender cannot hear them, and the first boat i
 ## What failed
 
 - **Waiting for a second name, with nothing else.** Nobody could join behind a lone relay, and peace took twice as long. Such a boat now says what it lacks, and joins when the relay sends.
-- **A limit on what one listener may weigh.** It stopped the boat that stays behind, and cost up to 30% in peace.
+  At first only a few in each crowd did, and the one that heard the relay was seldom among them: that fleet took 1,187 s for 843. The searches above ran before all delegates did.
+- **A limit on what one listener may weigh.** It stopped the boat that stays behind, and cost up to 7% in peace.
 
-**Wrong guesses.** That jamming the election's steps with five full frames would hurt: it cost 8% at most. That the signatures would be the cost in peace: they were under half of it.
+**Wrong guesses.** That jamming the election's steps with five full frames would hurt: it cost 8% at most.

@@ -74,8 +74,7 @@ const PROBE_LASTS: Duration = millis(600);
 const PROBES_SAVED: Duration = seconds(60);
 /// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
 const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
-/// About this many boats answer a schedule that they cannot join yet, each only this often.
-const HAILERS: f64 = 3.0;
+/// How often a delegate answers a schedule that it cannot join yet. All do, since only one may hear its teller.
 const HAIL_EVERY: Duration = seconds(1);
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
 const LONGEST_DEBT: Duration = seconds(60);
@@ -255,7 +254,7 @@ impl Tdma {
             .filter(|&it| !self.carries(it) && cx.chunks.wanted().contains(&it));
         if let Some(stream) = stream
             && self.config.signed_talk
-            && cx.speaks(HAILERS)
+            && self.topology.role.is_delegate
             && self.air_for_hails.take(cx.now, HAIL_EVERY)
         {
             let have = cx.chunks.stream(stream).map(|it| it.have.clone()).unwrap_or_default();
