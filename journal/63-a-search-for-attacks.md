@@ -47,7 +47,7 @@ With one name, the liar still had these. The figures are the worst of six to ten
 So the 30% is missed by default, and nearly met with signed talk. **The 1.25 for fifty captured boats is missed either way.** Those runs had a 46 MB model, ten staged boats,
 and a scratch build that remembered signature checks. `noise_only = true` is their control.
 
-Two tests of the simulator fail with signed talk on: a schedule at 100 ms of latency is too slow, and a late greedy boat takes 154.1 s of 154.
+With signed talk on, one test of the simulator fails: a passing boat is noticed too late. Two others failed one change earlier, and so pass narrowly: a schedule at 100 ms of latency, and a late greedy boat.
 
 **What the search cannot find.** A boat that saves up for one burst of 64 symbols is proven for good, and may then tell all the lies about the schedule again. So may two captured boats that lie
 side by side. Only a schedule signed by shore would stop those. Hellos and hops to shore are still unsigned, and signed frames can be replayed.
