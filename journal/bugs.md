@@ -483,3 +483,8 @@ Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#
 | A start took any marked version for one that the detector may have | A sound detector was stopped, at every start | The log lists what was offered | `but_a_restart_does_not_stop_a_detector_that_cannot_have_it` |
 | An `activate` that alters one model | The boat changed versions twice a minute, for ever | A growing pause | `a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_given_up` |
 | A relay kept a model for others after the fleet had forgotten it (forgetting 430) | Its manifest stayed for ten minutes more | It is let go | `a_model_is_not_kept_for_others_once_the_fleet_has_forgotten_it` |
+
+## The search for attacks
+
+[A search](63-a-search-for-attacks.md) found that one captured boat can stop a release on a channel. That entry lists each wrong rule, and the tests are in `the_best_attacks_stay_mended`.
+They are mended only with `signed_talk`, which is off by default. With it, two attacks still slow a small release by 45 to 80% in some places.

@@ -9,6 +9,8 @@ mod extremes;
 mod forgery;
 mod lure;
 mod puppet;
+mod scheme;
+mod schemer;
 mod spoil;
 mod tariff;
 mod tricks;
@@ -19,14 +21,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
-    wire::{Body, Message, Sealer, fits},
+    wire::{Body, Message, Sealer, TalkSignature, fits},
 };
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Secret, role};
 use driftnet_store::Contents;
 use serde::{Deserialize, Serialize};
 
-pub use self::tariff::{Charge, Tariff};
-use self::{puppet::Puppet, tricks::Tricks};
+use self::{puppet::Puppet, schemer::Schemer, tricks::Tricks};
+pub use self::{
+    scheme::{Lie, Moment, Names, Scheme},
+    tariff::{Charge, Tariff},
+};
+use crate::seed::dice;
 
 /// The time that it can save up.
 const SAVINGS: Duration = Duration::from_secs(1);
@@ -47,6 +53,7 @@ pub enum Tactic {
     Usurp,
     Spoil,
     Extremes,
+    Scheme(Scheme),
 }
 
 impl Tactic {
@@ -71,6 +78,7 @@ impl Tactic {
     /// Every tactic keeps up with the records and swallows the reports that it is given. None passes either on.
     fn lets_out(self, message: &Message) -> bool {
         match message {
+            _ if matches!(self, Self::Scheme(_)) => false,
             Message::Piece(_) | Message::Reports(_) | Message::MissingList(_) | Message::FloodedReport(_) => {
                 false
             }
@@ -90,9 +98,14 @@ enum Shot {
 }
 
 pub struct Attacker {
+    id: BoatId,
     tactic: Tactic,
     puppet: Puppet,
     tricks: Tricks,
+    /// It takes the place of the tricks.
+    schemer: Option<Schemer>,
+    /// Its key and licence, if talk is signed.
+    credentials: Option<(Secret<role::Boat>, Bytes)>,
     radio: Radio,
     tariff: Tariff,
     /// The moment up to which its share of the air is used.
@@ -102,9 +115,17 @@ pub struct Attacker {
 
 impl Attacker {
     pub fn new(tactic: Tactic, tariff: Tariff, settings: Settings, contents: Contents, now: Time) -> Self {
-        let (radio, tricks) = (settings.radio, Tricks::new(tactic, &settings));
+        let (id, radio, tricks) = (settings.id, settings.radio, Tricks::new(tactic, &settings));
+        let schemer = match tactic {
+            Tactic::Scheme(scheme) => {
+                Some(Schemer::new(scheme, settings.id, dice(settings.seed, "schemer", 0), now))
+            }
+            _ => None,
+        };
+        let credentials =
+            settings.strategy.signs_its_talk().then(|| (settings.key.clone(), settings.licence.clone()));
         let puppet = Puppet::new(settings, contents, tactic.claims_everything(), now);
-        Self { tactic, puppet, tricks, radio, tariff, spent_to: now, sequence: 0 }
+        Self { id, tactic, puppet, tricks, schemer, credentials, radio, tariff, spent_to: now, sequence: 0 }
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -114,6 +135,7 @@ impl Attacker {
     pub fn hear(&mut self, now: Time, frame: &Frame) {
         self.puppet.node.handle_frame(now, frame);
         self.tricks.hear(now, frame);
+        self.schemer.iter_mut().for_each(|schemer| schemer.hear(now, frame));
     }
 
     pub fn handle_position(&mut self, now: Time, position: Option<Position>) {
@@ -121,7 +143,10 @@ impl Attacker {
     }
 
     pub fn deadline(&self) -> Time {
-        self.puppet.node.poll_timeout().min(self.spent_to)
+        self.puppet
+            .node
+            .poll_timeout()
+            .min(self.schemer.as_ref().map_or(self.spent_to, |schemer| schemer.deadline))
     }
 
     /// Call after `hear`, and at the deadline. Returns datagrams, each for one neighbour or for all.
@@ -140,6 +165,10 @@ impl Attacker {
                 let body = self.tricks.alter(body);
                 sent.extend(self.fire(now, Shot::Frame { name, to, body }, 0));
             }
+        }
+        if let Some(schemer) = &mut self.schemer {
+            let shot = schemer.play(now, self.puppet.node.ledger());
+            return shot.and_then(|shot| self.fire(now, shot, 0)).into_iter().collect();
         }
         let least = self.tariff.least_length();
         while now >= self.spent_to {
@@ -165,12 +194,26 @@ impl Attacker {
         Some((to, datagram))
     }
 
+    /// What it says under another name keeps any signature that it had, so that a replay passes.
+    fn sign(&self, name: BoatId, messages: &mut Vec<Message>) {
+        let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
+        if let Some((key, licence)) = self.credentials.as_ref().filter(|_| has_talk && name == self.id) {
+            messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
+            let signature = TalkSignature::new(messages, key, self.puppet.node.ledger().trust().fleet());
+            messages.push(Message::Signature(signature));
+            messages.extend(self.sequence.is_multiple_of(16).then(|| Message::Licence(licence.clone())));
+        }
+    }
+
     fn seal(&mut self, name: BoatId, body: Body) -> Option<Bytes> {
         self.sequence += 1;
         let mut sealer = Sealer::new(self.keyring().clone(), name, self.sequence);
         match body {
             Body::Symbol(chunk, symbol) => Some(sealer.symbol(chunk, &forgery::pass_off(symbol)).seal()),
-            Body::Messages(messages) => fits(&messages).then(|| sealer.messages(&messages).seal()),
+            Body::Messages(mut messages) => {
+                self.sign(name, &mut messages);
+                fits(&messages).then(|| sealer.messages(&messages).seal())
+            }
         }
     }
 }

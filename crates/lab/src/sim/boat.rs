@@ -219,7 +219,9 @@ impl Boat {
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
         let frames = &inbox[..arriving];
         let own_turn = match &mut self.attacker {
-            Some(attacker) => Ok(captured::run(attacker, self.station, window, frames, &mut self.sent)),
+            Some(attacker) => {
+                Ok(captured::run(attacker, self.station, world.noise_only, window, frames, &mut self.sent))
+            }
             None => catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world))),
         };
         let own_turn = own_turn.unwrap_or_else(|_| {

@@ -15,6 +15,7 @@ use super::{
     paced::Paced,
     rollback::Rollback,
     shares::{CLASSES, Class},
+    signer::Signer,
 };
 use crate::wire::{self, Message, Sealer, Unsealed};
 
@@ -40,6 +41,8 @@ const LONGEST_BUSY: Duration = seconds(1800);
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
+    /// If the strategy has its talk signed.
+    pub signer: Option<Signer>,
     radio: Radio,
     rng: Rng,
     /// How many neighbours there are.
@@ -60,6 +63,7 @@ impl Egress {
     pub fn new(radio: Radio, sealer: Sealer, rng: Rng) -> Self {
         Self {
             sealer,
+            signer: None,
             radio,
             rng,
             crowd: 0,
@@ -93,6 +97,9 @@ impl Egress {
             if !wire::fits(&messages) {
                 messages.to_mut().pop();
             }
+        }
+        if let Some(signer) = &mut self.signer {
+            signer.sign(messages.to_mut(), class == Class::Beacon);
         }
         let datagram = self.sealer.messages(&messages);
         if class.can_be_paced() && self.radio.kind == RadioKind::Links && self.radio.is_capped() {

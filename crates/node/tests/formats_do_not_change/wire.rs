@@ -61,6 +61,7 @@ fn beacon() -> Beacon {
 }
 
 fn messages() -> Vec<(&'static str, Message)> {
+    let talk = [tdma::Message::TimeBatch { last: 39 }.into()];
     let receipt = unicast::Receipt { chunk: CHUNK, next: 20, missing: 5 };
     let route_advert = RouteAdvert {
         model: STREAM,
@@ -123,6 +124,15 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("contention", pull::Message::Contention { senders: 3 }.into()),
         ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),
         ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
+        (
+            "signature",
+            Message::Signature(TalkSignature::new(
+                &talk,
+                &Secret::from_seed([7; 32]),
+                FleetId(Hash([8; 32])),
+            )),
+        ),
+        ("licence", Message::Licence("licence".into())),
     ]
 }
 

@@ -1,14 +1,19 @@
-//! All distrust of beacons. Nothing in one is signed, so this stands between them and the election.
+//! All distrust of beacons. Any captured boat can send one, so this stands between them and the election.
 //!
 //! - A schedule spreads through the whole fleet, so it takes two beacons that agree on it. That stops altered and
 //!   replayed beacons. One that is made up with care is bounded by the [limits](super::limits) and the lease.
+//! - Where talk is signed, a word that steers many boats counts only from two of them, or from one that has *proven*
+//!   itself by sending symbols faster than a liar can afford to. A lone relay does that in its first turn.
 //! - A listener that gains nothing of what it is sent weighs less, and is then passed over.
 //! - A sender that wins rounds and sends nothing loses its say until it is heard to send. An honest one goes on
-//!   sending when it wins, and so gets its say back.
+//!   sending when it wins, and so gets its say back. Where talk is signed, the teller answers for a claim that came
+//!   at second hand.
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Progress, ProgressRule, Promises, Recent, Time, seconds};
+use driftnet_base::{
+    BitSet, BoatId, MAX_DATAGRAM, Progress, ProgressRule, Promises, Radio, Recent, Time, seconds,
+};
 
 use super::{
     Beacon, Config, Schedule,
@@ -19,9 +24,14 @@ use super::{
 };
 
 const DESCRIPTIONS_KEPT: usize = 8;
+/// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
+const OUTRUN_SHARE: f64 = 0.25;
 
 /// Each chunk that a listener gains makes up for this many that it wasted: the rounds that a chunk usually takes.
 const CREDIT: f64 = 3.0;
+/// With that much, a liar can keep step with its neighbours and still have most of the rounds. An honest boat needs it
+/// only while others can say in its name what it lacks.
+const CREDIT_IF_SIGNED: f64 = 1.25;
 
 /// Strikes for a round that a winner left empty, and for one that another boat filled, to which it may have given way.
 const NO_SHOW: f64 = 1.0;
@@ -44,20 +54,61 @@ const SHOWN: u32 = 20;
 /// A sender is taken to have sent if one witness in this many says so.
 const FEW_WITNESSES: u32 = 5;
 
-/// Schedules that have been described, each with its clock less ours.
-#[derive(Default)]
-pub(super) struct Confirmations(Recent<(Schedule, i64), DESCRIPTIONS_KEPT>);
+/// Who described a schedule, and its clock less ours.
+type Description = (BoatId, Schedule, i64);
 
-impl Confirmations {
+/// Whose word counts, where it steers more than its speaker.
+#[derive(Default)]
+pub(super) struct Witnesses {
+    /// Unless they are, a liar could use up what is allowed to an honest name, and so every name counts as proven.
+    names_are_signed: bool,
+    proven: BitSet,
+    descriptions: Recent<Description, DESCRIPTIONS_KEPT>,
+    /// One that only its teller has confirmed, as a lone relay does before its first turn.
+    unproven: Option<Description>,
+    last_complainer: Option<BoatId>,
+}
+
+impl Witnesses {
+    pub fn new(config: &Config) -> Self {
+        Self { names_are_signed: config.signed_talk, ..Self::default() }
+    }
+
+    pub fn is_proven(&self, boat: BoatId) -> bool {
+        !self.names_are_signed || boat == BoatId::SHORE || self.proven.contains(boat.0)
+    }
+
+    /// If the run has just proven its sender: a beacon that says again what that boat said of the schedule.
+    pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &Run) -> Option<Beacon> {
+        let outruns =
+            !self.is_proven(run.sender) && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
+        (outruns && self.proven.insert(run.sender.0)).then_some(())?;
+        let (_, schedule, offset) = self.unproven.take_if(|(boat, ..)| *boat == run.sender)?;
+        let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
+        Some(Beacon { clock, schedule: Some(schedule), ..Beacon::default() })
+    }
+
     /// Whether an earlier beacon agreed with this one, on the schedule and on the time.
-    pub fn confirm(&mut self, now: Time, schedule: Schedule, beacon: &Beacon) -> bool {
+    pub fn confirm(&mut self, now: Time, from: BoatId, schedule: Schedule, beacon: &Beacon) -> bool {
         let offset = beacon.sent_at().wrapping_sub(now.0) as i64;
-        let agrees = |&(other, then): &(Schedule, i64)| {
-            other == schedule && then.abs_diff(offset) <= schedule.params.delay.into()
+        let agrees = |&(_, other, then): &Description| {
+            beacon.tag == schedule.tag()
+                && other == schedule
+                && then.abs_diff(offset) <= schedule.params.delay.into()
         };
-        let is_confirmed = beacon.tag == schedule.tag() && self.0.iter().any(agrees);
-        self.0.push((schedule, offset));
+        let said = |by_it| self.descriptions.iter().any(|it| (it.0 == from) == by_it && agrees(it));
+        let is_repeated = said(true);
+        let is_confirmed = is_repeated && self.is_proven(from) || said(false);
+        self.descriptions.push((from, schedule, offset));
+        if is_repeated && !is_confirmed {
+            self.unproven = Some((from, schedule, offset));
+        }
         is_confirmed
+    }
+
+    /// Whether to heed a complaint about our turn. Listeners take turns at that, so one that goes on alone is lying.
+    pub fn heeds_complaint(&mut self, from: BoatId, neighbours: usize) -> bool {
+        self.last_complainer.replace(from) != Some(from) || self.is_proven(from) || neighbours <= 1
     }
 }
 
@@ -119,7 +170,8 @@ impl ProgressCheck {
 
 fn rule(utility: &Utility) -> ProgressRule {
     let round = Duration::from_micros(utility.params.frame_time.into()) * utility.params.frames.into();
-    ProgressRule { free: utility.config.greedy_after_chunks, credit: CREDIT, first_rest: round }
+    let credit = if utility.config.signed_talk { CREDIT_IF_SIGNED } else { CREDIT };
+    ProgressRule { free: utility.config.greedy_after_chunks, credit, first_rest: round }
 }
 
 /// Whether neighbours send in the rounds that they win.
@@ -128,6 +180,8 @@ pub(super) struct PromiseCheck {
     promises: Promises,
     /// The other boats that are to send in this round, if this one is to listen.
     pub expected: Vec<BoatId>,
+    /// Those of them whose claim came at second hand, each with the boat that told of it.
+    pub hearsay: Vec<(BoatId, BoatId)>,
     /// Rounds since any neighbour was heard to use one.
     idle_rounds: u8,
 }
@@ -147,14 +201,17 @@ impl PromiseCheck {
 
     pub fn end_round(&mut self, now: Time, topology: &Topology, arrivals: &Arrivals, round: &Round) {
         let was_filled = arrivals.all().iter().any(|run| run.is_steady() && run.span() > round.slots / 2);
-        for &boat in &self.expected {
-            let is_absent = topology.get(boat).is_some() && !arrivals.of(boat).is_some_and(Run::is_steady);
-            if is_absent && (was_filled || self.went_unheard(boat, topology)) {
-                let strikes = if was_filled { GAVE_WAY } else { NO_SHOW };
-                let is_excused = self.promises.strikes(now, boat) + strikes <= EXCUSED;
-                let soon = Duration::from_micros(round.length()) * EXCUSED_AFTER;
-                self.promises.broken(now, boat, strikes, if is_excused { soon } else { STRIKES_LAST });
-            }
+        let is_absent = |&&boat: &&BoatId| {
+            topology.get(boat).is_some()
+                && !arrivals.of(boat).is_some_and(Run::is_steady)
+                && (was_filled || self.went_unheard(boat, topology))
+        };
+        let teller = |&boat: &BoatId| self.hearsay.iter().find(|it| it.0 == boat).map_or(boat, |it| it.1);
+        for boat in self.expected.iter().filter(is_absent).map(teller).collect::<Vec<_>>() {
+            let strikes = if was_filled { GAVE_WAY } else { NO_SHOW };
+            let is_excused = self.promises.strikes(now, boat) + strikes <= EXCUSED;
+            let soon = Duration::from_micros(round.length()) * EXCUSED_AFTER;
+            self.promises.broken(now, boat, strikes, if is_excused { soon } else { STRIKES_LAST });
         }
         self.idle_rounds = self.idle_rounds.saturating_add(1);
         for run in arrivals.all().iter().filter(|run| showed(arrivals, run.sender)) {

@@ -7,8 +7,9 @@
 //!   in step, and `member` takes each boat through its rounds.
 //! - **Electing.** Each boat makes a `prediction` of its needs from the `arrivals` so far, and sends it in `beacons`. From
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
-//! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to the worst place.
-//! - **Distrust.** Nothing in a beacon is signed. `guard` stands in front of the election.
+//! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to
+//!   the worst place.
+//! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`](crate::pull) moves whatever no schedule does.
 
@@ -47,7 +48,7 @@ use driftnet_base::{BoatId, MAX_DATAGRAM, Neighbours, StreamId, Time, TokenBucke
 
 use self::{
     arrivals::Arrivals,
-    guard::Confirmations,
+    guard::Witnesses,
     limits::Limits,
     member::Member,
     probe::{CachedEstimate, Probe},
@@ -57,10 +58,11 @@ use self::{
 pub use self::{
     config::Config,
     messages::{Beacon, Claim, ClaimState, Delegate, Gap, Message, Needs, Params, Schedule, Subtree},
+    round::Round,
 };
 use crate::{
     Context, Input, Payload, Strategy, SymbolId,
-    pull::{Ask, Pull, Shared},
+    pull::{self, Ask, Pull, Shared},
 };
 
 /// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
@@ -75,6 +77,8 @@ const PROBE_LASTS: Duration = millis(600);
 const PROBES_SAVED: Duration = seconds(60);
 /// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
 const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
+/// How often a delegate answers a schedule that it cannot join yet. All do, since only one may hear its teller.
+const HAIL_EVERY: Duration = seconds(1);
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
 const LONGEST_DEBT: Duration = seconds(60);
 
@@ -89,10 +93,11 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         probe_at: Time::default(),
         quiet_until: Time::default(),
         cached: CachedEstimate::default(),
-        confirmations: Confirmations::default(),
+        witnesses: Witnesses::new(&config.tdma),
         air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
+        air_for_hails: TokenBucket::new(HAIL_EVERY * 2),
     })
 }
 
@@ -109,10 +114,11 @@ struct Tdma {
     /// Until when the air is left to a neighbour's probe.
     quiet_until: Time,
     cached: CachedEstimate,
-    confirmations: Confirmations,
+    witnesses: Witnesses,
     air_for_probes: TokenBucket,
     air_for_answers: TokenBucket,
     air_for_pulls: TokenBucket,
+    air_for_hails: TokenBucket,
 }
 
 impl Strategy for Tdma {
@@ -122,7 +128,13 @@ impl Strategy for Tdma {
                 self.member.iter_mut().for_each(|it| it.overhear(cx, len, is_symbol))
             }
             Input::Message { from, payload } => {
-                payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
+                payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
+                if let Some((member, pull::Message::Adverts(adverts))) =
+                    self.member.as_ref().zip(payload.decode())
+                    && self.config.signed_talk
+                {
+                    member.hear_adverts(&mut self.topology, from, adverts);
+                }
             }
             Input::Symbol { from, symbol, of } => {
                 self.hear_symbol(cx, from, symbol, of.map(|chunk| chunk.number))
@@ -163,6 +175,14 @@ impl Strategy for Tdma {
         Some(Payload::new(&self.topology.greeting(&self.config, neighbours)))
     }
 
+    fn signs_its_talk(&self) -> bool {
+        self.config.signed_talk
+    }
+
+    fn heeds_unsigned(&self, payload: &Payload) -> bool {
+        self.member.is_none() && matches!(payload.decode(), Some(Message::Greeting { .. }))
+    }
+
     fn moves_one_stream_at_a_time(&self) -> bool {
         true
     }
@@ -195,8 +215,10 @@ impl Tdma {
         self.topology.hear(cx, &self.config, from, message);
         probe::assist(cx, &self.topology, &self.arrivals, &mut self.air_for_answers, from, message);
         self.probe.iter_mut().for_each(|probe| probe.hear(cx, from, message));
+        let is_proven = self.witnesses.is_proven(from);
         match message {
-            Message::Beacon(beacon) if !self.believes_schedule_of(cx, beacon) => {
+            Message::Beacon(beacon) if !self.believes_schedule_of(cx, from, beacon) => {
+                self.hail(cx, beacon);
                 return self.hear(
                     cx,
                     from,
@@ -204,19 +226,43 @@ impl Tdma {
                 );
             }
             Message::Beacon(beacon) => self.consider_joining(cx, beacon),
-            Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() => {
+            Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() && is_proven => {
                 self.give_way_to_probe(cx, from)
+            }
+            Message::Backlog { sender, .. }
+                if *sender == cx.id && !self.witnesses.heeds_complaint(from, cx.neighbours.count()) =>
+            {
+                return;
             }
             _ => {}
         }
-        self.member.iter_mut().for_each(|member| member.hear(cx, &mut self.topology, from, message));
+        self.member
+            .iter_mut()
+            .for_each(|member| member.hear(cx, &mut self.topology, from, is_proven, message));
     }
 
-    fn believes_schedule_of(&mut self, cx: &Context, beacon: &Beacon) -> bool {
+    fn believes_schedule_of(&mut self, cx: &Context, from: BoatId, beacon: &Beacon) -> bool {
         let is_new =
             |other: &Schedule| self.member.as_ref().is_none_or(|member| member.timing.schedule != *other);
         let new = beacon.schedule.filter(|other| self.config.confirm_schedules && is_new(other));
-        new.is_none_or(|schedule| self.confirmations.confirm(cx.now, schedule, beacon))
+        new.is_none_or(|schedule| self.witnesses.confirm(cx.now, from, schedule, beacon))
+    }
+
+    /// A boat that cannot join on this beacon's word says what it lacks, while the control slot may still last. An honest
+    /// teller then sends to it, and so proves itself.
+    fn hail(&mut self, cx: &mut Context, beacon: &Beacon) {
+        let stream = beacon
+            .schedule
+            .map(|it| it.stream)
+            .filter(|&it| !self.carries(it) && cx.chunks.wanted().contains(&it));
+        if let Some(stream) = stream
+            && self.config.signed_talk
+            && self.topology.role.is_delegate
+            && self.air_for_hails.take(cx.now, HAIL_EVERY)
+        {
+            let have = cx.chunks.stream(stream).map(|it| it.have.clone()).unwrap_or_default();
+            cx.broadcast(&pull::Message::Adverts(vec![pull::Advert { stream, have, wants: true }]));
+        }
     }
 
     fn consider_joining(&mut self, cx: &mut Context, beacon: &Beacon) {
@@ -297,6 +343,8 @@ impl Tdma {
             return;
         };
         let is_steady = self.arrivals.heard(cx.now, from, chunk, symbol.number, code.length);
+        let proves = self.arrivals.of(from).and_then(|run| self.witnesses.hear_run(cx.now, &cx.radio, run));
+        proves.into_iter().for_each(|beacon| self.consider_joining(cx, &beacon));
         if let Some(member) = self.member.as_mut().filter(|member| member.stream() == stream) {
             member.hear_symbol(cx, from, chunk.number, is_steady.then_some((symbol.number, code.length)));
         }

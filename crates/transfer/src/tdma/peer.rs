@@ -12,6 +12,8 @@ const DEAF_WEIGHT: f64 = 0.3;
 const OUT_OF_REACH: f64 = 0.1;
 /// After this many rounds without a beacon, a delegate is taken to have gone.
 const GONE_AFTER: u8 = 6;
+/// A relay has had a turn within this many rounds.
+const LEAF_AFTER: u8 = 8;
 /// A list of neighbours that drops more than this share of the last may have been altered.
 const MOST_DROPPED: f64 = 0.15;
 
@@ -31,8 +33,11 @@ pub(super) struct Peer {
     pub silent: u8,
     /// It has not been heard in this schedule, and may not know of it.
     pub is_presumed: bool,
+    /// Rounds for which it has not been [proven](super::guard) to send.
+    pub unproven: u8,
     pub delivery: Delivery,
     pub progress: ProgressCheck,
+    was_slow: bool,
     /// Who should be sending it how many chunks in this round. `None` is this boat.
     due: Option<(Option<BoatId>, f64)>,
 }
@@ -42,7 +47,6 @@ impl Peer {
         Self {
             id,
             is_delegate: false,
-
             hears: BitSet::default(),
             doubted_list: None,
             subtree: Subtree::LEAF,
@@ -51,8 +55,10 @@ impl Peer {
             bid: 0,
             silent: 0,
             is_presumed: false,
+            unproven: 0,
             delivery: Delivery::default(),
             progress: ProgressCheck::default(),
+            was_slow: false,
             due: None,
         }
     }
@@ -92,6 +98,15 @@ impl Peer {
     pub fn decodes(&self, main: u16, xor: XorSet) -> Option<u16> {
         let mut lacked = xor.with(main).filter(|&chunk| self.needs.chunks.contains(chunk));
         lacked.next().filter(|_| lacked.next().is_none())
+    }
+
+    /// A boat that has long passed nothing on feeds nobody, whatever it says.
+    pub fn importance(&self) -> f64 {
+        self.subtree.importance().min(if self.is_leaf() { 1.0 } else { f64::MAX })
+    }
+
+    fn is_leaf(&self) -> bool {
+        self.unproven > LEAF_AFTER && !self.is_gone()
     }
 
     pub fn is_gone(&self) -> bool {
@@ -153,7 +168,9 @@ impl Peer {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.progress.serve(chunks, utility);
         }
+        self.was_slow |= self.progress.is_slow(utility);
         self.delivery.end_round();
+        self.unproven = self.unproven.saturating_add(1);
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.
@@ -172,10 +189,13 @@ impl Peer {
 
     fn weigh(&mut self, utility: &Utility) {
         let lack = self.lack(utility).min(self.progress.most_lacked());
-        let importance = if utility.config.subtree_weights { self.subtree.importance() } else { 1.0 };
+        let importance = if utility.config.subtree_weights { self.importance() } else { 1.0 };
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
         self.weight = if self.progress.is_greedy(utility) {
             0.0
+        } else if self.is_leaf() && self.was_slow {
+            // It gets the rounds that nobody else wants. A liar would wipe out a milder verdict with each true gain.
+            DEAF_WEIGHT * utility.weight(0.0)
         } else if self.is_deaf(utility) {
             importance * DEAF_WEIGHT * utility.weight(lack.min(utility.own_lack + 1.0))
         } else {

@@ -143,9 +143,10 @@ impl Topology {
             self.places.retain(|boat, ()| self.peers.binary_search_by_key(&boat, |peer| peer.id).is_ok());
         }
         self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
-        let parts = |subtree: Subtree| subtree.importance().powi(2).clamp(1.0, config.loudest_voice);
-        let others: f64 = self.speakers().map(|peer| parts(peer.subtree)).sum();
-        self.voice = parts(self.subtree) / (others + parts(self.subtree));
+        let parts = |importance: f64| importance.powi(2).clamp(1.0, config.loudest_voice);
+        let others: f64 = self.speakers().map(|peer| parts(peer.importance())).sum();
+        let own = parts(self.subtree.importance());
+        self.voice = own / (others + own);
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
         self.role.review(cx, config, list.iter().map(BoatId));
         if cx.now >= self.list_at && self.role.is_delegate {

@@ -58,6 +58,8 @@ pub(super) struct Election {
 struct Known {
     boat: BoatId,
     claim: Claim,
+    /// Who told us of this revision: the boat itself, or else the first to repeat it.
+    teller: BoatId,
     is_neighbour: bool,
     gap: Gap,
     /// Our radio would defer to it.
@@ -83,7 +85,7 @@ impl Election {
     }
 
     /// Takes a boat's claim, at first or second hand.
-    pub fn hear(&mut self, topology: &Topology, boat: BoatId, claim: Claim) {
+    pub fn hear(&mut self, topology: &Topology, teller: BoatId, boat: BoatId, claim: Claim) {
         let revision = claim.state.revision;
         if usize::from(revision) > REVISIONS_A_STEP * (self.step + 2) {
             return;
@@ -102,24 +104,14 @@ impl Election {
             if revision != known.claim.state.revision {
                 known.changed = self.step;
             }
-            if revision > known.claim.state.revision {
-                known.claim = claim;
+            if revision > known.claim.state.revision || teller == boat && claim == known.claim {
+                (known.claim, known.teller) = (claim, teller);
             }
         } else if revision > 0 && self.known.len() < MAX_KNOWN {
             let is_neighbour = topology.get(boat).is_some();
-            let (gap, changed) = (
-                Gap { is_in_metres: false, width: (1000.0 * (1.0 - topology.overlap(boat))) as u32 },
-                self.step,
-            );
-            self.known.push(Known {
-                boat,
-                claim,
-                is_neighbour,
-                gap,
-                is_interferer: false,
-                changed,
-                stands: false,
-            });
+            let (width, changed) = ((1000.0 * (1.0 - topology.overlap(boat))) as u32, self.step);
+            let (gap, is_interferer, stands) = (Gap { is_in_metres: false, width }, false, false);
+            self.known.push(Known { boat, claim, teller, is_neighbour, gap, is_interferer, changed, stands });
         }
     }
 
@@ -143,6 +135,11 @@ impl Election {
     /// The other boats that will send, as far as we know.
     pub fn winners(&self) -> impl Iterator<Item = (BoatId, Claim)> {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
+    }
+
+    /// The boats whose claims came only at second hand, each with its teller.
+    pub fn hearsay(&self) -> impl Iterator<Item = (BoatId, BoatId)> {
+        self.known.iter().filter(|known| known.teller != known.boat).map(|known| (known.boat, known.teller))
     }
 
     /// The winner that is likeliest to slow us, even if we share no neighbour.
