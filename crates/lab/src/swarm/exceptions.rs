@@ -13,6 +13,8 @@ use crate::{
 /// Seconds in which a revert must end, and in which an `activate` that hangs is given up.
 const REVERT_LIMIT: f64 = 30.0;
 const ACTIVATE_LIMIT: f64 = 20.0;
+/// Seconds within which a boat tries its disk again.
+const LONGEST_RETRY: f64 = 120.0;
 
 /// Which one covers the violation, if any does.
 pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str> {
@@ -55,17 +57,30 @@ fn misbehaviour_at(lines: &[&Line], t: f64) -> Misbehaviour {
     set.unwrap_or_default()
 }
 
-/// The checker allows a swap two seconds, but it does not count until the detector has confirmed it.
+fn was_unwritable(lines: &[&Line], from: f64, to: f64) -> bool {
+    let changes = lines.iter().filter(|line| matches!(line.event, Happening::ReadOnly | Happening::Writable));
+    let mut changes = changes.filter(|line| line.t <= to).rev();
+    let at_first = changes.clone().find(|line| line.t <= from);
+    at_first.is_some_and(|line| line.event == Happening::ReadOnly)
+        || changes.any(|line| line.t > from && line.event == Happening::ReadOnly)
+        || disk_failed_within(lines, from, to)
+}
+
+/// The checker allows a swap two seconds, but it does not count until the detector has confirmed it and that is synced.
 fn swap_was_cut_short(lines: &[&Line], passed: Version) -> bool {
     let is_load =
         |line: &&Line| matches!(line.event, Happening::Running { version, .. } if version == passed);
     let Some(load) = lines.iter().rposition(is_load) else { return false };
-    let was_confirmed = lines.iter().any(|line| line.event == Happening::Activated { version: passed });
-    let (loaded, end) = (lines[load].t, lines[load..].iter().find(|line| line.event.stops()));
-    let late = seconds(SLOWNESS);
-    let was_slow =
+    let Some(end) = lines[load..].iter().find(|line| line.event.stops()).map(|line| line.t) else {
+        return false;
+    };
+    let (loaded, late) = (lines[load].t, seconds(SLOWNESS));
+    let was_late =
         [loaded - late, loaded].map(|t| misbehaviour_at(lines, t)).contains(&Misbehaviour::ConfirmsLate);
-    !was_confirmed && was_slow && end.is_some_and(|end| end.t - loaded <= late)
+    let was_unsynced = was_unwritable(lines, loaded, end.min(loaded + late))
+        && was_unwritable(lines, end - LONGEST_RETRY, end);
+    lines.iter().all(|line| line.event != Happening::Activated { version: passed })
+        && (was_late && end - loaded <= late || was_unsynced)
 }
 
 /// The checker lets a revert fall past a version that a misbehaving detector fails. It does not know that a command
