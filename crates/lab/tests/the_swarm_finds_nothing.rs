@@ -19,6 +19,28 @@ fn in_the_seeds_after_those() {
     assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
 }
 
+#[test]
+fn in_its_first_wide_seeds() {
+    let failures =
+        swarm::search(swarm::WIDE..swarm::WIDE + 100, std::thread::available_parallelism().unwrap()).unwrap();
+    assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
+}
+
+#[test]
+fn though_it_draws_all_of_these() {
+    let drawn = swarm::drawn(swarm::WIDE..swarm::WIDE + 1000).unwrap();
+    for (heading, all) in [
+        ("fleets", "hundreds, lone relay"),
+        ("radios", "links, physical, shadowing, interference, wide sense, fades, long latency, cap"),
+        ("stations", "no gnss, processor time, slow disk, shared disk"),
+        ("detectors", "refuses, hangs, confirms-late, escapes, only-current, spoils"),
+        ("attackers", "edges, extremes, usurp, spoil"),
+        ("events", "read-only, fail-disk"),
+    ] {
+        all.split(", ").for_each(|what| assert!(drawn.count(heading, what) >= 10, "{what}:\n{drawn}"));
+    }
+}
+
 /// They are kept as files, since a seed means something else once the swarm changes. Any change to the protocol
 /// moves a long story off its bug, so the later ones also have a short file, named for the cause. journal/bugs.md
 /// tells of each.
