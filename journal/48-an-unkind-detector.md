@@ -74,7 +74,7 @@ though the score comes last.
 ## Not done
 
 The swarm does not draw these faults: it cannot yet tell which versions a refusing detector has condemned, so it would not know when a
-fleet has settled. A shuffled test of one boat draws them instead.
+fleet has settled. A shuffled test of one boat draws them instead. ([It does now](64-a-wider-swarm.md).)
 
 An `activate` that alters the model is found only by the scrub. The boat then falls back, mends the model and returns, twice in 150 s
 with a small one, and without end. It cannot be told from a disk that keeps rotting.
