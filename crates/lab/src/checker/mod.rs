@@ -12,7 +12,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    log::{Log, Logs},
+    log::{Entry, Log, Logs},
     rollback::reverts,
 };
 use crate::history::Line;
