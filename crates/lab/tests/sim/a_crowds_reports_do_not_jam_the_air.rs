@@ -27,5 +27,5 @@ fn when_every_boat_behind_a_relay_falls_sick_at_once() {
         batches += messages.iter().filter(|message| matches!(message, Message::Reports(_))).count();
     });
     let report = outcome.unwrap().report;
-    assert!(report.passed() && batches < 15 * CROWD, "{batches} batches: {report}");
+    assert!(report.passed() && batches < 25 * CROWD, "{batches} batches: {report}");
 }

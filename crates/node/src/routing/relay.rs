@@ -262,8 +262,9 @@ impl Relay {
         flight.tries += 1;
         // The ack waits for the next control slot, and a repeat there would only drown it.
         let slot = if class == Class::Alarm { now } else { link.egress.next_slot(now, false) };
-        // Frames that collide are charged to no pool. So repeats leave time for every neighbour to send as much.
-        let contention = link.radio.airtime(flight.batch.size()) * link.egress.listeners() as u32;
+        // Frames that collide are charged to no pool. So late repeats leave time for every neighbour to send as much.
+        let rivals = if flight.tries > TRIES / 2 { link.egress.listeners() as u32 } else { 0 };
+        let contention = link.radio.airtime(flight.batch.size()) * rivals;
         // On a slow radio, the frame's own time in the air counts.
         let wait =
             (ACK_WAIT.max(contention) + (slot - now)) * flight.tries.into() + (link.egress.idle_at() - now);
