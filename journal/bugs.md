@@ -458,3 +458,15 @@ In both, a boat's detector refuses the newest version, and the older model that 
   others for 18 and 19. [Pulls are now some three times quicker](31-the-cap.md#whole-models-under-a-cap), and the cap held.
 - **`captured` on `channel`** (428 and 474; the other seven runs there passed): one boat is behind after 480 s. Both captured boats had the model, and each such liar on the way costs
   three minutes or more. That is the likely cause, and was not traced.
+
+## The wider swarm
+
+[64](64-a-wider-swarm.md) has the runs, and the failures that are still open.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A crowd repeated its reports faster than the channel could carry them, and so overheard none to charge to their share (1001631) | The air stayed jammed, and a model took 30 minutes to pass the relays | A late repeat leaves time for every neighbour to send | `a_crowds_reports_do_not_jam_the_air` |
+| A crowd's adverts silenced its relay's, though the holder hears only the relay. Found while reading for the bug above | A pull might not begin for minutes | Only a boat as far from shore speaks for another | `though_a_crowd_behind_the_boat_says_the_same` |
+| An advert took the first eight streams in demand. This was the suspicion above | The rest went unadvertised for as long as those were wanted | They are drawn by lot | `though_neighbours_go_on_wanting_more_than_fit` |
+| Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |
+| A removal that the disk refused was never tried again (1000577) | A delta or model stayed until the next start | It is tried again after 10 s | `found/a-removal-meets-a-read-only-disk.toml` |

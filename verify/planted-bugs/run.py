@@ -27,7 +27,8 @@ def cargo(copy, *arguments):
 def test_passes(copy, bug):
     """A bug that does not compile, or a test that does not exist, is an error and never a catch."""
     target, name = bug["test"].split("::", 1)
-    where = ["--package", target, "--lib"] if target.startswith("driftnet-") else ["--workspace", "--test", target]
+    is_package = target.startswith("driftnet-")
+    where = ["--package", target, "--lib"] if is_package else ["--workspace", "--test", target]
     run = cargo(copy, "test", *where, "--", "--exact", name)
     if not re.search(r"(1 passed; 0|0 passed; 1) failed", run.stdout):
         sys.exit(f"{bug['test']} did not run:\n{run.stderr}")

@@ -1,0 +1,78 @@
+# A wider swarm
+
+[The swarm](24-the-swarm.md) had not run at scale since the transfer was reshaped, and eleven of its fleets in twelve had under ten boats on an ideal radio.
+Seeds from 1,000,000 on now add to the old draw. The older seeds keep their stories.
+
+`driftnet-lab swarm --dry-run --seeds 5500` says what those seeds drew:
+
+| | In so many of 5,500 |
+|---|---|
+| Fleets | under ten boats 4,301, tens 1,044, 100 to 400 boats 155; a lone relay 1,644 |
+| Radios | `links` 2,734, `channel` 2,766; physical 955, shadowing 655, interference 448, wide sense 1,348, fades 2,750, 100 ms latency 1,451, a cap 1,098 |
+| Stations | no position 1,089, processor time 1,392, a slow disk 1,770, a shared one 1,376, disk errors 1,629, read-only 743 |
+| Detectors | each of the six misbehaviours about 700 |
+| Attackers | `extremes` 595, `usurp` 470, `spoil` 448, each of the other ten about 210 |
+
+`extremes` is a new tactic, since `edges` changes only numbers and the tests that play it must not change. A bad detector may condemn a sound release, so the lab
+no longer waits for a version that failed on such a boat, and such a story always ends with one more release that every boat must run. A seed costs about 2 s of a core.
+
+## What it found
+
+No boat ran wrong bytes, panicked or broke a safety promise outside the stated exceptions. [bugs.md](bugs.md#the-wider-swarm) has the five bugs.
+
+The worst was **a crowd that jammed itself for good**. A boat keeps to its share by what it overhears, and frames that collide are overheard by nobody. So 312 boats
+with reports to repeat sent 510 frames a second, 2.6 times what the channel holds, and their relays heard nothing of shore for half an hour.
+Our first guess was that the crowd's adverts silenced the relays'. That was true, and is mended, but the story still failed under another seed. Counting frames by kind showed the cause.
+
+| Repeats wait until every neighbour could have sent | Batches from 300 sick boats | Stage to recall, s (300, 300, 900 boats) | 9 MB to a crowd of 200, mean and worst of 7, s |
+|---|---|---|---|
+| Never, before the mended adverts | | | 202, 223 |
+| Never | 10,884 | 35, 32, 36 | 207, 226 |
+| From the first repeat | 2,128 | 51, 38, 51 | 222, 243 |
+| **From the fifth** | 4,403 | 92, 33, 45 | 208, 245 |
+
+Either wait ends the jam: the story settles in 20 to 74 s under six seeds. We took the last, for the sake of the release. Why the other costs it 15 s was not traced.
+
+## The runs
+
+All are `driftnet-lab swarm --from FIRST --seeds N`, built with overflow checks. The code and the exceptions changed between them, so none is the frozen run.
+
+| Seeds | Commit | Failed |
+|---|---|---|
+| 1,000,000 to 1,001,999 | 5d5977a | 20: three of the bugs, and the stated exceptions that the swarm did not yet know |
+| to 1,002,499 | 8027088 | 1002332 |
+| to 1,003,499 | 945aad6 | 1002894, 1003102, and one more form of an exception |
+| to 1,004,499 | 5778bbf (5fda6ca less one exception), 974315f | 1004298 |
+| to 1,005,499 | 9a52c2c | 1005307 |
+| to 1,005,999 | d451ff5 | LAST |
+| 115 crowds, picked from 2,000,000 on | 974315f | None |
+| 2,516 small fleets with many faults of detectors and disks, picked from 3,000,000 to 3,039,999 | 974315f | 12. Judged again at 9a52c2c, only 3013273 |
+
+## Still failing
+
+About one seed in 750. They are left in the draw.
+
+- **Megabytes of backlog on a slow or capped channel settle late** (1000238, 1001352, 1002332, 1003102). Whole models go by pull, at a third of the cap or far less. 1002332 takes
+  3,018 s of the 2,280 allowed, and 1000238, under a cap of 0.2, is not done in two hours.
+- **The same backlogs break the cap** (1002894, 1004298, 1005307, and 1000238 under other seeds): 58% under 0.5, and up to 30% under 0.2.
+- **3013273 is the lab's fault.** Every station restarted with a rollback that its failing disk had not taken, and the lab goes on believing that shore knows it.
+
+## What the new draw allows
+
+These came after failures. None applies to an older seed, and the checker is unchanged.
+
+- A capped fleet's time is divided by its cap. With 30 minutes, a boat under a cap of 0.2 has not even begun to look for another way to a version (1000881).
+- [`exceptions.rs`](../crates/lab/src/swarm/exceptions.rs) knows six more cases that the documents state. Each needs the lab's own fault at that place and time, and all but the pirates' air are printed when used.
+
+## Fuzzing and planted bugs
+
+The frame test already reached all 31 kinds of message, but never under a cap, where three of them are heeded. A test now asks the parser which kinds exist, and demands a vector for each.
+The `air` target had no seed for seven kinds and no cap, and could get no report or missing-report list past its signature. `statements` lacked licences, `control` five kinds of request and order,
+`disk` four kinds of entry and `probe` its answer. With those mended (7bb36d1), `air` ran for ten minutes and the others for three, on one busy core, and found nothing.
+
+| Target | `air` | `probe` | `statements` | `delta` | `disk` | `bundle` | `control` | `text` | `reply` | `web` | `tensors` |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Inputs, in millions | 0.43 | 15.0 | 0.20 | 1.0 | 0.05 | 3.5 | 0.11 | 2.0 | 0.44 | 4.4 | 0.61 |
+
+Of the six bugs planted since 16f234b, two were in the detector's hooks and none in the transfer. There are now four more in the hooks and five in the transfer, and `verify/planted-bugs/run.py` catches all nine.
+Two were at first missed by the fleet tests that we named: a lease of any length, and a schedule that sets its own cap. Only unit tests catch those.
