@@ -39,12 +39,12 @@ All are `driftnet-lab swarm --from FIRST --seeds N`, built with overflow checks.
 
 | Seeds | Commit | Failed |
 |---|---|---|
-| 1,000,000 to 1,001,999 | 5d5977a | 20: three of the bugs, and the stated exceptions that the swarm did not yet know |
+| 1,000,000 to 1,001,999 | 5d5977a | 18: three of the bugs, 1001352, and what the draw now allows |
 | to 1,002,499 | 8027088 | 1002332 |
 | to 1,003,499 | 945aad6 | 1002894, 1003102, and one more form of an exception |
-| to 1,004,499 | 5778bbf (5fda6ca less one exception), 974315f | 1004298 |
+| to 1,004,499 | 4efc41f, 974315f | 1004298 |
 | to 1,005,499 | 9a52c2c | 1005307 |
-| to 1,005,999 | d451ff5 | LAST |
+| to 1,005,999 | d451ff5 | 1005661 |
 | 115 crowds, picked from 2,000,000 on | 974315f | None |
 | 2,516 small fleets with many faults of detectors and disks, picked from 3,000,000 to 3,039,999 | 974315f | 12. Judged again at 9a52c2c, only 3013273 |
 
@@ -54,7 +54,7 @@ About one seed in 750. They are left in the draw.
 
 - **Megabytes of backlog on a slow or capped channel settle late** (1000238, 1001352, 1002332, 1003102). Whole models go by pull, at a third of the cap or far less. 1002332 takes
   3,018 s of the 2,280 allowed, and 1000238, under a cap of 0.2, is not done in two hours.
-- **The same backlogs break the cap** (1002894, 1004298, 1005307, and 1000238 under other seeds): 58% under 0.5, and up to 30% under 0.2.
+- **The same backlogs break the cap** (1002894, 1004298, 1005307, 1005661, and 1000238 under other seeds): 58% under 0.5, and up to 30% under 0.2.
 - **3013273 is the lab's fault.** Every station restarted with a rollback that its failing disk had not taken, and the lab goes on believing that shore knows it.
 
 ## What the new draw allows

@@ -24,9 +24,12 @@ const CHANGES: usize = 4;
 /// Draws for one change. Many give a value that the field cannot hold.
 const TRIES: usize = 8;
 
+/// Of a message and of the strategy's inside it, or `None` for a symbol.
+type Kind = Option<(u8, (u8, u8))>;
+
 /// The latest frame of each kind, with its sender.
 #[derive(Default)]
-pub(super) struct Extremes(BTreeMap<Option<(u8, (u8, u8))>, (BoatId, Body)>);
+pub(super) struct Extremes(BTreeMap<Kind, (BoatId, Body)>);
 
 impl Extremes {
     pub fn hear(&mut self, sender: BoatId, body: &Body) {
