@@ -28,10 +28,11 @@ Our first guess was that the crowd's adverts silenced the relays'. That was true
 |---|---|---|---|
 | Never, before the mended adverts | | | 202, 223 |
 | Never | 10,884 | 35, 32, 36 | 207, 226 |
-| From the first repeat | 2,128 | 51, 38, 51 | 222, 243 |
-| **From the fifth** | 4,403 | 92, 33, 45 | 208, 245 |
+| **From the first repeat** | 2,128 | 51, 38, 51 | 222, 243 |
+| From the fifth | 4,403 | 92, 33, 45 | 208, 245 |
 
-Either wait ends the jam: the story settles in 20 to 74 s under six seeds. We took the last, for the sake of the release. Why the other costs it 15 s was not traced.
+Either wait ends the jam: the story settles in 20 to 74 s under five seeds. We kept the first, and routine repeats beside a schedule then got a wait of their own,
+which these figures do not include.
 
 ## The runs
 

@@ -324,6 +324,10 @@ so they were arriving. It keeps the blocks, and asks for the rest again if the d
 | Under a cap, far boats took a slow delta for a lost one | They fetched the model, broke the cap, and some fleets never finished | The wait grows with the cap | `far_boats_wait_for_a_capped_release` |
 | The dashboard's time left believed reports that had waited minutes for free air | "21 min left" when all had it, and a cut-off island was excused for as long | Only canaries count | `only_canaries_tell_the_pace` |
 | A command could try to join its process group before that existed | Under an emulator, `check` and `health` failed at random | The parent makes the group too | The arm64 package's test |
+| A recall counted only the boats that confirmed the recalled version | "No boat says that it still runs it", while one said that `stop` had failed | It names every boat with no confirmed model too | `a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert` |
+| `publish` scaled up any earlier delivery, however small | After the tutorial's 56 bytes, it foretold 51 minutes for 9 MB on loopback | Far smaller ones do not count | `a_delivery_of_a_few_bytes_foretells_no_large_one` |
+| `retry` was audited under no name | Nobody could tell who gave that order | It has the caller's | `when_the_operator_orders_it` |
+| `status --boats` gave a boat's share of the release before | 100% held, on a boat with no word of the newest | It is left blank | `a_boat_with_no_word_of_a_release_is_not_said_to_hold_it` |
 
 ## The third independent check
 
@@ -373,6 +377,8 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | The rig: a host that came back with an empty disk said nothing of it | The checker would blame its boats for what they had forgotten | It records `wipe` | `a_host_that_comes_back_with_an_empty_disk_has_wiped_its_boats` |
 | The rig encoded a chunk on the radio's thread, to check its first symbol | Turns began late, and `channel` took [up to 9% longer](47-what-real-processes-lost.md) | It encodes when it packs | None: it shows only as time on a wall clock |
 | In a beat, a report was repeated in the pause that its receipt needed | Reports multiplied, and rounds grew by 2% | The repeat waits out that pause | `canaries_that_are_still_downloading_add_little_talk` |
+| A supervisor waited only 200 ms for its command's output to be passed on | On a starved machine the detector's last line was lost, and so a revert that had happened [seemed not to have](37-many-machines.md#keeping-time-while-machines-fail) | It empties the pipe itself before it ends | `the_supervisor_passes_on_everything_before_it_ends` |
+| The rig: a host that lost power while it was cut off never said `heal` | The history left its boats cut off | It says so when it reaches the hub | `a_host_that_dies_or_pauses_loses_no_history` |
 | A sender gave way to the last round's symbols | Five slots of every turn were empty | Those are not counted | None: 0.5% is within the noise of a seed |
 
 ## Under a cap
@@ -450,14 +456,33 @@ With the second fix 107179 settles in 719 s. Under seeds 1 to 6 it took 559, 558
 A boat that waits also drops what it overhears of a spare delta. One suspicion was not tested: a holder advertises only eight streams, and those in demand in
 order of their numbers, so that a stream may go unadvertised while many are wanted.
 
-## Open faults in the outside check
+## While making the protocol smaller
 
-In both, a boat's detector refuses the newest version, and the older model that it then needs is too slow to come. It runs a sound, older version meanwhile.
+The audit log did not say who had ordered a retry, though it did for every other order. That showed when three ways of writing a record's entry became one.
+`every_order_is_audited_under_the_name_of_whoever_gave_it` failed before the fix.
 
-- **`capped` 304 on `channel`:** two boats of 30 are behind after 900 s, in two of the last three runs. The run that passed had time for only 14 releases, and the
-  others for 18 and 19. [Pulls are now some three times quicker](31-the-cap.md#whole-models-under-a-cap), and the cap held.
-- **`captured` on `channel`** (428 and 474; the other seven runs there passed): one boat is behind after 480 s. Both captured boats had the model, and each such liar on the way costs
-  three minutes or more. That is the likely cause, and was not traced.
+## Large crowds on links
+
+Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#two-stalls-on-links) has the figures.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| Every holder in a crowd made the same boat four offers a second | The last needy boats heard nothing else, and could lack a release for good | Offers that are not taken back off | `a_latecomer_is_not_drowned_by_a_crowds_offers` |
+| Among 900, calls are three minutes apart, and forgotten after one | A crowd's only relay can go unfed for over a minute | **Open.** A bound on the gap shortens the wait, but makes `a_liar_keeps_no_record_from_a_boat` fail, probably by a fault in gossip | |
+
+## The outside check's last open faults
+
+`capped` 304 and `captured` 428 and 474 were open for long. [65](65-boats-far-behind.md) has the runs, and [48](48-an-unkind-detector.md#what-was-left) the two bugs about the detector.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A boat far behind fetched the newest model, from which no older one can be built | Each refusal cost another model from shore | It fetches the oldest that will do | `one_model_is_enough_however_many_versions_the_detector_refuses` |
+| Under a cap, a small delta's schedule slowed every pull until that delta had reached the last boat. The rule against it had been removed with the old cap | Catching up took half as long again | The rule is back | `found/far-boats-refuse-the-newest.toml` |
+| A liar that said it had a model cost three minutes, at each of its neighbours and for each model | A boat waited 460 s for its second model | 40 s, and once for all models | `a_next_hop_that_has_the_model_must_send_it_soon_and_one_that_must_build_it_says_so` |
+| A boat that wavered between two models began its wait afresh each time | It never gave up on a liar (311347) | The wait only pauses | `a_wait_for_a_next_hop_adds_up_though_the_asking_pauses` |
+| A start took any marked version for one that the detector may have | A sound detector was stopped, at every start | The log lists what was offered | `but_a_restart_does_not_stop_a_detector_that_cannot_have_it` |
+| An `activate` that alters one model | The boat changed versions twice a minute, for ever | A growing pause | `a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_given_up` |
+| A relay kept a model for others after the fleet had forgotten it (forgetting 430) | Its manifest stayed for ten minutes more | It is let go | `a_model_is_not_kept_for_others_once_the_fleet_has_forgotten_it` |
 
 ## The wider swarm
 
@@ -465,7 +490,7 @@ In both, a boat's detector refuses the newest version, and the older model that 
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
-| A crowd repeated its reports faster than the channel could carry them, and so overheard none to charge to their share (1001631) | The air stayed jammed, and a model took 30 minutes to pass the relays | A late repeat leaves time for every neighbour to send | `a_crowds_reports_do_not_jam_the_air` |
+| A crowd repeated its reports faster than the channel could carry them, and so overheard none to charge to their share (1001631) | The air stayed jammed, and a model took 30 minutes to pass the relays | A repeat leaves time for every neighbour to send | `a_crowds_reports_do_not_jam_the_air` |
 | A crowd's adverts silenced its relay's, though the holder hears only the relay. Found while reading for the bug above | A pull might not begin for minutes | Only a boat as far from shore speaks for another | `though_a_crowd_behind_the_boat_says_the_same` |
 | An advert took the first eight streams in demand. This was the suspicion above | The rest went unadvertised for as long as those were wanted | They are drawn by lot | `though_neighbours_go_on_wanting_more_than_fit` |
 | Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |

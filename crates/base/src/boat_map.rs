@@ -40,6 +40,11 @@ impl<T> BoatMap<T> {
         self.entries.iter().map(|(boat, value)| (*boat, value))
     }
 
+    /// The same, for a caller that will read only a few.
+    pub fn entries(&self) -> &[(BoatId, T)] {
+        &self.entries
+    }
+
     pub fn insert(&mut self, boat: BoatId, value: T) {
         if let Some(old) = self.get_mut(boat) {
             *old = value;
@@ -58,7 +63,8 @@ impl<T> BoatMap<T> {
         self.note_places(0);
     }
 
-    fn place(&self, boat: BoatId) -> Option<usize> {
+    /// How many boats come before this one, if it is here.
+    pub fn place(&self, boat: BoatId) -> Option<usize> {
         self.places.get(usize::from(boat.0)).filter(|&&at| at != ABSENT).map(|&at| at.into())
     }
 

@@ -4,21 +4,30 @@ use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
 pub use driftnet_release::Hook;
-use driftnet_release::{BoatId, Record, Verified, Version};
-use driftnet_store::Job;
+use driftnet_release::{BoatId, Record, Stage, Verified, Version};
+use driftnet_store::{Job, JobError};
 use serde::{Deserialize, Serialize};
 
-/// The queue of all that a node asks for, but for frames. Each notice keeps its place among the outputs.
-#[derive(Default)]
-pub(crate) struct Outputs(VecDeque<Queued>);
+use crate::wire::Unsealed;
 
-enum Queued {
-    Output(Output),
+/// The queue of all that a node asks for, but for frames. Each notice keeps its place among the outputs.
+///
+/// `E` is for code that wraps a node and has events of its own.
+pub struct Outputs<E = Event>(VecDeque<Queued<E>>);
+
+enum Queued<E> {
+    Output(Output<E>),
     Notice(Notice),
 }
 
-impl Outputs {
-    pub fn push(&mut self, output: Output) {
+impl<E> Default for Outputs<E> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<E: From<Event>> Outputs<E> {
+    pub fn push(&mut self, output: Output<E>) {
         self.0.push_back(Queued::Output(output));
     }
 
@@ -27,7 +36,7 @@ impl Outputs {
     }
 
     /// The next output. Any notices ahead of it are dropped.
-    pub fn pop(&mut self) -> Option<Output> {
+    pub fn pop(&mut self) -> Option<Output<E>> {
         let Queued::Output(output) = self.0.pop_front()? else { return self.pop() };
         Some(output)
     }
@@ -45,12 +54,12 @@ impl Outputs {
         self.push(Output::Job(job));
     }
 
-    pub fn event(&mut self, event: Event) {
+    pub fn event(&mut self, event: E) {
         self.push(Output::Event(event));
     }
 
     pub fn disk_error(&mut self, error: &impl ToString) {
-        self.event(Event::DiskError { error: error.to_string() });
+        self.event(Event::DiskError { error: error.to_string() }.into());
     }
 
     pub fn answer(&mut self, ticket: Ticket, result: Result<(), String>) {
@@ -68,10 +77,13 @@ pub enum Notice {
     Report(Bytes),
     /// A new record has come from a neighbour. The job that saves it follows.
     Received(Verified<Record>),
-    /// The first save of a record has ended, or it was on the disk at the start. Its `Heard…` event follows.
-    Saved(Verified<Record>),
+    /// The first save of a stage has ended, or it was on the disk at the start. [`Event::HeardStage`] follows.
+    StageSaved(Stage),
     /// The operator handed in these new records. With a ticket, they are synced and its confirmation follows.
     HandedIn(Vec<Verified<Record>>, Option<Ticket>),
+    /// The ends of two jobs that only shore asks for.
+    NoteSaved(Result<(), JobError>),
+    Archived(Result<(), JobError>),
     /// The node has acted on all that it knows. This comes at least once a second.
     Reviewed {
         has_neighbours: bool,
@@ -83,10 +95,10 @@ pub enum Notice {
 /// `E` is for code that wraps a node and has events of its own.
 #[derive(Debug)]
 pub enum Output<E = Event> {
-    /// One datagram, to one neighbour or to all in range.
+    /// Seal it and send it, to one neighbour or to all in range.
     Send {
         to: Option<BoatId>,
-        datagram: Bytes,
+        datagram: Unsealed,
     },
     /// Run it on its lane, then call [`Node::handle_done`](crate::Node::handle_done).
     Job(Job),

@@ -30,7 +30,7 @@ pub fn run(input: &[u8]) {
     for part in parts(frames) {
         let [sender, pause, body @ ..] = part else { continue };
         let sender = BoatId((*sender).into());
-        match Body::parse(body.to_vec().into()) {
+        match Body::parse(body) {
             Some(Body::Messages(messages)) if sender.0.is_multiple_of(2) => {
                 station.hear(sender, Body::Messages(messages.into_iter().map(with_signatures).collect()))
             }
@@ -59,7 +59,7 @@ fn with_signatures(mut message: Message) -> Message {
 /// A part is too short for a symbol, so it gives a head, a byte to fill with, and how many to send in a row.
 fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
     let [head @ .., fill, count] = part else { return };
-    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse([head, &[*fill; SYMBOL_SIZE]].concat().into())
+    let Some(Body::Symbol(chunk, mut symbol)) = Body::parse(&[head, &[*fill; SYMBOL_SIZE]].concat()[..])
     else {
         return;
     };
@@ -170,7 +170,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
     let schedule =
         Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };
     let own =
-        Claim { score: 9, chunk: 4, xor: XorSet::NONE, state: ClaimState { revision: 0, is_claimed: true } };
+        Claim { score: 9, chunk: 4, state: ClaimState { revision: 0, is_claimed: true }, ..Claim::default() };
     tdma::Message::Beacon(Box::new(Beacon {
         tag: schedule.tag(),
         clock: milliseconds * 1000 / Beacon::TICK,
@@ -183,7 +183,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
         own,
         one_hop: vec![(BoatId(3), own)],
         two_hop: Vec::new(),
-        overlap_limit: None,
+        gap: None,
         schedule: Some(schedule),
     }))
     .into()

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftnet_node::{Event, Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
+use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
     detector::{Detector, Exit},
@@ -21,7 +22,7 @@ use super::{
 use crate::probe::Listener;
 
 pub struct Station {
-    pub node: driftnet_shore::Station,
+    pub node: shore::Station,
     pub id: BoatId,
     pub clock: Clock,
     pub udp: Udp,
@@ -50,7 +51,7 @@ impl Station {
                 match input {
                     Input::Done(done) => self.node.handle_done(self.clock.now(), done),
                     Input::Detector(exit) => self.finish_command(exit),
-                    Input::Diagnosis(diagnosis) => self.node.set_diagnosis(self.clock.now(), diagnosis),
+                    Input::Diagnosis(diagnosis) => self.node.set_diagnosis(diagnosis),
                     Input::Operator(call) => {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
@@ -102,11 +103,11 @@ impl Station {
 
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
-            if let Output::Event(driftnet_shore::Event::Node(Event::DiskError { error })) = &output {
+            if let Output::Event(shore::Event::Node(Event::DiskError { error })) = &output {
                 self.symptoms.note(Symptom::DiskError(error.clone()));
             }
             match output {
-                Output::Send { to, datagram } => self.udp.send(to, &datagram),
+                Output::Send { to, datagram } => self.udp.send(to, &datagram.seal()),
                 Output::Job(job) => self.workers.run(job),
                 Output::Detector(call) => {
                     if let Some(ok) = self.detector.start(call.clone()) {
@@ -125,11 +126,22 @@ impl Station {
                 Output::Submitted { ticket, result } => {
                     self.operator.confirm(ticket, result, &self.node, self.clock.now())
                 }
-                Output::Event(event) if event.needs_operator() => log::alert(&event),
+                Output::Event(event) if needs_operator(&event) => log::alert(&event),
                 Output::Event(event) => log::event(&event),
             }
         }
         self.workers.set_reverting(self.node.is_reverting());
+    }
+}
+
+fn needs_operator(event: &shore::Event) -> bool {
+    match event {
+        shore::Event::Audit { entry } => match &entry.action {
+            AuditAction::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
+            action => matches!(action, AuditAction::Alerted(_)),
+        },
+        shore::Event::Node(event) => matches!(event, Event::NothingToRun { .. } | Event::StopFailed { .. }),
+        event => matches!(event, shore::Event::CannotSign { .. }),
     }
 }
 

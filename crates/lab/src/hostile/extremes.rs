@@ -24,7 +24,7 @@ const CHANGES: usize = 4;
 /// Draws for one change. Many give a value that the field cannot hold.
 const TRIES: usize = 8;
 
-/// Of a message and of the strategy's inside it, or `None` for a symbol.
+/// A frame's first message, and the kind of its payload. A symbol has none.
 type Kind = Option<(u8, (u8, u8))>;
 
 /// The latest frame of each kind, with its sender.

@@ -9,8 +9,7 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
-use driftnet_node::{BundlePart, Frame, Ledger, Output, Retention, Settings, Time};
+use driftnet_node::{BundlePart, Frame, Ledger, Output, Retention, Settings, Time, wire::Unsealed};
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
@@ -218,18 +217,17 @@ impl Boat {
         }
         self.take_fix(world);
         let arriving = inbox.partition_point(|incoming| incoming.at < window.end);
-        let frames = inbox.drain(..arriving);
-        if let Some(attacker) = &mut self.attacker {
-            let own_turn = captured::run(attacker, self.station, window, frames, &mut self.sent);
-            self.jot(Notebook::take_events);
-            return inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at));
-        }
-        let own_turn = catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world)));
+        let frames = &inbox[..arriving];
+        let own_turn = match &mut self.attacker {
+            Some(attacker) => Ok(captured::run(attacker, self.station, window, frames, &mut self.sent)),
+            None => catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world))),
+        };
         let own_turn = own_turn.unwrap_or_else(|_| {
             self.kill();
             self.note([Happening::Exited { reason: "it panicked; see standard error".into() }]);
             Micros::MAX
         });
+        inbox.drain(..arriving);
         self.jot(Notebook::take_events);
         inbox.first().map_or(own_turn, |incoming| own_turn.min(incoming.at))
     }
@@ -245,10 +243,10 @@ impl Boat {
         self.attacker.iter_mut().for_each(|attacker| attacker.handle_position(Time(self.now), fix));
     }
 
-    fn serve(&mut self, frames: impl Iterator<Item = Incoming>, until: Micros, world: &World) -> Micros {
+    fn serve(&mut self, frames: &[Incoming], until: Micros, world: &World) -> Micros {
         let Some(mut daemon) = self.daemon.take() else { return Micros::MAX };
         self.react(&mut daemon, world);
-        for Incoming { at, packet, flips } in frames {
+        for &Incoming { at, ref packet, flips } in frames {
             self.catch_up(&mut daemon, at, world);
             self.now = self.now.max(at);
             if let Some(frame) = packet.frame.as_ref().filter(|_| flips.is_none()) {
@@ -399,16 +397,24 @@ impl Boat {
         }
     }
 
-    fn send(&mut self, to: Option<BoatId>, datagram: Bytes, daemon: &Daemon, world: &World) {
-        let mut frame = Frame::open(daemon.node.keyring(), &datagram).expect("a node sends sound frames");
+    /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
+    /// Tests check that for every frame.
+    fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
+        if cfg!(debug_assertions) {
+            let datagram = unsealed.seal();
+            assert_eq!(datagram.len(), unsealed.datagram_size());
+            assert_eq!(Frame::open(daemon.node.keyring(), &datagram), unsealed.clone().into_frame());
+        }
+        let (length, datagram) = (unsealed.datagram_size(), world.corrupts.then(|| unsealed.seal()));
+        let mut frame = unsealed.into_frame().expect("a node sends sound frames");
         let findings = [
             self.inspector.frame(&mut frame, world),
             self.inspector.rolled_back(self.disk_time(), &frame, world),
         ];
         self.note(findings.into_iter().flatten());
         self.jot(|notebook, _| notebook.sent(&frame));
-        let (to, length) = (to.map(|to| to.0.into()), datagram.len());
-        let packet = Arc::new(Packet { frame: Some(frame), datagram: world.corrupts.then_some(datagram) });
+        let to = to.map(|to| to.0.into());
+        let packet = Arc::new(Packet { frame: Some(frame), datagram });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
     }
 

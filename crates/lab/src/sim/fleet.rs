@@ -47,6 +47,7 @@ pub(super) struct SimFleet {
     /// When each boat next has something to do.
     due: Vec<Micros>,
     sent: Vec<Outgoing>,
+    goes_backwards: bool,
 }
 
 impl SimFleet {
@@ -76,6 +77,7 @@ impl SimFleet {
             inboxes: stations.clone().map(|_| Vec::new()).collect(),
             due: vec![0; stations.len()],
             sent: Vec::new(),
+            goes_backwards: false,
             provisioned: disk,
             world,
             signer,
@@ -138,9 +140,14 @@ impl SimFleet {
         let (window, world) = (start..self.now, &self.world);
         let all = self.boats.iter_mut().zip(&mut self.inboxes).zip(&mut self.due);
         let mut busy: Vec<_> = all.filter(|(_, due)| **due < window.end).collect();
+        // The fleet does not fit in the processor's cache. Turning back at each end finds some of it still there.
+        self.goes_backwards ^= true;
+        let turn = |busy: &mut [_]| self.goes_backwards.then(|| busy.reverse());
+        turn(&mut busy);
         busy.par_iter_mut().with_min_len(BATCH).for_each(|((boat, inbox), due)| {
             **due = boat.run(window.clone(), inbox, world);
         });
+        turn(&mut busy);
         for ((boat, _), _) in busy {
             self.sent.append(&mut boat.sent);
             for (at, event) in boat.lines.drain(..) {
@@ -181,7 +188,7 @@ impl Fleet for SimFleet {
         act(self.radio.medium())
     }
 
-    fn publish(&mut self, version: u32, base: u32, model: &Model, starts: bool) -> Result<()> {
+    fn publish(&mut self, version: u32, base: u32, model: &Model, refused_by: &[Station]) -> Result<()> {
         let version = Version(version);
         let (release, bundle) = self.signer.publish(version, Version(base), model, self.world.radio)?;
         self.world.add_model(&release, self.signer.model(version), model.hash())?;
@@ -190,7 +197,7 @@ impl Fleet for SimFleet {
             Part::Delta,
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()),
         );
-        self.world.duds.extend((!starts).then_some(version));
+        refused_by.iter().for_each(|&boat| self.boats[boat].stand_in.duds.push(version.0));
         self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }

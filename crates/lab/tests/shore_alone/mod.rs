@@ -38,6 +38,9 @@ pub fn key(boat: u16) -> Secret<role::Boat> {
     Secret::from_seed(Hash::of(&boat.to_le_bytes()).0)
 }
 
+/// The name under which every order is given.
+pub const OPERATOR: &str = "ada";
+
 pub struct ShoreAlone {
     pub node: Station,
     pub disk: Arc<MemoryDisk>,
@@ -90,20 +93,23 @@ impl ShoreAlone {
     /// `None` if the power was cut before the answer.
     pub fn order(&mut self, order: Order) -> Option<Result<(), String>> {
         self.answers.clear();
-        let ticket = self.node.order(self.time(), order);
+        let ticket = self.node.order_as(self.time(), order, Some(OPERATOR.into()));
         self.answer(ticket)
     }
 
     pub fn publish(&mut self, version: &Published) -> Option<Result<(), String>> {
         let bundle = BundlePart { records: version.records.clone(), chunks: version.chunks.clone() };
-        let ticket = self.node.submit(self.time(), bundle);
+        self.hand_in(bundle)
+    }
+
+    fn hand_in(&mut self, bundle: BundlePart) -> Option<Result<(), String>> {
+        let now = self.time();
+        let ticket = self.node.submit(now, bundle);
         self.answer(ticket)
     }
 
     pub fn submit(&mut self, record: &Verified<Record>) -> Option<Result<(), String>> {
-        let ticket =
-            self.node.submit(self.time(), BundlePart { records: vec![record.clone()], chunks: vec![] });
-        self.answer(ticket)
+        self.hand_in(BundlePart { records: vec![record.clone()], chunks: vec![] })
     }
 
     fn answer(&mut self, ticket: Ticket) -> Option<Result<(), String>> {
@@ -187,9 +193,8 @@ impl ShoreAlone {
     }
 
     pub fn receive(&mut self, message: Message) {
-        let body = Body::Messages(vec![message]);
-        self.node
-            .handle_frame(self.time(), &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body });
+        let (now, body) = (self.time(), Body::Messages(vec![message]));
+        self.node.handle_frame(now, &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body });
         self.carry_out();
     }
 
@@ -198,7 +203,8 @@ impl ShoreAlone {
     }
 
     fn tick(&mut self) {
-        self.node.handle_timeout(self.time());
+        let now = self.time();
+        self.node.handle_timeout(now);
         self.carry_out();
     }
 
@@ -217,7 +223,7 @@ impl ShoreAlone {
             while let Some(output) = self.node.poll_output() {
                 match output {
                     Output::Job(job) => jobs.push_back(job),
-                    Output::Send { datagram, .. } => self.overhear(&datagram),
+                    Output::Send { datagram, .. } => self.overhear(&datagram.seal()),
                     Output::Submitted { ticket, result } => self.answers.push((ticket, result)),
                     Output::Event(Event::Cohort { percent, boats, .. }) => {
                         self.cohorts.push((percent, boats.into_iter().collect()));
@@ -243,7 +249,8 @@ impl ShoreAlone {
         if cut {
             self.restart()
         } else {
-            self.node.handle_done(self.time(), done)
+            let now = self.time();
+            self.node.handle_done(now, done)
         }
         !cut
     }

@@ -1,7 +1,7 @@
 //! What shore needs of its node, beyond what a boat's driver does.
 
 use bytes::Bytes;
-use driftnet_base::{Rng, Time};
+use driftnet_base::{Radio, Rng, Time};
 use driftnet_release::{MissingList, Record, Stamp, Verified};
 use driftnet_store::Job;
 
@@ -13,6 +13,11 @@ impl Node {
     /// not taken.
     pub fn poll_notice(&mut self) -> Option<Notice> {
         self.out.pop_notice()
+    }
+
+    /// The time of the latest call.
+    pub fn now(&self) -> Time {
+        self.link.now
     }
 
     /// Brings the next review forward to now.
@@ -29,6 +34,10 @@ impl Node {
     /// The station's only source of randomness, so that one seed replays all that it does.
     pub fn rng(&mut self) -> &mut Rng {
         &mut self.link.rng
+    }
+
+    pub fn radio(&self) -> Radio {
+        self.link.radio
     }
 
     pub fn ticket(&mut self) -> Ticket {
@@ -55,16 +64,16 @@ impl Node {
 
     /// The latest missing-report list that this node has heard, and the stamp that the next must exceed.
     pub fn latest_list(&self) -> (Option<&MissingList>, Stamp) {
-        (self.router.missing_list(), self.router.stamp(self.ledger.trust()))
+        (self.router.flood.list(), self.router.flood.stamp(self.ledger.trust()))
     }
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.router.handle_missing_list(&mut self.link, self.ledger.trust(), signed);
+        self.router.flood.handle_list(&mut self.link, self.ledger.trust(), signed);
     }
 
     /// A shore that stands by attracts no reports, and relays them as a boat does.
     pub fn stand_by(&mut self, standing_by: bool) {
-        self.router.stand_by(standing_by);
+        self.router.relay.is_home = !standing_by;
     }
 }

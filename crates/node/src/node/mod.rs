@@ -102,10 +102,9 @@ impl Node {
         let reporter = (!at_shore)
             .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
         let installed = Installed::new(&contents, settings.retention.versions);
-        let may_have = contents.detector_may_have().cloned().collect();
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
-        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record.clone()));
+        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
         let vouching =
             Vouching::new(settings.key.clone(), settings.licence, ledger.trust().fleet(), link.rng.fork());
@@ -113,7 +112,7 @@ impl Node {
             table.add(&mut out, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(link.now, &ledger, may_have),
+            activator: Activator::new(link.now, &ledger, contents.detector_may_have),
             gossip: Gossip::new(&mut link, &ledger),
             transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
             installed,
@@ -178,11 +177,9 @@ impl Node {
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
+            Message::Search(adverts) => self.search.handle(link, ledger, from, adverts),
             _ => {
-                for report in self.router.handle(link, ledger.trust(), from, message) {
-                    out.notice(Notice::Report(report));
-                }
-                self.search.handle(link, ledger, from, message);
+                self.router.handle(link, out, ledger.trust(), from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {
                     self.hear(record);
                 }
@@ -231,12 +228,12 @@ impl Node {
                 if result.is_ok() {
                     link.gained_at = Some(now);
                     builder.handle_fetched(now, &chunk);
-                    self.search.handle_fetched(now);
+                    self.search.handle_fetched();
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
-            // The code that wraps the node asked for these.
-            Done::SaveNote(_) | Done::Archive(_) => {}
+            Done::SaveNote(result) => out.notice(Notice::NoteSaved(result)),
+            Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(out, release, result),
             Done::Build(_, result) => match builder.handle_built(link.now, out, installed, result) {
                 Some(Damage::Delta(release, chunks)) => table.lose(out, &release, Part::Delta, chunks.iter()),
@@ -375,12 +372,13 @@ impl Node {
             }
             let goals = Goals::of(installed, &stock, builder.is_starving());
             let next = goals.next.as_ref().filter(|_| gossip.awake());
-            let in_doubt = gossip.in_doubt(link);
+            let in_doubt = next.is_some() && gossip.in_doubt(link);
             activator.poll(link.now, out, ledger, installed, next, in_doubt);
             goals
         };
         let mut plan = builder.plan(out, installed, &stock, goals);
-        search.review(link, ledger, &plan, |release| is_at_hand(release, ledger, installed, table));
+        search
+            .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
         // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
         if !activator.is_changing() || activator.checking().is_some() {
             plan.ingredients.splice(..0, activator.checking().cloned());
@@ -396,7 +394,7 @@ impl Node {
 
     fn review_health(&mut self) {
         let Self { link, out, ledger, gossip, table, installed, activator, router, .. } = self;
-        router.review(link);
+        router.relay.review(link);
         let Some(reporter) = &mut self.reporter else {
             let (has_neighbours, in_doubt) = (link.neighbours.count() > 0, gossip.in_doubt(link));
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });

@@ -148,7 +148,7 @@ impl Bench {
             own: tdma::Claim::default(),
             one_hop: Vec::new(),
             two_hop: Vec::new(),
-            overlap_limit: None,
+            gap: None,
             schedule: Some(schedule),
         };
         for boat in [2, 3, 4] {
@@ -267,7 +267,7 @@ impl Bench {
                 Output::AbortDetector => self.call = None,
                 Output::Event(event) => self.events.push(event),
                 Output::Send { to, datagram } => {
-                    self.sent.push(datagram);
+                    self.sent.push(datagram.seal());
                     self.addressed.push(to);
                 }
                 Output::Sample(_) | Output::Submitted { .. } => {}

@@ -4,7 +4,7 @@ use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_transfer::{
     pull,
-    tdma::{self, Beacon, Claim, ClaimState, Needs, OverlapLimit, Params, Schedule, Subtree},
+    tdma::{self, Beacon, Claim, ClaimState, Gap, Needs, Params, Schedule, Subtree},
     unicast,
 };
 
@@ -25,6 +25,7 @@ fn beacon() -> Beacon {
         chunk: 6,
         xor: [5, 8].into_iter().collect(),
         state: ClaimState { revision: 0, is_claimed: true },
+        position: Some([1, 2, 3, 4, 5, 6].into()),
     };
     let params = Params {
         from: 1_000_000,
@@ -47,7 +48,7 @@ fn beacon() -> Beacon {
         own: claim,
         one_hop: vec![(TO, claim)],
         two_hop: vec![],
-        overlap_limit: Some(OverlapLimit { limit: Fraction(30), age: 4 }),
+        gap: Some(Gap { is_in_metres: true, width: 4200 }),
         schedule: Some(Schedule {
             stream: STREAM,
             coordinator: TO,
@@ -148,9 +149,9 @@ fn frames_of_messages_and_of_repair_symbols() {
     let (plain, coded) = (encode(XorSet::NONE, &[]), encode([129, 133].into_iter().collect(), &chunks[1..]));
     let body = |symbol: &Symbol| Body::Symbol(CHUNK, symbol.clone());
     let frames = [
-        ("hello and inventory", sealer.seal_messages(&gossip), Body::Messages(gossip)),
-        ("symbol 5", sealer.seal_symbol(CHUNK, &plain), body(&plain)),
-        ("symbol 5 with two chunks XORed in", sealer.seal_symbol(CHUNK, &coded), body(&coded)),
+        ("hello and inventory", sealer.messages(&gossip).seal(), Body::Messages(gossip)),
+        ("symbol 5", sealer.symbol(CHUNK, &plain).seal(), body(&plain)),
+        ("symbol 5 with two chunks XORed in", sealer.symbol(CHUNK, &coded).seal(), body(&coded)),
     ];
     let opened = frames.map(|(name, datagram, body)| {
         assert_eq!(Frame::open(&keyring, &datagram).unwrap().body, body);

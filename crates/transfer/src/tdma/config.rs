@@ -5,6 +5,9 @@ tuning! {
 
     /// Control slots in an election (journal 14).
     steps: usize = 12,
+    /// There are fewer if they would span more than this share of a round. Until a listener has heard some of the round,
+    /// it cannot say what it will lack (journal 67).
+    election_share: f64 = 0.8,
     /// The length of the first of them, of each later one, and of a slot outside the election, in frame times (journal 14).
     first_step_frames: f64 = 6.8,
     step_frames: f64 = 1.5,
@@ -16,10 +19,16 @@ tuning! {
 
     /// Under a cap, a run of symbols and the rest after it take at most this long together (journal 59).
     capped_period_ms: u64 = 400,
-    /// Runs take this much of what the cap allows, less this many frames for each clash. That leaves room for talk, and
-    /// for senders whose radios defer to each other, until one of them stops (journal 59).
-    cap_fill: f64 = 0.95,
-    cap_spare_frames: f64 = 30.0,
+    /// Runs take this much of what the cap allows, which leaves the rest for talk (journal 67).
+    cap_fill: f64 = 0.96,
+    /// Two senders' clocks differ, so short runs hold the air for longer than they should. A cap that allows `n` frames in
+    /// ten seconds therefore leaves at least `(cap_scant_frames / n)²` of them unused (journal 67).
+    cap_scant_frames: f64 = 125.0,
+    /// Short rounds are much election. So with chunks of `n` symbols, at least `cap_scant_symbols / n` is unused (journal 67).
+    cap_scant_symbols: f64 = 32.0,
+    /// A round's first rests have room for this many more frames between them. Senders whose radios defer to each
+    /// other spill into those, until one of them stops (journal 67).
+    cap_spare_frames: f64 = 45.0,
 
     // The coordinator.
 
@@ -86,7 +95,7 @@ tuning! {
     learn_interferers: bool = true,
     /// Whether a boat that has repeated too many chunks waits for a round in which nobody is jammed (journal 58).
     duty_cycle: bool = true,
-    /// The repeats that it is allowed for each chunk of the delta. Once through costs 1.4 copies of two (journal 58).
+    /// The repeats that it is allowed for each chunk of the delta. Once through costs 1.4 copies of two (journal 66).
     repeats_a_chunk: f64 = 0.25,
 
     // Beacons in one control slot. Most are for a whole neighbourhood together.
@@ -96,8 +105,8 @@ tuning! {
     most_first_beacons: f64 = 60.0,
     /// In a later step, from all the boats whose needs have changed (journal 12).
     changed_needs_beacons: f64 = 22.0,
-    /// A relay has a larger part of those quotas: its importance, to this power (journal 58).
-    relay_voice: f64 = 2.0,
+    /// A relay has up to this many times a usual boat's part of those quotas (journal 66).
+    loudest_voice: f64 = 5.0,
     /// From a boat whose own claim has changed (journal 12).
     own_claim_beacons: f64 = 1.5,
     /// From all of its neighbours (journal 14).

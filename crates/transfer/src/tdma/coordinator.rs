@@ -16,6 +16,8 @@ const ASSUMED_DELIVERY: f64 = 0.8;
 const LEAST_DELIVERY: f64 = 0.2;
 /// The margin is never more than this share of a round.
 const MOST_MARGIN: f64 = 0.4;
+/// The margin already lets a relay start this many frames late.
+const LATE_START: u32 = 5;
 /// One standard deviation above the median, and the samples that it takes to estimate that.
 const LUCKY: f64 = 0.84;
 const FEWEST_DELIVERIES: usize = 4;
@@ -122,19 +124,27 @@ impl Coordinator {
         ((needed / (1.0 - self.margin().min(MOST_MARGIN))) as u16).saturating_add(1)
     }
 
+    pub fn is_timed(&self) -> bool {
+        self.frame_times.len() > 0
+    }
+
     /// `None` until some listener has timed a batch.
     pub fn params(&self, from: u64, delay: u32) -> Option<Params> {
         let overhead = self.frame_time().saturating_sub(self.limits.nominal + NOISE);
+        let frame_time = self.frame_time().as_micros() as u32;
         let params = Params {
             from,
-            frame_time: self.frame_time().as_micros() as u32,
+            frame_time,
             delay,
             delivery: Fraction::nearest(self.planned_delivery()),
-            frames: self.frames_for_a_chunk(),
+            // A relay gets the end of a chunk that much late, and must still have time to pass it on.
+            frames: self
+                .frames_for_a_chunk()
+                .saturating_add((delay / frame_time).saturating_sub(LATE_START) as u16),
             overhead: overhead.as_micros().try_into().unwrap_or(u16::MAX),
             duty: self.limits.duty,
         };
-        (self.frame_times.len() > 0).then(|| self.limits.clamp(params))
+        self.is_timed().then(|| self.limits.clamp(params))
     }
 
     /// Better parameters to begin at `from`, if there are any worth the change.

@@ -25,6 +25,8 @@ pub(super) struct Delivery {
     /// Whether this boat alone is sending to it in this round, and at the full pace.
     pub is_clear: bool,
     had_a_clear_round: bool,
+    /// Whether it has spoken late enough in this round to have had a figure.
+    pub has_reported: bool,
     /// Such rounds in a row of which it has reported nothing.
     unheard: u8,
 }
@@ -43,10 +45,6 @@ impl Delivery {
         self.unheard >= UNHEARD_ROUNDS
     }
 
-    pub fn latest(&self) -> Option<f64> {
-        self.this_round.or(self.earlier[0]).map(Fraction::get)
-    }
-
     pub fn median(&self) -> Option<f64> {
         self.ranked[ROUNDS / 2].map(Fraction::get)
     }
@@ -60,7 +58,7 @@ impl Delivery {
 
     pub fn end_round(&mut self) {
         let was_clear = std::mem::take(&mut self.is_clear);
-        if was_clear {
+        if std::mem::take(&mut self.has_reported) && was_clear {
             self.unheard = if self.is_listening() { 0 } else { self.unheard.saturating_add(1) };
         }
         if self.is_listening() {

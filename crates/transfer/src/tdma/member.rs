@@ -3,17 +3,18 @@
 use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, crowd};
 
 use super::{
-    Beacon, Config, Message,
+    Beacon, Config, Gap, Message,
     arrivals::Arrivals,
     beacons::BeaconTimer,
     delegates,
     delivery::WorstDelivery,
+    duty_cycle::DutyCycle,
     election::{Election, Situation},
     guard::{self, PromiseCheck},
+    interferers::{Interferer, Interferers},
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
-    reuse::{DutyCycle, Interferer, Interferers},
     timing::{Heard, Timing},
     topology::Topology,
     transmit::{self, Turn},
@@ -40,6 +41,8 @@ const BLIND_CLAIMS: f64 = 2.0;
 /// is long, since a schedule that is busy with needier boats is doing right.
 const DESERTED_AFTER: u8 = 12;
 const HUNGRY_AFTER: f64 = 4.0;
+/// The rounds that a chunk usually takes.
+const BUSY_FOR: u8 = 3;
 /// After this many turns in a row in which no symbol was ready, the disk is too slow for the schedule. The boat then
 /// takes only one turn in so many, since a boat that has a turn answers no pull.
 const EMPTY_TURNS: u8 = 3;
@@ -60,7 +63,6 @@ pub(super) struct Member {
     utility: Utility,
     promises: PromiseCheck,
     worst_delivery: WorstDelivery,
-    interferers: Interferers,
     duty_cycle: DutyCycle,
     since: Since,
     pub deadline: Time,
@@ -80,12 +82,17 @@ pub(super) struct Member {
     has_won: bool,
     pub turn: Option<Turn>,
     empty_turns: u8,
-    /// The sender that this round's turn might be slowed by, until it is.
+    /// The sender that this round's turn might be slowed by, and whether it has been.
     suspect: Option<Interferer>,
+    is_slowed: bool,
+    /// A neighbour that has a turn, with its gap. And one whose turn we have heard being slowed.
+    trial: Option<(BoatId, Gap)>,
+    slow_sender: Option<BoatId>,
 }
 
 /// Rounds since each thing last happened.
 struct Since {
+    joined: u8,
     /// This boat had something to give; a neighbour had; any boat had, as far as we have heard.
     gave: u8,
     neighbour_gave: u8,
@@ -113,9 +120,16 @@ impl Member {
             timing,
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
-            interferers: Interferers::default(),
             duty_cycle: DutyCycle::default(),
-            since: Since { gave, neighbour_gave: u8::MAX, anyone_gave, served: 0, heard: 0, fed: 0 },
+            since: Since {
+                joined: 0,
+                gave,
+                neighbour_gave: u8::MAX,
+                anyone_gave,
+                served: 0,
+                heard: 0,
+                fed: 0,
+            },
             deadline: cx.now,
             volunteers_for: 0,
             speaks: is_coordinator,
@@ -123,11 +137,14 @@ impl Member {
             prediction: Prediction::default(),
             needs_changed: true,
             plan: Plan::default(),
-            election: Election::new(cx.id),
+            election: Election::new(cx.id, cx.position),
             has_won: false,
             turn: None,
             empty_turns: 0,
             suspect: None,
+            is_slowed: false,
+            trial: None,
+            slow_sender: None,
         };
         member.open_election(cx);
         Some(member)
@@ -149,9 +166,19 @@ impl Member {
         self.since.served <= 1 || !self.prediction.needs.chunks.is_empty() && !self.is_starved()
     }
 
+    /// Whether it is taking the air here. A schedule can stand idle while boats fetch something more urgent.
+    pub fn is_busy(&self) -> bool {
+        self.is_engaged() && (self.since.served <= 1 || self.since.heard <= BUSY_FOR)
+    }
+
     /// Whether any boat, however far off, is known to have had something to give lately.
     pub fn is_live(&self) -> bool {
         self.since.anyone_gave < IDLE_AFTER / 2
+    }
+
+    /// A boat that asks early on has only yet to hear of the schedule, and an answer would jam its first rounds.
+    pub fn may_answer_a_pull(&self) -> bool {
+        self.turn.is_none() && self.since.joined > DESERTED_AFTER / 2
     }
 
     fn is_starved(&self) -> bool {
@@ -206,9 +233,12 @@ impl Member {
         }
         if let Some((number, code_length)) = steady
             && self.promises.has_a_say(from, &self.utility)
-            && transmit::check_pace(cx, &self.timing, from, number, code_length)
-            && self.turn.is_some()
+            && let Some(is_slowed) = transmit::check_pace(cx, &self.timing, from, number, code_length)
         {
+            self.slow_sender = self.slow_sender.or(is_slowed.then_some(from));
+            if self.turn.is_none() {
+                return;
+            }
             // Two neighbours both won. Any rule will do that they agree on, and that varies.
             let lot = |boat: BoatId| boat.0 ^ self.timing.round.span.start as u16;
             if lot(from) > lot(cx.id) {
@@ -271,8 +301,7 @@ impl Member {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
         }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
-        self.suspect =
-            self.has_won.then(|| self.election.likeliest_interferer(topology, &self.interferers)).flatten();
+        (self.suspect, self.is_slowed) = (self.election.nearest_winner().filter(|_| self.has_won), false);
         // Under a cap a batch seldom fits between two rests, so the probe's timing stands.
         let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
@@ -306,7 +335,7 @@ impl Member {
     /// Judges the round that is ending.
     fn end_round(&mut self, cx: &mut Context, topology: &mut Topology, arrivals: &mut Arrivals) {
         note!(cx, "round", self.outcome(topology), micros = self.timing.round.length());
-        self.promises.end_round(cx.now, topology, arrivals, self.timing.round.slots);
+        self.promises.end_round(cx.now, topology, arrivals, &self.timing.round);
         self.utility.now = cx.now;
         topology
             .peers
@@ -317,11 +346,23 @@ impl Member {
         if let Some(coordinator) = &mut self.timing.coordinator {
             coordinator.worst_delivery = self.worst_delivery.get().get();
         }
-        self.interferers.end_round(self.suspect, self.timing.rounds_in_a_lease());
+        self.learn_interferers(&mut topology.interferers, arrivals);
         arrivals.clear();
-        let Since { gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
-        for rounds in [gave, neighbour_gave, anyone_gave, served, heard, fed] {
+        let Since { joined, gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
+        for rounds in [joined, gave, neighbour_gave, anyone_gave, served, heard, fed] {
             *rounds = rounds.saturating_add(1);
+        }
+    }
+
+    fn learn_interferers(&mut self, interferers: &mut Interferers, arrivals: &Arrivals) {
+        let slow_sender = self.slow_sender.take();
+        if let Some((sender, gap)) = self.trial.take().filter(|_| self.config.learn_interferers)
+            && (slow_sender == Some(sender) || guard::showed(arrivals, sender))
+        {
+            interferers.learn(gap, slow_sender == Some(sender));
+        }
+        if self.has_won && self.config.learn_interferers {
+            interferers.end_turn(self.suspect.filter(|_| self.is_slowed).map(|it| it.boat));
         }
     }
 
@@ -366,20 +407,31 @@ impl Member {
     }
 
     fn open_election(&mut self, cx: &mut Context) {
-        self.election = Election::new(cx.id);
+        self.election = Election::new(cx.id, cx.position);
         self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
         cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
     }
 
     fn take_step(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals, step: usize) {
-        self.election.step = step;
+        let steps = self.timing.round.steps().count();
+        (self.election.step, self.election.steps_left) = (step, steps.saturating_sub(step + 1));
         let is_delegate = topology.role.is_delegate || self.timing.coordinator.is_some();
         self.speaks = is_delegate || self.volunteers_for > 0;
+        if step > 0 && !self.speaks && !self.election.own.state.is_claimed {
+            // A listener has nothing to say or decide until the election closes.
+            self.timing.age_news();
+            return self.timer.await_step(
+                cx.rng,
+                &self.timing.round,
+                self.timing.clock.read(cx.now),
+                step + 1,
+            );
+        }
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
         let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
         let may_claim = step > 0
             && (is_delegate || self.speaks && self.since.heard > STALLED_AFTER)
-            && (bids_were_heard || cx.speaks(BLIND_CLAIMS / self.config.steps as f64));
+            && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
         let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology));
         self.timer.take_step(cx.rng, &self.timing.round, now, step, beacons);
@@ -415,10 +467,10 @@ impl Member {
         self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
         self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
         self.prediction = prediction;
-        let (plan, utility, interferers) = (&self.plan, &self.utility, &self.interferers);
-        let most_jammed = self.duty_cycle.most_jammed(&self.config, utility.layout.chunks);
+        let (plan, utility) = (&self.plan, &self.utility);
+        let most_jammed = self.duty_cycle.most_jammed(&topology.peers, utility);
         let had_claimed = self.election.own.state.is_claimed;
-        self.election.decide(Situation { topology, plan, utility, interferers, most_jammed, may_claim });
+        self.election.decide(Situation { topology, plan, utility, most_jammed, may_claim });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
@@ -438,7 +490,10 @@ impl Member {
         let (is_first_step, own) = (self.election.step == 0, self.election.own);
         // One strait that misses a change of parameters cuts off all that is behind it.
         let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
-        let describes = self.timing.is_news() || warns || is_first_step && topology.speaks(cx, DESCRIPTIONS);
+        let has_not_joined = |peer: &Peer| peer.is_presumed && peer.silent > 0 && peer.is_delegate;
+        let invites = topology.peers.iter().any(has_not_joined) || self.timing.is_renewal_overdue();
+        let describes =
+            self.timing.is_news() || warns || is_first_step && (invites || topology.speaks(cx, DESCRIPTIONS));
         let [one_hop, two_hop] = self.election.claims_to_repeat(&self.config, topology);
         let beacon = Beacon {
             tag: self.timing.schedule.tag(),
@@ -452,7 +507,7 @@ impl Member {
             own,
             one_hop,
             two_hop,
-            overlap_limit: self.interferers.limit(),
+            gap: self.suspect.map(|it| it.gap),
             schedule: describes.then_some(self.timing.schedule),
         };
         (self.needs_changed, self.election.bid) = (false, own.score);
@@ -486,6 +541,8 @@ impl Member {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
         }
         peer.hear(beacon, &self.utility);
+        peer.delivery.has_reported |=
+            self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
         if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {
             peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };
@@ -510,9 +567,7 @@ impl Member {
                 .into_iter()
                 .for_each(|delivery| coordinator.hear_delivery(from, delivery));
         }
-        if let Some(limit) = beacon.overlap_limit.filter(|_| self.config.learn_interferers) {
-            self.interferers.hear(limit);
-        }
+        self.trial = beacon.gap.map(|gap| (from, gap)).or(self.trial);
         if cx.neighbours.is_further_out(from) {
             self.worst_delivery.hear(beacon.worst_delivery);
         }
@@ -526,14 +581,11 @@ impl Member {
             return;
         }
         note!(cx, "collision", "slowed_by_an_interferer", late = late);
-        if let Some(interferer) = self.suspect.take() {
-            if self.config.learn_interferers {
-                self.interferers.slowed_by(interferer);
-            }
-            self.turn.take_if(|_| interferer.is_stronger);
-        } else if cx.radio.is_capped() && cx.rng.f64() < STOPS_UNDER_A_CAP {
+        let is_weaker = self.suspect.filter(|_| !self.is_slowed).map(|it| it.is_stronger);
+        if is_weaker.unwrap_or_else(|| cx.radio.is_capped() && cx.rng.f64() < STOPS_UNDER_A_CAP) {
             self.turn = None;
         }
+        self.is_slowed = true;
     }
 
     fn set_deadline(&mut self, cx: &Context) {

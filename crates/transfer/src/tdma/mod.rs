@@ -7,7 +7,7 @@
 //!   in step, and `member` takes each boat through its rounds.
 //! - **Electing.** Each boat makes a `prediction` of its needs from the `arrivals` so far, and sends it in `beacons`. From
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
-//! - **Sending.** The winners `transmit`. `reuse` keeps them apart, and `delivery` fits rounds to the worst place.
+//! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to the worst place.
 //! - **Distrust.** Nothing in a beacon is signed. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`](crate::pull) moves whatever no schedule does.
@@ -19,8 +19,10 @@ mod config;
 mod coordinator;
 mod delegates;
 mod delivery;
+mod duty_cycle;
 mod election;
 mod guard;
+mod interferers;
 mod latency;
 mod limits;
 mod member;
@@ -29,7 +31,6 @@ mod peer;
 mod plan;
 mod prediction;
 mod probe;
-mod reuse;
 mod round;
 mod samples;
 mod subtree;
@@ -55,9 +56,7 @@ use self::{
 };
 pub use self::{
     config::Config,
-    messages::{
-        Beacon, Claim, ClaimState, Delegate, Message, Needs, OverlapLimit, Params, Schedule, Subtree,
-    },
+    messages::{Beacon, Claim, ClaimState, Delegate, Gap, Message, Needs, Params, Schedule, Subtree},
 };
 use crate::{
     Context, Input, Payload, Strategy, SymbolId,
@@ -67,6 +66,9 @@ use crate::{
 /// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
 const FEWEST_CHUNKS: usize = 3;
 const FEWEST_SYMBOLS: u16 = 50;
+/// Under a cap, a schedule slows every pull until its own delta has reached the last boat. So a delta with fewer chunks
+/// to go than this is pulled if other streams are wanted too.
+const FEWEST_CHUNKS_UNDER_A_CAP: u16 = 7;
 /// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
 const PROBE_LASTS: Duration = millis(600);
 /// Neighbours' probes get at most half of the time, once they have used up this much.
@@ -176,7 +178,7 @@ impl Tdma {
         Shared {
             stream: self.member.as_ref().map(Member::stream),
             is_paused: self.probe.is_some() || now < self.quiet_until,
-            is_busy: self.is_engaged(),
+            is_busy: self.member.as_ref().is_some_and(Member::is_busy),
             is_full: self.is_engaged() && now < self.air_for_pulls.ready_at(),
         }
     }
@@ -241,7 +243,9 @@ impl Tdma {
             how,
             coordinator = coordinator.0,
             frames = params.frames,
-            frame_time = params.frame_time
+            frame_time = params.frame_time,
+            latency = timing.schedule.latency,
+            delay = params.delay
         );
         let is_new_stream = !self.carries(stream);
         (self.member, self.probe, self.quiet_until) = (Member::new(cx, self.config, timing), None, cx.now);
@@ -305,11 +309,11 @@ impl Tdma {
         let symbols = cx.chunks.code(ask.chunk).map_or(0, |code| ask.missing.min(code.needed));
         let is_charged = self.is_engaged() && (is_for_us || is_carried);
         let has_room = !is_charged || self.air_for_pulls.take(cx.now, self.pull_cost(cx, symbols));
-        let has_turn = is_carried && self.member.as_ref().is_some_and(|member| member.turn.is_some());
+        let must_wait = is_carried && self.member.as_ref().is_some_and(|member| !member.may_answer_a_pull());
         if !is_for_us {
             return;
         }
-        if !has_room || has_turn || self.shared(cx.now).is_paused {
+        if !has_room || must_wait || self.shared(cx.now).is_paused {
             return note!(cx, "not_sent", "no_air_for_a_pull", chunk = ask.chunk.number);
         }
         if self.is_worth_a_schedule(cx, ask) {
@@ -332,7 +336,11 @@ impl Tdma {
         let is_free = !self.carries(chunk.stream) && !self.is_engaged() && !self.pull.is_answering();
         // Two schedules rest at different times, so a station between them would be over a cap.
         let would_break_a_cap = cx.radio.is_capped() && self.member.as_ref().is_some_and(Member::is_live);
+        let would_starve_others = cx.radio.is_capped()
+            && lacking < FEWEST_CHUNKS_UNDER_A_CAP
+            && !self.pull.is_only_demand(chunk.stream);
         is_free
+            && !would_starve_others
             && !would_break_a_cap
             && cx.now >= self.probe_at
             && cx.chunks.offers(chunk)

@@ -20,9 +20,15 @@ use crate::{Class, Code, Context, Payload, SymbolId};
 pub(super) const BATCH: u8 = 40;
 /// A longer one would break the least cap by itself. So on a radio that slow, the nominal rate is believed.
 const LONGEST_CAPPED_BATCH: Duration = seconds(1);
+/// Batches deafen the first hop, so a lone relay at the second has this long to fetch the manifest from it, for
+/// each chunk that the manifest lists.
+const MANIFEST_FIRST: Duration = millis(30);
+const MOST_LISTED: u16 = 64;
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
 const PING_EVERY: Duration = millis(6);
+/// The link to the boat that asked may have faded, so this many others are tried.
+const MOST_UNANSWERED: u8 = 4;
 /// A boat answers pings and batches only this often, once it has used up what it can save.
 const ANSWER_EVERY: Duration = millis(50);
 pub(super) const ANSWERS_SAVED: Duration = seconds(60);
@@ -85,6 +91,8 @@ pub(super) struct Probe {
     code: Code,
     coordinator: Coordinator,
     pings: Pings,
+    /// How many boats have not answered them.
+    unanswered: u8,
     only_pings: bool,
     /// When the first batch went, and how many symbols have.
     began: Time,
@@ -111,7 +119,19 @@ impl Probe {
             cached.iter().for_each(|params| coordinator.hear_delivery(cx.id, params.delivery));
         }
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
-        Some(Self { chunk, code, coordinator, pings, only_pings, began: cx.now, sent: 0, wake_at: cx.now })
+        let chunks = if only_pings { 0 } else { cx.chunks.stream(chunk.stream)?.layout.chunks };
+        let began = cx.now + MANIFEST_FIRST * chunks.min(MOST_LISTED).into();
+        Some(Self {
+            chunk,
+            code,
+            coordinator,
+            pings,
+            unanswered: 0,
+            only_pings,
+            began,
+            sent: 0,
+            wake_at: began,
+        })
     }
 
     pub fn hear(&mut self, cx: &Context, from: BoatId, message: &Message) {
@@ -138,12 +158,18 @@ impl Probe {
         self.wake_at = cx.now + PING_EVERY;
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
         let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.code.needed;
+        if self.pings.are_enough() && self.pings.latency().is_none() && self.unanswered < MOST_UNANSWERED {
+            let other = cx.rng.choice(cx.neighbours.iter().map(|(boat, _)| boat).collect::<Vec<_>>());
+            (self.pings, self.unanswered) = (Pings::new(other.unwrap_or(cx.id)), self.unanswered + 1);
+        }
         if is_late && self.sent.is_multiple_of(BATCH.into()) && !self.pings.are_enough() {
             self.began += PING_EVERY;
             cx.broadcast(&self.pings.ping(cx.now));
             return true;
         }
         let whole = self.coordinator.frames_for_a_chunk().min(self.code.length);
+        // A short chunk has only a batch or two, whose timings may all be lost. It is then sent again.
+        let whole = if self.coordinator.is_timed() { whole } else { (2 * whole).min(self.code.length) };
         let goes_on = !self.only_pings && self.sent < whole && cx.chunks.offers(self.chunk);
         if goes_on && is_ready {
             self.send_batch(cx, whole);

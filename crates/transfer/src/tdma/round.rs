@@ -18,6 +18,13 @@ use super::{Config, Params, Schedule};
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
 /// than symbols do.
 const BEACONS_A_FRAME: f64 = 9.0;
+/// The steps are tuned for rounds of this many frames. A shorter round loses less by a wrong choice, and has shorter ones.
+const USUAL_ROUND: f64 = 1000.0;
+const LEAST_SCALE: f64 = 0.75;
+/// Under a cap, two senders that defer to each other have found that out after this many runs.
+const EARLY_RESTS: usize = 3;
+/// A bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
+const FEWEST_STEPS: u32 = 5;
 
 pub(super) struct Round {
     pub span: Range<u64>,
@@ -44,15 +51,18 @@ impl Round {
     }
 
     fn new(config: &Config, params: Params, start: u64) -> Self {
-        let (frame, steps) = (u64::from(params.frame_time), config.steps as u32);
+        let frame = u64::from(params.frame_time);
         let few = u64::from(params.delay).div_ceil(frame) as u32;
+        let steps_that_fit = (f64::from(params.frames) * config.election_share) as u32 / few.max(1);
+        let steps = steps_that_fit.max(FEWEST_STEPS).min(config.steps as u32);
         let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
         let duty = params.duty.get();
         let run_ms =
             if duty < 1.0 { config.capped_period_ms as f64 * duty } else { config.open_slot_every_ms as f64 };
         let parts = body.min((f64::from(body) * frame as f64 / (run_ms * 1000.0)).ceil() as u32);
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
-        let frames_of = |step| if step == 0 { config.first_step_frames } else { config.step_frames };
+        let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(LEAST_SCALE, 1.0);
+        let frames_of = |step| scale * if step == 0 { config.first_step_frames } else { config.step_frames };
         let election = (0..steps).map(|step| (body + step * few, frames_of(step)));
         let (mut control, mut silent) = (Vec::<ControlSlot>::new(), 0);
         for (slots_before, frames) in open.chain(election) {
@@ -60,7 +70,10 @@ impl Round {
             let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
             let run =
                 f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;
-            let rest = run * (1.0 / duty - 1.0);
+            let is_early = duty < 1.0 && control.len() < EARLY_RESTS;
+            let spare =
+                if is_early { config.cap_spare_frames * frame as f64 / EARLY_RESTS as f64 } else { 0.0 };
+            let rest = (run + spare) / duty - run;
             let length = if slots_before >= body { air / duty + rest } else { air.max(rest) } as u64
                 + 2 * config.guard_us;
             silent += length;

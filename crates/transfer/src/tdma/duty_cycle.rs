@@ -1,0 +1,62 @@
+//! No link may carry a delta twice, and once through costs 1.4. The election cares only for time,
+//! and on a thin fleet one relay can end up sending every chunk twice, once to each half of its listeners. So a boat
+//! that has repeated too many chunks waits for a round in which they can all hear it.
+
+use driftnet_base::BitSet;
+
+use super::{peer::Peer, utility::Utility};
+
+/// In a delta of a few chunks, one unlucky round is no reason for a limit.
+const FEWEST_ALLOWED: f64 = 2.0;
+
+/// The most of its utility that other winners may jam once the limit holds, even weaker ones.
+const TOLERATED: f64 = 0.1;
+
+#[derive(Default)]
+pub(super) struct DutyCycle {
+    sent: BitSet,
+    /// Rounds spent on chunks that this boat had sent before.
+    repeats: f64,
+}
+
+impl DutyCycle {
+    /// This boat is about to send so much of a round of this chunk.
+    pub fn sends(&mut self, chunk: u16, share: f64) {
+        self.repeats += if self.sent.insert(chunk) { 0.0 } else { share };
+    }
+
+    /// The share of this boat's utility that other winners may jam, if there is a limit. Chunks that it has sent, and that
+    /// a neighbour missed, count as repeats already.
+    pub fn most_jammed(&self, peers: &[Peer], utility: &Utility) -> Option<f64> {
+        let listeners = peers.iter().filter(|peer| !peer.is_deaf(utility));
+        let owed = listeners.map(|peer| peer.needs.chunks.count_common(&self.sent)).max().unwrap_or(0);
+        let allowed = (utility.config.repeats_a_chunk * f64::from(utility.layout.chunks)).max(FEWEST_ALLOWED);
+        (utility.config.duty_cycle && self.repeats + owed as f64 > allowed).then_some(TOLERATED)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tdma::testing::{peer, utility};
+
+    /// Whether a boat is held back after sending these chunks, beside a neighbour that lacks those.
+    fn is_held_back(sent: impl Iterator<Item = u16>, lacked: impl Iterator<Item = u16>) -> bool {
+        let mut duty = DutyCycle::default();
+        sent.for_each(|chunk| duty.sends(chunk, 1.0));
+        duty.most_jammed(&[peer(1, &[], &Vec::from_iter(lacked))], &utility()).is_some()
+    }
+
+    #[test]
+    fn a_boat_may_repeat_one_chunk_in_ten_and_not_every_other() {
+        let all = 0..utility().layout.chunks;
+        assert!(!is_held_back(all.clone().chain(all.clone().step_by(10)), 0..0));
+        assert!(is_held_back(all.clone().chain(all.step_by(2)), 0..0));
+    }
+
+    #[test]
+    fn a_chunk_that_a_neighbour_missed_counts_before_it_is_repeated() {
+        let all = 0..utility().layout.chunks;
+        assert!(is_held_back(all.clone(), all.clone().step_by(2)) && !is_held_back(0..1, all));
+    }
+}
