@@ -18,7 +18,7 @@ no longer waits for a version that failed on such a boat, and such a story alway
 
 ## What it found
 
-No boat ran wrong bytes, panicked or broke a safety promise outside the stated exceptions. [bugs.md](bugs.md#the-wider-swarm) has the five bugs.
+No boat ran wrong bytes or panicked. One step back, 1006391, is outside the stated exceptions, and is still open. [bugs.md](bugs.md#the-wider-swarm) has the five bugs.
 
 The worst was **a crowd that jammed itself for good**. A boat keeps to its share by what it overhears, and frames that collide are overheard by nobody. So 312 boats
 with reports to repeat sent 510 frames a second, 2.6 times what the channel holds, and their relays heard nothing of shore for half an hour.
@@ -46,6 +46,7 @@ All are `driftnet-lab swarm --from FIRST --seeds N`, built with overflow checks.
 | to 1,004,499 | 4efc41f, 974315f | 1004298 |
 | to 1,005,499 | 9a52c2c | 1005307 |
 | to 1,005,999 | d451ff5 | 1005661 |
+| to 1,006,499 | f882a2a | 1006391 |
 | 115 crowds, picked from 2,000,000 on | 974315f | None |
 | 2,516 small fleets with many faults of detectors and disks, picked from 3,000,000 to 3,039,999 | 974315f | 12. Judged again at 9a52c2c, only 3013273 |
 
@@ -56,6 +57,8 @@ About one seed in 750. They are left in the draw.
 - **Megabytes of backlog on a slow or capped channel settle late** (1000238, 1001352, 1002332, 1003102). Whole models go by pull, at a third of the cap or far less. 1002332 takes
   3,018 s of the 2,280 allowed, and 1000238, under a cap of 0.2, is not done in two hours.
 - **The same backlogs break the cap** (1002894, 1004298, 1005307, 1005661, and 1000238 under other seeds): 58% under 0.5, and up to 30% under 0.2.
+- **1006391 breaks promise 4.** A boat on version 3 restarts with a detector that hangs. The rollback of version 2, which the detector left two minutes before, then begins a revert:
+  the detector is stopped, and the boat later runs version 1. It seems that a start takes the older fallbacks for versions that the detector may have.
 - **3013273 is the lab's fault.** Every station restarted with a rollback that its failing disk had not taken, and the lab goes on believing that shore knows it.
 
 ## What the new draw allows
