@@ -58,7 +58,7 @@ About one seed in 750. They are left in the draw.
   3,018 s of the 2,280 allowed, and 1000238, under a cap of 0.2, is not done in two hours.
 - **The same backlogs break the cap** (1002894, 1004298, 1005307, 1005661, and 1000238 under other seeds): 58% under 0.5, and up to 30% under 0.2.
 - **1006391 breaks promise 4.** A boat on version 3 restarts with a detector that hangs. The rollback of version 2, which the detector left two minutes before, then begins a revert:
-  the detector is stopped, and the boat later runs version 1. It seems that a start takes the older fallbacks for versions that the detector may have.
+  the detector is stopped, and the boat later runs version 1. A start takes every fallback for a version that the detector may have, since going back to one writes nothing. The checker does not.
 - **3013273 is the lab's fault.** Every station restarted with a rollback that its failing disk had not taken, and the lab goes on believing that shore knows it.
 
 ## What the new draw allows
