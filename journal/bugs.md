@@ -460,6 +460,7 @@ order of their numbers, so that a stream may go unadvertised while many are want
 
 The audit log did not say who had ordered a retry, though it did for every other order. That showed when three ways of writing a record's entry became one.
 `every_order_is_audited_under_the_name_of_whoever_gave_it` failed before the fix.
+
 ## Large crowds on links
 
 Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#two-stalls-on-links) has the figures.
@@ -469,7 +470,6 @@ Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#
 | Every holder in a crowd made the same boat four offers a second | The last needy boats heard nothing else, and could lack a release for good | Offers that are not taken back off | `a_latecomer_is_not_drowned_by_a_crowds_offers` |
 | Among 900, calls are three minutes apart, and forgotten after one | A crowd's only relay can go unfed for over a minute | **Open.** A bound on the gap shortens the wait, but makes `a_liar_keeps_no_record_from_a_boat` fail, probably by a fault in gossip | |
 
-## Open faults in the outside check
 ## The outside check's last open faults
 
 `capped` 304 and `captured` 428 and 474 were open for long. [65](65-boats-far-behind.md) has the runs, and [48](48-an-unkind-detector.md#what-was-left) the two bugs about the detector.
@@ -488,3 +488,14 @@ Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#
 
 [A search](63-a-search-for-attacks.md) found that one captured boat can stop a release on a channel. That entry lists each wrong rule, and the tests are in `the_best_attacks_stay_mended`.
 They are mended only with `signed_talk`, which is off by default. With it, two attacks still slow a small release by 45 to 80% in some places.
+## The wider swarm
+
+[64](64-a-wider-swarm.md) has the runs, and the failures that are still open.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A crowd repeated its reports faster than the channel could carry them, and so overheard none to charge to their share (1001631) | The air stayed jammed, and a model took 30 minutes to pass the relays | A repeat leaves time for every neighbour to send | `a_crowds_reports_do_not_jam_the_air` |
+| A crowd's adverts silenced its relay's, though the holder hears only the relay. Found while reading for the bug above | A pull might not begin for minutes | Only a boat as far from shore speaks for another | `though_a_crowd_behind_the_boat_says_the_same` |
+| An advert took the first eight streams in demand. This was the suspicion above | The rest went unadvertised for as long as those were wanted | They are drawn by lot | `though_neighbours_go_on_wanting_more_than_fit` |
+| Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |
+| A removal that the disk refused was never tried again (1000577) | A delta or model stayed until the next start | It is tried again after 10 s | `found/a-removal-meets-a-read-only-disk.toml` |
