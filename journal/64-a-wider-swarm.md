@@ -18,7 +18,7 @@ no longer waits for a version that failed on such a boat, and such a story alway
 
 ## What it found
 
-No boat ran wrong bytes or panicked. One step back, 1006391, is outside the stated exceptions, and is still open. [bugs.md](bugs.md#the-wider-swarm) has the five bugs.
+No boat ran wrong bytes or panicked. One, in 1006391, stepped back outside the stated exceptions. [bugs.md](bugs.md#the-wider-swarm) has that bug and five more, all mended.
 
 The worst was **a crowd that jammed itself for good**. A boat keeps to its share by what it overhears, and frames that collide are overheard by nobody. So 312 boats
 with reports to repeat sent 510 frames a second, 2.6 times what the channel holds, and their relays heard nothing of shore for half an hour.
@@ -57,8 +57,6 @@ About one seed in 750. They are left in the draw.
 - **Megabytes of backlog on a slow or capped channel settle late** (1000238, 1001352, 1002332, 1003102). Whole models go by pull, at a third of the cap or far less. 1002332 takes
   3,018 s of the 2,280 allowed, and 1000238, under a cap of 0.2, is not done in two hours.
 - **The same backlogs break the cap** (1002894, 1004298, 1005307, 1005661, and 1000238 under other seeds): 58% under 0.5, and up to 30% under 0.2.
-- **1006391 breaks promise 4.** A boat on version 3 restarts with a detector that hangs. The rollback of version 2, which the detector left two minutes before, then begins a revert:
-  the detector is stopped, and the boat later runs version 1. A start takes every fallback for a version that the detector may have, since going back to one writes nothing. The checker does not.
 - **3013273 is the lab's fault.** Every station restarted with a rollback that its failing disk had not taken, and the lab goes on believing that shore knows it.
 
 ## What the new draw allows

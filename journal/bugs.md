@@ -488,6 +488,7 @@ Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#
 
 [A search](63-a-search-for-attacks.md) found that one captured boat can stop a release on a channel. That entry lists each wrong rule, and the tests are in `the_best_attacks_stay_mended`.
 They are mended only with `signed_talk`, which is off by default. With it, two attacks still slow a small release by 45 to 80% in some places.
+
 ## The wider swarm
 
 [64](64-a-wider-swarm.md) has the runs, and the failures that are still open.
@@ -499,3 +500,4 @@ They are mended only with `signed_talk`, which is off by default. With it, two a
 | An advert took the first eight streams in demand. This was the suspicion above | The rest went unadvertised for as long as those were wanted | They are drawn by lot | `though_neighbours_go_on_wanting_more_than_fit` |
 | Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |
 | A removal that the disk refused was never tried again (1000577) | A delta or model stayed until the next start | It is tried again after 10 s | `found/a-removal-meets-a-read-only-disk.toml` |
+| In any revert, a version that did not load was passed over. So the rollback of version 2 gave up version 3, whose detector hung after a restart (1006391) | The boat stepped back to version 1 with no order to, against promise 4 | Only a revert from a newer version falls further | `and_the_rollback_of_an_older_version_does_not_give_up_a_newer_one` |

@@ -81,6 +81,30 @@ fn even_one_whose_folder_was_lost_while_the_daemon_was_down() {
     assert_eq!(hook(&bench.restart()), None);
 }
 
+/// After a restart the detector may have any fallback, so it is stopped. But that rollback is no leave to step back.
+#[test]
+fn and_the_rollback_of_an_older_version_does_not_give_up_a_newer_one() {
+    let (mut bench, second) = on_second();
+    let third = publish(3, &second);
+    bench.deliver(&third);
+    bench.pass(30);
+    bench = bench.restart();
+    bench.work(&Lane::ALL);
+    bench.hear(&FLEET.rollback(&second.release));
+    let mut stops = 0;
+    for _ in 0..300 {
+        if let Some(DetectorCall { hook, version, .. }) = bench.call.clone() {
+            assert!(hook == Hook::Stop || version == third.release.version, "{hook:?} {version:?}");
+            stops += u32::from(hook == Hook::Stop);
+            bench.answer(hook == Hook::Stop);
+        }
+        bench.work(&Lane::ALL);
+        bench.wait(1.0);
+    }
+    bench.pass(150);
+    assert!(stops == 1 && bench.runs(&third));
+}
+
 #[test]
 fn though_the_first_stop_fails_and_every_fallback_hangs() {
     for disk_sticks_for in [0, 20] {

@@ -8,8 +8,8 @@
 //! - It is only ever given a version that has just been verified and is not rolled back. `check` may take minutes,
 //!   so a version is verified again after it, and only then is the answer believed.
 //! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
-//! - Only in a revert does it fall past a version that no longer loads. At any other time that would be an unsigned
-//!   step back, so it keeps trying.
+//! - Only in a revert from a newer version does it fall past one that no longer loads. At any other time that would be an
+//!   unsigned step back, so it keeps trying.
 //! - A hold stops it moving forward, and nothing else.
 //! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
 //!
@@ -434,7 +434,7 @@ impl Activator {
             self.advance_at = self.rest(now);
         } else if forward {
             installed.give_up(out, release);
-        } else if self.detector.is_reverting() && release.version != Version::FACTORY {
+        } else if self.detector.has_fallen_back_to(&release) && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
             installed.pass_over(&release);
         } else {

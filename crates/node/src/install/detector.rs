@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, backoff, seconds};
-use driftnet_release::Release;
+use driftnet_release::{Release, Version};
 use driftnet_store::version_folder;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,8 @@ pub(super) struct Detector {
     deadline: Option<Deadline>,
     /// How the last `stop` ended, until a version is confirmed.
     stop: Option<Stop>,
+    /// The newest rolled-back version that it may have had, from a rollback until a version is confirmed.
+    reverts_from: Option<Version>,
 }
 
 struct Deadline {
@@ -96,7 +98,12 @@ impl Detector {
 
     /// From a rollback until a version is confirmed, even if the detector is stopped in between.
     pub fn is_reverting(&self) -> bool {
-        self.deadline.is_some() || self.stop.is_some()
+        self.reverts_from.is_some()
+    }
+
+    /// Whether a rollback has led back to this version. One of an older version has not, though it too begins a revert.
+    pub fn has_fallen_back_to(&self, release: &Release) -> bool {
+        Some(release.version) <= self.reverts_from
     }
 
     /// How much of a revert's time has gone, until the first `stop` has ended.
@@ -112,6 +119,7 @@ impl Detector {
 
     /// Returns whether a revert has just begun.
     pub fn notice_rollbacks(&mut self, now: Time, ledger: &Ledger) -> bool {
+        self.reverts_from = self.reverts_from.max(self.forbidden(ledger).map(|it| it.version).max());
         let Some(release) = self.forbidden(ledger).last().filter(|_| self.deadline.is_none()).cloned() else {
             return false;
         };
@@ -174,7 +182,7 @@ impl Detector {
 
     pub fn handle_loaded(&mut self, release: &Release) {
         (self.confirmed, self.may_have) = (Some(release.clone()), vec![release.clone()]);
-        (self.call, self.deadline, self.stop) = (None, None, None);
+        (self.call, self.deadline, self.stop, self.reverts_from) = (None, None, None, None);
     }
 
     pub fn handle_stopped(&mut self, now: Time, out: &mut Outputs, ok: bool) {
