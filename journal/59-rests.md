@@ -32,7 +32,7 @@ the duty leaves frames spare for such clashes. How many, and how soon to tell, t
 | 90; a sixth of a run (kept) | 3,920 | 0.279 | 0.195 |
 
 One late symbol is within the jitter, so it stopped many turns for nothing. **We wanted the time within 15% of the uncapped time over the share, and it is 35% over at 0.3 and 19% at 0.8.** The cap comes first. The spare frames are
-wasted on a radio with no wide sense, so a coordinator that hears of no clashes could give them back. That is not built.
+wasted on a radio with no wide sense, so a coordinator that hears of no clashes could give them back. That is not built, but [a simpler change](67-a-cheaper-cap-and-slow-radios.md) won most of them back.
 
 A late answer to the probe, timed across a rest, once doubled the rounds for good. Under a cap the probe's own timing now stands. One small run in a dozen still took twice its usual time, and we have not found why.
 

@@ -1,5 +1,7 @@
 # Positions did not help the election
 
+[A later design](66-what-the-election-got-wrong.md#how-far-a-radio-defers) does gain from them, where carrier sense is wide.
+
 **The problem.** Real senders drown listeners that cannot hear them, and radios defer to senders that they cannot decode. A central scheduler that knows only who hears whom takes 1,002 s on the physical
 archipelago, and one that knows every power takes 868. Survey boats know where they are, so we tried to win some of that.
 
