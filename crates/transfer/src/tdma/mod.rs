@@ -11,7 +11,7 @@
 //!   the worst place.
 //! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
 //!
-//! This file starts, joins and leaves schedules. [`pull`](crate::pull) moves whatever no schedule does.
+//! This file starts, joins and leaves schedules. [`pull`] moves whatever no schedule does.
 
 mod arrivals;
 mod beacons;

@@ -43,7 +43,7 @@ struct ControlSlot {
 }
 
 impl Round {
-    /// The round that `now` falls in, of a schedule that is within its [limits](super::limits).
+    /// The round that `now` falls in, of a schedule that is within its limits.
     pub fn at(config: &Config, schedule: &Schedule, now: u64) -> Option<Self> {
         let params = schedule.next.filter(|next| now >= next.from).unwrap_or(schedule.params);
         let length = Self::new(config, params, 0).length();
