@@ -215,7 +215,12 @@ fn a_daemon_that_cannot_start_stops_it_unless_the_disk_shows_that_it_runs_nothin
     let mut harbour =
         boat_with("activate = '[ ! -f slow ] || { echo $$ > hung; sleep 600; }'\nactivate_limit = '1h'");
     let stops_after_a_failed_start = |harbour: &Harbour| {
-        let _taken = UdpSocket::bind(harbour.address("auk")).unwrap();
+        // Any process that is between fork and exec still holds its parent's sockets.
+        let mut taken = None;
+        harbour.wait_until("the test holds the boat's port", || {
+            taken = UdpSocket::bind(harbour.address("auk")).ok();
+            taken.is_some()
+        });
         fs::write(harbour.path("auk/stops"), "").unwrap();
         harbour.refused("boat --config auk/driftnet.toml", &[]);
         harbour.read("auk/stops").lines().count()
