@@ -14,7 +14,21 @@ Beside a schedule it keeps the schedule's rests.
 
 **No gain, and not kept:** confining beacons and the probe's bursts more tightly under a cap; letting a pull go faster while the schedule is idle.
 
-**The cap still leaks.** With a sense of 3, a cap of 0.2 and 2 MB, a radio was busy for 21.7%. Whole models that move by pull among radios with wide sense reached 38% under a cap of 0.3,
+**That gave up some margin, and our tuning runs hid it.** They held the cap with wide carrier sense, but fresh seeds of 45 MB did not: 31.4% under 0.3, and 21.5% under 0.2. The peak that we traced was the first three seconds of one round.
+We then tried to buy the margin back, on `isles` with three tuning seeds. The air is the worst of the three.
+
+| | Time at 0.3, over the uncapped time divided by the share | Air at 0.3, sense 1.5 | Air at 0.2, sense 2 |
+|---|---|---|---|
+| As it is | 1.14 | **0.302** | **0.208** |
+| 70 spare frames | 1.16 | **0.3001** | **0.213** |
+| `cap_scant_frames = 160` | 1.19 | **0.305** | 0.194 |
+| A slowed sender always stops | | **0.303**, and 9% slower | **0.218** |
+| The spare frames in two rests | | **0.304** | **0.211** |
+| [Before](59-rests.md#what-failed), on other seeds | 1.35 | 0.279 | 0.195 |
+
+None holds both caps, so we kept the quickest, and the docs tell an operator with such radios to set the cap a tenth lower. A coordinator that lowers the duty when it hears of clashes would do that by itself. It is not built.
+
+**Pulls leak more.** Whole models that move by pull among radios with wide sense reached 38% under a cap of 0.3,
 and [the swarm](64-a-wider-swarm.md#still-failing) found 58% under 0.5. A boat cannot decode the senders that it senses, and the daemon does not read the radio's busy time. That, or carrying whole models in the schedule, would be the mend.
 
 ## Latency and fades
