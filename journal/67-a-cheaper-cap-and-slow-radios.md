@@ -14,7 +14,7 @@ Beside a schedule it keeps the schedule's rests.
 
 **No gain, and not kept:** confining beacons and the probe's bursts more tightly under a cap; letting a pull go faster while the schedule is idle.
 
-**That gave up some margin, and our tuning runs hid it.** They held the cap with wide carrier sense, but fresh seeds of 45 MB did not: 31.4% under 0.3, and 21.5% under 0.2. The peak that we traced was the first three seconds of one round.
+**That gave up some margin, and our tuning runs hid it.** The few with wide carrier sense held the cap up to a sense of 2, but fresh seeds of 45 MB did not: 31.4% under 0.3, and 21.5% under 0.2. The peak that we traced was the first three seconds of one round.
 We then tried to buy the margin back, on `isles` with three tuning seeds. The air is the worst of the three.
 
 | | Time at 0.3, over the uncapped time divided by the share | Air at 0.3, sense 1.5 | Air at 0.2, sense 2 |
