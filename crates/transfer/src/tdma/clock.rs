@@ -113,7 +113,23 @@ mod tests {
     #[test]
     fn it_leaps_only_for_many_beacons_that_agree() {
         assert_eq!(after(&[0, 900_000, 910_000, 905_000]), 900_000);
+        assert_eq!(after(&[0, 0, 0, 0, 0, 900_000, 910_000, 905_000]), 900_000);
         assert_eq!(after(&[0, 900_000, 990_000, 1_900_000]), 0);
         assert_eq!(after(&[0, 0, 0, 0, 0, 0, 900_000, 910_000, 905_000]), 0);
+    }
+
+    #[test]
+    fn a_newcomer_may_slew_by_a_whole_delay_until_it_has_settled() {
+        let mut clock = Clock::new(Time(0), 0, DELAY);
+        for round in 0..2 * SETTLING_ROUNDS {
+            assert_eq!(clock.sync(Time(0), clock.read(Time(0)) + DELAY, true), round < SETTLING_ROUNDS);
+            clock.end_round(DELAY);
+        }
+    }
+
+    #[test]
+    fn a_moment_on_it_is_found_on_the_boats_own_clock_and_never_in_the_past() {
+        let clock = Clock::new(Time(100), 5000, 0);
+        assert_eq!([5300, 4000].map(|at| clock.local(Time(200), at)), [Time(400), Time(200)]);
     }
 }

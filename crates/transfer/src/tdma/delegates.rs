@@ -82,7 +82,7 @@ fn rank(boat: BoatId) -> u16 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tdma::testing::peer;
+    use crate::tdma::testing::{World, peer};
 
     fn chance(needs: &[u16], speakers: &[Peer]) -> Option<f64> {
         let (needs, speakers) = (needs.iter().copied().collect(), speakers.iter().collect::<Vec<_>>());
@@ -105,5 +105,77 @@ mod tests {
         let role = Role { reaches: reaches.into(), ..Role::default() };
         assert_eq!(role.parents(&Config::default(), |_| false), [2, 3, 4].map(BoatId));
         assert_eq!(role.parents(&Config::default(), |boat| boat.0 == 5), [2, 5, 3].map(BoatId));
+    }
+
+    #[test]
+    fn of_two_volunteers_with_the_same_needs_only_one_goes_on() {
+        let needs = BitSet::full(1);
+        let goes_on = |id, other| {
+            let mut other = peer(other, &[], &[0]);
+            other.is_delegate = false;
+            chance_to_volunteer(&Config::default(), BoatId(id), &needs, &[&other], 900).is_some()
+        };
+        assert_ne!(goes_on(1, 2), goes_on(2, 1));
+        assert_eq!(
+            [1, 2].map(|id| chance_to_volunteer(
+                &Config::default(),
+                BoatId(id),
+                &needs,
+                &[&peer(3 - id, &[], &[0])],
+                900
+            )),
+            [None; 2]
+        );
+    }
+
+    #[test]
+    fn the_more_speakers_are_needier_the_smaller_the_chance() {
+        let chance = |needier| {
+            chance(
+                &[3],
+                &Vec::from_iter(
+                    (1..=24).map(|boat| peer(boat, &[], if boat <= needier { &[4, 5] } else { &[4] })),
+                ),
+            )
+        };
+        assert_eq!([0, 1, 12].map(chance), [Some(1.0 / 3.0), Some(1.0 / 6.0), None]);
+    }
+
+    /// Whether the boat is a delegate among so many of a lower rank, and a hundred of a higher one.
+    fn review(role: &mut Role, world: &mut World, lower: usize) -> bool {
+        let (own, boats) = (rank(world.id), || (1..1000).map(BoatId));
+        let delegates = boats()
+            .filter(|&it| rank(it) < own)
+            .take(lower)
+            .chain(boats().filter(|&it| rank(it) > own).take(100));
+        role.review(&world.cx(), &Config::default(), delegates);
+        role.is_delegate
+    }
+
+    #[test]
+    fn a_boat_is_a_delegate_while_few_have_a_lower_rank_and_is_slow_to_step_down() {
+        let (mut role, mut world) = (Role::default(), World::new(1));
+        let roles = [24, 23, 29, 30, 29].map(|lower| review(&mut role, &mut world, lower));
+        assert_eq!(roles, [false, true, true, false, false]);
+    }
+
+    #[test]
+    fn a_parent_is_a_delegate_in_any_crowd_until_it_is_no_longer_named() {
+        let (mut role, mut world) = (Role::default(), World::new(1));
+        role.name(world.now);
+        assert!(review(&mut role, &mut world, 100));
+        world.now += NAMED_FOR;
+        assert!(!review(&mut role, &mut world, 100));
+    }
+
+    #[test]
+    fn only_a_boat_that_is_nearer_to_shore_can_be_a_parent() {
+        let (mut role, mut neighbours) = (Role::default(), Neighbours::new(BoatId(9)));
+        for (boat, hops) in [(BoatId(1), 1), (BoatId(2), 2)] {
+            neighbours.greeted(Time(0), boat, 0);
+            neighbours.set_hops(boat, hops);
+            role.hear_reach(&neighbours, boat, 10);
+        }
+        assert_eq!(role.parents(&Config::default(), |_| false), [BoatId(1)]);
     }
 }

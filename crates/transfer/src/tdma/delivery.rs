@@ -141,4 +141,38 @@ mod tests {
             assert_eq!(delivery.best(), best);
         }
     }
+
+    /// After rounds in which the neighbour spoke, and gave these figures.
+    fn after(is_clear: bool, figures: &[Option<u8>]) -> Delivery {
+        let mut delivery = Delivery::default();
+        for figure in figures {
+            (delivery.is_clear, delivery.has_reported) = (is_clear, true);
+            delivery.hear(figure.map(Fraction));
+            delivery.end_round();
+        }
+        delivery
+    }
+
+    #[test]
+    fn a_neighbour_is_judged_by_its_last_five_figures() {
+        let delivery = after(false, &[Some(250), Some(10), Some(200), None, Some(140), Some(20), Some(180)]);
+        assert_eq!((delivery.median(), delivery.best()), (Some(POOR.get()), Fraction(200)));
+    }
+
+    #[test]
+    fn it_is_out_of_reach_once_it_has_had_nothing_of_three_clear_rounds_running() {
+        assert!(after(true, &[None; 3]).is_out_of_reach());
+        assert!(!after(false, &[None; 3]).is_out_of_reach());
+        assert!(!after(true, &[None, None, Some(200), None, None]).is_out_of_reach());
+    }
+
+    #[test]
+    fn a_place_is_as_bad_as_it_is_for_a_third_of_its_boats_and_for_two() {
+        let worst = |poor, good| {
+            let mut worst = WorstDelivery::default();
+            worst.end_round([vec![Fraction::ONE; good], vec![POOR; poor]].concat());
+            worst.get()
+        };
+        assert_eq!([worst(2, 1), worst(8, 12), worst(6, 14)], [POOR, POOR, Fraction::ONE]);
+    }
 }

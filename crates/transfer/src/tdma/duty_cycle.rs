@@ -59,4 +59,13 @@ mod tests {
         let all = 0..utility().layout.chunks;
         assert!(is_held_back(all.clone(), all.clone().step_by(2)) && !is_held_back(0..1, all));
     }
+
+    #[test]
+    fn a_longer_delta_allows_more_repeats() {
+        let (mut duty, mut utility) = (DutyCycle::default(), utility());
+        (0..5).for_each(|_| duty.sends(0, 1.0));
+        assert!(duty.most_jammed(&[], &utility).is_some());
+        utility.layout.chunks *= 4;
+        assert!(duty.most_jammed(&[], &utility).is_none());
+    }
 }

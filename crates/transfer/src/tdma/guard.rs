@@ -241,3 +241,156 @@ impl PromiseCheck {
 pub(super) fn showed(arrivals: &Arrivals, boat: BoatId) -> bool {
     arrivals.of(boat).is_some_and(|run| run.is_steady() && run.heard > SHOWN)
 }
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::Fraction;
+
+    use super::*;
+    use crate::tdma::testing::{SCHEDULE, peer, topology, utility};
+
+    #[test]
+    fn two_beacons_confirm_a_schedule_only_if_they_agree_on_it_and_on_the_time() {
+        let first = Beacon { tag: SCHEDULE.tag(), ..Beacon::default() };
+        let confirms = |now, schedule, second: &Beacon| {
+            let mut confirmations = Confirmations::default();
+            assert!(!confirmations.confirm(Time(0), SCHEDULE, &first));
+            confirmations.confirm(Time(now), schedule, second)
+        };
+        assert!(confirms(10_000, SCHEDULE, &first));
+        assert!(!confirms(100_000, SCHEDULE, &first));
+        assert!(!confirms(0, Schedule { expires: 1, ..SCHEDULE }, &first));
+        assert!(!confirms(0, SCHEDULE, &Beacon { tag: !first.tag, ..first.clone() }));
+    }
+
+    /// A listener that is sent a chunk before each time that it says how many it lacks.
+    fn listener(lacks: &[usize]) -> ProgressCheck {
+        let mut check = ProgressCheck::default();
+        check.hear(lacks[0], &utility());
+        check.hear(lacks[0], &utility());
+        for &lacks in &lacks[1..] {
+            check.serve(1.0, &utility());
+            check.hear(lacks, &utility());
+        }
+        check
+    }
+
+    #[test]
+    fn a_listener_that_gains_nothing_weighs_less_and_is_then_passed_over_for_some_rounds() {
+        let verdict =
+            |lacks: &[usize]| (listener(lacks).is_slow(&utility()), listener(lacks).is_greedy(&utility()));
+        assert_eq!(
+            [verdict(&[9; 4]), verdict(&[9; 5]), verdict(&[9; 6])],
+            [(false, false), (true, false), (true, true)]
+        );
+        assert_eq!(verdict(&[9, 9, 9, 8, 8, 8, 7, 7]), (false, false));
+        let is_greedy_after =
+            |s| listener(&[9; 6]).is_greedy(&Utility { now: Time(0) + seconds(s), ..utility() });
+        assert!(is_greedy_after(2) && !is_greedy_after(10));
+    }
+
+    #[test]
+    fn a_figure_that_is_said_once_or_that_is_zero_is_no_progress() {
+        assert!(listener(&[9, 9, 9, 5, 9, 9]).is_greedy(&utility()));
+        assert!(listener(&[9, 9, 0, 0, 9, 9]).is_greedy(&utility()));
+        assert!(listener(&[0]).has_spoken() && !ProgressCheck::default().has_spoken());
+    }
+
+    #[test]
+    fn a_listener_that_is_left_far_behind_weighs_less_though_nothing_was_sent_to_it() {
+        let is_slow = |its_lack, own_lack| {
+            let (mut check, lacking) =
+                (ProgressCheck::default(), |own_lack| Utility { own_lack, first_lack: 20.0, ..utility() });
+            [20, 20].into_iter().for_each(|lacks| check.hear(lacks, &lacking(20.0)));
+            [its_lack; 2].into_iter().for_each(|lacks| check.hear(lacks, &lacking(own_lack)));
+            check.is_slow(&lacking(own_lack))
+        };
+        assert!(!is_slow(20, 14.0) && is_slow(20, 13.0));
+        assert!(!is_slow(18, 8.0) && is_slow(18, 7.0));
+    }
+
+    const WINNER: BoatId = BoatId(1);
+
+    /// A round that these boats won, and in which each of those was heard to send so many symbols.
+    fn play(check: &mut PromiseCheck, topology: &Topology, winners: &[u16], heard: &[(u16, u16)]) {
+        let mut arrivals = Arrivals::default();
+        for &(sender, symbols) in heard {
+            (0..symbols).for_each(|number| {
+                _ = arrivals.heard(Time(0), BoatId(sender), SCHEDULE.stream.chunk(0), number, 2400)
+            });
+        }
+        check.expected = winners.iter().copied().map(BoatId).collect();
+        check.end_round(Time(0), topology, &arrivals, &Round::at(&Config::default(), &SCHEDULE, 0).unwrap());
+    }
+
+    /// Whether the winner has a say after each of these rounds, all of which it won.
+    fn say_after<const N: usize>(rounds: [&[(u16, u16)]; N]) -> [bool; N] {
+        let (mut check, topology) = (PromiseCheck::default(), topology([peer(1, &[], &[])]));
+        rounds.map(|heard| {
+            play(&mut check, &topology, &[1], heard);
+            check.has_a_say(WINNER, &utility())
+        })
+    }
+
+    #[test]
+    fn a_winner_that_leaves_two_rounds_empty_has_no_say_until_it_is_heard_to_use_one() {
+        assert_eq!(say_after([&[], &[], &[(1, 10)], &[(1, 300)], &[]]), [true, false, false, true, true]);
+    }
+
+    #[test]
+    fn it_is_blamed_less_for_a_round_that_another_boat_filled() {
+        assert_eq!(say_after([&[(2, 300)]; 3]), [true, true, false]);
+        assert_eq!(say_after([&[(2, 100)]; 2]), [true, false]);
+    }
+
+    #[test]
+    fn one_empty_round_is_soon_forgotten_and_two_are_not() {
+        let (mut check, topology) = (PromiseCheck::default(), topology([peer(1, &[], &[])]));
+        let strikes = [(); 2].map(|()| {
+            play(&mut check, &topology, &[1], &[]);
+            [5, 60].map(|after| check.promises.strikes(Time(0) + seconds(after), WINNER))
+        });
+        assert_eq!(strikes, [[1.0, 0.0], [2.0, 2.0]]);
+    }
+
+    #[test]
+    fn it_is_blamed_only_if_nearly_all_who_could_have_heard_it_did_not() {
+        // Boat 2 is a second winner, and drowns the first here. Each witness hears those boats, and got symbols or not.
+        let is_blamed = |witnesses: &[(&[u16], bool)]| {
+            let witnesses = (3..).zip(witnesses).map(|(id, &(hears, got_symbols))| {
+                let mut witness = peer(id, hears, &[]);
+                witness.delivery.hear(got_symbols.then_some(Fraction::ONE));
+                witness
+            });
+            let mut check = PromiseCheck::default();
+            play(
+                &mut check,
+                &topology(witnesses.chain([peer(1, &[], &[]), peer(2, &[1], &[])])),
+                &[1, 2],
+                &[],
+            );
+            !check.promises.is_clean(Time(0), WINNER)
+        };
+        let (got_none, got_some) = ((&[1][..], false), (&[1][..], true));
+        assert!(is_blamed(&[got_none]));
+        assert!(!is_blamed(&[(&[1, 2], false), (&[], false)]));
+        assert!(!is_blamed(&[vec![got_some], vec![got_none; 4]].concat()));
+        assert!(is_blamed(&[vec![got_some], vec![got_none; 5]].concat()));
+    }
+
+    #[test]
+    fn a_stranger_that_is_far_ahead_at_the_start_has_no_say_until_the_air_is_idle() {
+        let met = |its_lack, own_lack| {
+            let mut check = PromiseCheck::default();
+            check.meet(WINNER, its_lack, &Utility { own_lack, first_lack: 20.0, ..utility() });
+            check
+        };
+        assert!(met(16, 20.0).has_a_say(WINNER, &utility()) && met(0, 16.0).has_a_say(WINNER, &utility()));
+        let mut check = met(15, 20.0);
+        for _ in 0..=IDLE_AFTER {
+            assert!(!check.has_a_say(WINNER, &utility()));
+            play(&mut check, &Topology::default(), &[], &[]);
+        }
+        assert!(check.has_a_say(WINNER, &utility()));
+    }
+}

@@ -96,4 +96,13 @@ mod tests {
         let trials = [[(2500, true)].as_slice(), &[(3000, false); TRIALS_KEPT]].concat();
         assert_eq!((avoided(&trials[..TRIALS_KEPT]), avoided(&trials)), ([true; 4], [false; 4]));
     }
+
+    #[test]
+    fn a_sender_that_slowed_us_is_avoided_for_a_few_turns_however_far_off() {
+        let (mut interferers, gap) = (Interferers::default(), Gap { width: 9000, is_in_metres: true });
+        interferers.end_turn(Some(BoatId(1)));
+        assert!(interferers.contains(BoatId(1), gap) && !interferers.contains(BoatId(2), gap));
+        (0..TURNS_KEPT).for_each(|_| interferers.end_turn(None));
+        assert!(!interferers.contains(BoatId(1), gap));
+    }
 }

@@ -105,4 +105,36 @@ mod tests {
         let (least, most) = pings.latency().unwrap();
         assert!((19_500..20_700).contains(&least) && (26_000..34_000).contains(&most), "{least} to {most}");
     }
+
+    /// After pings that each take so many microseconds each way, and that this boat answers.
+    fn answered_by(boat: u16, ways: &[u64]) -> Pings {
+        let mut pings = Pings::new(BoatId(2));
+        for (sent, way) in (0..).step_by(6000).zip(ways) {
+            pings.ping(Time(sent));
+            pings.handle_pong(Time(sent + 2 * way), BoatId(boat), sent as u32, (sent + way) as u32);
+        }
+        pings
+    }
+
+    #[test]
+    fn pings_go_on_until_enough_are_answered_or_too_many_are_not() {
+        let are_enough = |boat, count| answered_by(boat, &vec![20_000; count]).are_enough();
+        assert!(!are_enough(2, PONGS) && are_enough(2, PONGS + 1));
+        assert!(!are_enough(3, MAX_PINGS as usize - 1) && are_enough(3, MAX_PINGS as usize));
+    }
+
+    #[test]
+    fn a_trip_that_waited_in_a_queue_or_that_another_boat_answered_does_not_count() {
+        assert_eq!(answered_by(2, &[700_000; 9]).latency(), Some((700_000, 700_000)));
+        assert_eq!(answered_by(2, &[900_000; 9]).latency(), None);
+        assert_eq!(answered_by(3, &[20_000; 9]).latency(), None);
+    }
+
+    #[test]
+    fn a_slow_answer_with_an_altered_time_does_not_pass_for_the_quickest() {
+        let mut pings = answered_by(2, &[20_000; 9]);
+        pings.ping(Time(100_000));
+        pings.handle_pong(Time(160_000), BoatId(2), 100_000, 101_000);
+        assert_eq!(pings.latency(), Some((20_000, 20_000)));
+    }
 }

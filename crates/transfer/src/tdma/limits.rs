@@ -128,4 +128,23 @@ mod tests {
     fn no_schedule_may_outrun_a_cap() {
         assert!(!allows(Radio { share: 0.8, ..RADIO }, SCHEDULE));
     }
+
+    #[test]
+    fn a_lease_may_seem_too_long_by_a_beacons_delay_and_no_more() {
+        let lease = Config::default().lease_s * 1_000_000;
+        assert!(allows(RADIO, Schedule { expires: lease + 900_000, ..SCHEDULE }));
+        assert!(!allows(RADIO, Schedule { expires: lease + 1_100_000, ..SCHEDULE }));
+    }
+
+    #[test]
+    fn a_schedule_fills_less_of_a_cap_that_allows_few_frames_or_whose_chunks_are_small() {
+        let percent_filled = |bits_per_second, symbols| {
+            let radio = Radio { share: 0.5, bits_per_second, ..RADIO };
+            (duty(&radio, &Config::default(), symbols).get() / radio.share * 100.0) as u8
+        };
+        assert!((92..=96).contains(&percent_filled(2_000_000, 1000)));
+        assert!((55..80).contains(&percent_filled(500_000, 1000)));
+        assert!((55..80).contains(&percent_filled(2_000_000, 100)));
+        assert!((30..=35).contains(&percent_filled(100_000, 1000)));
+    }
 }

@@ -37,6 +37,8 @@ mod samples;
 mod subtree;
 #[cfg(test)]
 pub(crate) mod testing;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod topology;
 mod transmit;

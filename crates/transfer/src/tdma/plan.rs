@@ -129,8 +129,13 @@ fn choose_xor(peers: &[Peer], have: &BitSet, main: Share, utility: &Utility) -> 
 
 #[cfg(test)]
 mod tests {
+    use driftnet_base::BoatId;
+
     use super::*;
-    use crate::tdma::testing::{PARAMS, peer, utility};
+    use crate::tdma::{
+        Config,
+        testing::{PARAMS, peer, utility},
+    };
 
     const SLOTS: u32 = PARAMS.frames as u32;
 
@@ -164,5 +169,49 @@ mod tests {
     #[test]
     fn with_nothing_to_give_there_is_no_gain() {
         assert_eq!(plan(&[peer(1, &[], &[3])], &[0]).total(), 0.0);
+    }
+
+    #[test]
+    fn a_top_up_is_as_long_as_its_neediest_listener_wants() {
+        let mut peers = [peer(1, &[], &[0]), peer(2, &[], &[0])];
+        (peers[0].needs.partial, peers[1].needs.partial) = (vec![(0, 8)], vec![(0, 80)]);
+        assert_eq!(plan(&peers, &[0]).main.frames, peers[1].frames(0, &utility()).round() as u32);
+    }
+
+    #[test]
+    fn a_chunk_is_not_xored_in_if_it_spoils_the_round_for_a_boat_that_lacks_both() {
+        let xored = |lack_the_other: u16| {
+            let mut peers = vec![peer(0, &[], &[0, 1, 2])];
+            peers.extend((1..=9).map(|id| peer(id, &[], &[0, 8, 9])));
+            peers.extend((0..lack_the_other).map(|id| peer(10 + id, &[], &[1, 8, 9])));
+            let plan = plan(&peers, &[0, 1]);
+            assert_eq!((plan.main.chunk, plan.top_ups), (0, vec![]));
+            plan.xor != XorSet::NONE
+        };
+        assert!(!xored(3) && xored(5));
+    }
+
+    #[test]
+    fn no_more_chunks_are_xored_than_a_symbol_can_name_and_none_of_another_length() {
+        let peers = Vec::from_iter((0..10).map(|id| peer(id, &[], &[id])));
+        assert_eq!(plan(&peers, &Vec::from_iter(0..10)).xor.chunks().len(), XorSet::MAX);
+        let mut utility = utility();
+        utility.layout.last.needed -= 1;
+        assert_eq!(Plan::new(&peers[8..], &BitSet::full(10), SLOTS, &utility).xor, XorSet::NONE);
+    }
+
+    #[test]
+    fn a_relay_with_an_island_behind_it_outweighs_a_few_leaves() {
+        let served_first = |config| {
+            let utility = Utility { config, ..utility() };
+            let mut peers = [1, 2, 3, 4].map(|id| Peer::new(BoatId(id)));
+            peers[0].subtree.importance *= 5;
+            for (peer, lacks) in peers.iter_mut().zip([0, 1, 1, 1]) {
+                peer.presume(&[lacks].into_iter().collect(), &utility);
+            }
+            Plan::new(&peers, &BitSet::full(2), SLOTS, &utility).main.chunk
+        };
+        assert_eq!(served_first(Config::default()), 0);
+        assert_eq!(served_first(Config { subtree_weights: false, ..Config::default() }), 1);
     }
 }

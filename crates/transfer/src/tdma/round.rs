@@ -138,6 +138,8 @@ impl Round {
 
 #[cfg(test)]
 mod tests {
+    use driftnet_base::Fraction;
+
     use super::*;
     use crate::tdma::testing::{PARAMS, SCHEDULE};
 
@@ -172,5 +174,30 @@ mod tests {
             |now| Round::at(&Config::default(), &Schedule { next: Some(next), ..SCHEDULE }, now).unwrap();
         assert_eq!(at(next.from - 1).span, first.span);
         assert_eq!((at(next.from).span.start, at(next.from).params), (first.span.end, next));
+    }
+
+    #[test]
+    fn a_round_is_as_long_as_the_last_and_its_symbols_are_numbered_on_from_there() {
+        let (first, second) = (round(0), round(round(0).span.end));
+        assert_eq!(first.length(), second.length());
+        let skipped = second.symbol(0, 2400) - first.symbol(first.slots - 1, 2400);
+        assert!((1..50).contains(&skipped), "{skipped}");
+        assert!((0..second.slots).all(|slot| second.symbol(slot, 500) < 500));
+    }
+
+    #[test]
+    fn nobody_speaks_at_either_end_of_a_control_slot() {
+        let (round, guard) = (round(0), Config::default().guard_us);
+        let (whole, safe) = (&round.control[0].span, round.control_slots().next().unwrap());
+        assert_eq!((safe.start - whole.start, whole.end - safe.end), (guard, guard));
+    }
+
+    #[test]
+    fn under_a_cap_a_round_rests_often_and_for_long_enough() {
+        let params = Params { duty: Fraction::floor(0.25), ..PARAMS };
+        let round = Round::at(&Config::default(), &Schedule { params, ..SCHEDULE }, 0).unwrap();
+        let air = |slots| u64::from(slots * PARAMS.frame_time);
+        assert!((4..6).contains(&(round.length() / air(round.slots))));
+        assert!((50_000..=100_000).contains(&air(round.usual_run())));
     }
 }

@@ -1,9 +1,14 @@
-//! A usual schedule and its peers, for unit tests.
+//! A usual schedule, its peers and a world to run in, for unit tests.
 
-use driftnet_base::{BitSet, BoatId, Fraction, Radio, RadioKind, StreamId, Time};
+use std::time::Duration;
+
+use driftnet_base::{
+    BitSet, BoatId, ChunkId, ControlSlots, Fraction, Neighbours, Radio, RadioKind, Rng, StreamId, Time,
+    seconds,
+};
 
 use super::{Beacon, Config, Needs, Params, Schedule, peer::Peer, topology::Topology, utility::Utility};
-use crate::{Code, Layout, Stream};
+use crate::{Air, Chunks, Class, Code, Context, Counters, Layout, Payload, Stream, SymbolId};
 
 pub const RADIO: Radio = Radio { kind: RadioKind::Channel, bits_per_second: 2_000_000, share: 1.0 };
 pub const SYMBOLS: u16 = 300;
@@ -49,4 +54,102 @@ pub(super) fn topology(peers: impl IntoIterator<Item = Peer>) -> Topology {
         *topology.entry(id) = peer;
     }
     topology
+}
+
+/// All that a [`Context`] is made of, for a boat that lacks the whole delta.
+pub(super) struct World {
+    pub now: Time,
+    pub id: BoatId,
+    pub neighbours: Neighbours,
+    pub air: Sent,
+    pub counters: Counters,
+    rng: Rng,
+    delta: Stream,
+}
+
+impl World {
+    pub fn new(id: u16) -> Self {
+        let delta = Stream {
+            layout: utility().layout,
+            is_delta: true,
+            have: BitSet::default(),
+            want: BitSet::full(10),
+        };
+        let (now, air, counters) = Default::default();
+        let id = BoatId(id);
+        Self { now, id, neighbours: Neighbours::new(id), air, counters, rng: Rng::with_seed(1), delta }
+    }
+
+    pub fn cx(&mut self) -> Context<'_> {
+        let Self { now, id, neighbours, air, counters, rng, delta } = self;
+        Context {
+            now: *now,
+            id: *id,
+            radio: RADIO,
+            position: None,
+            rng,
+            neighbours,
+            chunks: delta,
+            air,
+            counters,
+        }
+    }
+}
+
+impl Chunks for Stream {
+    fn stream(&self, id: StreamId) -> Option<&Stream> {
+        (id == SCHEDULE.stream).then_some(self)
+    }
+
+    fn wanted(&self) -> &[StreamId] {
+        &[SCHEDULE.stream]
+    }
+
+    fn is_serving(&self) -> bool {
+        true
+    }
+
+    fn received(&self, _: ChunkId) -> u16 {
+        0
+    }
+
+    fn is_banned(&self, _: BoatId) -> bool {
+        false
+    }
+}
+
+/// Air that is always free, and keeps the messages that it is given.
+#[derive(Default)]
+pub(super) struct Sent(pub Vec<Payload>);
+
+impl Air for Sent {
+    fn send(&mut self, _: Class, _: Option<BoatId>, messages: Vec<Payload>) {
+        self.0.extend(messages);
+    }
+
+    fn prepare(&mut self, _: SymbolId) -> bool {
+        true
+    }
+
+    fn send_symbol(&mut self, _: Option<BoatId>, _: SymbolId) -> u32 {
+        1
+    }
+
+    fn idle_at(&self) -> Time {
+        Time(0)
+    }
+
+    fn clear_at(&self) -> Time {
+        Time(0)
+    }
+
+    fn is_quiet_period(&self) -> bool {
+        false
+    }
+
+    fn period(&self, _: Class, _: usize) -> Duration {
+        seconds(1)
+    }
+
+    fn set_control_slots(&mut self, _: Option<ControlSlots>) {}
 }

@@ -74,4 +74,12 @@ mod tests {
     fn one_boat_that_lags_by_three_chunks_outweighs_a_dozen() {
         assert!(utility().weight(5.0) > 12.0 * utility().weight(2.0));
     }
+
+    #[test]
+    fn a_weight_is_as_the_config_says_and_does_not_overflow_in_the_largest_delta() {
+        let mut utility = utility();
+        assert_eq!(utility.weight(3.0), (3.0 * utility.config.lag).exp() * 4.0);
+        utility.layout.chunks = u16::MAX;
+        assert!(utility.weight(u16::MAX.into()).is_finite());
+    }
 }
