@@ -122,7 +122,7 @@ mod tests {
     fn a_newcomer_may_slew_by_a_whole_delay_until_it_has_settled() {
         let mut clock = Clock::new(Time(0), 0, DELAY);
         for round in 0..2 * SETTLING_ROUNDS {
-            assert_eq!(clock.sync(Time(0), clock.read(Time(0)) + DELAY, true), round < SETTLING_ROUNDS);
+            assert_eq!(clock.sync(Time(0), None, clock.read(Time(0)) + DELAY, true), round < SETTLING_ROUNDS);
             clock.end_round(DELAY);
         }
     }
@@ -131,5 +131,16 @@ mod tests {
     fn a_moment_on_it_is_found_on_the_boats_own_clock_and_never_in_the_past() {
         let clock = Clock::new(Time(100), 5000, 0);
         assert_eq!([5300, 4000].map(|at| clock.local(Time(200), at)), [Time(400), Time(200)]);
+    }
+
+    #[test]
+    fn one_witness_cannot_make_it_leap() {
+        let after = |witnesses: [u16; 3]| {
+            let mut clock = Clock::new(Time(0), 0, 0);
+            witnesses.into_iter().for_each(|boat| _ = clock.sync(Time(0), Some(BoatId(boat)), 900_000, true));
+            clock.end_round(DELAY);
+            clock.read(Time(0))
+        };
+        assert_eq!([[1, 1, 1], [1, 1, 2]].map(after), [0, 900_000]);
     }
 }

@@ -175,4 +175,14 @@ mod tests {
         };
         assert_eq!([worst(2, 1), worst(8, 12), worst(6, 14)], [POOR, POOR, Fraction::ONE]);
     }
+
+    #[test]
+    fn one_witness_cannot_give_both_figures() {
+        let mut worst = WorstDelivery::default();
+        let figures = [(1, Fraction::ZERO), (2, POOR), (1, Fraction::ZERO)].map(|(boat, figure)| {
+            worst.hear(Some(BoatId(boat)), figure);
+            worst.get()
+        });
+        assert_eq!(figures, [Fraction::ONE, POOR, POOR]);
+    }
 }

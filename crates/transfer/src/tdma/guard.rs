@@ -247,15 +247,15 @@ mod tests {
     use driftnet_base::Fraction;
 
     use super::*;
-    use crate::tdma::testing::{SCHEDULE, peer, topology, utility};
+    use crate::tdma::testing::{RADIO, SCHEDULE, peer, topology, utility};
 
     #[test]
     fn two_beacons_confirm_a_schedule_only_if_they_agree_on_it_and_on_the_time() {
         let first = Beacon { tag: SCHEDULE.tag(), ..Beacon::default() };
         let confirms = |now, schedule, second: &Beacon| {
-            let mut confirmations = Confirmations::default();
-            assert!(!confirmations.confirm(Time(0), SCHEDULE, &first));
-            confirmations.confirm(Time(now), schedule, second)
+            let mut witnesses = Witnesses::default();
+            assert!(!witnesses.confirm(Time(0), BoatId(1), SCHEDULE, &first));
+            witnesses.confirm(Time(now), BoatId(1), schedule, second)
         };
         assert!(confirms(10_000, SCHEDULE, &first));
         assert!(!confirms(100_000, SCHEDULE, &first));
@@ -392,5 +392,54 @@ mod tests {
             play(&mut check, &Topology::default(), &[], &[]);
         }
         assert!(check.has_a_say(WINNER, &utility()));
+    }
+
+    fn signed() -> Witnesses {
+        Witnesses::new(&Config { signed_talk: true, ..Config::default() })
+    }
+
+    #[test]
+    fn with_signed_names_a_schedule_takes_two_boats_or_shore() {
+        let confirms = |tellers: [BoatId; 2]| {
+            let (mut witnesses, beacon) = (signed(), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
+            tellers.map(|from| witnesses.confirm(Time(0), from, SCHEDULE, &beacon))[1]
+        };
+        assert!(
+            confirms([BoatId(1), BoatId(2)]) && confirms([BoatId::SHORE; 2]) && !confirms([BoatId(1); 2])
+        );
+    }
+
+    #[test]
+    fn a_lone_teller_is_believed_once_it_has_sent_faster_than_a_liar_could() {
+        let believed = |sender, frames_apart: u32| {
+            let (mut witnesses, beacon) = (signed(), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
+            (0..2).for_each(|_| _ = witnesses.confirm(Time(0), BoatId(1), SCHEDULE, &beacon));
+            let (mut arrivals, mut now) = (Arrivals::default(), Time(0));
+            let told = (0..100).find_map(|number| {
+                now += RADIO.airtime(MAX_DATAGRAM) * frames_apart;
+                arrivals.heard(now, sender, SCHEDULE.stream.chunk(0), number, 2400);
+                witnesses.hear_run(now, &RADIO, arrivals.of(sender)?)
+            });
+            told.is_some_and(|it| {
+                it.schedule == Some(SCHEDULE) && it.sent_at().abs_diff(now.0) < Beacon::TICK
+            })
+        };
+        assert!(believed(BoatId(1), 2) && !believed(BoatId(1), 10) && !believed(BoatId(2), 2));
+    }
+
+    #[test]
+    fn a_boat_that_goes_on_complaining_alone_is_ignored_unless_there_is_no_other() {
+        let heeded = |mut witnesses: Witnesses, neighbours| {
+            [1, 1, 2, 1].map(|from| witnesses.heeds_complaint(BoatId(from), neighbours))
+        };
+        assert_eq!(heeded(signed(), 5), [true, false, true, true]);
+        assert_eq!([heeded(signed(), 1), heeded(Witnesses::default(), 5)], [[true; 4]; 2]);
+    }
+
+    #[test]
+    fn the_teller_answers_for_a_claim_that_came_at_second_hand() {
+        let mut check = PromiseCheck { hearsay: vec![(WINNER, BoatId(2))], ..PromiseCheck::default() };
+        play(&mut check, &topology([peer(1, &[], &[])]), &[1], &[]);
+        assert_eq!([WINNER, BoatId(2)].map(|boat| check.promises.is_clean(Time(0), boat)), [true, false]);
     }
 }
