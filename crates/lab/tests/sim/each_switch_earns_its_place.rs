@@ -1,11 +1,18 @@
 //! Each optional mechanism of the transfer, beside a run with it switched off.
+//!
+//! Where a fleet's noise hides the difference, the pair of runs is a unit test in `driftnet-transfer`.
 
 use driftnet_lab::{
+    report::Report,
     scenario::{Point, Scenario},
     sim,
 };
+use driftnet_node::{transfer::tdma, wire::Body};
 
-use crate::{common, simulated::event};
+use crate::{
+    common,
+    simulated::{event, release},
+};
 
 /// Five hops of two abreast, with a dozen boats at the far end.
 fn strait() -> Vec<Point> {
@@ -28,19 +35,24 @@ fn capture(boats: &str, tactic: &str) -> String {
     event("at = '0s'", "hostile", &format!("boats = {boats}\ntactic = '{tactic}'"))
 }
 
-/// How many times as long the last boat takes with this setting, over three seeds. `rest` carries on from `[radio]`.
-fn cost_of(setting: &str, boats: &[Point], delta: &str, rest: &str) -> f64 {
+/// The mean of a figure over three seeds, with these settings. `rest` carries on from `[radio]`.
+fn mean(settings: &str, boats: &[Point], delta: &str, rest: &str, figure: fn(&Report) -> f64) -> f64 {
     let publish = event("at = '0s'", "publish", &format!("version = 2\ndelta = '{delta}'"));
-    let last_s = |seed, setting| {
-        let head = format!("seed = {seed}\nwarm_up = '60s'\nlimit = '10m'\n[transfer]\n{setting}");
+    let run = |seed| {
+        let head = format!("seed = {seed}\nwarm_up = '60s'\nlimit = '10m'\n[transfer]\n{settings}");
         let text = format!(
             "{head}\n[fleet]\npositions = ''\nmodel = '8MB'\n[radio]\nkind = 'channel'\n{rest}\n{publish}"
         );
         let scenario = Scenario::parse(&text, common::chart(boats)).unwrap();
-        sim::run(&scenario, sim::Options::default()).unwrap().report.releases[0].last_s.unwrap_or(600.0)
+        figure(&sim::run(&scenario, sim::Options::default()).unwrap().report)
     };
-    let total = |setting| (1..=3).map(|seed| last_s(seed, setting)).sum::<f64>();
-    total(setting) / total("")
+    (1..=3).map(run).sum::<f64>() / 3.0
+}
+
+/// How many times as long the last boat takes with this setting.
+fn cost_of(setting: &str, boats: &[Point], delta: &str, rest: &str) -> f64 {
+    let last_s = |settings| mean(settings, boats, delta, rest, |it| it.releases[0].last_s.unwrap_or(600.0));
+    last_s(setting) / last_s("")
 }
 
 #[track_caller]
@@ -77,4 +89,57 @@ fn only_delegates_speak_in_a_crowd() {
     let mut boats = island();
     boats.extend((0..260).map(|n| [2.3 + f64::from(n % 20) * 0.04, f64::from(n / 20) * 0.05 - 0.31]));
     assert_costs(1.05, cost_of("tdma.delegates = 1000", &boats, "3MB", ""));
+}
+
+#[test]
+fn boats_that_each_missed_another_chunk_are_served_at_once() {
+    let cell: Vec<_> = (0..8).map(|n| [0.3 + f64::from(n % 3) * 0.1, f64::from(n / 3) * 0.1]).collect();
+    let outage = |n: u32| {
+        event(&format!("at = '{}s'", 7 + 8 * n), "cut", &format!("boats = 'boat{n}'"))
+            + &event("after = '8s'", "heal", "")
+    };
+    assert_costs(
+        1.15,
+        cost_of("tdma.xor_coding = false", &cell, "7MB", &String::from_iter((1..=5).map(outage))),
+    );
+}
+
+#[test]
+fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
+    let copies = |setting: &str| {
+        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/a-relay-sends-every-chunk-twice.toml");
+        let scenario = Scenario::load(file.as_ref(), &[setting.parse().unwrap()]).unwrap();
+        sim::run(&scenario, sim::Options::default()).unwrap().report.air.busiest_link
+    };
+    assert_costs(1.25, copies("transfer.tdma.duty_cycle=false") / copies("transfer.tdma.duty_cycle=true"));
+}
+
+#[test]
+fn pulls_under_a_cap_back_off_from_senders_that_nobody_can_hear() {
+    let share = |setting| {
+        let (settings, radio) = (format!("strategy = 'pull'\n{setting}"), "share = 0.2\nsense = 3.0");
+        mean(&settings, &square(), "250kB", radio, |report| report.air.busiest_share.unwrap())
+    };
+    assert_costs(1.25, share("pull.hidden_sender_backoff = false") / share(""));
+}
+
+#[test]
+fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
+    let boats: Vec<_> = square().into_iter().filter(|&[x, y]| x < 2.5 && y < 2.0).collect();
+    let releases =
+        String::from_iter((2..=6).map(|version| release("after = '5s'", version, "").replace("2MB", "1MB")));
+    let mean_frame_time = |setting| {
+        let rest = format!("[transfer]\n{setting}\n[radio]\nkind = 'channel'\nsense = 2\n{releases}");
+        let mut times = Vec::new();
+        let outcome = sim::run_tapped(&common::scenario(&boats, &rest), sim::Options::default(), |frame| {
+            if let Body::Messages(messages) = &frame.body
+                && let Some(tdma::Message::Beacon(beacon)) = messages.first().and_then(|it| it.decode())
+            {
+                times.extend(beacon.schedule.map(|schedule| f64::from(schedule.params.frame_time)));
+            }
+        });
+        assert!(outcome.unwrap().report.passed());
+        times.iter().sum::<f64>() / times.len() as f64
+    };
+    assert_costs(1.1, mean_frame_time("tdma.cached_estimate = false") / mean_frame_time(""));
 }
