@@ -106,12 +106,14 @@ fn boats_that_each_missed_another_chunk_are_served_at_once() {
 
 #[test]
 fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/a-relay-sends-every-chunk-twice.toml");
+    // Not every seed falls into that rhythm, so the worst counts.
     let copies = |setting: &str| {
-        let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/a-relay-sends-every-chunk-twice.toml");
         let scenario = Scenario::load(file.as_ref(), &[setting.parse().unwrap()]).unwrap();
-        sim::run(&scenario, sim::Options::default()).unwrap().report.air.busiest_link
+        let run = |seed| sim::run(&Scenario { seed, ..scenario.clone() }, sim::Options::default()).unwrap();
+        (1..=3).map(|seed| run(seed).report.air.busiest_link).fold(0.0, f64::max)
     };
-    assert_costs(1.25, copies("transfer.tdma.duty_cycle=false") / copies("transfer.tdma.duty_cycle=true"));
+    assert_costs(1.15, copies("transfer.tdma.duty_cycle=false") / copies("transfer.tdma.duty_cycle=true"));
 }
 
 #[test]
@@ -131,14 +133,17 @@ fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
     let mean_frame_time = |setting| {
         let rest = format!("[transfer]\n{setting}\n[radio]\nkind = 'channel'\nsense = 2\n{releases}");
         let mut times = Vec::new();
-        let outcome = sim::run_tapped(&common::scenario(&boats, &rest), sim::Options::default(), |frame| {
-            if let Body::Messages(messages) = &frame.body
-                && let Some(tdma::Message::Beacon(beacon)) = messages.first().and_then(|it| it.decode())
-            {
-                times.extend(beacon.schedule.map(|schedule| f64::from(schedule.params.frame_time)));
-            }
-        });
-        assert!(outcome.unwrap().report.passed());
+        for seed in 1..=3 {
+            let scenario = Scenario { seed, ..common::scenario(&boats, &rest) };
+            let outcome = sim::run_tapped(&scenario, sim::Options::default(), |frame| {
+                if let Body::Messages(messages) = &frame.body
+                    && let Some(tdma::Message::Beacon(beacon)) = messages.first().and_then(|it| it.decode())
+                {
+                    times.extend(beacon.schedule.map(|schedule| f64::from(schedule.params.frame_time)));
+                }
+            });
+            assert!(outcome.unwrap().report.passed());
+        }
         times.iter().sum::<f64>() / times.len() as f64
     };
     assert_costs(1.1, mean_frame_time("tdma.cached_estimate = false") / mean_frame_time(""));

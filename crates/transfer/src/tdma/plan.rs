@@ -214,4 +214,18 @@ mod tests {
         assert_eq!(served_first(Config::default()), 0);
         assert_eq!(served_first(Config { subtree_weights: false, ..Config::default() }), 1);
     }
+
+    #[test]
+    fn a_long_round_gives_a_whole_chunk_only_the_frames_that_it_takes() {
+        let plan = Plan::new(&[peer(1, &[], &[0, 1])], &BitSet::full(2), SLOTS + 100, &utility());
+        assert_eq!((plan.main.frames, plan.top_ups.len()), (SLOTS, 1));
+    }
+
+    #[test]
+    fn a_boat_that_lacks_two_of_the_chunks_is_no_reason_to_add_a_third() {
+        let mut peers = vec![peer(0, &[], &[0, 1, 2])];
+        peers.extend((1..=19).map(|id| peer(id, &[], &[u16::from(id > 10), 8, 9])));
+        let plan = plan(&peers, &[0, 1, 2]);
+        assert_eq!(plan.xor.with(plan.main.chunk).collect::<BitSet>(), BitSet::full(2));
+    }
 }

@@ -242,6 +242,9 @@ fn the_nearest_winner_out_of_range_is_the_one_that_most_neighbours_hear() {
     assert_eq!((nearest.boat, nearest.gap.width, nearest.is_stronger), (BoatId(9), 500, false));
     boat.hear(9, u16::MAX, 2, true);
     assert!(boat.election.nearest_winner().unwrap().is_stronger);
+    boat.hear(9, u16::MAX, 3, false);
+    boat.decide(2, None);
+    assert_eq!(boat.election.nearest_winner().unwrap().boat, BoatId(20));
 }
 
 #[test]
@@ -315,4 +318,21 @@ fn a_claim_is_hearsay_until_its_owner_is_heard_to_make_it() {
         boat.election.hearsay().next().map(|(_, teller)| teller.0)
     });
     assert_eq!(tellers, [Some(2), Some(2), Some(2), None]);
+}
+
+#[test]
+fn a_full_beacon_has_the_neighbours_claims_that_stand_and_then_their_withdrawals() {
+    let mut boat = bystander();
+    for (step, other, is_claimed) in [(0, 1, true), (0, 3, false), (8, 2, false), (9, 9, true)] {
+        boat.election.step = step;
+        boat.hear(other, 500, 1, is_claimed);
+    }
+    boat.decide(9, None);
+    let repeated = |repeated_claims| {
+        let config = Config { repeated_claims, ..Config::default() };
+        Vec::from_iter(
+            boat.election.claims_to_repeat(&config, &boat.topology).concat().iter().map(|it| it.0.0),
+        )
+    };
+    assert_eq!([1, 2, 3].map(repeated), [vec![1], vec![1, 2], vec![1, 2, 9]]);
 }
