@@ -34,11 +34,11 @@ new file and two lines, and delivered at the first try.
   costs about 400 lines, and sharing small types saved far less than we guessed. With this round's later work it has about 13,900.
 - We dropped a check on how often a neighbour's beacons are heard, as it evicted real neighbours in a crowd. A liar that repeats beacons to boats that cannot hear each other then stalled a
   release for 250 s against 50: the wrong sender kept winning. Now a boat that reports nothing of three of a sender's rounds weighs a tenth with that sender. The worst of 24 seeds took 72 s.
-- `cargo-mutants` has not been run on the transfer.
+- `cargo-mutants` has been run on all of the transfer's pure parts, and on [only a sample of the rest](#mutants).
 
 ## What each switch is worth
 
-Mean seconds with it on, and off. The first four rows have a test that compares the two.
+Mean seconds with it on, and off. The tests for the first four rows came with them, and those for the rest [later](#a-test-for-each-switch).
 
 | Switch | Where | On | Off |
 |---|---|---|---|
@@ -53,7 +53,92 @@ Mean seconds with it on, and off. The first four rows have a test that compares 
 | `confirm_schedules` | one boat that sends garbage | 96 | 102 |
 | `pull_when_starved` | four attacks and faults | no difference | |
 
-The last two rows have not earned their place, and `hidden_sender_backoff` was not tried. They stay until a wider search has failed to find their use.
+## A test for each switch
+
+Each test runs with the switch on and off. Four are in `sim`, and were then tried on other seeds. The range is over sets of three seeds, the test's own among them.
+
+| Switch | Where | What is compared | Off over on | The test asks |
+|---|---|---|---|---|
+| `xor_coding` | One cell, where five boats are each cut off for 8 s in turn | Time | 1.27 to 1.38, eight sets | 1.15 |
+| `duty_cycle` | The thin fleet | Copies on the busiest link, in the worst seed | 1.56 to 1.63, six sets | 1.15 |
+| `hidden_sender_backoff` | Plain pull on a square, a cap of 0.2, sense 3 | The busiest radio's share | 1.38 to 1.69, eight sets | 1.25 |
+| `cached_estimate` | Five releases at once, sense 2 | The frame time of schedules | 1.32 to 1.55, six sets | 1.1 |
+
+One seed was not enough for two of them: it gave as little as 1.00 for `duty_cycle`, and 1.12 for `cached_estimate`.
+
+The other four have only unit tests, since no small fleet showed them by a margin that a test could rest on. Those show that the switch does what it says, and not that a fleet needs it.
+
+| Switch | Where we looked | Mean seconds on, and off |
+|---|---|---|
+| `limit_clock_slew` | A strait with one boat that sends garbage; twelve seeds | 110, 122; but the ranges overlap, 97 to 123 and 108 to 135 |
+| `subtree_weights` | Eight fleets of 40 to 80 boats; four seeds each | From 2% quicker without it to 5% slower |
+| `confirm_schedules` | That strait; and six other attacks, on four seeds | 110, 112; from 2% quicker without it to 3% slower |
+| `pull_when_starved` | Four attacks, two slow disks and a nearly deaf relay; four seeds each | The same to the second in five, and within 3% either way in two |
+
+**The last two have still not earned their place in a fleet.** The backoff does not make plain pull keep its cap either: with it on, four of twelve seeds went over 20%, the worst
+to 30%, against 30 to 35% without it. With `tdma`, the default, the same twelve stayed under 16%.
+
+## Mutants
+
+`cargo-mutants` 27.1 makes one small change at a time, and runs the crate's own unit tests. [The guide](../docs/developing.md#tests) has the command. A mutant is *unviable*
+if it does not compile, and one that hangs a test counts as caught. The tool leaves functions named `new` alone, so the layout in `Round::new` is not covered by these counts.
+
+**The pure parts** missed 295 of 682. The guard had no test of its own, and the election's tests checked who wins but not what is said. With new tests they miss 36 of 736, which includes
+the code for signed talk that came in between.
+
+| In `tdma` | Caught at first | Missed | Caught now | Missed | Unviable |
+|---|---|---|---|---|---|
+| `clock` | 23 | 12 | 42 | 1 | 3 |
+| `delegates` | 27 | 28 | 52 | 3 | 3 |
+| `delivery` | 10 | 12 | 27 | 2 | 3 |
+| `duty_cycle` | 13 | 2 | 14 | 1 | 1 |
+| `election` | 79 | 85 | 159 | 11 | 8 |
+| `guard` | 9 | 97 | 130 | 9 | 4 |
+| `interferers` | 18 | 3 | 19 | 2 | 0 |
+| `latency` | 49 | 14 | 60 | 3 | 1 |
+| `limits` | 19 | 12 | 31 | 0 | 3 |
+| `plan` | 46 | 14 | 57 | 3 | 0 |
+| `round` | 48 | 10 | 58 | 0 | 15 |
+| `subtree` | 20 | 0 | 20 | 0 | 0 |
+| `utility` | 26 | 6 | 31 | 1 | 0 |
+| All | 387 | 295 | 700 | 36 | 41 |
+
+Of the 36, 24 turn `<` into `<=` or `>` into `>=`, mostly where the two sides are never equal or a tie does not matter. Four change a fine correction to the latency or to an interferer's limit.
+The rest are small gaps: which of two ranks volunteers, how high a revision may be, who counts as the teller of the worst delivery, three conditions in the guard, the end of the loop that adds chunks to an XOR, and `Utility::begin_round`.
+
+**The other files** were sampled at random, for as long as there was time. Most have no unit tests, since what they do shows only in the node's tests and in `sim`, which take too long to
+run for each mutant. So a miss here says that no *unit* test notices, and whether any other does is not known.
+
+| File | Caught | Missed | Unviable | Not run |
+|---|---|---|---|---|
+| `chunks` | 7 | 6 | 2 | 8 |
+| `config` | 2 | 5 | 0 | 4 |
+| `cut` | 0 | 10 | 0 | 0 |
+| `payload` | 2 | 9 | 1 | 5 |
+| `pull/adverts` | 2 | 32 | 4 | 11 |
+| `pull/bursts` | 20 | 10 | 11 | 15 |
+| `pull/contention` | 0 | 50 | 14 | 16 |
+| `pull/mod` | 9 | 71 | 10 | 35 |
+| `strategy` | 2 | 5 | 1 | 1 |
+| `tdma/arrivals` | 33 | 46 | 7 | 25 |
+| `tdma/beacons` | 17 | 10 | 0 | 5 |
+| `tdma/coordinator` | 56 | 45 | 3 | 20 |
+| `tdma/member` | 29 | 154 | 5 | 53 |
+| `tdma/messages` | 7 | 11 | 0 | 3 |
+| `tdma/mod` | 15 | 82 | 16 | 23 |
+| `tdma/peer` | 33 | 50 | 0 | 21 |
+| `tdma/prediction` | 0 | 6 | 0 | 2 |
+| `tdma/probe` | 0 | 61 | 9 | 17 |
+| `tdma/samples` | 17 | 9 | 2 | 6 |
+| `tdma/timing` | 19 | 82 | 4 | 22 |
+| `tdma/topology` | 18 | 43 | 9 | 19 |
+| `tdma/transmit` | 0 | 96 | 0 | 27 |
+| `unicast/downloads` | 0 | 64 | 6 | 27 |
+| `unicast/mod` | 0 | 20 | 8 | 11 |
+| `unicast/needs` | 0 | 26 | 4 | 5 |
+| `unicast/offers` | 0 | 40 | 13 | 18 |
+| `unicast/uploads` | 0 | 82 | 13 | 26 |
+| All | 288 | 1,125 | 142 | 425 |
 
 ## A second try at less code
 
