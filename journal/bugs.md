@@ -501,3 +501,10 @@ They are mended only with `signed_talk`, which is off by default. With it, two a
 | Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |
 | A removal that the disk refused was never tried again (1000577) | A delta or model stayed until the next start | It is tried again after 10 s | `found/a-removal-meets-a-read-only-disk.toml` |
 | In any revert, a version that did not load was passed over. So the rollback of version 2 gave up version 3, whose detector hung after a restart (1006391) | The boat stepped back to version 1 with no order to, against promise 4 | Only a revert from a newer version falls further | `and_the_rollback_of_an_older_version_does_not_give_up_a_newer_one` |
+
+## While giving each switch a test
+
+Both are open.
+
+- **Plain pull breaks a cap where radios sense from afar.** With `strategy = 'pull'`, 49 boats 0.6 apart, 250 kB, `share = 0.2` and `sense = 3`, the busiest radio was over 20% on four seeds of twelve, and at 30% on the worst. `tdma` kept the cap there. See [54](54-the-reshaping.md#a-test-for-each-switch).
+- **A cached estimate creeps.** Each schedule that starts from the last one's frame time is about 0.3% slower than it. Five releases at once made 17 schedules, and the frame time went from 6,291 to 6,535 µs.
