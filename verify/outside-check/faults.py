@@ -130,8 +130,10 @@ class Faults:
             self.corrupted.add(station.name)
         name = file.parent.name if file.name == "weights" else file.name
         version = int(name.split("-")[0]) if name[0].isdigit() else None
-        station.note("rot", file=file.name, version=version)
-        flip(file, dice.randrange(len(file.read_bytes().rstrip(b"\0")) or 1))
+        # Or a look that is on record before this could read the file after it.
+        with station.disk:
+            station.note("rot", file=file.name, version=version)
+            flip(file, dice.randrange(len(file.read_bytes().rstrip(b"\0")) or 1))
 
 
 class OldDiskFaults(Faults):

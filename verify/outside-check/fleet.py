@@ -67,7 +67,7 @@ class Station:
         self.process = self.reader = None
         # Held by whichever fault has this station.
         self.busy = threading.Lock()
-        # Held while the disk is looked at or exchanged.
+        # Held while the disk is looked at, corrupted or exchanged.
         self.disk, self.snapshots = threading.Lock(), []
         address = (f"{SUBNET}.{len(fleet.relay.places) + 1}", 17474)
         fleet.relay.join(name, address, place)

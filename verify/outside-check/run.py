@@ -85,6 +85,9 @@ def play(options, folder):
         for station in fleet.stations:
             station.weigh()
             station.note("air", busiest=relay.air.busiest(station.name))
+        # Shore never stops writing, so its log is read once more, when all else is on record.
+        asked, (ok, answer) = time.time(), fleet.shore.run("status", "--json")
+        fleet.shore.note("last_audit", t=asked, entries=answer["fleet"]["audit"] if ok else [])
         print(f"The relay carried {relay.carried} datagrams and forged {relay.forged}.")
         print("Tapped:", ", ".join(f"{count} {what}" for what, count in sorted(tap.counts.items())))
         return list(record.lines)

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Shows that the checks with the most exceptions still flag what is wrong."""
 
+import types
 import unittest
 
-from promises import boats
+from promises import boats, shore
 
 
 def breaches(check, story):
@@ -77,6 +78,23 @@ class TryingAgain(unittest.TestCase):
             for t in range(100, 600, 100)
         )
         self.flags(f"0 start; 1 activated 2; {'; '.join(tries)}", [500])
+
+
+class Audit(unittest.TestCase):
+    def flags(self, in_status, read_at, in_reading, times):
+        lines = [{"t": t, "what": "audit", "entry": t} for t in (1, 2, 3)]
+        lines += [{"t": read_at, "what": "last_audit", "entries": in_reading}] if read_at else []
+        found = shore.shore_forgets_no_order_and_no_verdict(types.SimpleNamespace(audit=in_status), lines)
+        self.assertEqual([line["t"] for line, _ in found], times)
+
+    def test_an_entry_after_the_last_status_must_still_be_kept(self):
+        self.flags([1, 2], 4, [1, 2, 3], [])
+        self.flags([1, 2], 4, [1, 2], [3])
+        self.flags([1, 2], 4, [2, 3], [1])
+
+    def test_only_one_after_the_last_reading_is_not_looked_for(self):
+        self.flags([1, 2], 2.5, [1, 2], [])
+        self.flags([1, 2], None, None, [3])
 
 
 if __name__ == "__main__":

@@ -86,8 +86,10 @@ def silence_is_not_health(story, lines):
 
 @promise
 def shore_forgets_no_order_and_no_verdict(story, lines):
+    """A record with no last reading of the audit log is held to shore's last status."""
+    last = next(only(lines, "last_audit"), {"t": math.inf, "entries": story.audit})
     for line in only(lines, "audit"):
-        if line["entry"] not in story.audit:
+        if line["t"] <= last["t"] and line["entry"] not in last["entries"]:
             yield line, "the audit log no longer has this"
     for line in only(lines, "answer"):
         action = {"rollout": "began", "pause": "paused", "resume": "resumed"}.get(line["command"])
