@@ -3,7 +3,9 @@
 
 import types
 import unittest
+from pathlib import Path
 
+import wire
 from promises import boats, shore
 
 
@@ -95,6 +97,18 @@ class Audit(unittest.TestCase):
     def test_only_one_after_the_last_reading_is_not_looked_for(self):
         self.flags([1, 2], 2.5, [1, 2], [])
         self.flags([1, 2], None, None, [3])
+
+
+class Kinds(unittest.TestCase):
+    def test_they_are_those_of_the_vectors(self):
+        """A wrong number would blind the tap and disarm the thieves, and a run might still pass."""
+        text = (Path(__file__).resolve().parents[1] / "vectors/messages.txt").read_text()
+        vectors = dict(line.split(" = ") for line in text.splitlines() if " = " in line)
+        renamed = {"bearing": "GRADIENT_ADVERT", "muster": "MISSING_LIST", "shout": "FLOODED_REPORT"}
+        names = "hello, inventory, want record, piece, advert, ask, needs, reports, chain, voucher, shelved"
+        for name in [*names.split(", "), *renamed]:
+            ours = getattr(wire, renamed.get(name, name.upper().replace(" ", "_")))
+            self.assertEqual(ours, wire.kind_of(bytes.fromhex(vectors[name])), name)
 
 
 if __name__ == "__main__":

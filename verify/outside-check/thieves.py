@@ -40,7 +40,7 @@ class Thief:
         messages = wire.messages_of(body)
         self.records += [record for record in wire.records_in(messages) if record not in self.records]
         self.wishes += [
-            it for it in messages if it[0] in (wire.WANT_RECORD, wire.ADVERT, wire.ASK, wire.NEEDS)
+            it for it in messages if wire.kind_of(it) in (wire.WANT_RECORD, wire.ADVERT, wire.ASK, wire.NEEDS)
         ]
 
     def rewrite(self, to, datagram):

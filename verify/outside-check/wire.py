@@ -8,8 +8,10 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 MAX_DATAGRAM, HEADER, TAG, SYMBOL_SIZE, SIGNATURE = 1472, 7, 16, 1436, 64
 FOUNDING_KEY = 1
 # Kinds of message.
-HELLO, INVENTORY, WANT_RECORD, PIECE, ADVERT, ASK, NEEDS = range(7)
-GRADIENT_ADVERT, REPORTS, CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, SHELVED = 17, 18, 20, 22, 24, 25, 27
+HELLO, INVENTORY, WANT_RECORD, PIECE, TRANSFER, GRADIENT_ADVERT, REPORTS = range(7)
+CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, SHELVED = 8, 10, 12, 13, 14
+# Kinds of Transfer message, each with its protocol.
+ADVERT, ASK, NEEDS = (1, 0), (1, 1), (3, 0)
 GOSSIP = {HELLO, INVENTORY, WANT_RECORD, PIECE, CHAIN, SHELVED}
 # Kinds of signed statement.
 MANIFEST, STAGE, ROLLBACK, AMENDMENT, VOUCHING = 3, 4, 5, 16, 19
@@ -111,6 +113,10 @@ def messages_of(body):
         message, rest = take_string(rest)
         messages.append(message)
     return messages
+
+
+def kind_of(message):
+    return (message[1], take_string(message[2:])[0][0]) if message[0] == TRANSFER else message[0]
 
 
 def body_of(*messages):
