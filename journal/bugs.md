@@ -501,3 +501,17 @@ They are mended only with `signed_talk`, which is off by default. With it, two a
 | Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |
 | A removal that the disk refused was never tried again (1000577) | A delta or model stayed until the next start | It is tried again after 10 s | `found/a-removal-meets-a-read-only-disk.toml` |
 | In any revert, a version that did not load was passed over. So the rollback of version 2 gave up version 3, whose detector hung after a restart (1006391) | The boat stepped back to version 1 with no order to, against promise 4 | Only a revert from a newer version falls further | `and_the_rollback_of_an_older_version_does_not_give_up_a_newer_one` |
+
+## An independent check of these fixes
+
+The outside check ran 28 times on real daemons, at `80338d1` and `b6568a0`, with every kind of work on both radios. Two runs failed, `keys` 7112 and 7115, and the faults were the check's own.
+One boat was also killed, or its disk made full or read-only, at each write of a swap and of a revert. In 300 such cases on each commit, no rolled-back model ran on and no status named a wrong version.
+
+| Bug | Harm | Fix |
+|---|---|---|
+| A rollback that is handed in with `import` counts only once its save returns | While writes to the log hang, the rolled-back model runs on and `stop` is not called. We watched for 35 s. One that comes by radio stops it at 20 s | **Open** |
+| The return to a repaired version ignores a hold, and may now come up to a day after the damage | The model changed 52 s into a hold | **Open** |
+| A swap to a new version must first write both copies of the log | With one copy failing, a boat stays on its old version and runs `check` again and again. It used to go on | **Open** |
+| The check had the kinds of message from before the transfer became a crate | `keys` failed. And the thieves sent no vouchers, did not claim to be shore and forged no reports, so the `captured` runs of [65](65-boats-far-behind.md) were too gentle | A test holds the numbers to the vectors. 428 and 474 still pass |
+| The check could look at a model as it corrupted it, and sought audit entries in a status that was older than they (331) | False failures | A lock, and a last reading of the log |
+| The check stops excusing a wrecked boat when its factory version is built, a moment before `current` can move (`keys` 7115, by 9 ms) | A false failure | **Open.** The check is unchanged in this |
