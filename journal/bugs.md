@@ -508,3 +508,17 @@ Both are open.
 
 - **Plain pull breaks a cap where radios sense from afar.** With `strategy = 'pull'`, 49 boats 0.6 apart, 250 kB, `share = 0.2` and `sense = 3`, the busiest radio was over 20% on four seeds of twelve, and at 30% on the worst. `tdma` kept the cap there. See [54](54-the-reshaping.md#a-test-for-each-switch).
 - **A cached estimate creeps.** Each schedule that starts from the last one's frame time is about 0.3% slower than it. Five releases at once made 17 schedules, and the frame time went from 6,291 to 6,535 µs.
+
+## An independent check of these fixes
+
+The outside check ran 28 times on real daemons, at `80338d1` and `b6568a0`, with every kind of work on both radios. Two runs failed, `keys` 7112 and 7115, and the faults were the check's own.
+One boat was also killed, or its disk made full or read-only, at each write of a swap and of a revert. In 300 such cases on each commit, no rolled-back model ran on and no status named a wrong version.
+
+| Bug | Harm | Fix |
+|---|---|---|
+| A rollback that is handed in with `import` counts only once its save returns | While writes to the log hang, the rolled-back model runs on and `stop` is not called. We watched for 35 s. One that comes by radio stops it at 20 s | **Open** |
+| The return to a repaired version ignores a hold, and may now come up to a day after the damage | The model changed 52 s into a hold | **Open** |
+| A swap to a new version must first write both copies of the log | With one copy failing, a boat stays on its old version and runs `check` again and again. It used to go on | **Open** |
+| The check had the kinds of message from before the transfer became a crate | `keys` failed. And the thieves sent no vouchers, did not claim to be shore and forged no reports, so the `captured` runs of [65](65-boats-far-behind.md) were too gentle | A test holds the numbers to the vectors. 428 and 474 still pass |
+| The check could look at a model as it corrupted it, and sought audit entries in a status that was older than they (331) | False failures | A lock, and a last reading of the log |
+| The check stops excusing a wrecked boat when its factory version is built, a moment before `current` can move (`keys` 7115, by 9 ms) | A false failure | **Open.** The check is unchanged in this |

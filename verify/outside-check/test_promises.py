@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
 """Shows that the checks with the most exceptions still flag what is wrong."""
 
+import types
 import unittest
+from pathlib import Path
 
-from promises import boats
+import wire
+from promises import boats, shore
 
 
 def breaches(check, story):
@@ -77,6 +80,35 @@ class TryingAgain(unittest.TestCase):
             for t in range(100, 600, 100)
         )
         self.flags(f"0 start; 1 activated 2; {'; '.join(tries)}", [500])
+
+
+class Audit(unittest.TestCase):
+    def flags(self, in_status, read_at, in_reading, times):
+        lines = [{"t": t, "what": "audit", "entry": t} for t in (1, 2, 3)]
+        lines += [{"t": read_at, "what": "last_audit", "entries": in_reading}] if read_at else []
+        found = shore.shore_forgets_no_order_and_no_verdict(types.SimpleNamespace(audit=in_status), lines)
+        self.assertEqual([line["t"] for line, _ in found], times)
+
+    def test_an_entry_after_the_last_status_must_still_be_kept(self):
+        self.flags([1, 2], 4, [1, 2, 3], [])
+        self.flags([1, 2], 4, [1, 2], [3])
+        self.flags([1, 2], 4, [2, 3], [1])
+
+    def test_only_one_after_the_last_reading_is_not_looked_for(self):
+        self.flags([1, 2], 2.5, [1, 2], [])
+        self.flags([1, 2], None, None, [3])
+
+
+class Kinds(unittest.TestCase):
+    def test_they_are_those_of_the_vectors(self):
+        """A wrong number would blind the tap and disarm the thieves, and a run might still pass."""
+        text = (Path(__file__).resolve().parents[1] / "vectors/messages.txt").read_text()
+        vectors = dict(line.split(" = ") for line in text.splitlines() if " = " in line)
+        renamed = {"bearing": "GRADIENT_ADVERT", "muster": "MISSING_LIST", "shout": "FLOODED_REPORT"}
+        names = "hello, inventory, want record, piece, advert, ask, needs, reports, chain, voucher, shelved"
+        for name in [*names.split(", "), *renamed]:
+            ours = getattr(wire, renamed.get(name, name.upper().replace(" ", "_")))
+            self.assertEqual(ours, wire.kind_of(bytes.fromhex(vectors[name])), name)
 
 
 if __name__ == "__main__":
