@@ -516,8 +516,8 @@ One boat was also killed, or its disk made full or read-only, at each write of a
 
 | Bug | Harm | Fix |
 |---|---|---|
-| A rollback that is handed in with `import` counts only once its save returns | While writes to the log hang, the rolled-back model runs on and `stop` is not called. We watched for 35 s. One that comes by radio stops it at 20 s | **Open** |
-| The return to a repaired version ignores a hold, and may now come up to a day after the damage | The model changed 52 s into a hold | **Open** |
+| A rollback that is handed in with `import` counts only once its save returns | While writes to the log hang, the rolled-back model runs on and `stop` is not called. We watched for 35 s. One that comes by radio stops it at 20 s | A boat acts on it at once: `though_it_is_handed_in_and_its_save_never_returns`. Shore still spreads an order only when its save has returned |
+| The return to a repaired version ignores a hold, and may now come up to a day after the damage | The model changed 52 s into a hold | It waits, if the detector has a sound version: `the_return_to_a_repaired_version_waits_for_a_hold` |
 | A swap to a new version must first write both copies of the log | With one copy failing, a boat stays on its old version and runs `check` again and again. It used to go on | **Open** |
 | The check had the kinds of message from before the transfer became a crate | `keys` failed. And the thieves sent no vouchers, did not claim to be shore and forged no reports, so the `captured` runs of [65](65-boats-far-behind.md) were too gentle | A test holds the numbers to the vectors. 428 and 474 still pass |
 | The check could look at a model as it corrupted it, and sought audit entries in a status that was older than they (331) | False failures | A lock, and a last reading of the log |

@@ -1,4 +1,4 @@
-//! Records and deltas that an operator hands to this node. Nothing is spread or confirmed before it is
+//! Records and deltas that an operator hands to this node. Nothing is confirmed before it is
 //! synced, and a delta is saved before the manifest that comes with it.
 
 use std::collections::VecDeque;

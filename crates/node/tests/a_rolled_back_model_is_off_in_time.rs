@@ -6,7 +6,7 @@ mod office;
 use std::{collections::BTreeMap, env, fs};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
-use driftnet_node::{DetectorCall, Hook, Time};
+use driftnet_node::{BundlePart, DetectorCall, Hook, Time};
 use driftnet_store::{Lane, version_folder};
 use fastrand::Rng;
 use office::Office;
@@ -21,6 +21,15 @@ fn on_second() -> (Bench, Published) {
 
 fn hook(bench: &Bench) -> Option<Hook> {
     bench.call.as_ref().map(|call| call.hook)
+}
+
+#[test]
+fn though_it_is_handed_in_and_its_save_never_returns() {
+    let (mut bench, second) = on_second();
+    let records = vec![FLEET.rollback(&second.release)];
+    bench.node.submit(bench.now, BundlePart { records, chunks: Vec::new() });
+    (0..26).for_each(|_| bench.wait(1.0));
+    assert_eq!(hook(&bench), Some(Hook::Stop));
 }
 
 #[test]

@@ -189,6 +189,18 @@ fn a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_give
 }
 
 #[test]
+fn the_return_to_a_repaired_version_waits_for_a_hold() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    pass_altering(&mut bench, 3600, &second);
+    bench.node.hold(bench.now, Duration::from_secs(3600)).unwrap();
+    bench.pass(3590);
+    assert!(bench.runs(&FLEET.factory));
+    bench.pass(20);
+    assert!(bench.runs(&second));
+}
+
+#[test]
 fn a_newer_version_does_not_wait_for_one_that_keeps_being_altered() {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
     bench.deliver(&second);

@@ -270,8 +270,13 @@ impl Activator {
             self.standing = Standing::Unloaded;
         }
         let is_urgent = self.detector.time_gone(now).is_some();
-        // A version that keeps being damaged waits only while the detector has a sound one in its place.
-        let must_wait = |good| self.standing == Standing::Settled && self.relapses.must_wait(now, good);
+        // The return to a repaired version waits only while the detector has a sound one in its place.
+        let is_held = |good: &Release| {
+            now < self.held_until && self.chosen.as_ref().is_some_and(|chosen| chosen.version < good.version)
+        };
+        let must_wait = |good| {
+            self.standing == Standing::Settled && (is_held(good) || self.relapses.must_wait(now, good))
+        };
         match installed.last_known_good(ledger) {
             Some(good) if must_wait(good) => self.advance(now, out, installed, next, in_doubt),
             Some(good) if self.chosen.as_ref() != Some(good) => {

@@ -38,7 +38,15 @@ impl Node {
             _ if is_kept(base) => Ok(()),
             _ => Err(LedgerError::BaseGone(base.version)),
         };
-        self.submissions.submit(&mut self.out, &self.ledger, bundle, saved, vet)
+        // A boat's disk may hang, and the time for a revert runs from now.
+        let acts_at_once = !at_shore && bundle.chunks.is_empty();
+        let urgent: Vec<_> =
+            bundle.records.iter().filter(|it| acts_at_once && is_urgent(it)).cloned().collect();
+        let ticket = self.submissions.submit(&mut self.out, &self.ledger, bundle, saved, vet);
+        for record in &urgent {
+            self.admit(record);
+        }
+        ticket
     }
 
     /// Takes a record from a neighbour.
@@ -83,10 +91,7 @@ impl Node {
         let claim = self.submissions.claim(&records);
         let mut admitted = Vec::new();
         for record in records {
-            // The operator can try anything else again, but a rollback must not wait for a disk. Nor must an
-            // amendment: a rollback may need it, and the thief whom it shuts out may have filled the disk.
-            let is_urgent = matches!(record.content, Content::Rollback(_) | Content::Amendment(_));
-            if claim.is_some() && (result.is_ok() || is_urgent) && self.admit(&record) {
+            if claim.is_some() && (result.is_ok() || is_urgent(&record)) && self.admit(&record) {
                 admitted.push(record.clone());
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
@@ -158,6 +163,12 @@ impl Node {
             }
         }
     }
+}
+
+/// The operator can try anything else again, but a rollback must not wait for a disk. Nor must an amendment: a rollback
+/// may need it, and the thief whom it shuts out may have filled the disk.
+fn is_urgent(record: &Record) -> bool {
+    matches!(record.content, Content::Rollback(_) | Content::Amendment(_))
 }
 
 /// Says that a record is heard.
