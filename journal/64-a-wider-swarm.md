@@ -78,3 +78,6 @@ The `air` target had no seed for seven kinds and no cap, and could get no report
 
 Of the six bugs planted since 16f234b, two were in the detector's hooks and none in the transfer. There are now four more in the hooks and five in the transfer, and `verify/planted-bugs/run.py` catches all nine.
 Two were at first missed by the fleet tests that we named: a lease of any length, and a schedule that sets its own cap. Only unit tests catch those.
+
+An independent review found that each has a basis in the docs, and that three are wider than they need be. `restarted_unsaved` does not end when the rollback is heard again, `fallback_failed_its_last_try` excuses any
+missing fallback, and `pirates_broke_the_cap` allows a tenth for each pirate anywhere in the fleet. They have not been narrowed yet.

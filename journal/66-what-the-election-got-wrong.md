@@ -59,3 +59,6 @@ The archipelago is still bound by its straits, as in [62](62-positions.md#where-
 whom a sender drowns is worth 4%, and the miss is far larger. The rest is between a choice made from two hops and a scheduler that sees the whole fleet. We have no design that closes it.
 
 **Wrong guesses.** That the utility's weights were where the time was. That positions were a dead end. That a boat which wins and is not heard has lied.
+
+**What got worse, or is unexplained.** `swell-channel` now takes 1,161 to 1,182 s on four seeds. Before, it took 984 and 1,102 s, or 1,854 when its probe failed. Turning off each of four mechanisms did not win that back, and on
+small drawn waterways the old and the new are level. And `fleet marina --seed 301 --boats 150` once took 1,616 s, on slightly earlier code.
