@@ -3,7 +3,7 @@
 //! Most boats keep quiet while a release moves past them, so the curve trails the truth. It begins when shore first
 //! sees the release, and again if shore restarts. The forecast does not trail: see [`Pace`].
 
-use driftnet_node::{Radio, Time};
+use driftnet_node::{Radio, RadioKind, Time};
 use driftnet_release::{Layout, Part, Report, Version};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,12 @@ const FIRST_READING_S: u64 = 300;
 /// The first readings are few, and come from the quick boats near shore. So the fleet's last deliveries give way to
 /// them only gradually, until some boat holds this share.
 const HISTORY_UNTIL: f64 = 0.5;
+
 /// If there are none, the airtime stands in. It knows nothing of the weather, and counts only for this many chunks.
-const AIRTIME_UNTIL: f64 = 10.0;
+/// On links they are far smaller, and come unevenly until the first have crossed the fleet.
+fn airtime_until(radio: RadioKind) -> f64 {
+    if radio == RadioKind::Links { 60.0 } else { 10.0 }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
@@ -116,10 +120,13 @@ impl Tracker {
         let hops = quantile(heard.iter().map(|(report, _)| report.hops.into()), 0.95).unwrap_or(1.0);
         let (expected_s, until_held) = match history_s {
             Some(history_s) => (history_s, HISTORY_UNTIL),
-            None => (forecast::by_airtime(radio, hops, delta.len), AIRTIME_UNTIL / f64::from(delta.chunks())),
+            None => (
+                forecast::by_airtime(radio, hops, delta.len),
+                airtime_until(radio.kind) / f64::from(delta.chunks()),
+            ),
         };
         let trust = (self.pace.most_held() / until_held.min(1.0)).min(1.0);
-        let (timing, delivery) = (self.pace.timing(), &mut self.delivery);
+        let (timing, delivery) = (self.pace.timing(radio.kind), &mut self.delivery);
         let total_s = timing.map(|timing| trust * timing.total_s() + (1.0 - trust) * expected_s);
         let takes_s = total_s.or(history_s).map(|total_s| total_s - self.head_start_s);
         delivery.elapsed_s = elapsed_s as u64;

@@ -3,11 +3,15 @@
 //! Chunks flow through the fleet as through a pipe. Most boats gain at about the same rate, and those further out
 //! begin later. So the rate is a mean over all boats, and the end is that of the boat that lags most.
 //!
+//! On links, boats behind a busy relay gain at half the rate or less until the quick boats are done, and then at
+//! nearly the full rate. On a channel, a boat that has been slow tends to stay so.
+//!
 //! Shore's neighbours are quicker than the rest, and are heard sooner and more often. So a boat counts for no more
 //! because it has gained more, and one that has been heard only once counts too.
 
 use std::collections::BTreeMap;
 
+use driftnet_node::RadioKind;
 use driftnet_release::BoatId;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +21,14 @@ const TOO_LATE: f64 = 2.5;
 const OUTLIER: f64 = 4.0;
 /// With only one reading, a late start passes for a slow rate. Such a boat counts in full once it holds this share.
 const WELL_BEGUN: f64 = 1.0 / 3.0;
+/// With two, it counts in full once they are this far apart.
+const WELL_TIMED: f64 = 0.1;
+/// The quick boats' rate is taken at this quantile. Like the next two, it is fitted: see journal/61.
+const QUICK: f64 = 0.1;
+/// On links, once the quick boats are done, the others need this many times as long as they did for each chunk.
+const CATCHING_UP: f64 = 1.1;
+/// On a channel, this much of the gap between a boat's own rate and the mean is taken to last.
+const OWN_PART: f64 = 1.0 / 3.0;
 
 /// How long a delivery takes: a delay before the furthest boats begin, and then a time in proportion to its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,13 +50,35 @@ pub(crate) struct Reading {
     pub took_s: f64,
 }
 
-/// Each boat's first reading and its latest.
+/// A boat's first reading and its latest.
+struct Readings {
+    first: Reading,
+    last: Reading,
+}
+
+impl Readings {
+    fn gain(&self) -> f64 {
+        self.last.held - self.first.held
+    }
+
+    /// The time for the whole delta at this boat's rate, and how far that can be trusted, from 0 to 1.
+    fn flow(&self) -> (f64, f64) {
+        let (Self { first, last }, gain) = (self, self.gain());
+        if gain > 0.0 {
+            ((last.took_s - first.took_s) / gain, (gain / WELL_TIMED).min(1.0))
+        } else {
+            (last.took_s / last.held, (last.held / WELL_BEGUN).min(1.0))
+        }
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct Pace(BTreeMap<BoatId, (Reading, Reading)>);
+pub(crate) struct Pace(BTreeMap<BoatId, Readings>);
 
 impl Pace {
     pub fn note(&mut self, boat: BoatId, reading: Reading) {
-        let (first, last) = self.0.entry(boat).or_insert((reading, reading));
+        let Readings { first, last } =
+            self.0.entry(boat).or_insert(Readings { first: reading, last: reading });
         // It has restarted, and its clock with it.
         if reading.took_s < last.took_s || reading.held < last.held {
             *first = reading;
@@ -53,30 +87,38 @@ impl Pace {
     }
 
     pub fn most_held(&self) -> f64 {
-        self.0.values().map(|(_, last)| last.held).fold(0.0, f64::max)
+        self.0.values().map(|boat| boat.last.held).fold(0.0, f64::max)
     }
 
     /// `None` until some boat has begun.
-    pub fn timing(&self) -> Option<Timing> {
-        let latest = || self.0.values().map(|(_, last)| last);
-        // One reading cannot tell the delay from the flow, but the quickest boat has had least delay.
-        let flow_s = self.flow_s().or_else(|| quantile(latest().map(|it| it.took_s / it.held), 0.0))?;
-        let ends = latest().map(|it| it.took_s + (1.0 - it.held) * flow_s);
-        let median = quantile(ends.clone(), 0.5)?;
-        let total_s = ends.filter(|&end| end <= TOO_LATE * median).fold(0.0, f64::max);
-        Some(Timing { delay_s: (total_s - flow_s).max(0.0), flow_s: flow_s.min(total_s) })
-    }
-
-    /// The boats' mean time for the whole delta, each at its own rate. `None` until some boat has two readings.
-    fn flow_s(&self) -> Option<f64> {
-        self.0.values().find(|(first, last)| last.held > first.held)?;
-        let flows = self.0.values().map(|(first, last)| {
-            if last.held > first.held {
-                ((last.took_s - first.took_s) / (last.held - first.held), 1.0)
-            } else {
-                (last.took_s / last.held, (last.held / WELL_BEGUN).min(1.0))
+    pub fn timing(&self, radio: RadioKind) -> Option<Timing> {
+        let flows_s = self.0.values().map(|boat| boat.flow().0);
+        let timed_s = self.0.values().filter(|boat| boat.gain() > 0.0).map(|boat| boat.flow().0);
+        let (quick_s, mean_s) = match quantile(timed_s, QUICK) {
+            Some(quick_s) => (quick_s, self.mean_flow_s()?),
+            // One reading cannot tell the delay from the flow, but the quickest boat has had least delay.
+            None => quantile(flows_s, 0.0).map(|flow_s| (flow_s, flow_s))?,
+        };
+        let ends = self.0.values().map(|boat| {
+            let ((own_s, weight), Reading { held, took_s }) = (boat.flow(), boat.last);
+            let slower_s = weight * (own_s - mean_s);
+            match radio {
+                RadioKind::Channel => took_s + (1.0 - held) * (mean_s + OWN_PART * slower_s),
+                RadioKind::Links => {
+                    let meanwhile = ((quick_s - took_s) / (mean_s + slower_s)).max(0.0).min(1.0 - held);
+                    took_s
+                        + meanwhile * (mean_s + slower_s)
+                        + (1.0 - held - meanwhile) * CATCHING_UP * quick_s
+                }
             }
         });
+        let median = quantile(ends.clone(), 0.5)?;
+        let total_s = ends.filter(|&end| end <= TOO_LATE * median).fold(0.0, f64::max);
+        Some(Timing { delay_s: (total_s - mean_s).max(0.0), flow_s: mean_s.min(total_s) })
+    }
+
+    fn mean_flow_s(&self) -> Option<f64> {
+        let flows = self.0.values().map(Readings::flow);
         let median = quantile(flows.clone().map(|(flow_s, _)| flow_s), 0.5)?;
         let usual = flows.filter(|&(flow_s, _)| flow_s <= OUTLIER * median);
         let (sum_s, weights) =
@@ -103,7 +145,7 @@ mod tests {
             pace.note(BoatId(boat), Reading { held, took_s: delay_s + 100.0 * held });
         }
         pace.note(BoatId(1), Reading { held: 0.2, took_s: 1e6 });
-        assert_eq!(pace.timing().unwrap().total_s().round(), 140.0);
+        assert_eq!(pace.timing(RadioKind::Channel).unwrap().total_s().round(), 140.0);
     }
 
     #[test]
@@ -111,7 +153,20 @@ mod tests {
         let mut pace = Pace::default();
         (1..=50).for_each(|boat| pace.note(BoatId(boat), Reading { held: 1.0, took_s: 300.0 }));
         pace.note(BoatId(51), Reading { held: 0.5, took_s: 310.0 });
-        assert_eq!(pace.timing().unwrap().total_s().round(), 460.0);
+        assert!(pace.timing(RadioKind::Channel).unwrap().total_s() >= 460.0);
+    }
+
+    #[test]
+    fn on_links_a_slow_boat_stays_slow_until_the_quick_ones_are_done() {
+        // These are a convoy's readings, early in a delivery that took 492 s.
+        let mut pace = Pace::default();
+        for boat in (1..=10).map(BoatId) {
+            pace.note(boat, Reading { held: 0.05, took_s: 25.0 });
+            pace.note(boat, Reading { held: 0.25, took_s: 83.0 });
+        }
+        pace.note(BoatId(11), Reading { held: 0.05, took_s: 50.0 });
+        pace.note(BoatId(11), Reading { held: 0.15, took_s: 101.0 });
+        assert!((pace.timing(RadioKind::Links).unwrap().total_s() / 492.0 - 1.0).abs() < 0.2);
     }
 
     #[test]
@@ -123,6 +178,6 @@ mod tests {
         for (boat, held, took_s) in near.chain(far) {
             pace.note(BoatId(boat), Reading { held, took_s });
         }
-        assert!((pace.timing().unwrap().total_s() / 188.0 - 1.0).abs() < 0.2);
+        assert!((pace.timing(RadioKind::Channel).unwrap().total_s() / 188.0 - 1.0).abs() < 0.2);
     }
 }

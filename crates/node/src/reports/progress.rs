@@ -39,8 +39,9 @@ impl Download {
     }
 }
 
-/// Each release gives every boat a number that all can work out. The lowest among its neighbours is chosen.
+/// Each release gives every boat a number that all can work out. A boat is chosen if it has the lowest among the
+/// neighbours that are no nearer to shore. So a few boats beyond a crowd have a voice, and they are often the last.
 fn is_chosen(link: &Link, version: Version) -> bool {
     let draw = |boat: BoatId| Rng::with_seed(u64::from(version.0) << 32 | u64::from(boat.0)).u64(..);
-    link.neighbours.iter().all(|(boat, _)| boat == BoatId::SHORE || draw(link.id) < draw(boat))
+    link.neighbours.iter().all(|(boat, it)| it.hops < link.neighbours.hops() || draw(link.id) < draw(boat))
 }
