@@ -19,14 +19,15 @@ use serde::{Deserialize, Serialize};
 const TOO_LATE: f64 = 2.5;
 /// For the same reason, a boat that is this many times slower than the median does not count towards the rate.
 const OUTLIER: f64 = 4.0;
+/// No boat is believed to be more than this many times quicker than the mean.
+const TOO_QUICK: f64 = 2.5;
 /// With only one reading, a late start passes for a slow rate. Such a boat counts in full once it holds this share.
 const WELL_BEGUN: f64 = 1.0 / 3.0;
 /// With two, it counts in full once they are this far apart.
 const WELL_TIMED: f64 = 0.1;
-/// The quick boats' rate is taken at this quantile. Like the next two, it is fitted: see journal/61.
-const QUICK: f64 = 0.1;
-/// On links, once the quick boats are done, the others need this many times as long as they did for each chunk.
-const CATCHING_UP: f64 = 1.1;
+/// On links, once the quickest boat is done, the others need this many times as long as it did for each chunk.
+/// Like the next, it is fitted: see journal/61.
+const CATCHING_UP: f64 = 1.25;
 /// On a channel, this much of the gap between a boat's own rate and the mean is taken to last.
 const OWN_PART: f64 = 1.0 / 3.0;
 
@@ -92,12 +93,13 @@ impl Pace {
 
     /// `None` until some boat has begun.
     pub fn timing(&self, radio: RadioKind) -> Option<Timing> {
-        let flows_s = self.0.values().map(|boat| boat.flow().0);
-        let timed_s = self.0.values().filter(|boat| boat.gain() > 0.0).map(|boat| boat.flow().0);
-        let (quick_s, mean_s) = match quantile(timed_s, QUICK) {
-            Some(quick_s) => (quick_s, self.mean_flow_s()?),
+        let quickest = |test: fn(&&Readings) -> bool| {
+            self.0.values().filter(test).map(|boat| boat.flow().0).reduce(f64::min)
+        };
+        let (quick_s, mean_s) = match quickest(|boat| boat.gain() > 0.0) {
+            Some(quick_s) => self.mean_flow_s().map(|mean_s| (quick_s.max(mean_s / TOO_QUICK), mean_s))?,
             // One reading cannot tell the delay from the flow, but the quickest boat has had least delay.
-            None => quantile(flows_s, 0.0).map(|flow_s| (flow_s, flow_s))?,
+            None => quickest(|_| true).map(|flow_s| (flow_s, flow_s))?,
         };
         let ends = self.0.values().map(|boat| {
             let ((own_s, weight), Reading { held, took_s }) = (boat.flow(), boat.last);
@@ -105,6 +107,7 @@ impl Pace {
             match radio {
                 RadioKind::Channel => took_s + (1.0 - held) * (mean_s + OWN_PART * slower_s),
                 RadioKind::Links => {
+                    // The share that it gains until the quickest boat is done.
                     let meanwhile = ((quick_s - took_s) / (mean_s + slower_s)).max(0.0).min(1.0 - held);
                     took_s
                         + meanwhile * (mean_s + slower_s)
