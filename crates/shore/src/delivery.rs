@@ -25,7 +25,7 @@ const HISTORY_UNTIL: f64 = 0.5;
 /// If there are none, the airtime stands in. It knows nothing of the weather, and counts only for this many chunks.
 /// On links they are far smaller, and come unevenly until the first have crossed the fleet.
 fn airtime_until(radio: RadioKind) -> f64 {
-    if radio == RadioKind::Links { 60.0 } else { 10.0 }
+    if radio == RadioKind::Links { 60.0 } else { 15.0 }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

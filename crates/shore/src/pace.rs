@@ -105,6 +105,8 @@ impl Pace {
             let ((own_s, weight), Reading { held, took_s }) = (boat.flow(), boat.last);
             let slower_s = weight * (own_s - mean_s);
             match radio {
+                // A late start is common here, and one reading would pass it off as a slow rate.
+                RadioKind::Channel if boat.gain() == 0.0 => took_s + (1.0 - held) * mean_s,
                 RadioKind::Channel => took_s + (1.0 - held) * (mean_s + OWN_PART * slower_s),
                 RadioKind::Links => {
                     // The share that it gains until the quickest boat is done.
