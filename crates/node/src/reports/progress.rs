@@ -1,6 +1,6 @@
 //! Progress reports, from which shore tells when a release will have arrived.
 //!
-//! Routine reports wait while a release moves. So about one boat in each neighbourhood says how far it has come, a
+//! Routine reports wait while a release moves. So a boat or two in each neighbourhood say how far they have come, a
 //! few times. The boats choose it without a word, and so a fleet of any shape is sampled evenly.
 
 use driftnet_base::{Rng, Time};
