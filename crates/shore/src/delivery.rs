@@ -81,6 +81,8 @@ pub(crate) struct Tracker {
     /// How long the release had been moving by then. It is more than nothing if shore has restarted.
     head_start_s: f64,
     pace: Pace,
+    /// Whether the audit log had the delivery already, from before a restart.
+    was_over: bool,
 }
 
 impl Tracker {
@@ -93,7 +95,7 @@ impl Tracker {
             remaining_s: None,
             points: Vec::new(),
         };
-        Self { delivery, seen_at, head_start_s: 0.0, pace: Pace::default() }
+        Self { delivery, seen_at, head_start_s: 0.0, pace: Pace::default(), was_over: false }
     }
 
     /// `heard` is each boat's latest report, with its age in seconds. Returns the timing if the delivery is over.
@@ -165,12 +167,14 @@ impl Shore {
         });
         let is_logged = audit.actions(version).any(|action| matches!(action, AuditAction::Delivered { .. }));
         let history_s = if is_logged { Some(0.0) } else { forecast::by_history(audit.entries(), delta.len) };
-        let tracker = self.tracker.get_or_insert_with(|| Tracker::new(version, now));
+        let tracker =
+            self.tracker.get_or_insert_with(|| Tracker { was_over: is_logged, ..Tracker::new(version, now) });
         let timing =
             tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), history_s, (self.node.radio(), delta));
-        if is_logged {
+        // The entry is written when nine boats in ten hold it, and the forecast goes on for the rest.
+        if tracker.was_over {
             tracker.delivery.remaining_s = Some(0);
-        } else if let Some(timing) = timing {
+        } else if let Some(timing) = timing.filter(|_| !is_logged) {
             self.audit(version, AuditAction::Delivered { delta_bytes: delta.len, timing }, None);
         }
     }

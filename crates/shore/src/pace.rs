@@ -27,7 +27,7 @@ const WELL_BEGUN: f64 = 1.0 / 3.0;
 const WELL_TIMED: f64 = 0.1;
 /// On links, once the quickest boat is done, the others need this many times as long as it did for each chunk.
 /// Like the next, it is fitted: see journal/61.
-const CATCHING_UP: f64 = 1.25;
+const CATCHING_UP: f64 = 1.15;
 /// On a channel, this much of the gap between a boat's own rate and the mean is taken to last.
 const OWN_PART: f64 = 1.0 / 3.0;
 
