@@ -133,5 +133,41 @@ With real daemons and the old rules, five runs on both radios were within −15 
 twice as long, at an uneven pace. Fourteen runs with mended rules were then off by **−39 to +81%**, and hardly any was within 20%. The old program beside them missed too (+35%),
 and the old rules did no better on the reports of two of the worst.
 
-**Open:** the new rules have not been timed with real daemons on a quiet machine, and about one run in nine still misses in `sim`. On links the slowest boat is often not one that reports.
-A boat that finds itself far behind could speak up, at some cost in air.
+## The slowest boat
+
+We recorded every boat's progress beside the reports that shore had, on all ten kinds of fleet with 150 boats, and tried rules on the records. Three were wrong.
+
+**Every boat was given the mean rate.** On links, boats behind a busy relay gain at half the rate or less until the quick boats are done, and then at nearly
+the full rate. The forecast now has those two phases. On a channel a slow boat stays slow, so a third of its own gap from the mean is kept.
+
+**A few boats beyond a crowd had no voice,** since some boat in the crowd drew lower. A boat now draws only against neighbours that are no nearer to shore.
+That is 37% more reports of progress on links, and 16% on a channel. Over ten fleets with 45 MB, the last boat took 0.4% longer on each radio: from −2 to +3% on links,
+and from −4 to +9% on the channel. That is one seed for each fleet, so the 9% (waterways) may or may not be chance.
+
+**Shore said that nothing was left once nine boats in ten held the release,** because the audit log's entry ended the forecast. The mend above had missed that.
+
+| Tried on the records | |
+|---|---|
+| A boat that finds itself slow speaks up | It cannot see its neighbours' progress, so whole crowds speak: up to 600 more reports. Thinned, it was no better than the new draw. |
+| Each boat's own rate to the end, on links | Up to +101%. |
+| The quick rate at the first decile | +28% in a crowd, where only one quick boat reported. |
+
+The constants are fitted. The rate of catching up was first 1.25, with which the test on lossy links failed at +21%. With 1.15 it gives +19%, so its seed is among those fitted to.
+The airtime now counts for 15 chunks on a channel and 60 on links. The last two columns are from a seed that nothing was fitted to.
+
+| Radio | Delta | Old rules: outside 20% | Errors | New rules: outside 20% | Errors |
+|---|---|---|---|---|---|
+| channel | 45 MB | 3 of 30 | −44 to +15% | 0 of 10 | −17 to +10% |
+| channel | 9 MB | 8 of 30 | −43 to +25% | 2 of 10 | **−24** to +20% |
+| links | 45 MB | 9 of 30 | −39 to +19% | 2 of 10 | **−34** to +12% |
+| links | 9 MB | 5 of 30 | −32 to +22% | 2 of 10 | **−38** to +20% |
+
+Nearly the same rules, on other fresh seeds with 45 MB, missed in 1 of 30 runs on a channel (a marina, −27%), and 2 of 10 on links, both by the third fault above.
+Before that fault was mended we also tried wide carrier sense, physical propagation, swell, and links with 35% loss. Convoys were within −18 to +9%, and
+harbours missed on all four, by −23 to −26%. With the last rules, 4 harbour runs were repeated, and 3 missed, by up to −26%.
+
+With 40 real daemons in convoys and an earlier fit of these rules, `status` was off by −12 to −1% on links (20 MB, 196 s), and by −13 to +2% on a channel (9 MB, 222 s).
+The machine was busy, and the rig failed both runs for late frames: one in a hundred by 15 to 20 ms, where it allows 10.
+
+**Open: the aim is not met.** On links, a slow boat has hardly shown its rate when a fifth has arrived, and behind two slow relays it does not catch up as we assume.
+With 9 MB the new rules are not shown to be better than the old. Neither 1,000 boats nor a fleet's second release has been measured with them.

@@ -501,3 +501,9 @@ They are mended only with `signed_talk`, which is off by default. With it, two a
 | Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |
 | A removal that the disk refused was never tried again (1000577) | A delta or model stayed until the next start | It is tried again after 10 s | `found/a-removal-meets-a-read-only-disk.toml` |
 | In any revert, a version that did not load was passed over. So the rollback of version 2 gave up version 3, whose detector hung after a restart (1006391) | The boat stepped back to version 1 with no order to, against promise 4 | Only a revert from a newer version falls further | `and_the_rollback_of_an_older_version_does_not_give_up_a_newer_one` |
+
+## From measuring the forecast
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| The audit log's entry for a delivery ended the forecast | `status` said that nothing was left, with up to a quarter of the time to go | Only an entry from before a restart does | None yet |
