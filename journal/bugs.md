@@ -522,3 +522,9 @@ One boat was also killed, or its disk made full or read-only, at each write of a
 | The check had the kinds of message from before the transfer became a crate | `keys` failed. And the thieves sent no vouchers, did not claim to be shore and forged no reports, so the `captured` runs of [65](65-boats-far-behind.md) were too gentle | A test holds the numbers to the vectors. 428 and 474 still pass |
 | The check could look at a model as it corrupted it, and sought audit entries in a status that was older than they (331) | False failures | A lock, and a last reading of the log |
 | The check stops excusing a wrecked boat when its factory version is built, a moment before `current` can move (`keys` 7115, by 9 ms) | A false failure | **Open.** The check is unchanged in this |
+
+## From measuring the forecast
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| The audit log's entry for a delivery ended the forecast | `status` said that nothing was left, with up to a quarter of the time to go | Only an entry from before a restart does | None yet |

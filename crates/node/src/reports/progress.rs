@@ -1,6 +1,6 @@
 //! Progress reports, from which shore tells when a release will have arrived.
 //!
-//! Routine reports wait while a release moves. So about one boat in each neighbourhood says how far it has come, a
+//! Routine reports wait while a release moves. So a boat or two in each neighbourhood say how far they have come, a
 //! few times. The boats choose it without a word, and so a fleet of any shape is sampled evenly.
 
 use driftnet_base::{Rng, Time};
@@ -39,8 +39,9 @@ impl Download {
     }
 }
 
-/// Each release gives every boat a number that all can work out. The lowest among its neighbours is chosen.
+/// Each release gives every boat a number that all can work out. A boat is chosen if it has the lowest among the
+/// neighbours that are no nearer to shore. So a few boats beyond a crowd have a voice, and they are often the last.
 fn is_chosen(link: &Link, version: Version) -> bool {
     let draw = |boat: BoatId| Rng::with_seed(u64::from(version.0) << 32 | u64::from(boat.0)).u64(..);
-    link.neighbours.iter().all(|(boat, _)| boat == BoatId::SHORE || draw(link.id) < draw(boat))
+    link.neighbours.iter().all(|(boat, it)| it.hops < link.neighbours.hops() || draw(link.id) < draw(boat))
 }
