@@ -513,6 +513,7 @@ Both are open.
 
 The outside check ran 28 times on real daemons, at `80338d1` and `b6568a0`, with every kind of work on both radios. Two runs failed, `keys` 7112 and 7115, and the faults were the check's own.
 One boat was also killed, or its disk made full or read-only, at each write of a swap and of a revert. In 300 such cases on each commit, no rolled-back model ran on and no status named a wrong version.
+After the fixes below, at `3c1002f`, it passed `by-hand` 7201 and 7204, `rollouts` 7202, `keys` 7203 and `captured` 7205. We stopped `forgetting` 7206 before it had ended.
 
 | Bug | Harm | Fix |
 |---|---|---|
