@@ -96,7 +96,8 @@ pub fn run(scenario: &Scenario, options: &Options, hosts: &[String], progress: b
         }
         Ok(())
     })?;
-    outcome.report.unmet.extend(outcome.report.rig.iter().flat_map(RigFigures::complaints));
+    let complaints = outcome.report.rig.iter().flat_map(|rig| rig.complaints(scenario.hosts_may_fail));
+    outcome.report.unmet.extend(complaints);
     Ok(outcome)
 }
 

@@ -42,6 +42,9 @@ pub struct Scenario {
     /// In `sim`: captured boats' frames are heard, and mean nothing. That tells their noise from their lies.
     #[serde(default)]
     pub noise_only: bool,
+    /// In `rig --hosts`: whole machines will be made to fail. Otherwise one that is away fails the run.
+    #[serde(default)]
+    pub hosts_may_fail: bool,
     pub fleet: FleetSettings,
     #[serde(default)]
     pub radio: RadioSettings,

@@ -101,8 +101,8 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
     }
     let tap = watch.crew.inspector.wiretap(watch.operator.frame_key()?);
     let clock = (Clock::Wall, watch.reporter.offset.clone());
+    let relay = Relay::start(Arc::new(port), antennas, clock, tap, drop)?;
     let absence = Absence::watch(logs)?;
-    let relay = Relay::start(Arc::new(port), antennas, clock, Some(absence.pulse.clone()), tap, drop)?;
     if earlier.is_none() && now > JOINED_BY {
         watch.log_for_all(wall_clock(), &Happening::Wipe)?;
     }

@@ -89,7 +89,7 @@ impl Hub {
             }
             _ => {}
         };
-        let relay = Relay::start(port.clone(), antennas, (clock, Offset::default()), None, tap, answer)?;
+        let relay = Relay::start(port.clone(), antennas, (clock, Offset::default()), tap, answer)?;
         Ok(Self { umpire, relay, port, gathered })
     }
 
@@ -136,7 +136,6 @@ impl Hub {
             p99_ms: (HUB..self.port.boat_hosts().end).map(p99_ms).collect(),
             lost: (away.is_empty() && missing.is_empty())
                 .then(|| tally.carried.saturating_sub(arrived) as f64 / tally.carried.max(1) as f64),
-            untimed: figures.values().map(|host| host.untimed).sum(),
             away: away.into_iter().collect(),
             missing,
         };

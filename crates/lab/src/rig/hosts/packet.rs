@@ -78,8 +78,6 @@ pub struct Figures {
     pub overflowed: u64,
     /// Frames that came for its stations, counted once for each receiver.
     pub arrived: u64,
-    /// Those of them that fell due while it was down or paused.
-    pub untimed: u64,
     pub usage: BTreeMap<Station, Usage>,
 }
 

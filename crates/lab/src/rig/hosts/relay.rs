@@ -17,7 +17,6 @@ use anyhow::{Context, Result};
 
 use super::{
     HUB, Port,
-    absence::Pulse,
     offset::Offset,
     packet::{Fate, Figures, Packet, Serial, Stamp},
     port::{BUFFER, Received},
@@ -42,7 +41,7 @@ const UNPOISONED: &str = "nothing panics while it holds the lock";
 pub struct Relay {
     stop: Stop,
     listener: JoinHandle<io::Result<u64>>,
-    receiver: JoinHandle<(u64, u64)>,
+    receiver: JoinHandle<u64>,
     courier: JoinHandle<io::Result<Lateness>>,
 }
 
@@ -50,8 +49,6 @@ pub struct Relay {
 struct Shared {
     port: Arc<Port>,
     offset: Offset,
-    /// The hub has none, since it may not fail.
-    pulse: Option<Pulse>,
     kept: Mutex<BTreeMap<Serial, Sent>>,
 }
 
@@ -61,13 +58,12 @@ impl Relay {
         port: Arc<Port>,
         antennas: Arc<Antennas>,
         (clock, offset): (Clock, Offset),
-        pulse: Option<Pulse>,
         tap: impl FnMut(&Sent) + Send + 'static,
         other: impl FnMut(Received) + Send + 'static,
     ) -> Result<Self> {
         let (stop, (outbox, inbox)) = (Stop::default(), sync_channel(BACKLOG));
         let sweeper = Listener::new(antennas.clone(), 0..antennas.count(), clock)?;
-        let shared = Arc::new(Shared { port, offset, pulse, kept: Mutex::default() });
+        let shared = Arc::new(Shared { port, offset, kept: Mutex::default() });
         let (its, goes_on) = (shared.clone(), stop.watch());
         let listener = spawn_urgent("listener", move || its.listen(sweeper, tap, goes_on))?;
         let goes_on = stop.watch();
@@ -83,11 +79,9 @@ impl Relay {
 
     pub fn stop(self) -> Result<Figures> {
         drop(self.stop);
-        let (arrived, untimed) = join(self.receiver);
         Ok(Figures {
             overflowed: join(self.listener).context("the radio could not read a frame")?,
-            arrived,
-            untimed,
+            arrived: join(self.receiver),
             lateness: join(self.courier).context("the radio could not deliver a frame")?,
             usage: BTreeMap::new(),
         })
@@ -124,14 +118,14 @@ impl Shared {
         Ok(overflowed)
     }
 
-    /// Returns how many deliveries came, and how many of those were not timed.
+    /// Returns how many deliveries came.
     fn receive(
         &self,
         courier: &SyncSender<Vec<Delivery>>,
         mut other: impl FnMut(Received),
         goes_on: impl Fn() -> bool,
-    ) -> (u64, u64) {
-        let (mut buffer, mut arrived, mut untimed) = ([0; BUFFER], 0, 0);
+    ) -> u64 {
+        let (mut buffer, mut arrived) = ([0; BUFFER], 0);
         while goes_on() {
             match self.port.receive(&mut buffer) {
                 Some(Received { packet: Packet::Fates(fates), .. }) => {
@@ -140,17 +134,8 @@ impl Shared {
                 Some(Received { packet: Packet::Frame { due, from, to, datagram }, .. }) => {
                     arrived += to.len() as u64;
                     let due = self.offset.to_here(due);
-                    // Nothing reaches a boat that is down or paused, so the frame's wait for it is not the rig's doing.
-                    let away = self.pulse.as_ref().map(|pulse| pulse.beat(wall_clock()));
-                    let is_timed = !away.is_some_and(|away| away.contains(&due));
-                    untimed += if is_timed { 0 } else { to.len() as u64 };
-                    let deliveries = to.into_iter().map(|to| Delivery {
-                        due,
-                        from,
-                        to,
-                        datagram: datagram.clone(),
-                        is_timed,
-                    });
+                    let deliveries =
+                        to.into_iter().map(|to| Delivery { due, from, to, datagram: datagram.clone() });
                     // If the courier has failed, `stop` says why.
                     let _ = courier.send(deliveries.collect());
                 }
@@ -158,7 +143,7 @@ impl Shared {
                 None => {}
             }
         }
-        (arrived, untimed)
+        arrived
     }
 
     fn forward(&self, &Fate { serial, due, ref intact, ref corrupted }: &Fate) {

@@ -20,8 +20,6 @@ pub struct Delivery {
     pub from: Station,
     pub to: Station,
     pub datagram: Bytes,
-    /// False if its boat could not have had it when it was due, however quick the rig.
-    pub is_timed: bool,
 }
 
 /// Returns once nothing more can come from `inbox`.
@@ -30,11 +28,9 @@ pub fn run(antennas: &Antennas, clock: Clock, inbox: &Receiver<Vec<Delivery>>) -
     let mut lateness = Lateness::default();
     loop {
         while let Some(first) = waiting.first_entry().filter(|first| *first.key() <= clock.now()) {
-            for Delivery { due, from, to, datagram, is_timed } in first.remove() {
+            for Delivery { due, from, to, datagram } in first.remove() {
                 antennas.deliver(from, to, &datagram)?;
-                if is_timed {
-                    lateness.record(clock.now() - due);
-                }
+                lateness.record(clock.now() - due);
             }
         }
         let wake = waiting.first_key_value().map_or(clock.now() + SECOND, |(&due, _)| due);

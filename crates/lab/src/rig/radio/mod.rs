@@ -174,13 +174,7 @@ fn address(arrival: &Arrival<'_, Bytes>, batches: &mut [Vec<Delivery>]) {
     let intact = arrival.intact.iter().map(|&to| (to, arrival.frame.clone()));
     let corrupted = arrival.corrupted.iter().map(|&(to, flips)| (to, flips.apply(&arrival.frame).into()));
     for (to, datagram) in intact.chain(corrupted) {
-        batches[to % batches.len()].push(Delivery {
-            due: arrival.at,
-            from: arrival.from,
-            to,
-            datagram,
-            is_timed: true,
-        });
+        batches[to % batches.len()].push(Delivery { due: arrival.at, from: arrival.from, to, datagram });
     }
 }
 
