@@ -1,6 +1,7 @@
 //! Finds broken promises, from the history alone. Each safety promise has one small checker, which reads
 //! one boat's lines at a time against what was signed.
 
+mod disk;
 mod fallback;
 mod integrity;
 mod log;
@@ -12,6 +13,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
+    disk::SAYS_WITHIN,
     log::{Entry, Log, Logs},
     rollback::reverts,
 };

@@ -200,13 +200,18 @@ impl Knowledge {
         self.releases.range(version + 1..).count() < Charter::HISTORY.into()
     }
 
-    /// A station says again at every start all that it still knows and holds.
-    fn forget(&mut self, at: Micros, station: Station) {
-        let state = &mut self.stations[station];
-        for (_, handed) in self.rollbacks.iter_mut().filter(|(version, _)| state.rollbacks.contains(version))
-        {
+    pub fn lose_rollbacks(&mut self, station: Station, is_lost: impl Fn(Version) -> bool) {
+        let known = &mut self.stations[station].rollbacks;
+        for (_, handed) in self.rollbacks.iter_mut().filter(|&(&it, _)| known.contains(&it) && is_lost(it)) {
             handed.retain(|&via| via != station);
         }
+        known.retain(|&version| !is_lost(version));
+    }
+
+    /// A station says again at every start all that it still knows and holds.
+    fn forget(&mut self, at: Micros, station: Station) {
+        self.lose_rollbacks(station, |_| true);
+        let state = &mut self.stations[station];
         let State { life, corrupt, snapshot, corrupted_up_to, condemned, is_unfair, .. } =
             std::mem::take(state);
         *state = State {

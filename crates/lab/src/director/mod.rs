@@ -17,6 +17,7 @@ pub use self::disks::Tamper;
 use self::events::Progress;
 pub(crate) use self::knowledge::Knowledge;
 use crate::{
+    checker::Logs,
     history::{Happening, Life, Line},
     misbehaviour::Misbehaviour,
     model::Model,
@@ -178,7 +179,20 @@ impl<'a> Director<'a> {
         }
         self.knowledge.note(&self.scenario.chart, at, station, &event);
         let boat = self.scenario.chart.name(station).to_owned();
+        let stops = event.stops();
         self.history.push(Line { t: self.since_zero(at), boat, event });
+        if stops && !self.knowledge.stations[station].rollbacks.is_empty() {
+            self.drop_unsaved_rollbacks(station);
+        }
+    }
+
+    /// A daemon has ended, and with it any rollback that its disk would not take. If one was saved after all, the next
+    /// start says so.
+    fn drop_unsaved_rollbacks(&mut self, station: Station) {
+        let name = self.scenario.chart.name(station);
+        let lines: Vec<_> = self.history.iter().filter(|line| line.boat == name).cloned().collect();
+        let logs = Logs::new(&lines);
+        self.knowledge.lose_rollbacks(station, |version| logs.boats[name].never_saved(version));
     }
 
     /// Does what is due. Returns when to call again at the latest, or `None` when the run is over.
