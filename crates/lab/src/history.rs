@@ -163,7 +163,11 @@ pub enum Happening {
     SentRolledBack {
         version: Version,
     },
-    NoFallback,
+    NoFallback {
+        /// The versions that it should have had, and had not.
+        #[serde(default)]
+        lacks: Vec<Version>,
+    },
     /// The boat said `delivered`, but the whole delta is not synced on its disk.
     FalseDelivery {
         version: Version,

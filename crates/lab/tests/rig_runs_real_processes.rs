@@ -244,7 +244,7 @@ fn a_daemon_is_not_taken_at_its_word() {
     let mut rig = Rig::start_with("links", "1MB", events, &["--driftnet", liar.to_str().unwrap()]);
     assert!(!rig.report().passed());
     let history = history::read(&rig.read("history.jsonl")).unwrap();
-    for fault in [Happening::FalseDelivery { version: 2 }, Happening::NoFallback] {
+    for fault in [Happening::FalseDelivery { version: 2 }, Happening::NoFallback { lacks: vec![1] }] {
         assert_eq!(history.iter().filter(|line| line.event == fault).count(), 3, "{history:#?}");
     }
 }

@@ -14,7 +14,7 @@ pub(super) fn check(boat: &str, log: &Log) -> Vec<Breach> {
     let mut without_model_since = None;
     for entry in &log.entries {
         match entry.event {
-            Happening::NoFallback => {
+            Happening::NoFallback { .. } => {
                 breaches.push((entry.t, "had no verified last-known-good version".into()))
             }
             Happening::Exited { reason } => breaches.push((entry.t, format!("exited unasked: {reason}"))),

@@ -148,7 +148,7 @@ impl<F> Channel<F> {
             if let Some(occupancy) = &mut medium.occupancy {
                 let in_range = medium.hearers[from].iter().chain([&from]).map(|&station| (station, until));
                 let around = in_range.chain((0..self.antennas.len()).filter_map(busy));
-                around.for_each(|(station, until)| occupancy.note(station, Side::In, now, until));
+                around.for_each(|(station, until)| occupancy.note(from, station, Side::In, now, until));
             }
             return;
         }
@@ -161,7 +161,7 @@ impl<F> Channel<F> {
         }
         if let Some(occupancy) = &mut medium.occupancy {
             let around = medium.hearers[from].iter().chain(&medium.sensers[from]).chain([&from]);
-            around.for_each(|&station| occupancy.note(station, Side::In, now, until));
+            around.for_each(|&station| occupancy.note(from, station, Side::In, now, until));
         }
         if medium.has_interference() {
             self.drown_faint_frames(medium);

@@ -175,8 +175,8 @@ impl<F: Clone> Links<F> {
         }
         let until = medium.now + medium.airtime(frame.length);
         if let Some(occupancy) = &mut medium.occupancy {
-            occupancy.note(from, Side::Out, medium.now, until);
-            occupancy.note(to, Side::In, medium.now, until);
+            occupancy.note(from, from, Side::Out, medium.now, until);
+            occupancy.note(from, to, Side::In, medium.now, until);
         }
         self.timers.push(Reverse((until, from)));
         port.on_air = Some((to, frame));

@@ -154,7 +154,10 @@ impl Medium {
 
     /// Leaves these stations out of that count from now on.
     pub fn stop_counting(&mut self, stations: &[Station]) {
-        stations.iter().for_each(|&station| self.meter.left_out[station] = true);
+        for &station in stations {
+            self.meter.left_out[station] = true;
+            self.occupancy.iter_mut().for_each(|occupancy| occupancy.leave_out(station));
+        }
     }
 
     /// What was counted, in copies of `copy` bytes.

@@ -1,4 +1,6 @@
 //! How much of each station's radio the fleet keeps busy, as other users of that radio would find it.
+//!
+//! A cap does not bind a captured boat, so its frames and its own radio are left out.
 
 use crate::{
     scenario::Station,
@@ -17,6 +19,7 @@ pub(super) enum Side {
 
 pub(super) struct Occupancy {
     stations: Vec<[Spells; 2]>,
+    is_captured: Vec<bool>,
     most: Micros,
 }
 
@@ -30,11 +33,18 @@ struct Spells {
 
 impl Occupancy {
     pub fn new(stations: usize) -> Self {
-        Self { stations: vec![Default::default(); stations], most: 0 }
+        Self { stations: vec![Default::default(); stations], is_captured: vec![false; stations], most: 0 }
     }
 
-    /// Frames that overlap count once.
-    pub fn note(&mut self, station: Station, side: Side, now: Micros, until: Micros) {
+    pub fn leave_out(&mut self, station: Station) {
+        self.is_captured[station] = true;
+    }
+
+    /// A frame from `from` keeps that side of `station` busy. Frames that overlap count once.
+    pub fn note(&mut self, from: Station, station: Station, side: Side, now: Micros, until: Micros) {
+        if self.is_captured[from] || self.is_captured[station] {
+            return;
+        }
         let (spells, second) = (&mut self.stations[station][side as usize], (now / SECOND) as usize);
         (spells.latest + 1..=second).take(WINDOW).for_each(|new| spells.seconds[new % WINDOW] = 0);
         spells.seconds[second % WINDOW] += until.saturating_sub(now.max(spells.busy_until));

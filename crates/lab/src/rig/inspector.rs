@@ -209,8 +209,8 @@ impl DiskReader {
                 (!self.holds_delta(data, version)).then_some(Happening::FalseDelivery { version })
             }
             Claim::Fallback(good) => {
-                let whole = good.into_iter().any(|version| self.holds_model(data, version).unwrap_or(false));
-                (!whole).then_some(Happening::NoFallback)
+                let whole = good.iter().any(|&version| self.holds_model(data, version).unwrap_or(false));
+                (!whole).then(|| Happening::NoFallback { lacks: good.into_iter().collect() })
             }
         }
     }

@@ -103,13 +103,14 @@ impl Inspector {
     /// whole on disk, rolled back, or corrupted by the lab.
     pub fn fallbacks(&self, now: Duration, ledger: &Ledger) -> Option<Happening> {
         let needed: BTreeSet<_> = self.activated.iter().rev().take(2).chain([&Version::FACTORY]).collect();
-        let (mut live, found) =
-            (ledger.live().filter(|release| needed.contains(&release.version)), self.disk.fallbacks(now));
-        let kept = live.all(|release| {
+        let found = self.disk.fallbacks(now);
+        let is_kept = |release| {
             found.contains(release)
                 || self.disk.has_corrupt_model(now, release)
                 || self.disk.is_orphan(release)
-        });
-        (!kept).then_some(Happening::NoFallback)
+        };
+        let lost = ledger.live().filter(|&release| needed.contains(&release.version) && !is_kept(release));
+        let lacks: Vec<_> = lost.map(|release| release.version.0).collect();
+        (!lacks.is_empty()).then_some(Happening::NoFallback { lacks })
     }
 }

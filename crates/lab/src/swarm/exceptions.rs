@@ -1,11 +1,12 @@
 //! The exceptions that the documents state, and that a run reports all the same. Each needs the lab's own fault, at
 //! that place and time. Times are on the clock that stands still while a boat is down or paused.
 
+use std::collections::BTreeSet;
+
 use crate::{
-    checker::{Entry, Logs, Violation},
+    checker::{self, Entry, Log, Logs, SAYS_WITHIN, Violation},
     history::{Happening, Line},
     misbehaviour::{Misbehaviour, SLOWNESS},
-    report::Report,
     scenario::{FACTORY, Rot, Version},
     units::seconds,
 };
@@ -13,28 +14,23 @@ use crate::{
 /// Seconds in which a revert must end, and in which an `activate` that hangs is given up.
 const REVERT_LIMIT: f64 = 30.0;
 const ACTIVATE_LIMIT: f64 = 20.0;
-/// Seconds within which a boat tries again to sync a swap, and to save a record.
+/// Seconds within which a boat tries again to sync a swap.
 const MARKS_AGAIN: f64 = 120.0;
-const SAVES_AGAIN: f64 = 11.0;
-/// A boat acts on a rollback at once, and says that it has heard it only after a sync.
-const SAYS_WITHIN: f64 = 1.0;
 
 /// Which one covers the violation, if any does.
 pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str> {
     let logs = Logs::new(history);
-    let log = &logs.boats.get(&*violation.boat)?.entries[..];
-    let before = &log[..log.partition_point(|entry| entry.t <= violation.t)];
+    let log = logs.boats.get(&*violation.boat)?;
+    let before = &log.entries[..log.entries.partition_point(|entry| entry.t <= violation.t)];
     let (now, what) = (before.last()?.awake, &violation.what);
-    let version_after = |words| what.split_once(words)?.1.split(' ').next()?.parse().ok();
-    let (passed, forbidden) = (version_after("past version "), version_after("version "));
+    let passed = version_after("past version ", violation);
     if had_nothing_to_revert_to(violation, history) {
         Some("the factory version was corrupt")
-    } else if what.starts_with("stopped version") && disk_failed(log, now, now + REVERT_LIMIT) {
+    } else if what.starts_with("stopped version") && log.disk_failed(now, now + REVERT_LIMIT) {
         Some("the disk was stuck in a revert")
-    } else if violation.promise == 2 && forbidden.is_some_and(|version| restarted_unsaved(log, version, now))
-    {
+    } else if restarted_unsaved(violation, history, log, before) {
         Some("a restart came before the disk would take the rollback")
-    } else if passed.is_some_and(|passed| swap_never_counted(before, passed)) {
+    } else if passed.is_some_and(|passed| swap_never_counted(log, before, passed)) {
         Some("a slow swap was cut short")
     } else if passed.is_some_and(|passed| hung_on_into_a_revert(before, passed)) {
         Some("an `activate` hung on into a revert")
@@ -45,26 +41,8 @@ pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str
     }
 }
 
-/// A cap does not bind a captured boat, and each takes up to a tenth of the air.
-pub fn pirates_broke_the_cap(unmet: &str, report: &Report, history: &[Line]) -> bool {
-    let cap = unmet.strip_prefix("radio.share").and_then(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok());
-    let pirates = history.iter().filter(|line| matches!(line.event, Happening::Hostile { .. })).count();
-    cap.zip(report.air.busiest_share).is_some_and(|(cap, used)| used <= cap + pirates as f64 / 10.0)
-}
-
-fn disk_failed(log: &[Entry], from: f64, to: f64) -> bool {
-    log.iter().any(|entry| match entry.event {
-        Happening::FailDisk { over, .. } => entry.awake <= to && entry.awake + seconds(over.0) >= from,
-        _ => false,
-    })
-}
-
-fn was_unwritable(log: &[Entry], from: f64, to: f64) -> bool {
-    let changes = log.iter().filter(|entry| matches!(entry.event, Happening::ReadOnly | Happening::Writable));
-    let (earlier, during): (Vec<&Entry>, _) =
-        changes.filter(|it| it.awake <= to).partition(|it| it.awake < from);
-    earlier.last().into_iter().chain(&during).any(|entry| *entry.event == Happening::ReadOnly)
-        || disk_failed(log, from, to)
+fn version_after(words: &str, violation: &Violation) -> Option<Version> {
+    violation.what.split_once(words)?.1.split([' ', ',']).next()?.parse().ok()
 }
 
 fn misbehaviour_at(log: &[Entry], awake: f64) -> Misbehaviour {
@@ -75,22 +53,30 @@ fn misbehaviour_at(log: &[Entry], awake: f64) -> Misbehaviour {
     set.unwrap_or_default()
 }
 
-/// Whether, up to the end of this revert, the boat restarted with a rollback that it had had no chance to save.
-fn restarted_unsaved(log: &[Entry], version: Version, now: f64) -> bool {
-    let hearings = (0..log.len()).filter(|&at| *log[at].event == Happening::HeardRollback { version });
-    hearings.filter(|&at| log[at].awake <= now).any(|at| {
-        let (heard, end) = (log[at].awake, log[at..].iter().find(|entry| entry.event.stops()));
-        end.is_some_and(|end| {
-            end.awake <= now + REVERT_LIMIT
-                && was_unwritable(log, heard - SAYS_WITHIN, heard)
-                && was_unwritable(log, end.awake - SAVES_AGAIN, end.awake)
-        })
-    })
+/// The boat restarted with a rollback that it had had no chance to save. That excuses it only until it hears the rollback
+/// again, so the history is checked once more without the hearing that was lost.
+fn restarted_unsaved(violation: &Violation, history: &[Line], log: &Log, before: &[Entry]) -> bool {
+    let broken_rollback = |it: &Violation| version_after("version ", it).filter(|_| it.promise == 2);
+    let Some(version) = broken_rollback(violation) else { return false };
+    let hearing = Happening::HeardRollback { version };
+    let Some(line) = before.iter().rposition(|entry| *entry.event == hearing) else { return false };
+    // A slow revert is dated from the hearing, and anything else from when it happened.
+    let heard = before[line];
+    let came_in_time = |end: &Entry| {
+        if violation.t == heard.t { end.awake <= heard.awake + REVERT_LIMIT } else { end.t <= violation.t }
+    };
+    log.ended_unsaved(line).is_some_and(came_in_time) && {
+        let mut history = history.to_vec();
+        history.retain(|it| (it.t, &it.boat, &it.event) != (heard.t, &violation.boat, &hearing));
+        let is_related = |it: &&Violation| it.boat == violation.boat && broken_rollback(it) == Some(version);
+        checker::check(&history).iter().filter(is_related).all(|it| exception(it, &history).is_some())
+    }
 }
 
 /// The checker allows a swap two seconds, but it does not count until the detector has confirmed it and that is synced.
 /// Until then a restart undoes it, and so does a revert from the version before. The log ends with the step back.
-fn swap_never_counted(log: &[Entry], passed: Version) -> bool {
+fn swap_never_counted(whole: &Log, log: &[Entry], passed: Version) -> bool {
+    let was_unwritable = |from, to| whole.was_read_only(from, to) || whole.disk_failed(from, to);
     let is_load =
         |entry: &Entry| matches!(*entry.event, Happening::Running { version, .. } if version == passed);
     let Some(load) = log.iter().rposition(is_load) else { return false };
@@ -99,7 +85,7 @@ fn swap_never_counted(log: &[Entry], passed: Version) -> bool {
     let was_late =
         [loaded - late, loaded].map(|at| misbehaviour_at(log, at)).contains(&Misbehaviour::ConfirmsLate);
     let was_unsynced =
-        was_unwritable(log, loaded, end.min(loaded + late)) && was_unwritable(log, end - MARKS_AGAIN, end);
+        was_unwritable(loaded, end.min(loaded + late)) && was_unwritable(end - MARKS_AGAIN, end);
     let is_cut_short = |entry: &Entry| match *entry.event {
         Happening::HeardRollback { version } => version < passed,
         _ => entry.event.stops(),
@@ -122,27 +108,32 @@ fn hung_on_into_a_revert(log: &[Entry], passed: Version) -> bool {
     misbehaviour_at(log, began) == Misbehaviour::Hangs && log.iter().any(is_news)
 }
 
-/// A version that a revert fell past is offered once more. If the detector fails it again, it is no fallback.
+/// A version that a revert fell past is offered once more. If the detector fails it again, it is no fallback. The log
+/// ends with the finding, and every version that the boat then lacked must be such a one.
 fn fallback_failed_its_last_try(log: &[Entry]) -> bool {
-    let mut activated = Vec::new();
-    let mut is_unfair = false;
-    let mut given_up = None;
+    let (mut activated, mut given_up, mut is_excused) = (Vec::new(), BTreeSet::new(), false);
     for entry in log {
+        // A command behaves as the detector did when it began.
+        let is_unfair = |ago| misbehaviour_at(log, entry.awake - f64::from(ago)).fails_sound_versions();
         match *entry.event {
-            Happening::Detector { misbehaviour } => is_unfair |= misbehaviour.fails_sound_versions(),
             Happening::Activated { version } => {
-                given_up.take_if(|given_up| *given_up == version);
+                given_up.remove(&version);
                 activated.push(version);
             }
             Happening::LoadFailed { version }
-                if activated.contains(&version) && activated.last() < Some(&version) =>
+                if activated.contains(&version)
+                    && activated.last() < Some(&version)
+                    && (0..=ACTIVATE_LIMIT as u8 + 1).any(is_unfair) =>
             {
-                given_up = is_unfair.then_some(version);
+                given_up.insert(version);
+            }
+            Happening::NoFallback { ref lacks } => {
+                is_excused = !lacks.is_empty() && lacks.iter().all(|version| given_up.contains(version));
             }
             _ => {}
         }
     }
-    given_up.is_some()
+    is_excused
 }
 
 /// A corrupt model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
@@ -176,4 +167,61 @@ fn went_to_a_sound_fallback(violation: &Violation, history: &[Line]) -> bool {
         }
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history;
+
+    const START: &str = r#"
+    {"t":-9,"boat":"shore","event":"install","version":1,"hash":"h1"}
+    {"t":0,"boat":"shore","event":"publish","version":2,"delta":"1MB","base":1,"starts":true,"hash":"h2"}
+    {"t":0,"boat":"shore","event":"publish","version":3,"delta":"1MB","base":2,"starts":true,"hash":"h3"}
+    {"t":0,"boat":"shore","event":"stage","version":2,"percent":50,"includes":["a"]}
+    {"t":0,"boat":"shore","event":"stage","version":3,"percent":50,"includes":["a"]}
+    "#;
+
+    /// Whether one boat's story of `TIME EVENT [VERSION or MISBEHAVIOUR]` is excused. It must break some promise.
+    fn is_excused(story: &str) -> bool {
+        let mut text = START.to_owned();
+        for line in story.split(';').chain(["1000 end"]) {
+            let words: Vec<_> = line.split_whitespace().chain([""]).collect();
+            let (t, event, how, version) = (words[0], words[1], words[2], words[2].parse().unwrap_or(0));
+            text += &format!(
+                r#"{{"t":{t},"boat":"a","event":"{event}","version":{version},"hash":"h{version}","via":"a","misbehaviour":"{how}","lacks":[{version}]}}"#
+            );
+        }
+        let history = history::read(&text).unwrap();
+        let violations = checker::check(&history);
+        assert_ne!(violations, []);
+        violations.iter().all(|violation| exception(violation, &history).is_some())
+    }
+
+    const HEARD: &str = "1 running 2; 1 activated 2; 5 read-only; 9 rollback 2; 10 heard_rollback 2";
+
+    #[test]
+    fn a_rollback_that_was_lost_excuses_a_boat_only_until_it_is_heard_again() {
+        let again = format!("{HEARD}; 12 kill; 13 start; 14 running 2; 20 writable; 99 heard_rollback 2");
+        assert!(is_excused(&format!("{again}; 101 running 1")));
+        assert!(!is_excused(&format!("{again}; 130 running 1")));
+        assert!(!is_excused(&format!("{again}; 101 running 1; 200 running 2")));
+    }
+
+    #[test]
+    fn it_excuses_nothing_before_the_restart_nor_if_the_disk_took_writes_meanwhile() {
+        assert!(!is_excused(&format!("{HEARD}; 11 running 2; 12 kill; 13 start; 14 running 1")));
+        assert!(!is_excused(&format!("{HEARD}; 50 kill; 51 start; 52 running 1")));
+        let mended = format!("{HEARD}; 11 running 1; 20 writable; 60 read-only");
+        assert!(!is_excused(&format!("{mended}; 70 kill; 71 start; 72 running 2")));
+    }
+
+    #[test]
+    fn a_fallback_that_failed_its_last_try_excuses_the_loss_of_no_other() {
+        let fell = "1 running 2; 1 activated 2; 2 running 3; 2 activated 3; 5 detector refuses; 9 rollback 3; \
+                    10 heard_rollback 3; 11 load_failed 2; 12 running 1; 12 activated 1";
+        assert!(is_excused(&format!("{fell}; 13 load_failed 2; 14 no_fallback 2")));
+        assert!(!is_excused(&format!("{fell}; 13 load_failed 2; 14 no_fallback 1")));
+        assert!(!is_excused(&format!("{fell}; 13 detector none; 99 load_failed 2; 100 no_fallback 2")));
+    }
 }

@@ -22,10 +22,7 @@ use rand::RngExt;
 use rayon::prelude::*;
 
 pub use self::drawn::Drawn;
-use self::{
-    exceptions::{exception, pirates_broke_the_cap},
-    fleet::Fleet,
-};
+use self::{exceptions::exception, fleet::Fleet};
 use crate::{
     director::Outcome,
     hostile::Tactic,
@@ -162,8 +159,7 @@ impl Draw {
 /// A random operator asks for much that shore rightly refuses, so that is no failure.
 pub fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
     let violations = report.violations.iter().filter(|violation| exception(violation, history).is_none());
-    let unmet = report.unmet.iter().filter(|unmet| !unmet.contains("was refused"));
-    let unmet = unmet.filter(|unmet| !pirates_broke_the_cap(unmet, report, history)).cloned();
+    let unmet = report.unmet.iter().filter(|unmet| !unmet.contains("was refused")).cloned();
     violations.map(ToString::to_string).chain(unmet).collect()
 }
 
