@@ -86,16 +86,21 @@ impl Log {
         Ok((log, entries))
     }
 
-    /// `Ok` once both copies are synced. Each is tried even if the other fails.
+    /// `Ok` once both copies are synced.
     pub fn append(&mut self, entries: &[Bytes]) -> io::Result<()> {
+        let [first, second] = self.append_to_each(entries);
+        first.and(second)
+    }
+
+    /// Each copy is tried even if the other fails.
+    pub fn append_to_each(&mut self, entries: &[Bytes]) -> [io::Result<()>; 2] {
         self.entries.extend(entries.iter().cloned());
-        let [first, second] = self.copies.each_mut().map(|copy| {
+        self.copies.each_mut().map(|copy| {
             copy.lacks.extend(missing(entries, &copy.lacks));
             copy.catch_up(&*self.disk)?;
             or_later(copy.reserve(&*self.disk));
             Ok(())
-        });
-        first.and(second)
+        })
     }
 
     /// Drops the other entries. A copy that cannot be rewritten now sheds them the next time.

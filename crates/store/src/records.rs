@@ -156,10 +156,12 @@ impl Records {
         unmarked.and(self.keep_offered(|&other| other != release))
     }
 
+    /// One copy is enough, since a start reads both. Otherwise one bad file would keep a boat on its version for good.
     fn add_offered(&mut self, release: ReleaseId) -> io::Result<()> {
         // It is written even if it is not new, since the last write may have failed.
         self.offered.serial += u64::from(self.offered.releases.insert(release));
-        self.append([Entry::Offered(self.offered.clone())].into_iter())
+        let [first, second] = self.log.append_to_each(&[encode(Entry::Offered(self.offered.clone()))]);
+        first.or(second)
     }
 
     fn keep_offered(&mut self, keep: impl Fn(&ReleaseId) -> bool) -> io::Result<()> {
@@ -183,7 +185,10 @@ impl Records {
     }
 
     fn append(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
-        let encode = |entry| postcard::to_stdvec(&entry).expect("a Vec always has room").into();
         self.log.append(&entries.map(encode).collect::<Vec<_>>())
     }
+}
+
+fn encode(entry: Entry) -> Bytes {
+    postcard::to_stdvec(&entry).expect("a Vec always has room").into()
 }

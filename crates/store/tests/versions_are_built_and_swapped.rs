@@ -158,3 +158,18 @@ fn a_lone_file_is_a_folder_with_that_file() {
         assert_eq!(found, Index::of(&one_file(b"weights"), &Direct).unwrap());
     }
 }
+
+#[test]
+fn one_copy_of_the_log_is_enough_for_a_swap() {
+    let mut boat = Boat::new();
+    boat.run_all([download(&SECOND), vec![build(&SECOND, Some(&FLEET.factory))]].concat());
+    fs::remove_file(boat.path("records.a")).unwrap();
+    fs::rename(boat.path("records.b"), boat.path("aside")).unwrap();
+    assert!(boat.run(Job::Swap(SECOND.release.clone())).is_err() && boat.runs(&FLEET.factory));
+
+    fs::rename(boat.path("aside"), boat.path("records.b")).unwrap();
+    boat.run_all([Job::Swap(SECOND.release.clone())]);
+    assert!(boat.runs(&SECOND));
+    assert!(boat.run(Job::SaveRecords(THIRD.records.clone())).is_err(), "a record is confirmed only in both");
+    assert!(boat.restart().detector_may_have.contains(&SECOND.release));
+}
