@@ -509,6 +509,54 @@ fn a_power_cut_in_any_job_costs_only_time() {
 }
 
 /// Their scores are as good as any, but they may have been far better.
+/// Shore has sent a rollback, and audits it once, under this author, when its disk answers again.
+fn assert_rolled_back_without_its_disk(mut shore: ShoreAlone, by: Author) {
+    let rollback = FLEET.rollback(&RELEASE.release);
+    assert!(shore.sent.contains(&rollback.id.into()));
+    assert_eq!(shore.answers, [], "nothing is confirmed before it is saved");
+    shore.disk_hangs = false;
+    shore.wait(2);
+    assert!(matches!(shore.answers[..], [(_, Ok(()))]));
+    shore.restart();
+    let actions = shore.view().audit.into_iter().map(|entry| entry.action);
+    let rollbacks: Vec<_> = actions.filter(|it| matches!(it, AuditAction::RolledBack { .. })).collect();
+    assert!(shore.is_rolled_back() && rollbacks == [AuditAction::RolledBack { by }]);
+}
+
+fn with_a_hung_disk() -> ShoreAlone {
+    let mut shore = rolling_out(Plan::default());
+    shore.disk_hangs = true;
+    shore.answers.clear();
+    shore
+}
+
+#[test]
+fn a_disk_that_hangs_does_not_hold_up_the_operators_rollback() {
+    let mut shore = with_a_hung_disk();
+    assert_eq!(shore.order(Order::Abort(NEW)), None);
+    assert_rolled_back_without_its_disk(shore, Author::Operator);
+
+    let mut shore = with_a_hung_disk();
+    assert_eq!(shore.submit(&FLEET.rollback(&RELEASE.release)), None);
+    assert_rolled_back_without_its_disk(shore, Author::Operator);
+}
+
+#[test]
+fn nor_the_recall_of_a_sick_release() {
+    let mut shore = with_a_hung_disk();
+    shore.hear(1..=BOATS, sick(|_| true));
+    shore.wait(30);
+    assert_rolled_back_without_its_disk(shore, Author::Shore);
+}
+
+#[test]
+fn but_no_stage_leaves_before_it_is_saved() {
+    let mut shore = with_a_hung_disk();
+    shore.hear(1..=BOATS, well);
+    assert_eq!(shore.order(stage(50.0, Picks::default())), None);
+    assert_eq!(shore.percent(), 4.5);
+}
+
 #[test]
 fn canaries_that_have_lost_their_baselines_never_promote() {
     let mut shore = rolling_out(Plan::default());

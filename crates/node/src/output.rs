@@ -139,8 +139,8 @@ pub struct DetectorCall {
     pub folder: PathBuf,
 }
 
-/// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, which
-/// is before anything is done about it.
+/// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, or
+/// shore has given up waiting for that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {

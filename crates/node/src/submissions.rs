@@ -84,6 +84,11 @@ impl Submissions {
         self.saving_delta.is_empty() && self.saving_records.is_empty()
     }
 
+    /// Those that wait for the disk.
+    pub fn records(&self) -> impl Iterator<Item = &Verified<Record>> {
+        self.saving_records.iter().flat_map(|submission| &submission.records)
+    }
+
     pub fn handle_delta_saved(&mut self, out: &mut Outputs, release: Release, result: Result<(), JobError>) {
         let (submission, mut held) = self.saving_delta.pop_front().expect("each saved delta was submitted");
         if let Err(error) = result {

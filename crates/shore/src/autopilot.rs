@@ -2,6 +2,7 @@
 //!
 //! - It signs one record at a time, and only when all that it did before is synced. A record spreads only once
 //!   it is synced, so no crash can leave two stages at sea that are not nested.
+//! - Only a rollback is not held up by a disk that hangs. Shore then goes on judging, and does nothing else.
 //! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
 //!   records with a boat.
 //! - Only a healthy version goes on to the plan's next stage. One in doubt gets a few more boats.
@@ -26,6 +27,8 @@ const LISTEN: Duration = seconds(2);
 const DOUBT_LIMIT: Duration = seconds(120);
 /// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
+/// How long a rollback waits for the disk. One that left unsaved would, after a crash, be audited as signed elsewhere.
+const DISK_PATIENCE: Duration = seconds(2);
 
 impl Shore {
     pub(crate) fn review(&mut self, has_neighbours: bool, in_doubt: bool) {
@@ -33,7 +36,13 @@ impl Shore {
         let listened = self.met.lasted(has_neighbours, now);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
         self.writer.tidy(now, &mut self.out);
-        if !self.writer.is_idle() || self.node.is_saving() {
+        let is_saving = !self.writer.is_idle() || self.node.is_saving();
+        if self.saving.lasted(is_saving, now) >= DISK_PATIENCE {
+            self.watch_if_due();
+            self.recall_if_sick();
+            self.node.spread_unsaved();
+        }
+        if is_saving {
             return;
         }
         if self.orders.front().is_some_and(|&(.., until)| self.recovered || now >= until)
@@ -42,20 +51,30 @@ impl Shore {
             let result = self.stage(ticket, &staging, Author::Operator);
             return result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         }
-        if now >= self.look_at {
-            self.look_at = now + LOOK_EVERY;
-            if self.stands_by() {
-                self.trial = None;
-                self.repeat_missing_list();
-            } else {
-                self.judge();
-                self.note_scores();
-                self.call_missing_list();
-            }
+        if self.watch_if_due() {
             self.follow_delivery();
             self.log_alerts();
         }
-        self.steer();
+        if !self.recall_if_sick() {
+            self.steer();
+        }
+    }
+
+    /// Judges the version on trial, and asks for the reports that are missing. Returns whether that was due.
+    fn watch_if_due(&mut self) -> bool {
+        if self.now < self.look_at {
+            return false;
+        }
+        self.look_at = self.now + LOOK_EVERY;
+        if self.stands_by() {
+            self.trial = None;
+            self.repeat_missing_list();
+        } else {
+            self.judge();
+            self.note_scores();
+            self.call_missing_list();
+        }
+        true
     }
 
     fn judge(&mut self) {
@@ -76,24 +95,32 @@ impl Shore {
         }
     }
 
+    /// The verdict on the stage that is on trial.
+    fn verdict(&self) -> Option<Verdict> {
+        let (_, stage) = self.node.ledger().on_trial()?;
+        self.trial.as_ref().filter(|trial| trial.is_of(stage))?.verdict()
+    }
+
+    /// Returns whether it is sick.
+    fn recall_if_sick(&mut self) -> bool {
+        let is_sick = self.verdict() == Some(Verdict::Sick);
+        // Should signing fail, it is judged afresh before the next try.
+        if let Some(trial) = self.trial.take_if(|_| is_sick) {
+            let ticket = self.node.ticket();
+            self.roll_back(ticket, trial.stage.version, Author::Shore)
+                .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
+        }
+        is_sick
+    }
+
     /// Takes the one step, if any, that the verdict and the plan call for.
     fn steer(&mut self) {
         let stage = self.node.ledger().on_trial().map(|(_, stage)| stage);
-        let trial = stage.and_then(|stage| self.trial.as_ref().filter(|trial| trial.is_of(stage)));
-        let verdict = trial.and_then(Trial::verdict);
         let on_trial = stage.map(|stage| (stage.version, stage.percent));
-        if let (Some((version, _)), Some(Verdict::Sick)) = (on_trial, verdict) {
-            // Should signing fail, it is judged afresh before the next try.
-            self.trial = None;
-            let ticket = self.node.ticket();
-            return self
-                .roll_back(ticket, version, Author::Shore)
-                .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
-        }
         let Some(rollout) = self.writer.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
         let version = rollout.version;
         let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
-        let verdict = verdict.filter(|_| percent > 0.0);
+        let verdict = self.verdict().filter(|_| percent > 0.0);
         let free = stage.filter(|stage| rollout.is_free_after(stage));
         let has_passed = free.is_some() && verdict == Some(Verdict::Healthy);
         let release = self.node.ledger().live().find(|release| release.version == version);

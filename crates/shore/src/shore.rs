@@ -31,6 +31,8 @@ pub struct Shore {
     pub(crate) alerted: Vec<Alert>,
     /// Since when it has had a neighbour.
     pub(crate) met: Since,
+    /// Since when something has always been on its way to the disk.
+    pub(crate) saving: Since,
     /// The operator's stages that wait their turn, and until when.
     pub(crate) orders: VecDeque<(Ticket, Staging, Time)>,
     /// The last stage signed. If its save failed, part of it may yet be found on the disk.
@@ -64,6 +66,7 @@ impl Shore {
             recovered: false,
             alerted: Vec::new(),
             met: Since::default(),
+            saving: Since::default(),
             orders: VecDeque::new(),
             signed: None,
             look_at: now,

@@ -48,13 +48,18 @@ pub struct ShoreAlone {
     pub cohorts: Vec<(f64, BTreeSet<BoatId>)>,
     /// The power is cut in the middle of the job after this many more.
     pub jobs_until_cut: usize,
+    /// While this is set, no job ends.
+    pub disk_hangs: bool,
+    /// The records that shore has sent a piece of.
+    pub sent: BTreeSet<RecordTag>,
     /// The latest that shore has sent.
     pub missing_list: MissingList,
     pub signed_missing_list: Bytes,
     /// What each boat last said. If it is polled, it says so again.
     pub reports: BTreeMap<BoatId, Report>,
     store: Store,
-    answers: Vec<(Ticket, Result<(), String>)>,
+    jobs: VecDeque<Job>,
+    pub answers: Vec<(Ticket, Result<(), String>)>,
     now: Duration,
     serial: u32,
 }
@@ -71,6 +76,9 @@ impl ShoreAlone {
             disk,
             cohorts,
             jobs_until_cut: usize::MAX,
+            disk_hangs: false,
+            sent: BTreeSet::new(),
+            jobs: VecDeque::new(),
             missing_list,
             signed_missing_list: Bytes::new(),
             reports,
@@ -87,6 +95,7 @@ impl ShoreAlone {
     pub fn restart(&mut self) {
         (self.node, self.store) = start(&self.disk, self.now);
         self.answers.clear();
+        self.jobs.clear();
         self.tick();
     }
 
@@ -209,20 +218,24 @@ impl ShoreAlone {
     }
 
     fn overhear(&mut self, datagram: &[u8]) {
-        if let Body::Messages(messages) = Frame::open(self.node.keyring(), datagram).unwrap().body
-            && let [Message::MissingList(bytes)] = &messages[..]
-        {
-            (self.missing_list, self.signed_missing_list) =
-                (MissingList::claimed(bytes).unwrap(), bytes.clone());
+        let Body::Messages(messages) = Frame::open(self.node.keyring(), datagram).unwrap().body else {
+            return;
+        };
+        match &messages[..] {
+            [Message::MissingList(bytes)] => {
+                (self.missing_list, self.signed_missing_list) =
+                    (MissingList::claimed(bytes).unwrap(), bytes.clone());
+            }
+            [Message::Piece(piece), ..] => _ = self.sent.insert(piece.record),
+            _ => {}
         }
     }
 
     fn carry_out(&mut self) {
-        let mut jobs = VecDeque::new();
         loop {
             while let Some(output) = self.node.poll_output() {
                 match output {
-                    Output::Job(job) => jobs.push_back(job),
+                    Output::Job(job) => self.jobs.push_back(job),
                     Output::Send { datagram, .. } => self.overhear(&datagram.seal()),
                     Output::Submitted { ticket, result } => self.answers.push((ticket, result)),
                     Output::Event(Event::Cohort { percent, boats, .. }) => {
@@ -231,7 +244,7 @@ impl ShoreAlone {
                     _ => {}
                 }
             }
-            if !jobs.pop_front().is_some_and(|job| self.run(job)) {
+            if self.disk_hangs || !self.jobs.pop_front().is_some_and(|job| self.run(job)) {
                 return;
             }
         }

@@ -38,15 +38,27 @@ impl Node {
             _ if is_kept(base) => Ok(()),
             _ => Err(LedgerError::BaseGone(base.version)),
         };
-        // A boat's disk may hang, and the time for a revert runs from now.
-        let acts_at_once = !at_shore && bundle.chunks.is_empty();
-        let urgent: Vec<_> =
-            bundle.records.iter().filter(|it| acts_at_once && is_urgent(it)).cloned().collect();
         let ticket = self.submissions.submit(&mut self.out, &self.ledger, bundle, saved, vet);
-        for record in &urgent {
-            self.admit(record);
+        // A boat's disk may hang, and the time for a revert runs from now.
+        if !at_shore {
+            self.admit_urgent_submissions();
         }
         ticket
+    }
+
+    /// For shore, when its disk seems to hang: the rollbacks and amendments that wait for it spread now. Whoever gave
+    /// them is still answered only once they are saved.
+    pub fn spread_unsaved(&mut self) {
+        for record in self.admit_urgent_submissions() {
+            announce(&mut self.out, self.link.id, &record);
+        }
+    }
+
+    /// Returns those that were new.
+    fn admit_urgent_submissions(&mut self) -> Vec<Verified<Record>> {
+        let mut urgent: Vec<_> = self.submissions.records().filter(|it| is_urgent(it)).cloned().collect();
+        urgent.retain(|record| self.admit(record));
+        urgent
     }
 
     /// Takes a record from a neighbour.
@@ -91,11 +103,12 @@ impl Node {
         let claim = self.submissions.claim(&records);
         let mut admitted = Vec::new();
         for record in records {
-            if claim.is_some() && (result.is_ok() || is_urgent(&record)) && self.admit(&record) {
-                admitted.push(record.clone());
+            if claim.is_some() && (result.is_ok() || is_urgent(&record)) {
+                self.admit(&record);
             }
             if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
-                announce(&mut self.out, self.link.id, &self.unheard.swap_remove(at));
+                announce(&mut self.out, self.link.id, &record);
+                admitted.push(self.unheard.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
                 self.unsaved.0.push(record);
