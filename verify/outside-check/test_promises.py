@@ -9,13 +9,17 @@ import wire
 from promises import boats, shore
 
 
-def breaches(check, story):
+def parse(story):
     """A story is `TIME WHAT [VERSION [HOOK]]`, separated by semicolons. Every answer is a pass."""
     lines = []
     for words in map(str.split, story.split(";")):
         t, what, version, hook = words + ["0", "activate"][len(words) - 2 :]
         lines.append({"t": float(t), "what": what, "version": int(version), "hook": hook, "ok": True})
-    return [line["t"] for line, _ in check(None, lines)]
+    return lines
+
+
+def breaches(check, story):
+    return [line["t"] for line, _ in check(None, parse(story))]
 
 
 class LastResort(unittest.TestCase):
@@ -42,6 +46,27 @@ class LastResort(unittest.TestCase):
         self.flags(f"0 start; 1 activated 2; {rest}", [13])
         self.flags(f"0 start; 1 activated 2; 8 called 3 check; {rest}", [13])
         self.flags(f"0 start; 1 activated 2; 8 called 3 check; 9 answered 3 check; {rest}", [])
+
+
+class WholeModel(unittest.TestCase):
+    WRECKED = "0 start; 1 activated 3; 2 wreck; 10 heard_rollback 3; 11 halted 3"
+
+    def flags(self, story, times):
+        """Every look finds that `current` leads nowhere."""
+        lines = [{**line, "model": None, "folder": "3-x"} for line in parse(story)]
+        found = boats.there_is_always_a_whole_model(types.SimpleNamespace(versions={}), lines)
+        self.assertEqual([line["t"] for line, _ in found], times)
+
+    def test_current_may_lead_nowhere_only_on_a_wrecked_boat(self):
+        self.flags(f"{self.WRECKED}; 20 current", [])
+        self.flags("0 start; 1 activated 3; 20 current; 30 built 1; 30.009 current", [20, 30.009])
+
+    def test_and_after_the_repair_only_until_the_swap(self):
+        repaired = f"{self.WRECKED}; 30 built 1"
+        self.flags(f"{repaired}; 30.009 current", [])
+        self.flags(f"{repaired}; 36 current", [36])
+        self.flags(f"{repaired}; 30.1 called 1; 30.2 current", [30.2])
+        self.flags(f"{repaired}; 30.1 kill; 40 current; 50 start; 51 current; 56 current", [56])
 
 
 class TryingAgain(unittest.TestCase):

@@ -8,6 +8,8 @@ from .story import corrupts_model, is_hook, only, promise, sees_rollback, uptime
 REVERT_LIMIT = 30
 # Removing a version takes a rename and a few syncs, so this is generous.
 REMOVAL_LIMIT = 5
+# From the repair of the factory version to the swap: one verification and a rename.
+SWAP_LIMIT = 5
 # "If its start hangs, after 20 s", and the command needs a moment to begin.
 START_LIMIT = 20 + 2
 # The runbook's terms for trying a version again. A boat's clock and its log may differ by a moment.
@@ -116,16 +118,29 @@ def wrecks(lines):
         yield line, wrecked
 
 
+def swaps_under_way(lines):
+    """For each line, whether a wrecked boat has just repaired its factory version. `current` can move only after that,
+    so it may still lead nowhere, but not once the boat has shown that it has moved."""
+    repaired_at, was_wrecked = None, False
+    for (line, wrecked), (_, up_since) in zip(wrecks(lines), uptimes(lines)):
+        if was_wrecked and not wrecked and line["what"] == "built":
+            repaired_at = line["t"]
+        elif line["what"] in ("activated", "recovered") or is_hook(line, "called", "activate"):
+            repaired_at = None
+        was_wrecked = wrecked
+        yield repaired_at is not None and line["t"] <= max(repaired_at, up_since) + SWAP_LIMIT
+
+
 @promise
 def there_is_always_a_whole_model(story, lines):
     corrupted = set()
-    for line, wrecked in wrecks(lines):
+    for (line, wrecked), swapping in zip(wrecks(lines), swaps_under_way(lines)):
         if corrupts_model(line):
             corrupted.add(str(line["version"]))
         elif line["what"] == "recovered" and line["model"] not in story.versions:
             yield line, "`recover` chose no published model"
         elif line["what"] == "current" and line["model"] not in story.versions:
-            if not (line["folder"].split("-")[0] in corrupted if line["model"] else wrecked):
+            if not (line["folder"].split("-")[0] in corrupted if line["model"] else wrecked or swapping):
                 yield line, "`current` holds no published model"
         elif line["what"] == "answer" and line["command"] == "recover" and not line["ok"] and not wrecked:
             yield line, "`recover` failed"
