@@ -86,20 +86,7 @@ impl Line {
         let (key, stamp) = (Secret::from_seed([5; 32]), Stamp { number: 100, shore_boot: 1 });
         let state =
             State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
-        let health = Health::default();
-        let report = Report {
-            boat: CHILD,
-            boot: 0,
-            serial: 1,
-            state,
-            download_ms: 0,
-            position: None,
-            health,
-            hops: 1,
-            neighbours: vec![],
-            stamp,
-            diagnosis: Default::default(),
-        };
+        let report = Report { stamp, ..Report::new(CHILD, state) };
         let licence = Licence { station: CHILD, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
         self.say(PARENT, missing_list(stamp.number));
         self.say(

@@ -27,20 +27,7 @@ fn missing_list(number: u32, awaited: &[u8], key: &Secret<role::Rollout>) -> Mes
 /// A report about `boat`, under a missing-report list's number, with `signer`'s key and licence.
 fn flooded_report(boat: u8, signer: u8, number: u32, serial: u32) -> Message {
     let state = State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
-    let (boat, health, stamp) = (BoatId(boat.into()), Health::default(), stamp(number));
-    let report = Report {
-        boat,
-        boot: 0,
-        serial,
-        state,
-        download_ms: 0,
-        position: None,
-        health,
-        hops: 1,
-        neighbours: vec![],
-        stamp,
-        diagnosis: Default::default(),
-    };
+    let report = Report { serial, stamp: stamp(number), ..Report::new(BoatId(boat.into()), state) };
     let licence = Licence { station: BoatId(signer.into()), key: key(signer).public() };
     Message::FloodedReport(FloodedReport {
         licence: licence.sign(&FLEET.root, &FLEET.trust),

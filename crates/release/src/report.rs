@@ -137,6 +137,23 @@ impl Health {
 }
 
 impl Report {
+    /// The first report of a boat next to shore, with nothing to say beyond its state.
+    pub fn new(boat: BoatId, state: State) -> Self {
+        Self {
+            boat,
+            boot: 0,
+            serial: 1,
+            state,
+            download_ms: 0,
+            health: Health::default(),
+            hops: 1,
+            position: None,
+            neighbours: Vec::new(),
+            stamp: Stamp::default(),
+            diagnosis: Diagnosis::default(),
+        }
+    }
+
     pub fn is_unhealthy(&self) -> bool {
         self.health.is_unhealthy(&self.state)
     }

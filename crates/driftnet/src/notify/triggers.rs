@@ -136,7 +136,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
 
 #[cfg(test)]
 mod tests {
-    use driftnet_release::{Health, Report, Stamp, Version};
+    use driftnet_release::{Report, Version};
     use driftnet_shore::{Doubt, Evidence, Finding, Verdict};
 
     use super::*;
@@ -152,19 +152,8 @@ mod tests {
         };
         let boat = |(number, &(running, waiting)): (u16, &(Option<u32>, _))| {
             let (boat, running) = (BoatId(number), running.map(Version));
-            let report = Report {
-                download_ms: 0,
-                position: None,
-                boat,
-                boot: 0,
-                serial: 0,
-                state: State { running, newest: Version(2), held_percent: 0, waiting, refused: None },
-                health: Health::default(),
-                hops: 1,
-                neighbours: Vec::new(),
-                stamp: Stamp::default(),
-                diagnosis: Default::default(),
-            };
+            let state = State { running, newest: Version(2), held_percent: 0, waiting, refused: None };
+            let report = Report::new(boat, state);
             let name = format!("b{number}");
             BoatView { id: boat, name, staged: false, report: Some(report), heard_s_ago: Some(0) }
         };

@@ -73,19 +73,7 @@ pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, stamp: Stamp, s
         watched_s: stage.watch.soak_s + serial,
         fell_at_s: (score < WELL).then_some(1),
     };
-    Some(Report {
-        boat,
-        boot: 0,
-        serial,
-        state,
-        download_ms: 0,
-        position: None,
-        health,
-        hops: 1,
-        neighbours: Vec::new(),
-        stamp,
-        diagnosis: Default::default(),
-    })
+    Some(Report { serial, health, stamp, ..Report::new(boat, state) })
 }
 
 /// The message with a few of its bytes changed, if that is still a message.

@@ -6,12 +6,12 @@ mod detector;
 mod goals;
 mod installed;
 mod read_errors;
-mod relapses;
 mod relay_set;
 mod retries;
 mod route;
 mod scrubber;
 mod search;
+mod streak;
 
 pub use self::detector::Stop;
 pub(crate) use self::{

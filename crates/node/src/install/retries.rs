@@ -7,10 +7,10 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, backoff, seconds};
-use driftnet_release::{Release, ReleaseId};
+use driftnet_release::Release;
 use driftnet_store::{Job, Mark};
 
-use super::{Activator, Installed};
+use super::{Activator, Installed, streak::Streak};
 use crate::output::{Event, Outputs};
 
 /// How soon after the failure the detector must be seen to be down. It covers an `activate` that hangs.
@@ -24,8 +24,8 @@ pub(crate) struct Retries {
     /// Whether the last `health` gave no score.
     pub unscored: bool,
     latest: Option<Failure>,
-    /// The last release that was tried again, and how often in this run of the daemon.
-    tried: Option<(ReleaseId, u32)>,
+    /// How often a release has been tried again in this run of the daemon.
+    tried: Streak,
 }
 
 struct Failure {
@@ -41,7 +41,7 @@ impl Retries {
             self.latest = Some(Failure { release, at: now, down_at: None });
         }
         let Some(Failure { release, at, down_at }) = &mut self.latest else { return };
-        let tries = self.tried.filter(|(id, _)| *id == release.id()).map_or(0, |(_, tries)| tries);
+        let tries = self.tried.of(release);
         if !installed.is_given_up(release) || tries == MOST_TRIES || down_at.is_none() && now - *at > WITHIN {
             self.latest = None;
         } else if self.unscored || activator.refuses_any() {
@@ -58,7 +58,7 @@ impl Retries {
         } else if down_at.is_some_and(|at| now - at >= backoff(BACK_FOR, tries, Duration::MAX)) {
             out.event(Event::Retrying { version: release.version });
             installed.excuse(release);
-            self.tried = Some((release.id(), tries + 1));
+            self.tried.add(release);
         }
     }
 }

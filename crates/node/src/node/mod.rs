@@ -82,10 +82,10 @@ pub struct Node {
     boot: u32,
     /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
     unheard: Vec<Verified<Record>>,
-    /// Records that the disk refused, and when to try again.
-    unsaved: (Vec<Verified<Record>>, Time),
-    /// Models and deltas that the disk would not remove. They are tried again with the records.
+    /// Records that the disk would not save, models and deltas that it would not remove, and when to try both again.
+    unsaved: Vec<Verified<Record>>,
     unremoved: Vec<(Release, Part)>,
+    disk_retry_at: Time,
     /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
     lapsed: Vec<Verified<Record>>,
     review_at: Time,
@@ -129,8 +129,9 @@ impl Node {
             reporter,
             boot,
             unheard: Vec::new(),
-            unsaved: (Vec::new(), now),
+            unsaved: Vec::new(),
             unremoved: Vec::new(),
+            disk_retry_at: now,
             lapsed: Vec::new(),
             review_at: now,
             key: settings.key,

@@ -22,7 +22,7 @@ impl Node {
     pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
         self.link.now = now;
         let pending =
-            |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);
+            |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.contains(record);
         let saved =
             |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
         // If shore has cleared a base away, perhaps nobody has it, and a release on it could never be built.
@@ -111,8 +111,8 @@ impl Node {
                 admitted.push(self.unheard.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
-                self.unsaved.0.push(record);
-                self.unsaved.1 = self.link.now + SAVE_AGAIN;
+                self.unsaved.push(record);
+                self.disk_retry_at = self.link.now + SAVE_AGAIN;
             }
         }
         let result = result.inspect_err(|error| self.out.disk_error(error));
@@ -157,16 +157,16 @@ impl Node {
         if let Err(error) = result {
             self.out.disk_error(&error);
             self.unremoved.push((release, part));
-            self.unsaved.1 = self.link.now + SAVE_AGAIN;
+            self.disk_retry_at = self.link.now + SAVE_AGAIN;
         }
     }
 
     pub(super) fn try_the_disk_again(&mut self) {
-        if self.link.now < self.unsaved.1 {
+        if self.link.now < self.disk_retry_at {
             return;
         }
-        if !self.unsaved.0.is_empty() {
-            self.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
+        if !self.unsaved.is_empty() {
+            self.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved)));
         }
         // It may be wanted again by now. So it is only counted as begun, and the review clears it away if it is not.
         for (release, part) in self.unremoved.drain(..) {

@@ -1,0 +1,55 @@
+//! A version that is found damaged again and again may be damaged by the detector's own commands.
+//!
+//! - If that is after its `check`, the version has failed.
+//! - If it is soon after it loads, the boat would fall back, repair it and return once in every round of the scrub. So
+//!   the return is put off. The version is never given up: the cause may as well be a bad disk.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, backoff, seconds};
+use driftnet_release::Release;
+
+use crate::install::streak::Streak;
+
+/// Once or twice may be chance.
+const SUSPICIOUS: u32 = 3;
+/// The first pause before a return. It doubles each time.
+const PAUSE: Duration = seconds(30);
+const LONGEST_PAUSE: Duration = seconds(24 * 3600);
+/// A version that ran for this long begins the count afresh. The scrub reads the largest model in half of it.
+const SOON: Duration = seconds(3600);
+
+#[derive(Default)]
+pub(super) struct Relapses {
+    after_check: Streak,
+    while_running: Streak,
+    /// When the running version loaded, until it is found damaged.
+    loaded_at: Option<Time>,
+    return_at: Time,
+}
+
+impl Relapses {
+    /// Returns whether its `check` is now to blame.
+    pub fn note_damaged_after_check(&mut self, release: &Release) -> bool {
+        self.after_check.add(release) >= SUSPICIOUS
+    }
+
+    pub fn note_loaded(&mut self, now: Time) {
+        self.loaded_at = Some(now);
+    }
+
+    /// It counts once for each time that the version loaded.
+    pub fn note_damaged_while_running(&mut self, now: Time, release: &Release) {
+        let Some(loaded_at) = self.loaded_at.take() else { return };
+        if now - loaded_at >= SOON {
+            self.while_running = Streak::default();
+        }
+        let beyond_chance = self.while_running.add(release).checked_sub(SUSPICIOUS);
+        self.return_at =
+            now + beyond_chance.map_or(Duration::ZERO, |more| backoff(PAUSE, more, LONGEST_PAUSE));
+    }
+
+    pub fn must_wait(&self, now: Time, release: &Release) -> bool {
+        now < self.return_at && self.while_running.of(release) > 0
+    }
+}
