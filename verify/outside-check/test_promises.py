@@ -130,7 +130,7 @@ class Kinds(unittest.TestCase):
         text = (Path(__file__).resolve().parents[1] / "vectors/messages.txt").read_text()
         vectors = dict(line.split(" = ") for line in text.splitlines() if " = " in line)
         renamed = {"bearing": "GRADIENT_ADVERT", "muster": "MISSING_LIST", "shout": "FLOODED_REPORT"}
-        names = "hello, inventory, want record, piece, advert, ask, needs, reports, chain, voucher, shelved"
+        names = "hello, inventory, want record, piece, advert, ask, needs, reports, chain, voucher, installed"
         for name in [*names.split(", "), *renamed]:
             ours = getattr(wire, renamed.get(name, name.upper().replace(" ", "_")))
             self.assertEqual(ours, wire.kind_of(bytes.fromhex(vectors[name])), name)

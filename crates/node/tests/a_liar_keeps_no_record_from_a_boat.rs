@@ -57,7 +57,7 @@ const LIES: [(&str, Lie); 13] = [
     ("wants of the largest record", |liar| {
         vec![Message::WantRecord { from: SELF, record: liar.decoy, have: BitSet::default() }]
     }),
-    ("shelves", |liar| vec![Message::Shelved((0..200).map(|_| Version(liar.edge().into())).collect())]),
+    ("shelves", |liar| vec![Message::Installed((0..200).map(|_| Version(liar.edge().into())).collect())]),
     ("all of those", |liar| LIES[liar.dice.usize(..LIES.len() - 1)].1(liar)),
 ];
 

@@ -83,7 +83,7 @@ fn is_gossip(message: &mut Message) -> bool {
     matches!(
         message,
         Message::Hello(_)
-            | Message::Shelved(_)
+            | Message::Installed(_)
             | Message::Inventory(_)
             | Message::WantRecord { .. }
             | Message::Piece(_)

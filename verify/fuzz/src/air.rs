@@ -93,7 +93,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, envelopes: vec![envelope] }),
         Message::Search(vec![route_advert]),
-        Message::Shelved(vec![MOVING.0.version]),
+        Message::Installed(vec![MOVING.0.version]),
         Message::Taken { from: us, number: 0, count: 1 },
         Message::MissingList(unsigned(&missing_list())),
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),

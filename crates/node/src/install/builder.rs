@@ -1,4 +1,4 @@
-//! Builds each version that should be installed, along its route, and says which chunks that needs.
+//! Builds each version that should be installed, by way of its [`Upgrade`], and says which chunks that needs.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -9,7 +9,7 @@ use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 use super::{
     Goals, Installed, LASTING, ReadErrors, Search,
     relay_set::RelaySet,
-    route::{Route, oldest_base},
+    upgrade::{Upgrade, oldest_base},
 };
 use crate::{
     chunks::{ChunkTable, Want},
@@ -151,21 +151,21 @@ impl Builder {
         goal: &Release,
         plan: &mut Plan,
     ) -> Option<Want> {
-        let route = Route::to(goal, installed, stock);
-        self.build_from_delta(installed, stock, &route, plan);
-        let model = self.choose(stock.search, &route.shortcuts);
-        let begun = route.shortcuts.iter().copied().max_by_key(|model| self.fetched(model));
+        let upgrade = Upgrade::to(goal, installed, stock);
+        self.build_from_delta(installed, stock, &upgrade, plan);
+        let model = self.choose(stock.search, &upgrade.shortcuts);
+        let begun = upgrade.shortcuts.iter().copied().max_by_key(|model| self.fetched(model));
         plan.ingredients
             .extend([model, begun, oldest_base(goal, installed, stock)].into_iter().flatten().cloned());
-        if !route.by_blocks {
-            plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
+        if !upgrade.by_blocks {
+            plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(stock.table, release)));
         }
-        let model = model.filter(|_| route.by_blocks || self.starving)?;
-        plan.sought.extend(route.shortcuts.iter().copied().cloned());
+        let model = model.filter(|_| upgrade.by_blocks || self.starving)?;
+        plan.sought.extend(upgrade.shortcuts.iter().copied().cloned());
         // A version that the detector refused has most of the blocks of the one before.
         plan.ingredients.extend(installed.sound().find(|built| installed.has_failed(built)).cloned());
         let mut blocks = self.fetch_blocks(stock.now, installed, model);
-        plan.wants.extend(blocks.take_if(|_| route.by_blocks));
+        plan.wants.extend(blocks.take_if(|_| upgrade.by_blocks));
         blocks
     }
 
@@ -176,17 +176,23 @@ impl Builder {
         let Some(model) = stock.search.proxy_fetches(stock.now).find(|model| !installed.has(model)) else {
             return;
         };
-        let route = Route::to(model, installed, stock);
-        self.build_from_delta(installed, stock, &route, plan);
-        if !route.shortcuts.is_empty() && stock.now >= self.proxy_fetch_at {
+        let upgrade = Upgrade::to(model, installed, stock);
+        self.build_from_delta(installed, stock, &upgrade, plan);
+        if !upgrade.shortcuts.is_empty() && stock.now >= self.proxy_fetch_at {
             plan.wants.extend(self.fetch_blocks(stock.now, installed, model));
         }
-        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
+        plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(stock.table, release)));
     }
 
-    /// Takes the route's first step, if its delta is here.
-    fn build_from_delta(&mut self, installed: &mut Installed, stock: &Stock, route: &Route, plan: &mut Plan) {
-        let Some(&(first, base)) = route.chain.first() else { return };
+    /// Takes the upgrade's first step, if its delta is here.
+    fn build_from_delta(
+        &mut self,
+        installed: &mut Installed,
+        stock: &Stock,
+        upgrade: &Upgrade,
+        plan: &mut Plan,
+    ) {
+        let Some(&(first, base)) = upgrade.chain.first() else { return };
         plan.ingredients.extend([base.clone(), first.clone()]);
         if stock.table.lacking(first).is_empty() {
             self.build(stock.now, installed, first, Some(base));

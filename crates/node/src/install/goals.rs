@@ -4,7 +4,7 @@ use std::iter::successors;
 
 use driftnet_release::Release;
 
-use super::{Installed, Stock, route};
+use super::{Installed, Stock, upgrade};
 use crate::ledger::Ledger;
 
 #[derive(Default)]
@@ -30,7 +30,7 @@ impl Goals {
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and
         // searches for the better ones.
         let mut older: Vec<_> = targets.filter(|_| starving).collect();
-        let at_hand = older.iter().position(|release| route::is_at_hand(release, ledger, installed, table));
+        let at_hand = older.iter().position(|release| upgrade::is_at_hand(release, ledger, installed, table));
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
         let found = search.worth_asking_for(now, target.into_iter().chain(older.iter().copied()));
 

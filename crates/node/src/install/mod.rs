@@ -8,10 +8,10 @@ mod installed;
 mod read_errors;
 mod relay_set;
 mod retries;
-mod route;
 mod scrubber;
 mod search;
 mod streak;
+mod upgrade;
 
 pub use self::detector::Stop;
 pub(crate) use self::{
@@ -21,7 +21,7 @@ pub(crate) use self::{
     installed::Installed,
     read_errors::{LASTING, ReadErrors},
     retries::Retries,
-    route::is_at_hand,
     scrubber::{BUSY_FOR, Scrubber},
     search::Search,
+    upgrade::is_at_hand,
 };

@@ -4,7 +4,7 @@
 
 use driftnet_release::Release;
 
-use super::{Installed, Stock, route::Route};
+use super::{Installed, Stock, upgrade::Upgrade};
 
 pub(super) struct RelaySet<'a> {
     /// Most urgent first: the way to each version that some boat may be waiting to run, and the newest release.
@@ -20,8 +20,8 @@ impl<'a> RelaySet<'a> {
         for staged in
             ledger.live().filter(|live| !ledger.stages(live).is_empty() && !installed.is_given_up(live))
         {
-            let route = Route::to(staged, installed, stock);
-            due.extend(route.chain.iter().map(|&(release, _)| release).filter(|_| !route.by_blocks));
+            let upgrade = Upgrade::to(staged, installed, stock);
+            due.extend(upgrade.chain.iter().map(|&(release, _)| release).filter(|_| !upgrade.by_blocks));
             if ledger.staged_percent(staged) == 100.0 {
                 break;
             }

@@ -81,7 +81,7 @@ pub struct Node {
     /// At shore, a random number that tells this start from every other.
     boot: u32,
     /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
-    unheard: Vec<Verified<Record>>,
+    first_saves: Vec<Verified<Record>>,
     /// Records that the disk would not save, models and deltas that it would not remove, and when to try both again.
     unsaved: Vec<Verified<Record>>,
     unremoved: Vec<(Release, Part)>,
@@ -128,7 +128,7 @@ impl Node {
             router: Router::new(&mut link),
             reporter,
             boot,
-            unheard: Vec::new(),
+            first_saves: Vec::new(),
             unsaved: Vec::new(),
             unremoved: Vec::new(),
             disk_retry_at: now,
@@ -352,7 +352,7 @@ impl Node {
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.link.id == BoatId::SHORE && !self.submissions.is_idle();
-        if self.unheard.is_empty() && !publishing {
+        if self.first_saves.is_empty() && !publishing {
             self.retries.review(self.link.now, &mut self.out, &mut self.installed, &self.activator);
             self.review_versions();
             self.forget_the_past();

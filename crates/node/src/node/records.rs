@@ -22,7 +22,7 @@ impl Node {
     pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
         self.link.now = now;
         let pending =
-            |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.contains(record);
+            |record: &Verified<Record>| self.first_saves.contains(record) || self.unsaved.contains(record);
         let saved =
             |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
         // If shore has cleared a base away, perhaps nobody has it, and a release on it could never be built.
@@ -81,7 +81,7 @@ impl Node {
             self.note_order(record);
             self.gossip.learnt(&mut self.link, &self.ledger, record);
             self.activator.command(self.link.now, &mut self.out, &self.ledger);
-            self.unheard.push(record.clone());
+            self.first_saves.push(record.clone());
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);
             }
@@ -106,9 +106,9 @@ impl Node {
             if claim.is_some() && (result.is_ok() || is_urgent(&record)) {
                 self.admit(&record);
             }
-            if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
+            if let Some(at) = self.first_saves.iter().position(|saving| saving.id == record.id) {
                 announce(&mut self.out, self.link.id, &record);
-                admitted.push(self.unheard.swap_remove(at));
+                admitted.push(self.first_saves.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
                 self.unsaved.push(record);

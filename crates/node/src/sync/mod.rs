@@ -10,10 +10,10 @@
 
 mod chain;
 mod fetches;
+mod missed_rollbacks;
 mod partials;
 mod reminders;
 mod replies;
-mod shelved;
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -171,7 +171,9 @@ impl Gossip {
                     }
                 }
             }
-            Message::Shelved(versions) => shelved::answer(link, ledger, &mut self.replies, sender, versions),
+            Message::Installed(versions) => {
+                missed_rollbacks::answer(link, ledger, &mut self.replies, sender, versions)
+            }
             Message::Chain { first, tags } => match chain::next(ledger, *first, tags) {
                 Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
                 Some(tag) => _ = self.amendments.offered(link, sender, tag),
@@ -312,7 +314,7 @@ impl Gossip {
     fn send_lists(&mut self, link: &mut Link, class: Class, ledger: &Ledger, installed: &Installed) {
         let mut lists = vec![Message::Hello(ledger.digest())];
         lists.extend(chain::listing(link, ledger));
-        lists.extend(shelved::listing(ledger, installed));
+        lists.extend(missed_rollbacks::listing(ledger, installed));
         lists.push(self.inventory(ledger));
         // A neighbour under a hidden sender's burst hears few frames, so one must be enough to stop that sender.
         lists.extend(ledger.newest_rollback().map(|record| replies::piece(ledger, record, 0)));

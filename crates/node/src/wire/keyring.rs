@@ -88,6 +88,6 @@ fn is_gossip(message: &Message) -> bool {
             | Message::WantRecord { .. }
             | Message::Piece(..)
             | Message::Chain { .. }
-            | Message::Shelved(..)
+            | Message::Installed(..)
     )
 }

@@ -72,7 +72,7 @@ pub enum Message {
     MissingList(Bytes),
     FloodedReport(FloodedReport),
     /// The versions that I run or might, and know no rollback of.
-    Shelved(Vec<Version>),
+    Installed(Vec<Version>),
     /// For the `Transfer` messages in this frame.
     Signature(TalkSignature),
     /// My signed [`Licence`](driftnet_release::Licence), by which my signatures are checked.

@@ -36,5 +36,5 @@ pub(super) fn listing(ledger: &Ledger, installed: &Installed) -> Option<Message>
         .all()
         .filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
     let versions: Vec<_> = live.rev().take(LISTED).map(|release| release.version).collect();
-    (!versions.is_empty()).then_some(Message::Shelved(versions))
+    (!versions.is_empty()).then_some(Message::Installed(versions))
 }

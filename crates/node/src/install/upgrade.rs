@@ -1,6 +1,6 @@
 //! The ways from the installed versions to one that should be installed.
 //!
-//! The usual route is a chain of deltas from a version that is already built. The other is the blocks of a
+//! The usual way is a chain of deltas from a version that is already built. The other is the blocks of a
 //! model, from a neighbour that has built it: for when the chain is longer than the model, or its older deltas
 //! are gone. Any model far enough along the chain will do, and neighbours may not have built the goal itself.
 
@@ -16,7 +16,7 @@ use crate::{chunks::ChunkTable, ledger::Ledger};
 const FRAMING: u64 = 32;
 
 #[derive(Default)]
-pub(super) struct Route<'a> {
+pub(super) struct Upgrade<'a> {
     /// Each release to build on the way, with its base, oldest first. Empty if a delta that it needs is gone.
     pub chain: Vec<(&'a Release, &'a Release)>,
     /// Whether to ask for blocks from the start, and not only when no delta comes.
@@ -25,7 +25,7 @@ pub(super) struct Route<'a> {
     pub shortcuts: Vec<&'a Release>,
 }
 
-impl<'a> Route<'a> {
+impl<'a> Upgrade<'a> {
     pub fn to(goal: &'a Release, installed: &Installed, stock: &Stock<'a>) -> Self {
         let Stock { ledger, table, in_demand, model_cost, .. } = *stock;
         if installed.has(goal) {
