@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::Unsealed;
 
-/// The queue of all that a node asks for, but for frames. Each notice keeps its place among the outputs.
+/// What the node has asked for and told of, in order. Frames are not here: they wait in the egress.
 ///
 /// `E` is for code that wraps a node and has events of its own.
 pub struct Outputs<E = Event>(VecDeque<Queued<E>>);

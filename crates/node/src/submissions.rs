@@ -104,8 +104,8 @@ impl Submissions {
         out.answer(submission.ticket, Ok(()));
     }
 
-    /// If these records were submitted and not heard: the ticket, the release whose delta is now whole, and
-    /// whether they were handed in.
+    /// Call when a save of records has ended. Unless they came from a neighbour, it returns their ticket, the release
+    /// whose delta is now whole, and whether they were handed in.
     pub fn claim(&mut self, records: &[Verified<Record>]) -> Option<(Ticket, Option<Release>, bool)> {
         let at = self.saving_records.iter().position(|submission| submission.records == records)?;
         let Submission { ticket, delta, handed_in, .. } = self.saving_records.remove(at);

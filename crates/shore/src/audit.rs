@@ -207,7 +207,7 @@ impl Audit {
         self.entries.range(self.entries.len().saturating_sub(VOLUME)..).cloned().collect()
     }
 
-    /// The next entry, if the newest volume is full. `kept` volumes stay besides the two in memory.
+    /// The heading of a new volume, if the newest is full. `kept` volumes stay besides the two in memory.
     pub fn heading_due(&self, kept: u32) -> Option<Heading> {
         let (begins, volume) = self.headings().last().map_or((0, 2), |(at, last)| (at, last.volume + 1));
         let oldest_kept = (volume - 1).saturating_sub(kept).max(1);

@@ -32,7 +32,8 @@ struct Boot {
 }
 
 impl Boots {
-    /// Returns whether the report is new. `missing_list` is the number of the latest, and `named` that of the report's.
+    /// Returns whether the report is new. `missing_list` is the number of shore's latest missing-report list, and
+    /// `named` is the number of the one that the report names.
     pub fn enter(&mut self, now: Time, report: &Report, named: u32, missing_list: u32) -> bool {
         if self.0.iter().any(|boot| boot.id == report.boot && boot.serial >= report.serial) {
             return false;

@@ -94,6 +94,7 @@ impl Draw<'_> {
         lots
     }
 
+    /// A boat's place in this release's random order.
     fn lot(&self, boat: BoatId) -> u64 {
         Hash::of(&[&self.release.0.0[..], &boat.0.to_le_bytes()].concat()).short()
     }

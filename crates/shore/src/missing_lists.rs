@@ -8,7 +8,7 @@ use driftnet_release::{BoatId, MAX_LISTED, MissingList, Report, Roster, Stage, S
 use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY};
 use driftnet_node::{HEARTBEAT, Time};
 
-/// Between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
+/// The least time between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
 const SOONEST: Duration = seconds(10);
 /// A boat floods its report once for each missing-report list, so shore signs one even with no news: after this, then
 /// ever more rarely.

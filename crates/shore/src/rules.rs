@@ -11,7 +11,8 @@ use crate::{Doubt, Evidence, Verdict, Widening, tally::Tally};
 /// the soak, and a milder one at its end.
 const DURING_SOAK: f64 = 0.001;
 const AFTER_SOAK: f64 = 0.005;
-/// So many staged boats that say they are unhealthy are not believed, as long as they are under one in `FORGIVEN`.
+/// Up to this many staged boats may be lying when they say that they are unhealthy, and are not counted. In a small
+/// stage it is fewer: under one in `FORGIVEN`.
 const LIARS: usize = 2;
 const FORGIVEN: usize = 4;
 pub const FEWEST_CANARIES: usize = LIARS * FORGIVEN + 1;
@@ -75,6 +76,7 @@ impl Rules<'_> {
         beyond_chance || most || if self.is_alone() { self.is_sick_when_alone() } else { self.is_island() }
     }
 
+    /// The version is sick on one island alone, which has too few staged boats for the test. See [`LAST_WORD`].
     fn is_island(&self) -> bool {
         let (staged, others) = (self.staged(), self.others());
         // Boats that are unhealthy on any version fall into a stage by chance. Only the test allows for that.

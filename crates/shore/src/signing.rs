@@ -29,7 +29,8 @@ impl Credentials {
         self.keys.iter().find(|key| key.public() == wanted).ok_or(Refusal::RetiredKey(wanted.fingerprint()))
     }
 
-    /// Includes every boat of the version's earlier stages, and of one that is `unsure` to have been saved.
+    /// Includes every boat of the version's earlier stages. `unsure` is a stage whose save may have failed half way, so
+    /// that it could yet turn up: its boats are included too.
     pub(crate) fn stage(
         &self,
         ledger: &Ledger,

@@ -85,7 +85,9 @@ pub struct Judge {
     stalled: Spell,
     /// It has had no verdict though one was due, here or at the stage that this one widens.
     undecided: Spell,
+    /// After a storm, no version is called sick before this.
     clear_at: Option<Time>,
+    /// Enough boats are unhealthy that the verdict may turn on which of the rest are silent.
     accused: bool,
 }
 

@@ -17,7 +17,7 @@ use crate::{
 const DISK_REST: Duration = seconds(10);
 
 impl ChunkTable {
-    /// Returns the chunk that the symbol is of, to this boat. It is of none while it waits for a voucher.
+    /// Returns the chunk that the symbol helps this boat with, which is none while it waits for a voucher.
     pub fn handle_symbol(
         &mut self,
         link: &mut Link,
@@ -57,7 +57,7 @@ impl ChunkTable {
         self.verifying.is_on(now) && !self.priority.streams().is_empty()
     }
 
-    /// Returns the chunk that the symbol is of, to this boat: none if it XORs two that are lacking.
+    /// Returns the chunk that the symbol helps this boat with, which is none if it XORs two that are lacking.
     fn take(
         &mut self,
         now: Time,

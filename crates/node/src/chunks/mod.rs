@@ -119,7 +119,7 @@ impl ChunkTable {
     ) {
         let Some(stream) = self.streams.get_mut(&stream_id(release.id(), part)) else { return };
         chunks.into_iter().for_each(|number| stream.state.have.remove(number));
-        // Of a model, the installed versions says so.
+        // Damage to a model is reported by `Installed`.
         if part == Part::Delta {
             out.event(Event::Damaged { version: release.version });
         }

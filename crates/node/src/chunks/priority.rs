@@ -52,8 +52,8 @@ impl Priority {
         for moving in [&mut self.received_at, &mut self.sent_at] {
             moving.retain(|_, at| now - *at < MOVING_FOR && self.one_at_a_time);
         }
-        // A neighbour's asking puts off only what can wait. A stream that is no item is a model on the installed
-        // versions.
+        // While this boat sends a more urgent stream, it does not ask for those that can wait. A stream that it sends and
+        // that is not among the items is a built model, which counts as more urgent than any.
         let mut is_sending = self.sent_at.keys().any(|&sent| items.iter().all(|item| item.stream != sent));
         self.streams.clear();
         for &Item { stream, lacking, can_wait } in items {

@@ -18,7 +18,7 @@ use crate::{
     wire::Message,
 };
 
-/// Each time that it lapses beside a polluter costs a chunk.
+/// How long a boat goes on verifying after a wrong symbol. If the polluter is still there, stopping costs a chunk.
 const LASTS: Duration = seconds(900);
 const REMIND_EVERY: Duration = seconds(2);
 /// Several seconds of vouchers, and the symbols that the next few may yet cover.
@@ -29,8 +29,8 @@ const FIRST_BAN: Duration = seconds(3);
 const LONGEST_BAN: Duration = seconds(100);
 /// A stranger that shared the chunk with a credible signer is not missed, and stays out until the chunk is whole.
 const STRANGERS_BAN: Duration = seconds(45);
-/// A polluter that is not simply jamming keeps to about a tenth of the air. A signer is credible once it has outrun
-/// this share, with these savings. That only orders the suspects.
+/// A polluter that is not simply jamming keeps to about a tenth of the air. So a signer is credible once it has sent
+/// for more than this share of the time, by this margin. That only decides who is suspected first.
 const OUTRUN_SHARE: f64 = 0.15;
 const OUTRUN_SAVINGS: Duration = seconds(1);
 /// For proven guilt. It ends, since failing memory could do the same.

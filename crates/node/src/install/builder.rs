@@ -17,7 +17,8 @@ use crate::{
     output::{Event, Outputs},
 };
 
-/// With nothing arriving for this long, perhaps no neighbour has it: ask for the blocks of a model, or of another.
+/// A boat is starving once nothing that it needs has arrived for this long. Perhaps no neighbour has the delta, so it
+/// then also asks for the blocks of a whole model, and will settle for an older version.
 const STARVED_AFTER: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
 const LOOK_AGAIN: Duration = seconds(180);
@@ -34,11 +35,11 @@ pub(crate) struct Builder {
     building: Option<(Release, Option<Release>)>,
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
-    /// The releases that this station's own goals need next, and when a chunk of one last arrived. Others may go on
-    /// arriving for an hour while these are nowhere to be had.
+    /// The releases that this station's own goals need next, and when a chunk of one last arrived. Only these count
+    /// against starving, since other releases may go on arriving while these are nowhere to be had.
     awaited: Vec<ReleaseId>,
     fed_at: Time,
-    /// All that this boat or another may be waiting for.
+    /// The releases that this boat or another may be waiting for. Proxy fetches give way to their deltas.
     due: Vec<ReleaseId>,
     proxy_fetch_at: Time,
     /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
@@ -100,7 +101,6 @@ impl Builder {
     pub fn plan(
         &mut self,
         out: &mut Outputs,
-
         installed: &mut Installed,
         stock: &Stock,
         goals: Goals,
@@ -145,7 +145,6 @@ impl Builder {
     /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
     fn pursue(
         &mut self,
-
         installed: &mut Installed,
         stock: &Stock,
         goal: &Release,
@@ -169,8 +168,8 @@ impl Builder {
         blocks
     }
 
-    /// Fetches a model that a neighbour needs, one at a time. The other is kept, for
-    /// a neighbour that has nearly all of it.
+    /// Fetches the models that neighbours ask for, one at a time. What has come of another is kept meanwhile, since its
+    /// neighbour may have nearly all of it.
     fn fetch_by_proxy(&mut self, installed: &mut Installed, stock: &Stock, plan: &mut Plan) {
         plan.ingredients.extend(stock.search.kept(stock.now).cloned());
         let Some(model) = stock.search.proxy_fetches(stock.now).find(|model| !installed.has(model)) else {
@@ -201,7 +200,8 @@ impl Builder {
     }
 
     /// Whose blocks to ask for. Of those that have been found, and not asked for in vain: the one that has begun to
-    /// arrive, or else the nearest, or else the first. A liar may claim them all, so after one in vain comes the last.
+    /// arrive, or else the nearest, or else the first. A liar may claim to have them all. So once any has been asked for
+    /// in vain, the boat skips to the last, and does not wait in vain for each in turn.
     fn choose<'a>(&self, search: &Search, models: &[&'a Release]) -> Option<&'a Release> {
         let is_misled = models.iter().any(|model| search.is_in_vain(model));
         models.iter().copied().min_by_key(|model| {

@@ -9,6 +9,7 @@ use crate::ledger::Ledger;
 
 #[derive(Default)]
 pub(crate) struct Goals {
+    /// The version to move forward to, once it is built.
     pub next: Option<Release>,
     /// Most urgent first.
     pub to_build: Vec<Release>,
@@ -34,7 +35,7 @@ impl Goals {
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
         let found = search.worth_asking_for(now, target.into_iter().chain(older.iter().copied()));
 
-        // The rest is for the sake of neighbours, who may be canaries with no other way to shore.
+        // Anchors are built for the sake of neighbours, who may be canaries with no other way to shore.
         let heads = [in_demand.first().copied(), ledger.on_trial().map(|(release, _)| release)];
         let anchors = heads.into_iter().filter_map(|head| anchor(head?, ledger, installed, in_demand));
         let anchors = anchors.filter(|anchor| target.is_none_or(|target| target.version < anchor.version));
@@ -50,8 +51,8 @@ impl Goals {
     }
 }
 
-/// The version that the deltas in demand need as a base on the way to `head`, if no fallback is one. Without it, a
-/// boat that runs an old version would lose its way to the new ones as their deltas are cleared away.
+/// The version on the way to `head` that the oldest delta still in use applies to, unless a fallback lies on that way.
+/// A boat that runs an old version keeps it built. Otherwise it could build no newer one once older deltas are gone.
 fn anchor<'a>(
     head: &'a Release,
     ledger: &'a Ledger,

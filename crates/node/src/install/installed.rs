@@ -27,7 +27,7 @@ pub(crate) struct Installed {
     unfinished: Vec<Release>,
     failed: BTreeMap<ReleaseId, Failed>,
     latest_failure: Option<Release>,
-    /// For each release, the latest order that names this boat.
+    /// For each release, the operator's latest order that this boat try it again.
     orders: BTreeMap<ReleaseId, RetryOrder>,
     /// How many earlier runs of the daemon ended while the detector had this version.
     tried: BTreeMap<ReleaseId, u8>,
@@ -41,9 +41,9 @@ pub(crate) struct Installed {
 
 #[derive(Default)]
 struct Failed {
-    /// The latest order that was known when it failed.
+    /// The latest order to try again that was known when it failed. Only a later one gives it another try.
     after: Option<RetryOrder>,
-    /// The fault was the detector's.
+    /// The detector was down at the time, so the version may be tried again.
     excused: bool,
 }
 
@@ -137,8 +137,8 @@ impl Installed {
         newer.filter(move |release| ledger.allows(release, boat) && !self.is_given_up(release))
     }
 
-    /// The newest model that the boat may run but passed by, as a base or a proxy fetch, since it last loaded one that
-    /// the whole fleet runs. A rollback would have it fetched again.
+    /// The newest model that the boat may run and never has, since it built it only as a base or for a neighbour. It is
+    /// worth keeping until a newer one that is staged for all has loaded, because a rollback would make it the target.
     pub fn runner_up(&self, ledger: &Ledger, boat: BoatId, goals: &[Release]) -> Option<&Release> {
         let live = self.built.values().rev().filter(|built| !ledger.is_rolled_back(&built.release));
         live.take_while(|built| !(built.loaded && ledger.staged_percent(&built.release) == 100.0))
@@ -213,7 +213,7 @@ impl Installed {
                 _ = self.failed.insert(release.id(), Failed { after: Some(order), excused: false })
             }
             Mark::Tried(times) => _ = self.tried.insert(release.id(), times),
-            // The detector works, so this version and those before it are worth falling back to again.
+            // The detector works, so any version up to this one that it refused is worth falling back to again.
             Mark::Loaded => {
                 self.failed.remove(&release.id());
                 self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = false)
@@ -235,9 +235,9 @@ impl Installed {
         }
     }
 
-    /// Removes every version that is not a fallback, `in_use`, or an ingredient. Those come most urgent first, and
-    /// the last give way to one that is waiting for a place. A rolled-back version that once loaded goes even if it
-    /// is an ingredient, so that no restart can find it; it can be built again.
+    /// Removes every version that is not a fallback, `in_use`, or an ingredient of a build. Ingredients come most urgent
+    /// first, and are kept only while there are places. A rolled-back version that once loaded goes even if it is an
+    /// ingredient, so that no restart can find it; it can be built again.
     pub fn clear_out(
         &mut self,
         out: &mut Outputs,

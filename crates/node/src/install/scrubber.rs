@@ -12,15 +12,15 @@ use driftnet_store::{Job, JobError, Repairs, Scrub};
 use super::{Installed, LASTING, ReadErrors};
 use crate::{chunks::ChunkTable, output::Outputs};
 
-///
-/// The least time between rounds, so that a small disk is not read all the time.
-/// The first round waits as long, since a start checks enough.
+/// The least time between rounds, so that a small disk is not read all the time. The first round waits as long, since
+/// a start has just verified the model.
 const SHORTEST_ROUND: Duration = seconds(60);
 /// The bytes that one job reads. That holds up a build for a sixth of a second, at 100 MB/s.
 const PIECE_BYTES: u32 = 15_000_000;
 /// How many pieces of everything else each round reads: a quarter of a 600 MB model.
 const STRETCH: usize = 10;
-/// While symbols are in the air the disk has better things to do. It only slows, or a liar could stop it.
+/// For this long after each symbol the scrub leaves most of the disk to the transfer. It slows and does not stop, or a
+/// neighbour could stop it for good by sending symbols.
 pub(crate) const BUSY_FOR: Duration = seconds(10);
 const BUSY_SLOWDOWN: u32 = 4;
 /// How long to wait after a piece could not be read.

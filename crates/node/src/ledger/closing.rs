@@ -1,4 +1,6 @@
 //! What a rotation keeps of the epoch that it closes. It must fit in one record, whatever a thief has signed.
+//!
+//! Only the operator's tools call this. No station does.
 
 use std::{
     cmp::Reverse,

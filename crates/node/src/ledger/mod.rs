@@ -122,7 +122,8 @@ impl Ledger {
         placed.collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
-    /// The amendments, the manifests and their rollbacks. A thief of the rollout key can add next to nothing to these.
+    /// The amendments, the manifests and their rollbacks, for the operator's tools. Unlike the stages, these stay few
+    /// whatever a thief of the rollout key signs.
     pub fn outline(&self) -> impl Iterator<Item = &Verified<Record>> {
         let manifests = self.releases.keys().filter_map(|id| self.record(RecordId(id.0).into()));
         let rollbacks = self.releases.values().filter_map(|release| self.rollback_of(release.version));

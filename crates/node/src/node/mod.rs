@@ -80,7 +80,7 @@ pub struct Node {
     reporter: Option<Reporter>,
     /// At shore, a random number that tells this start from every other.
     boot: u32,
-    /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
+    /// Records in the ledger whose first save has not ended. No build or change of version begins until there are none.
     first_saves: Vec<Verified<Record>>,
     /// Records that the disk would not save, models and deltas that it would not remove, and when to try both again.
     unsaved: Vec<Verified<Record>>,

@@ -72,7 +72,7 @@ pub(crate) struct Reporter {
     repeat: Duration,
     flood_timer: FloodTimer,
     pub diagnosis: Diagnosis,
-    /// That of the last report, without its line, and when another may next bring a report forward.
+    /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
     diagnosed: (Diagnosis, Time),
     download: Download,
 }

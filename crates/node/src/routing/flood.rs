@@ -19,7 +19,7 @@ use crate::{
 
 /// Of a neighbourhood, about this many answer a boat that holds another missing-report list.
 const ANSWERERS: f64 = 4.0;
-/// And about this many repeat a frame as soon as they can.
+/// Of a neighbourhood, about this many repeat a flooded frame as soon as they can.
 const PROMPT: f64 = 4.0;
 
 #[derive(Default)]
@@ -28,14 +28,14 @@ pub(crate) struct Flood {
     /// How many lists have come from a shore that has just started, or have polled this boat.
     pub(super) prompts: u32,
     owes_list: bool,
-    /// Anyone can make it owe one, so the list and the reports take turns.
+    /// Any neighbour can make this boat owe the list, so the list and the reports take turns.
     list_went_last: bool,
     reports: FloodedReports,
     turn: Turn,
 }
 
 struct Held {
-    /// A rotation ends whatever count a thief with the old key ran up.
+    /// A list of a later epoch wins whatever its number, so a thief with the old key cannot use the numbers up.
     epoch: Epoch,
     list: Verified<MissingList>,
     bytes: Bytes,

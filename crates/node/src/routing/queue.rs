@@ -10,12 +10,12 @@ use crate::wire::{Envelope, Priority};
 
 /// Two from each boat of a large fleet: 400 kB at worst.
 const CAPACITY: usize = 2048;
-/// A signature.
+/// No report is shorter than its signature.
 const SHORTEST: usize = 64;
 /// An envelope's priority is only a neighbour's word, so it lasts this long. By then a boat that is in a hurry has
 /// written again.
 const STALE_AFTER: Duration = seconds(60);
-/// The queue after those for each priority.
+/// The index of the queue of stale envelopes, which comes after those of the four priorities.
 const STALE: usize = 4;
 
 pub(super) fn is_stale(now: Time, leave_at: Time) -> bool {

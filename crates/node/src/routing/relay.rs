@@ -21,7 +21,7 @@ use crate::{
     wire::{Batch, Envelope, Message, Priority},
 };
 
-/// Before a neighbour is given up. At 20% loss, eight tries give up on a live one once in 3,000 batches.
+/// Tries before a neighbour is given up. At 20% loss, eight tries give up on a live one once in 3,000 batches.
 const TRIES: u8 = 8;
 const TRIES_WHILE_BUSY: u8 = 12;
 /// However long the rounds are said to be, a batch waits no longer than this for its ack.
@@ -32,7 +32,8 @@ const ACK_WAIT: Duration = millis(80);
 const FULL_FRAME: usize = 14;
 /// Batches that we remember taking, in case our ack is lost.
 const REMEMBERED: usize = 64;
-/// And for how long. A liar can use a boat's name and next numbers, whose true batches would be taken for repeats.
+/// They are forgotten after this long. A liar can send batches under a boat's name and next numbers, and until then
+/// that boat's true batches are taken for repeats.
 const REMEMBERED_FOR: Duration = seconds(60);
 
 #[derive(Default)]
@@ -139,7 +140,8 @@ impl Relay {
         self.send_acks(link);
         self.plan(link);
         let Some((class, turn)) = &mut self.batch_turn else { return };
-        // At once gets through unless a hidden sender is jamming, and then only a control slot does.
+        // An alarm alternates between going at once and waiting for a control slot. The first is quicker, and only the
+        // second gets past a hidden sender.
         let tries = self.flight.as_ref().map_or(0, |flight| flight.tries);
         let wait = if *class == Class::Alarm { alarm_wait(tries.is_multiple_of(2)) } else { Wait::ForSlot };
         if turn.has_come(link, *class, wait) {

@@ -41,14 +41,15 @@ const HELLO_PERIOD: Duration = seconds(4);
 const SHORTEST: Duration = millis(200);
 const LONGEST: Duration = seconds(120);
 const ENOUGH: u32 = 2;
-/// One inventory serves all who hear it, so a strange digest resets Trickle in only about this many of them.
+/// One inventory serves all who hear it. So of the boats that hear a digest unlike their own, only about this many
+/// reset Trickle.
 const ANSWERERS: f64 = 8.0;
 
 /// Anyone can provoke inventories and replies, and each spoils a symbol or two for every boat under a hidden sender.
 /// So they wait for a control slot, except for this long after a new record.
 const URGENT_FOR: Duration = seconds(10);
 
-/// A strange digest that is not heard again stops counting after this long.
+/// A digest unlike ours that is not heard again stops counting after this long.
 const DOUBT_FOR: Duration = seconds(15);
 const DIGESTS_KEPT: usize = 16;
 
@@ -71,7 +72,8 @@ pub(crate) struct Gossip {
     digests: Recent<Digest, DIGESTS_KEPT>,
     fetches: Fetches<MAX_FETCHES>,
     amendments: AmendmentFetches,
-    /// Those of `partials`. They are known to exist, so made-up records cannot take their places or their wants.
+    /// Fetches of the records in `partials`. Those are known to exist, so they have places and air of their own, which
+    /// offers of made-up records cannot take.
     begun: Fetches<MAX_FETCHES>,
     partials: Partials,
     reminders: Reminders,

@@ -34,7 +34,7 @@ impl Reminders {
         *self = Self::default();
     }
 
-    /// Call for each strange digest.
+    /// Call for each digest that is unlike this boat's.
     pub fn heard_a_difference(&mut self, link: &mut Link) {
         let next_at = self.next_at.filter(|&at| link.now - at < PASSED_AFTER);
         if next_at.is_none_or(|at| link.now >= at) {

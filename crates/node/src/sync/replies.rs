@@ -17,7 +17,8 @@ use crate::{
 
 /// Whoever finds the queue full asks again, probably of a boat that has the record by then.
 const MAX_QUEUED: usize = 64;
-/// When no record is spreading, there may be nobody else to ask. So a want then takes this many places from others, at random.
+/// When no record is spreading, there may be nobody else to ask. So a want then takes this many places in a full queue,
+/// at random.
 const DISPLACED: usize = 4;
 
 /// Of those who hear a want that is for anyone, about this many answer.

@@ -70,8 +70,9 @@ impl Search {
         self.hops_to(release).is_some() && !self.is_in_vain(release)
     }
 
-    /// Two at most of these `models`, which come best first. A liar may be all that has the best. So each that is
-    /// asked for in vain brings in the next, and stays a while to try another next hop. After the last they take turns.
+    /// Which of these `models`, best first, to ask for. Only a liar may have the best. So it is the first that has not
+    /// been asked for in vain, and also the one before that, which another next hop may yet bring. If all have been in
+    /// vain, they take turns.
     pub fn worth_asking_for<'a>(
         &self,
         now: Time,

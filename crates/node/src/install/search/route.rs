@@ -63,7 +63,7 @@ pub(super) enum AtHand {
 #[derive(Default)]
 struct Wait {
     length: Duration,
-    /// How long it was when a promise was last broken, and when the next hop was last excused or given up.
+    /// What `length` was when a promise was last broken, and when the next hop was last excused or given up.
     at_break: Duration,
     at_excuse: Duration,
 }
