@@ -110,8 +110,9 @@ Both fault runs had failed the bound on lag. A scratch build counted late frames
 The radio's threads now run in the real-time class. On hosts of two cores, 0.9 to 14% of frames were late before, and 0.03 to 0.17% after, on other machines of the same kind. Our earlier trial had shown little, perhaps because those hosts had 20 boats and not 30.
 
 **Frames waited for a host that was frozen or still starting,** in its socket, and were counted as late by all that time. By the scenario's rules nothing reaches such a boat, and on one machine the same wait is in the daemon's
-socket, and was never timed. They are now counted apart, as `untimed`, but only for a pause that the history has too. Frames *from* a frozen host still count. The bound is unchanged. An independent review agreed that the old count was wrong, but found this one looser than it need be: a host that
-stalls for a second by itself is excused too. So compare `away` with the faults that you caused.
+socket, and was never timed. For the runs below they were counted apart, as `untimed`, during any pause that the history had. An independent review found that too loose: a host that
+stalled for a second by itself was excused too, and also hid what was `lost`. A host cannot tell the two apart, so **every frame is now timed again**, and a host that is away fails any run whose scenario lacks `hosts_may_fail`.
+The bound is unchanged. The two fault runs that passed left out 0.21% and 0.38% of their frames, where 1% may be late. So they would probably pass, but **they have not been run again.**
 
 **Two cores are too few for 28 boats on `links`,** once the tunnels have 36 peers. No priority mends that.
 

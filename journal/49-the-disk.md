@@ -58,3 +58,18 @@ Verification read the files that the index names, and never listed the folder. C
 revert would then fall past a sound fallback, and a detector that writes a cache beside its model would be stepped back every three minutes. So
 strays are removed, and modes set back, where they are found. Siblings: a symlink in place of a file or a folder, the spare link that a swap
 trusted, and a version that went unverified to `check` for 30 s after its build, which is now one second.
+
+## One bad copy, and a disk that hangs at shore
+
+**A swap first notes in the log that the detector may have the version,** and that needed both copies. So one file that could not be written kept a boat on its version for good. One copy is now enough for that
+note, since a start reads both. Records and marks are still confirmed only in both. The note is lost only if the one copy cannot be written and the other then cannot be read.
+
+**Shore did nothing while anything was on its way to its disk.** So a disk that hung held up the operator's rollback, and also the verdict on a sick release.
+
+| Option | What goes wrong |
+|---|---|
+| Spread a rollback at once, as a boat does | A kill in the moment before the save loses its entry in the audit log. It comes back from the boats as signed elsewhere, and raises an alert. |
+| Spread stages too | A crash could leave two at sea that are not nested. |
+| **After two seconds, go on judging and let rollbacks and amendments go** (chosen) | The same false entry, but only after a disk that hung. Verdicts wait in memory meanwhile, one in five seconds at most. |
+
+The two seconds are a guess. Whoever gave the order is still answered only after the save.

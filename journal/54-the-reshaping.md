@@ -182,3 +182,20 @@ Only the operator's tools build a rotation, but moving those 90 lines would dele
 - Unicast keeps what each neighbour last said that it needs, for each stream, and counts unanswered offers there.
 - The flood takes its crowd to be the neighbours heard within a minute, and not the remembered crowd, which made-up names can keep large for longer.
 - Progress reports go by the lowest number in a neighbourhood, and not by chance, so that the same boats report at every mark.
+
+## A third reading
+
+We read `node`, `shore` and `base` once more, this time for whole mechanisms that do one job twice. **We found none that could go.** These were judged by reading, and not by runs.
+
+| Seems to overlap | Why both stay |
+|---|---|
+| Relayed and flooded reports | A relay can drop the first. The second costs air all over the fleet for each report. |
+| Inventories, reminders, and the list of installed versions | A liar can silence the first. The second picks records by chance, so only the third brings a boat far behind its own rollback in time. |
+| Three tables of records being fetched | Each keeps made-up offers out of the places of the one before. They share their code already. |
+| The search and the proxy fetch | They are one mechanism: the search finds the route, and the fetch uses it. |
+| Shore's poll and its test of silence | One asks the other boats whether they are well, and one asks staged boats whether they are there. They share the missing-report list. |
+
+Building a rotation is the only large part that no station uses. It stays, since the node's own tests of stolen keys need it.
+
+What changed is for the reader. The activator's 515 lines are now four files: which change, when it may begin, its steps, and repeated damage. Three counts of what befell one release in a row are one type.
+Two things were called `Route`, and one is now `Upgrade`. Sixty histories, picked for bad detectors and corruption, are the same to the byte. **That added 61 lines,** mostly imports, and the mend for shore's disk added 32.

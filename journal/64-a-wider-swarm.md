@@ -57,14 +57,15 @@ About one seed in 750. They are left in the draw.
 - **Megabytes of backlog on a slow or capped channel settle late** (1000238, 1001352, 1002332, 1003102). Whole models go by pull, at a third of the cap or far less. 1002332 takes
   3,018 s of the 2,280 allowed, and 1000238, under a cap of 0.2, is not done in two hours.
 - **The same backlogs break the cap** (1002894, 1004298, 1005307, 1005661, and 1000238 under other seeds): 58% under 0.5, and up to 30% under 0.2.
-- **3013273 is the lab's fault.** Every station restarted with a rollback that its failing disk had not taken, and the lab goes on believing that shore knows it.
+- **3013273 was the lab's fault.** Every station restarted with a rollback that its failing disk had not taken, and the lab went on believing that shore knew it. That is mended. The seed had by then moved off its story, so
+  `found/every-station-loses-a-rollback.toml` is the test.
 
 ## What the new draw allows
 
 These came after failures. None applies to an older seed, and the checker is unchanged.
 
 - A capped fleet's time is divided by its cap. With 30 minutes, a boat under a cap of 0.2 has not even begun to look for another way to a version (1000881).
-- [`exceptions.rs`](../crates/lab/src/swarm/exceptions.rs) knows six more cases that the documents state. Each needs the lab's own fault at that place and time, and all but the pirates' air are printed when used.
+- [`exceptions.rs`](../crates/lab/src/swarm/exceptions.rs) knows five more cases that the documents state. Each needs the lab's own fault at that place and time, and is printed when used.
 
 ## Fuzzing and planted bugs
 
@@ -79,5 +80,15 @@ The `air` target had no seed for seven kinds and no cap, and could get no report
 Of the six bugs planted since 16f234b, two were in the detector's hooks and none in the transfer. There are now four more in the hooks and five in the transfer, and `verify/planted-bugs/run.py` catches all nine.
 Two were at first missed by the fleet tests that we named: a lease of any length, and a schedule that sets its own cap. Only unit tests catch those.
 
-An independent review found that each has a basis in the docs, and that three are wider than they need be. `restarted_unsaved` does not end when the rollback is heard again, `fallback_failed_its_last_try` excuses any
-missing fallback, and `pirates_broke_the_cap` allows a tenth for each pirate anywhere in the fleet. They have not been narrowed yet.
+## Three exceptions that were too wide
+
+An independent review found that each exception has a basis in the docs, and that three were wider than they need be.
+
+| It excused | Now |
+|---|---|
+| Any breach of promise 2 for a version, once a restart had lost its rollback | The history is checked again without the lost hearing, so the next one starts the 30 s. The disk must also have refused writes all the way to the restart. |
+| Any missing fallback, once one had failed its last try under a detector that had ever misbehaved | `no_fallback` names what is missing. Each such version must have failed, while the detector misbehaved. |
+| A tenth of the air over the cap for each captured boat, anywhere in the fleet | No exception. The radio leaves captured boats and their frames out of `busiest_share`, as it does for the rest of `air`. |
+
+We then ran 798 fleets of under 13 boats, picked from 3,000,000 to 3,019,999 for having the faults in question, 120 of them for a cap and a captured boat. All passed. The first exception was used in two.
+The second was used in none, so it has a story of its own, `found/a-fallback-fails-its-last-try.toml`.

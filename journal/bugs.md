@@ -517,12 +517,13 @@ After the fixes below, at `3c1002f`, it passed `by-hand` 7201 and 7204, `rollout
 
 | Bug | Harm | Fix |
 |---|---|---|
-| A rollback that is handed in with `import` counts only once its save returns | While writes to the log hang, the rolled-back model runs on and `stop` is not called. We watched for 35 s. One that comes by radio stops it at 20 s | A boat acts on it at once: `though_it_is_handed_in_and_its_save_never_returns`. Shore still spreads an order only when its save has returned |
+| A rollback that is handed in with `import` counts only once its save returns | While writes to the log hang, the rolled-back model runs on and `stop` is not called. We watched for 35 s. One that comes by radio stops it at 20 s | A boat acts on it at once: `though_it_is_handed_in_and_its_save_never_returns`. Shore [waits two seconds](49-the-disk.md#one-bad-copy-and-a-disk-that-hangs-at-shore): `a_disk_that_hangs_does_not_hold_up_the_operators_rollback` |
+| Shore judged nothing while a save was under way. Found while mending the bug above | With a disk that hung, a sick release was never recalled | It goes on judging: `nor_the_recall_of_a_sick_release` |
 | The return to a repaired version ignores a hold, and may now come up to a day after the damage | The model changed 52 s into a hold | It waits, if the detector has a sound version: `the_return_to_a_repaired_version_waits_for_a_hold` |
-| A swap to a new version must first write both copies of the log | With one copy failing, a boat stays on its old version and runs `check` again and again. It used to go on | **Open** |
+| A swap to a new version must first write both copies of the log | With one copy failing, a boat stays on its old version and runs `check` again and again. It used to go on | One is enough for that: `one_copy_of_the_log_is_enough_for_a_swap` |
 | The check had the kinds of message from before the transfer became a crate | `keys` failed. And the thieves sent no vouchers, did not claim to be shore and forged no reports, so the `captured` runs of [65](65-boats-far-behind.md) were too gentle | A test holds the numbers to the vectors. 428 and 474 still pass |
 | The check could look at a model as it corrupted it, and sought audit entries in a status that was older than they (331) | False failures | A lock, and a last reading of the log |
-| The check stops excusing a wrecked boat when its factory version is built, a moment before `current` can move (`keys` 7115, by 9 ms) | A false failure | **Open.** The check is unchanged in this |
+| The check stops excusing a wrecked boat when its factory version is built, a moment before `current` can move (`keys` 7115, by 9 ms) | A false failure. `current` had led nowhere since the rolled-back version was removed, and can move only after the repair | That one excuse lasts until the detector is called, and five seconds at most: `WholeModel` in `test_promises.py`. The seed was not run again |
 
 ## From measuring the forecast
 

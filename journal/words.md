@@ -65,7 +65,7 @@ journal's earlier entries keep the old ones, and this page translates them. A sc
 
 | In the journal | Now |
 |---|---|
-| shelf | installed versions |
+| shelf; shelved | installed versions; installed |
 | freight | relay set |
 | upkeep | retention |
 | a boat's `rollout` module | `install` |
