@@ -11,7 +11,7 @@ use crate::{
 
 /// The root's word that a key is this station's. Boats have no roster, and without it a thief could make a new
 /// key for each lie.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Licence {
     pub station: BoatId,
     pub key: Public<role::Boat>,
@@ -60,11 +60,6 @@ impl Statement for Voucher {
 impl Licence {
     pub fn sign(&self, root: &Secret<role::Root>, trust: &Trust) -> Bytes {
         signed::sign(self, root, trust.fleet())
-    }
-
-    /// Reads one without believing it.
-    pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
-        signed::peek(bytes)
     }
 
     /// A rotation cannot reach the licences at sea, so any root that the fleet has had will do.

@@ -23,13 +23,8 @@ pub trait Strategy: Send {
         None
     }
 
-    /// Whether the node signs this strategy's messages, all but a greeting that goes without a beacon. It then passes on
-    /// only those that the boat which they name has signed, and those that `heeds_unsigned` allows.
+    /// Whether the node signs this strategy's messages, and passes on only those that their sender has signed.
     fn signs_its_talk(&self) -> bool {
-        false
-    }
-
-    fn heeds_unsigned(&self, _payload: &Payload) -> bool {
         false
     }
 
@@ -44,7 +39,7 @@ pub trait Strategy: Send {
     }
 }
 
-/// Any boat of the fleet can send anything, under any name. So no input may cause a panic, or an unbounded wait.
+/// Any boat of the fleet can send anything, and under any name unless it is signed talk. So no input may cause a panic, or an unbounded wait.
 #[derive(Clone, Copy)]
 pub enum Input<'a> {
     /// A frame of so many bytes was heard, whatever it holds. This comes before its contents.

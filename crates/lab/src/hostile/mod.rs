@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
-    wire::{Body, Message, Sealer, TalkSignature, fits},
+    wire::{Body, Message, Sealer, TalkLicence, TalkSignature, fits},
 };
 use driftnet_release::{BoatId, Secret, role};
 use driftnet_store::Contents;
@@ -199,9 +199,11 @@ impl Attacker {
         let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
         if let Some((key, licence)) = self.credentials.as_ref().filter(|_| has_talk && name == self.id) {
             messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
-            let signature = TalkSignature::new(messages, key, self.puppet.node.ledger().trust().fleet());
+            let signature = TalkSignature::sign(messages, key, self.puppet.node.ledger().trust().fleet());
             messages.push(Message::Signature(signature));
-            messages.extend(self.sequence.is_multiple_of(16).then(|| Message::Licence(licence.clone())));
+            messages.extend(
+                self.sequence.is_multiple_of(16).then(|| Message::Licence(TalkLicence::new(licence.clone()))),
+            );
         }
     }
 

@@ -99,7 +99,7 @@ impl Egress {
             }
         }
         if let Some(signer) = &mut self.signer {
-            signer.sign(messages.to_mut(), class == Class::Beacon);
+            signer.sign(now, messages.to_mut(), self.slots.is_some());
         }
         let datagram = self.sealer.messages(&messages);
         if class.can_be_paced() && self.radio.kind == RadioKind::Links && self.radio.is_capped() {

@@ -1,41 +1,58 @@
 //! Signed talk. Frames are sealed under a key that any captured boat has, so a name proves nothing. A strategy that
-//! must know who is speaking has its messages signed, and the licences that name the keys go with some of the hellos.
+//! must know who is speaking has its messages signed. A boat that cannot check a signature asks for the signer's licence.
 
-use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_release::{BoatId, FleetId, Licence, Public, Secret, Trust, role};
+use driftnet_base::{BoatMap, Recent, Time, TokenBucket, seconds};
+use driftnet_release::{BoatId, FleetId, Public, Secret, Trust, role};
 
-use crate::wire::{self, Message, TalkSignature};
+use crate::wire::{self, Message, TalkLicence, TalkSignature};
 
-/// The first few greetings carry the licence, and then one in this many.
-const FIRST_LICENCES: u64 = 4;
-const LICENCE_EVERY: u64 = 4;
+/// Anyone can ask for a licence, so it goes only this often, once what can be saved is used up.
+const LICENCE_EVERY: Duration = seconds(12);
+const LICENCES_SAVED: Duration = seconds(60);
+const MOST_ASKED: usize = 12;
 
 pub(crate) struct Signer {
     key: Secret<role::Boat>,
     licence: Bytes,
     fleet: FleetId,
-    greetings: u64,
     /// Only licensed stations can be here.
-    keys: BTreeMap<BoatId, Public<role::Boat>>,
+    keys: BoatMap<Public<role::Boat>>,
+    /// Those whose signatures could not be checked, since we last spoke.
+    strangers: Recent<BoatId, MOST_ASKED>,
+    is_asked: bool,
+    air_for_licence: TokenBucket,
 }
 
 impl Signer {
     pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId) -> Self {
-        Self { key, licence, fleet, greetings: 0, keys: BTreeMap::new() }
+        let (keys, strangers, is_asked) = Default::default();
+        Self {
+            key,
+            licence,
+            fleet,
+            keys,
+            strangers,
+            is_asked,
+            air_for_licence: TokenBucket::new(LICENCES_SAVED),
+        }
     }
 
-    /// Adds what a frame with the strategy's messages needs, if there is room. A hello that goes alone is not signed.
-    pub(super) fn sign(&mut self, messages: &mut Vec<Message>, is_beacon: bool) {
-        let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
-        let has_hello = messages.iter().any(|message| matches!(message, Message::Hello(_)));
-        let signature = (has_talk && (is_beacon || !has_hello))
-            .then(|| Message::Signature(TalkSignature::new(messages, &self.key, self.fleet)));
-        self.greetings += u64::from(has_talk && has_hello);
-        let is_due = self.greetings <= FIRST_LICENCES || self.greetings.is_multiple_of(LICENCE_EVERY);
-        let licence = (has_talk && has_hello && is_due).then(|| Message::Licence(self.licence.clone()));
-        for message in signature.into_iter().chain(licence) {
+    /// Adds what a frame with the strategy's messages needs, if there is room. A stranger may well lack our licence too,
+    /// so it goes unasked unless the air `is_scarce`.
+    pub(super) fn sign(&mut self, now: Time, messages: &mut Vec<Message>, is_scarce: bool) {
+        if !messages.iter().any(|message| matches!(message, Message::Transfer(_))) {
+            return;
+        }
+        let signature = Message::Signature(TalkSignature::sign(messages, &self.key, self.fleet));
+        let strangers = Vec::from_iter(std::mem::take(&mut self.strangers).iter().copied());
+        let is_due = std::mem::take(&mut self.is_asked) || !strangers.is_empty() && !is_scarce;
+        let licence = (is_due && self.air_for_licence.take(now, LICENCE_EVERY))
+            .then(|| Message::Licence(TalkLicence::new(self.licence.clone())));
+        let ask = (!strangers.is_empty()).then_some(Message::WantLicences(strangers));
+        for message in [signature].into_iter().chain(licence).chain(ask) {
             messages.push(message);
             if !wire::fits(messages) {
                 messages.pop();
@@ -43,22 +60,25 @@ impl Signer {
         }
     }
 
-    /// Whether the strategy's messages among these are truly `from` that boat.
-    pub fn check(&mut self, trust: &Trust, from: BoatId, messages: &[Message]) -> bool {
-        // From the end, where a licence follows the signature.
-        messages.iter().rev().any(|message| match message {
-            Message::Licence(bytes) if !self.knows(bytes) => {
-                self.keys.extend(Licence::verify(bytes, trust).map(|it| (it.station, it.key)));
-                false
+    /// Whether the strategy's messages among these are truly `from` that boat. `own` is this one.
+    pub fn check(&mut self, trust: &Trust, own: BoatId, from: BoatId, messages: &[Message]) -> bool {
+        let mut signature = None;
+        for message in messages {
+            match message {
+                Message::WantLicences(boats) => self.is_asked |= boats.contains(&own),
+                Message::Licence(licence) => {
+                    licence.verify(trust).into_iter().for_each(|it| self.keys.insert(it.station, it.key))
+                }
+                Message::Signature(it) => signature = Some(it),
+                _ => {}
             }
-            Message::Signature(it) => {
-                self.keys.get(&from).is_some_and(|key| it.is_by(messages, key, self.fleet))
-            }
-            _ => false,
-        })
-    }
-
-    fn knows(&self, licence: &[u8]) -> bool {
-        Licence::claimed(licence).is_ok_and(|it| self.keys.get(&it.station) == Some(&it.key))
+        }
+        let Some(signature) = signature else { return false };
+        let is_by = self.keys.get(from).is_some_and(|key| signature.is_by(messages, key, self.fleet));
+        self.strangers.take(|&boat| boat == from);
+        if !is_by {
+            self.strangers.push(from);
+        }
+        is_by
     }
 }

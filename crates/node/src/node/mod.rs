@@ -165,7 +165,8 @@ impl Node {
             Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
                 self.link.neighbours.heard(now, from);
                 let signer = self.link.egress.signer.as_mut();
-                let is_believed = signer.is_none_or(|it| it.check(self.ledger.trust(), from, messages));
+                let is_believed =
+                    signer.is_none_or(|it| it.check(self.ledger.trust(), self.link.id, from, messages));
                 self.keyring()
                     .heeded(frame, messages)
                     .for_each(|message| self.handle_message(from, is_believed, message));
@@ -181,8 +182,7 @@ impl Node {
     fn handle_message(&mut self, from: BoatId, is_believed: bool, message: &Message) {
         let Self { link, out, ledger, .. } = self;
         match message {
-            Message::Transfer(payload) if !is_believed && !self.transfer.strategy.heeds_unsigned(payload) => {
-            }
+            Message::Transfer(_) if !is_believed => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),

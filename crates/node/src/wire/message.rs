@@ -9,7 +9,7 @@ use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseI
 use driftnet_transfer::{Payload, Protocol};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, FloodedReport, GradientAdvert, StreamId, TalkSignature};
+use super::{Batch, FloodedReport, GradientAdvert, StreamId, TalkLicence, TalkSignature};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -76,7 +76,9 @@ pub enum Message {
     /// For the `Transfer` messages in this frame.
     Signature(TalkSignature),
     /// My signed [`Licence`](driftnet_release::Licence), by which my signatures are checked.
-    Licence(Bytes),
+    Licence(TalkLicence),
+    /// I could not check these boats' signatures.
+    WantLicences(Vec<BoatId>),
 }
 
 impl<M: Protocol> From<M> for Message {

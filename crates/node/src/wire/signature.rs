@@ -1,30 +1,51 @@
-//! A boat's signature on the strategy's messages in one frame.
+//! A boat's signature on the strategy's messages in one frame, and the licence that names its key. Each is checked only
+//! once, however many read the frame.
 
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use driftnet_release::{FleetId, Hash, Public, Secret, Talk, role};
+use driftnet_release::{FleetId, Hash, Licence, Public, Secret, Talk, Trust, role};
 use serde::{Deserialize, Serialize};
 
 use super::Message;
 
+pub type TalkSignature = Checked<Public<role::Boat>, bool>;
+pub type TalkLicence = Checked<usize, Option<Licence>>;
+
+/// Signed bytes, with what they were first checked against, and the result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct TalkSignature {
+#[serde(bound = "")]
+pub struct Checked<Against, Result> {
     bytes: Bytes,
-    /// It is checked only once, however many read the frame.
     #[serde(skip)]
-    checked: OnceLock<Option<Public<role::Boat>>>,
+    first: OnceLock<(Against, Result)>,
+}
+
+impl<Against: PartialEq + Copy, Result: Copy> Checked<Against, Result> {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { bytes, first: OnceLock::new() }
+    }
+
+    fn check(&self, against: Against, check: impl Fn() -> Result) -> Result {
+        let &(first, result) = self.first.get_or_init(|| (against, check()));
+        if first == against { result } else { check() }
+    }
 }
 
 impl TalkSignature {
-    pub fn new(messages: &[Message], key: &Secret<role::Boat>, fleet: FleetId) -> Self {
-        Self { bytes: talk(messages).sign(key, fleet), checked: OnceLock::new() }
+    pub fn sign(messages: &[Message], key: &Secret<role::Boat>, fleet: FleetId) -> Self {
+        Self::new(talk(messages).sign(key, fleet))
     }
 
     /// `messages` are those of its own frame.
     pub(crate) fn is_by(&self, messages: &[Message], key: &Public<role::Boat>, fleet: FleetId) -> bool {
-        let signer = || talk(messages).is_signed(&self.bytes, key, fleet).then_some(*key);
-        *self.checked.get_or_init(signer) == Some(*key)
+        self.check(*key, || talk(messages).is_signed(&self.bytes, key, fleet))
+    }
+}
+
+impl TalkLicence {
+    pub(crate) fn verify(&self, trust: &Trust) -> Option<Licence> {
+        self.check(trust.changes().count(), || Licence::verify(&self.bytes, trust).ok())
     }
 }
 

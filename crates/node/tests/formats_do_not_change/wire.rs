@@ -126,13 +126,14 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
         (
             "signature",
-            Message::Signature(TalkSignature::new(
+            Message::Signature(TalkSignature::sign(
                 &talk,
                 &Secret::from_seed([7; 32]),
                 FleetId(Hash([8; 32])),
             )),
         ),
-        ("licence", Message::Licence("licence".into())),
+        ("licence", Message::Licence(TalkLicence::new("licence".into()))),
+        ("want licences", Message::WantLicences(vec![BoatId(7), BoatId(300)])),
     ]
 }
 

@@ -158,7 +158,7 @@ impl Pull {
         note!(cx, "pull_answer", "", chunk = ask.chunk.number, symbols = answer.left);
     }
 
-    pub fn ask_for(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId) {
+    fn ask_for(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId) {
         if self.request.is_none() {
             let ask_at = cx.between(Duration::ZERO, millis(self.config.ask_spread_ms));
             self.request = Some(Request { provider, chunk, tries: 0, ask_at });

@@ -62,10 +62,10 @@ impl Clock {
 
     /// A beacon shows that the clock reads `at_least` so much. Returns whether that is believed. A `witness` cannot
     /// make it leap alone.
-    pub fn sync(&mut self, now: Time, witness: Option<BoatId>, at_least: u64, is_limited: bool) -> bool {
+    pub fn sync(&mut self, now: Time, witness: Option<BoatId>, at_least: u64) -> bool {
         let lead = at_least.saturating_sub(self.read(now));
         self.heard += 1;
-        if is_limited && lead > self.slew_left {
+        if lead > self.slew_left {
             self.refused += 1;
             let said = self.leads.iter().filter(|it| witness.is_some() && it.1 == witness).count();
             self.leads
@@ -99,7 +99,7 @@ mod tests {
     /// What a clock that reads zero reads after a round with these beacons.
     fn after(beacons: &[u64]) -> u64 {
         let mut clock = Clock::new(Time(0), 0, 0);
-        beacons.iter().for_each(|&at_least| _ = clock.sync(Time(0), None, at_least, true));
+        beacons.iter().for_each(|&at_least| _ = clock.sync(Time(0), None, at_least));
         clock.end_round(DELAY);
         clock.read(Time(0))
     }
@@ -122,7 +122,7 @@ mod tests {
     fn a_newcomer_may_slew_by_a_whole_delay_until_it_has_settled() {
         let mut clock = Clock::new(Time(0), 0, DELAY);
         for round in 0..2 * SETTLING_ROUNDS {
-            assert_eq!(clock.sync(Time(0), None, clock.read(Time(0)) + DELAY, true), round < SETTLING_ROUNDS);
+            assert_eq!(clock.sync(Time(0), None, clock.read(Time(0)) + DELAY), round < SETTLING_ROUNDS);
             clock.end_round(DELAY);
         }
     }
@@ -137,7 +137,7 @@ mod tests {
     fn one_witness_cannot_make_it_leap() {
         let after = |witnesses: [u16; 3]| {
             let mut clock = Clock::new(Time(0), 0, 0);
-            witnesses.into_iter().for_each(|boat| _ = clock.sync(Time(0), Some(BoatId(boat)), 900_000, true));
+            witnesses.into_iter().for_each(|boat| _ = clock.sync(Time(0), Some(BoatId(boat)), 900_000));
             clock.end_round(DELAY);
             clock.read(Time(0))
         };

@@ -8,10 +8,10 @@ tuning! {
     /// There are fewer if they would span more than this share of a round. Until a listener has heard some of the round,
     /// it cannot say what it will lack (journal 67).
     election_share: f64 = 0.8,
-    /// The length of the first of them, of each later one, and of a slot outside the election, in frame times (journal 14).
-    first_step_frames: f64 = 6.8,
-    step_frames: f64 = 1.5,
-    open_slot_frames: f64 = 0.8,
+    /// The length of the first of them, of each later one, and of a slot outside the election, in frame times (journal 68).
+    first_step_frames: f64 = 9.5,
+    step_frames: f64 = 2.1,
+    open_slot_frames: f64 = 1.1,
     /// Slots outside the election are at most this far apart. It is the longest that a rollback waits for one (journal 12).
     open_slot_every_ms: u64 = 1500,
     /// At each end of a control slot, for late timers and clocks that disagree (journal 14).
@@ -119,15 +119,6 @@ tuning! {
 
     // The guard.
 
-    /// Whether messages are signed, so that a captured boat has only its own name to lie in, and the guard can be strict.
-    /// It is off for what it costs in peace (journal 63).
-    signed_talk: bool = false,
-    /// Control slots are then this many times as long, to hold the signatures (journal 63).
-    signed_slots: f64 = 1.4,
-    /// Whether a schedule is believed only once two beacons agree on it (journal 27).
-    confirm_schedules: bool = true,
-    /// Whether beacons may put the clock forward only a little in each round (journal 27).
-    limit_clock_slew: bool = true,
     /// Whether a boat that is sent chunks and gains none weighs less, and is then passed over (journal 27).
     progress_check: bool = true,
     /// It weighs less once it has wasted this many chunks, and is passed over after this many (journal 43).
@@ -140,8 +131,6 @@ tuning! {
 
     // Pulling beside a schedule.
 
-    /// Whether a boat that the schedule leaves hungry pulls as well (journal 12).
-    pull_when_starved: bool = true,
     /// The most of the air that pulls get where a schedule is at work (journal 27).
     pull_share: f64 = 0.1,
 }

@@ -1,13 +1,11 @@
-//! All distrust of beacons. Any captured boat can send one, so this stands between them and the election.
+//! All distrust of beacons. They are signed, so a captured boat has only its own name, but it can say anything in that.
 //!
-//! - A schedule spreads through the whole fleet, so it takes two beacons that agree on it. That stops altered and
-//!   replayed beacons. One that is made up with care is bounded by the [limits](super::limits) and the lease.
-//! - Where talk is signed, a word that steers many boats counts only from two of them, or from one that has *proven*
-//!   itself by sending symbols faster than a liar can afford to. A lone relay does that in its first turn.
+//! - A word that steers many boats counts only from two of them, or from one that has *proven* itself by sending
+//!   symbols faster than a liar can afford to. A lone relay does that in its first turn. A false schedule that gets
+//!   past this is bounded by the [limits](super::limits) and the lease.
 //! - A listener that gains nothing of what it is sent weighs less, and is then passed over.
 //! - A sender that wins rounds and sends nothing loses its say until it is heard to send. An honest one goes on
-//!   sending when it wins, and so gets its say back. Where talk is signed, the teller answers for a claim that came
-//!   at second hand.
+//!   sending when it wins, and so gets its say back. The teller answers for a claim that came at second hand.
 
 use std::time::Duration;
 
@@ -27,11 +25,11 @@ const DESCRIPTIONS_KEPT: usize = 8;
 /// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
 const OUTRUN_SHARE: f64 = 0.25;
 
-/// Each chunk that a listener gains makes up for this many that it wasted: the rounds that a chunk usually takes.
-const CREDIT: f64 = 3.0;
-/// With that much, a liar can keep step with its neighbours and still have most of the rounds. An honest boat needs it
-/// only while others can say in its name what it lacks.
-const CREDIT_IF_SIGNED: f64 = 1.25;
+/// Each chunk that a listener gains makes up for this many that it wasted. With much more, a liar could keep step with
+/// its neighbours and still have most of the rounds.
+const CREDIT: f64 = 1.25;
+/// A listener keeps up if it gains one chunk for this many that we do.
+const KEEPS_UP: f64 = 3.0;
 
 /// Strikes for a round that a winner left empty, and for one that another boat filled, to which it may have given way.
 const NO_SHOW: f64 = 1.0;
@@ -60,22 +58,15 @@ type Description = (BoatId, Schedule, i64);
 /// Whose word counts, where it steers more than its speaker.
 #[derive(Default)]
 pub(super) struct Witnesses {
-    /// Unless they are, a liar could use up what is allowed to an honest name, and so every name counts as proven.
-    names_are_signed: bool,
     proven: BitSet,
+    /// The latest from each boat.
     descriptions: Recent<Description, DESCRIPTIONS_KEPT>,
-    /// One that only its teller has confirmed, as a lone relay does before its first turn.
-    unproven: Option<Description>,
     last_complainer: Option<BoatId>,
 }
 
 impl Witnesses {
-    pub fn new(config: &Config) -> Self {
-        Self { names_are_signed: config.signed_talk, ..Self::default() }
-    }
-
     pub fn is_proven(&self, boat: BoatId) -> bool {
-        !self.names_are_signed || boat == BoatId::SHORE || self.proven.contains(boat.0)
+        boat == BoatId::SHORE || self.proven.contains(boat.0)
     }
 
     /// If the run has just proven its sender: a beacon that says again what that boat said of the schedule.
@@ -83,27 +74,20 @@ impl Witnesses {
         let outruns =
             !self.is_proven(run.sender) && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
         (outruns && self.proven.insert(run.sender.0)).then_some(())?;
-        let (_, schedule, offset) = self.unproven.take_if(|(boat, ..)| *boat == run.sender)?;
+        let (_, schedule, offset) = self.descriptions.take(|it| it.0 == run.sender)?;
         let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
         Some(Beacon { clock, schedule: Some(schedule), ..Beacon::default() })
     }
 
-    /// Whether an earlier beacon agreed with this one, on the schedule and on the time.
+    /// Whether the teller is proven, or another boat has agreed with it, on the schedule and on the time.
     pub fn confirm(&mut self, now: Time, from: BoatId, schedule: Schedule, beacon: &Beacon) -> bool {
         let offset = beacon.sent_at().wrapping_sub(now.0) as i64;
-        let agrees = |&(_, other, then): &Description| {
-            beacon.tag == schedule.tag()
-                && other == schedule
-                && then.abs_diff(offset) <= schedule.params.delay.into()
-        };
-        let said = |by_it| self.descriptions.iter().any(|it| (it.0 == from) == by_it && agrees(it));
-        let is_repeated = said(true);
-        let is_confirmed = is_repeated && self.is_proven(from) || said(false);
+        self.descriptions.retain(|it| it.0 != from);
+        let is_seconded = self.descriptions.iter().any(|&(_, other, then)| {
+            other == schedule && then.abs_diff(offset) <= schedule.params.delay.into()
+        });
         self.descriptions.push((from, schedule, offset));
-        if is_repeated && !is_confirmed {
-            self.unproven = Some((from, schedule, offset));
-        }
-        is_confirmed
+        is_seconded || self.is_proven(from)
     }
 
     /// Whether to heed a complaint about our turn. Listeners take turns at that, so one that goes on alone is lying.
@@ -143,7 +127,7 @@ impl ProgressCheck {
         if self.most_lacked() > most_lacked {
             self.kept_up_at = utility.own_lack;
         } else if gained > 0.0 {
-            self.kept_up_at = (self.kept_up_at - CREDIT * gained).max(utility.own_lack);
+            self.kept_up_at = (self.kept_up_at - KEEPS_UP * gained).max(utility.own_lack);
         }
     }
 
@@ -170,8 +154,7 @@ impl ProgressCheck {
 
 fn rule(utility: &Utility) -> ProgressRule {
     let round = Duration::from_micros(utility.params.frame_time.into()) * utility.params.frames.into();
-    let credit = if utility.config.signed_talk { CREDIT_IF_SIGNED } else { CREDIT };
-    ProgressRule { free: utility.config.greedy_after_chunks, credit, first_rest: round }
+    ProgressRule { free: utility.config.greedy_after_chunks, credit: CREDIT, first_rest: round }
 }
 
 /// Whether neighbours send in the rounds that they win.
@@ -250,17 +233,15 @@ mod tests {
     use crate::tdma::testing::{RADIO, SCHEDULE, peer, topology, utility};
 
     #[test]
-    fn two_beacons_confirm_a_schedule_only_if_they_agree_on_it_and_on_the_time() {
-        let first = Beacon { tag: SCHEDULE.tag(), ..Beacon::default() };
-        let confirms = |now, schedule, second: &Beacon| {
+    fn two_boats_confirm_a_schedule_only_if_they_agree_on_it_and_on_the_time() {
+        let confirms = |now, schedule| {
             let mut witnesses = Witnesses::default();
-            assert!(!witnesses.confirm(Time(0), BoatId(1), SCHEDULE, &first));
-            witnesses.confirm(Time(now), BoatId(1), schedule, second)
+            assert!(!witnesses.confirm(Time(0), BoatId(1), SCHEDULE, &Beacon::default()));
+            witnesses.confirm(Time(now), BoatId(2), schedule, &Beacon::default())
         };
-        assert!(confirms(10_000, SCHEDULE, &first));
-        assert!(!confirms(100_000, SCHEDULE, &first));
-        assert!(!confirms(0, Schedule { expires: 1, ..SCHEDULE }, &first));
-        assert!(!confirms(0, SCHEDULE, &Beacon { tag: !first.tag, ..first.clone() }));
+        assert!(confirms(10_000, SCHEDULE));
+        assert!(!confirms(100_000, SCHEDULE));
+        assert!(!confirms(0, Schedule { expires: 1, ..SCHEDULE }));
     }
 
     /// A listener that is sent a chunk before each time that it says how many it lacks.
@@ -283,7 +264,7 @@ mod tests {
             [verdict(&[9; 4]), verdict(&[9; 5]), verdict(&[9; 6])],
             [(false, false), (true, false), (true, true)]
         );
-        assert_eq!(verdict(&[9, 9, 9, 8, 8, 8, 7, 7]), (false, false));
+        assert_eq!(verdict(&[9, 9, 8, 8, 7, 6, 6]), (false, false));
         let is_greedy_after =
             |s| listener(&[9; 6]).is_greedy(&Utility { now: Time(0) + seconds(s), ..utility() });
         assert!(is_greedy_after(2) && !is_greedy_after(10));
@@ -394,14 +375,11 @@ mod tests {
         assert!(check.has_a_say(WINNER, &utility()));
     }
 
-    fn signed() -> Witnesses {
-        Witnesses::new(&Config { signed_talk: true, ..Config::default() })
-    }
-
     #[test]
-    fn with_signed_names_a_schedule_takes_two_boats_or_shore() {
+    fn a_schedule_takes_two_boats_or_shore() {
         let confirms = |tellers: [BoatId; 2]| {
-            let (mut witnesses, beacon) = (signed(), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
+            let (mut witnesses, beacon) =
+                (Witnesses::default(), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
             tellers.map(|from| witnesses.confirm(Time(0), from, SCHEDULE, &beacon))[1]
         };
         assert!(
@@ -412,7 +390,8 @@ mod tests {
     #[test]
     fn a_lone_teller_is_believed_once_it_has_sent_faster_than_a_liar_could() {
         let believed = |sender, frames_apart: u32| {
-            let (mut witnesses, beacon) = (signed(), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
+            let (mut witnesses, beacon) =
+                (Witnesses::default(), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
             (0..2).for_each(|_| _ = witnesses.confirm(Time(0), BoatId(1), SCHEDULE, &beacon));
             let (mut arrivals, mut now) = (Arrivals::default(), Time(0));
             let told = (0..100).find_map(|number| {
@@ -432,8 +411,8 @@ mod tests {
         let heeded = |mut witnesses: Witnesses, neighbours| {
             [1, 1, 2, 1].map(|from| witnesses.heeds_complaint(BoatId(from), neighbours))
         };
-        assert_eq!(heeded(signed(), 5), [true, false, true, true]);
-        assert_eq!([heeded(signed(), 1), heeded(Witnesses::default(), 5)], [[true; 4]; 2]);
+        assert_eq!(heeded(Witnesses::default(), 5), [true, false, true, true]);
+        assert_eq!(heeded(Witnesses::default(), 1), [true; 4]);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! One boat's way through a schedule's rounds: its turn to send, if it won one, and the election of the next.
 
-use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, crowd};
+use driftnet_base::{BitSet, BoatId, StreamId, Time, crowd};
 
 use super::{
     Beacon, Config, Gap, Message, Needs,
@@ -25,7 +25,7 @@ use crate::{Class, Context, Payload, pull::Advert};
 /// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
 const DESCRIPTIONS: f64 = 8.0;
 const NEWS_BEACONS: f64 = 2.0;
-/// News of a change must cross every strait before it is due, and a boat believes it only from two beacons.
+/// News of a change must cross every strait before it is due, and a boat may need it from two others.
 const CHANGE_BEACONS: f64 = 6.0;
 /// A new schedule is announced this many times.
 const ANNOUNCEMENTS: u64 = 4;
@@ -188,19 +188,6 @@ impl Member {
             || f64::from(self.since.fed) > HUNGRY_AFTER * self.timing.rounds_in_a_lease()
     }
 
-    /// If the schedule is not feeding us: a neighbour, and a chunk that it seems to have, to pull from it.
-    pub fn chunk_to_pull(&self, cx: &mut Context, topology: &Topology) -> Option<(BoatId, ChunkId)> {
-        // One pull at a time in a neighbourhood is all that the air can bear on top of a schedule.
-        let asks = self.config.pull_when_starved && self.is_starved() && cx.speaks(1.0);
-        let givers = topology.peers.iter().filter(|peer| asks && peer.bid > 0);
-        let offers = givers.filter_map(|peer| {
-            Some((peer.id, self.prediction.needs.chunks.without(&peer.needs.chunks).next()?))
-        });
-        offers
-            .min_by_key(|_| cx.rng.u32(..))
-            .map(|(provider, number)| (provider, self.stream().chunk(number)))
-    }
-
     pub fn hear(
         &mut self,
         cx: &mut Context,
@@ -307,7 +294,7 @@ impl Member {
         self.has_won = self.takes_turn(cx, is_free);
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
-        self.promises.hearsay = self.election.hearsay().filter(|_| self.config.signed_talk).collect();
+        self.promises.hearsay = self.election.hearsay().collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
         for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));

@@ -9,7 +9,7 @@
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
 //! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to
 //!   the worst place.
-//! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
+//! - **Distrust.** Talk is signed, but its signer may lie. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`] moves whatever no schedule does.
 
@@ -95,7 +95,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         probe_at: Time::default(),
         quiet_until: Time::default(),
         cached: CachedEstimate::default(),
-        witnesses: Witnesses::new(&config.tdma),
+        witnesses: Witnesses::default(),
         air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
@@ -133,7 +133,6 @@ impl Strategy for Tdma {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
                 if let Some((member, pull::Message::Adverts(adverts))) =
                     self.member.as_ref().zip(payload.decode())
-                    && self.config.signed_talk
                 {
                     member.hear_adverts(&mut self.topology, from, adverts);
                 }
@@ -178,11 +177,7 @@ impl Strategy for Tdma {
     }
 
     fn signs_its_talk(&self) -> bool {
-        self.config.signed_talk
-    }
-
-    fn heeds_unsigned(&self, payload: &Payload) -> bool {
-        self.member.is_none() && matches!(payload.decode(), Some(Message::Greeting { .. }))
+        true
     }
 
     fn moves_one_stream_at_a_time(&self) -> bool {
@@ -246,7 +241,7 @@ impl Tdma {
     fn believes_schedule_of(&mut self, cx: &Context, from: BoatId, beacon: &Beacon) -> bool {
         let is_new =
             |other: &Schedule| self.member.as_ref().is_none_or(|member| member.timing.schedule != *other);
-        let new = beacon.schedule.filter(|other| self.config.confirm_schedules && is_new(other));
+        let new = beacon.schedule.filter(is_new);
         new.is_none_or(|schedule| self.witnesses.confirm(cx.now, from, schedule, beacon))
     }
 
@@ -258,7 +253,6 @@ impl Tdma {
             .map(|it| it.stream)
             .filter(|&it| !self.carries(it) && cx.chunks.wanted().contains(&it));
         if let Some(stream) = stream
-            && self.config.signed_talk
             && self.topology.role.is_delegate
             && self.air_for_hails.take(cx.now, HAIL_EVERY)
         {
@@ -307,9 +301,6 @@ impl Tdma {
         let Some(member) = &mut self.member else { return };
         if member.is_engaged() {
             self.cached.note(cx.now, member.timing.schedule);
-        }
-        if let Some((provider, chunk)) = member.chunk_to_pull(cx, &self.topology) {
-            self.pull.ask_for(cx, provider, chunk);
         }
         // Under a cap an answer can take a hundred rounds, and nobody else would send in those that this boat won.
         let is_free = !self.pull.is_answering() || cx.radio.is_capped();

@@ -14,15 +14,11 @@ const OUT_OF_REACH: f64 = 0.1;
 const GONE_AFTER: u8 = 6;
 /// A relay has had a turn within this many rounds.
 const LEAF_AFTER: u8 = 8;
-/// A list of neighbours that drops more than this share of the last may have been altered.
-const MOST_DROPPED: f64 = 0.15;
 
 pub(super) struct Peer {
     pub id: BoatId,
     pub is_delegate: bool,
     pub hears: BitSet,
-    /// The length of a list of neighbours that was not believed.
-    doubted_list: Option<usize>,
     pub subtree: Subtree,
     /// At the end of this round: as it last said, less what it has been sent since.
     pub needs: Needs,
@@ -33,7 +29,7 @@ pub(super) struct Peer {
     pub silent: u8,
     /// It has not been heard in this schedule, and may not know of it.
     pub is_presumed: bool,
-    /// Rounds for which it has not been [proven](super::guard) to send.
+    /// Rounds in which chunks have been coming this far, and it has neither won one nor been [proven](super::guard) to send.
     pub unproven: u8,
     pub delivery: Delivery,
     pub progress: ProgressCheck,
@@ -48,7 +44,6 @@ impl Peer {
             id,
             is_delegate: false,
             hears: BitSet::default(),
-            doubted_list: None,
             subtree: Subtree::LEAF,
             needs: Needs::default(),
             weight: 0.0,
@@ -65,14 +60,6 @@ impl Peer {
 
     pub fn hears(&self, boat: BoatId) -> bool {
         self.hears.contains(boat.0)
-    }
-
-    /// A doubtful list must come twice.
-    pub fn hear_list(&mut self, list: BitSet) {
-        let is_plausible = self.hears.without(&list).count() as f64 <= MOST_DROPPED * self.hears.len() as f64;
-        if is_plausible || self.doubted_list.replace(list.len()) == Some(list.len()) {
-            (self.hears, self.doubted_list) = (list, None);
-        }
     }
 
     /// Symbols of the chunk that it lacks.
@@ -126,7 +113,6 @@ impl Peer {
     pub fn presume(&mut self, lacks: &BitSet, utility: &Utility) {
         *self = Self {
             is_delegate: self.is_delegate,
-
             hears: std::mem::take(&mut self.hears),
             subtree: self.subtree,
             ..Self::new(self.id)
@@ -170,7 +156,8 @@ impl Peer {
         }
         self.was_slow |= self.progress.is_slow(utility);
         self.delivery.end_round();
-        self.unproven = self.unproven.saturating_add(1);
+        self.unproven =
+            self.unproven.saturating_add((utility.own_lack < utility.layout.chunks.into()).into());
         (self.bid, self.silent) = (0, self.silent.saturating_add(1));
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.

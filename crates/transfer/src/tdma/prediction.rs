@@ -67,6 +67,10 @@ pub(super) fn predict_peers(
         let mut heard =
             others.iter().filter(|&&(sender, _)| sender == id || topology.are_adjacent(id, sender));
         let (first, second, peer) = (heard.next(), heard.next(), &mut topology.peers[at]);
+        // Relays that always send together drown each other here, so a win must do for proof.
+        if others.iter().any(|it| it.0 == id) {
+            peer.unproven = 0;
+        }
         let (by, main, xor, frames) = match (own, first, second) {
             (None, Some(&(sender, claim)), None) => {
                 (Some(sender), claim.chunk, claim.xor, utility.params.frames.into())

@@ -67,7 +67,6 @@ impl Round {
         let (mut control, mut silent) = (Vec::<ControlSlot>::new(), 0);
         for (slots_before, frames) in open.chain(election) {
             let begins = start + u64::from(slots_before) * frame + silent;
-            let frames = frames * if config.signed_talk { config.signed_slots } else { 1.0 };
             let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
             let run =
                 f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;

@@ -1,12 +1,11 @@
-//! The switches whose worth a fleet's noise hides. Each is tried on and off, on one boat that hears one neighbour.
+//! What one boat does when it hears its neighbours.
 
 use super::{
     testing::{SCHEDULE, World},
     *,
 };
-use crate::pull;
 
-const NEIGHBOUR: BoatId = BoatId(2);
+const NEIGHBOUR: BoatId = BoatId::SHORE;
 
 struct Boat {
     world: World,
@@ -14,10 +13,10 @@ struct Boat {
 }
 
 impl Boat {
-    fn new(tdma: Config) -> Self {
+    fn new() -> Self {
         let mut world = World::new(1);
         world.neighbours.greeted(world.now, NEIGHBOUR, 0);
-        Self { world, tdma: new(&crate::Config { tdma, ..crate::Config::default() }) }
+        Self { world, tdma: new(&crate::Config::default()) }
     }
 
     /// The neighbour has every chunk, and bids for the round. Its clock is `ahead` of ours, and it keeps renewing the lease.
@@ -47,16 +46,6 @@ impl Boat {
         }
     }
 
-    fn has_joined(&self) -> bool {
-        self.world.counters.contains_key(&("schedule", "joined"))
-    }
-
-    fn has_asked(&self) -> bool {
-        let is_ask =
-            |it: &Payload| matches!(it.decode(), Some(pull::Message::Ask(ask)) if ask.provider == NEIGHBOUR);
-        self.world.air.0.iter().any(is_ask)
-    }
-
     /// The schedule's clock, by this boat's last beacon.
     fn clock(&self) -> Option<Time> {
         self.world.air.0.iter().rev().find_map(|payload| match payload.decode()? {
@@ -67,40 +56,10 @@ impl Boat {
 }
 
 #[test]
-fn a_boat_joins_on_two_beacons_that_agree_and_not_on_an_altered_one() {
-    let joins = |config| {
-        let mut boat = Boat::new(config);
-        [seconds(9), seconds(0), seconds(0)].map(|ahead| {
-            boat.hear_beacon(ahead);
-            boat.has_joined()
-        })
-    };
-    assert_eq!(joins(Config::default()), [false, false, true]);
-    assert_eq!(joins(Config { confirm_schedules: false, ..Config::default() }), [true; 3]);
-}
-
-#[test]
-fn one_altered_beacon_does_not_move_the_clock() {
-    let is_moved = |config| {
-        let mut boat = Boat::new(config);
-        boat.wait(seconds(5));
-        boat.hear_beacon(seconds(9));
-        boat.wait(seconds(10));
-        boat.clock().unwrap() > boat.world.now + seconds(1)
-    };
-    assert!(!is_moved(Config::default()));
-    assert!(is_moved(Config { limit_clock_slew: false, ..Config::default() }));
-}
-
-#[test]
-fn a_boat_that_the_schedule_sends_nothing_asks_a_neighbour_in_the_end() {
-    let asks = |config| {
-        let mut boat = Boat::new(config);
-        [seconds(10), seconds(200)].map(|span| {
-            boat.wait(span);
-            boat.has_asked()
-        })
-    };
-    assert_eq!(asks(Config::default()), [false, true]);
-    assert_eq!(asks(Config { pull_when_starved: false, ..Config::default() }), [false; 2]);
+fn one_beacon_does_not_move_the_clock() {
+    let mut boat = Boat::new();
+    boat.wait(seconds(5));
+    boat.hear_beacon(seconds(9));
+    boat.wait(seconds(10));
+    assert!(boat.clock().unwrap() < boat.world.now + seconds(1));
 }

@@ -1,6 +1,6 @@
 //! The schedule that a boat keeps: its clock, its present round, and its lease.
 //!
-//! The coordinator renews the lease with its own figures, whatever others have said in its name, and a schedule that
+//! The coordinator renews the lease with its own figures, whatever others have said of it, and a schedule that
 //! nobody renews ends. So neither false parameters nor a false coordinator outlast their liar by long.
 
 use std::ops::Range;
@@ -95,7 +95,7 @@ impl Timing {
             && beacon.schedule.is_none_or(|other| name(&other) == name(&self.schedule))
             && self.clock.read(now) <= arrival + STALE + u64::from(self.schedule.params.delay);
         let is_behind = arrival > self.clock.read(now) + self.config.guard_us;
-        if !(is_ours && self.clock.sync(now, witness, arrival, self.config.limit_clock_slew)) {
+        if !(is_ours && self.clock.sync(now, witness, arrival)) {
             self.news = self.news.max(1);
             return Heard::Foreign;
         }

@@ -8,7 +8,7 @@ use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd, seconds};
 use super::{Config, Delegate, Message, Subtree, delegates::Role, interferers::Interferers, peer::Peer};
 use crate::{Class, Context, Payload};
 
-/// Several times the boats that should be speaking. It bounds a list's length, and memory under a flood of names.
+/// Several times the boats that should be speaking. It bounds a list's length.
 const MOST_PEERS: usize = 400;
 /// A boat that is no delegate is remembered for this many rounds, with whatever it has wasted.
 const FORGET_AFTER: u8 = 8;
@@ -22,7 +22,7 @@ const LONGEST_PERIOD: Duration = seconds(30);
 /// Under a cap the period is also at least this many of the gaps between adverts, since a list is long in a crowd.
 const ADVERT_GAPS: u32 = 6;
 /// Any list is told again after this many periods, for boats that have restarted. In a schedule it is told in every
-/// other period, which puts right one that was forged.
+/// other period, since the election rests on it.
 const REFRESH_AFTER: u8 = 16;
 
 /// What the election knows of each neighbour that takes part in it.
@@ -115,7 +115,7 @@ impl Topology {
         match (message, self.places.place(from)) {
             (Message::Neighbours(gaps), Some(at)) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
-                self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
+                self.peers[at].hears = gaps.iter().scan(0, next).collect();
             }
             (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);

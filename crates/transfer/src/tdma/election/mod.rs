@@ -104,7 +104,10 @@ impl Election {
             if revision != known.claim.state.revision {
                 known.changed = self.step;
             }
-            if revision > known.claim.state.revision || teller == boat && claim == known.claim {
+            // A claim that a boat has signed is undone only by that boat.
+            let is_signed = known.teller == boat && known.claim.state.is_claimed;
+            let is_newer = revision > known.claim.state.revision;
+            if is_newer && (teller == boat || !is_signed) || teller == boat && claim == known.claim {
                 (known.claim, known.teller) = (claim, teller);
             }
         } else if revision > 0 && self.known.len() < MAX_KNOWN {
