@@ -13,7 +13,7 @@ use driftnet_node::{
     },
     wire::*,
 };
-use driftnet_release::{BitSet, BoatId, Fingerprint, Part, SYMBOL_SIZE, Symbol, Voucher, XorSet};
+use driftnet_release::{BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, Symbol, Voucher, XorSet};
 
 use crate::{
     FLEET, boat_key, joined, parts,
@@ -32,13 +32,24 @@ pub fn run(input: &[u8]) {
         let sender = BoatId((*sender).into());
         match Body::parse(body) {
             Some(Body::Messages(messages)) if sender.0.is_multiple_of(2) => {
-                station.hear(sender, Body::Messages(messages.into_iter().map(with_signatures).collect()))
+                let messages = messages.into_iter().map(with_signatures).collect();
+                station.hear(sender, Body::Messages(with_talk_signed(sender, messages)))
             }
             Some(body) => station.hear(sender, body),
             None => burst(&mut station, sender, body),
         }
         station.wait(Duration::from_micros(u64::from(*pause).pow(3)));
     }
+}
+
+fn with_talk_signed(station: BoatId, mut messages: Vec<Message>) -> Vec<Message> {
+    if messages.iter().any(|message| matches!(message, Message::Transfer(_))) {
+        let key = boat_key(BoatId(2));
+        let licence = Licence { station, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
+        messages.push(Message::Signature(TalkSignature::sign(&messages, &key, FLEET.trust.fleet())));
+        messages.push(Message::Licence(TalkLicence::new(licence)));
+    }
+    messages
 }
 
 fn with_signatures(mut message: Message) -> Message {
@@ -99,6 +110,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
         Message::WantVouchers,
+        Message::Signature(TalkSignature::new(vec![7; 64].into())),
+        Message::Licence(TalkLicence::new(LICENCE.clone())),
+        Message::WantLicences(vec![us]),
         pull::Message::Contention { senders: 3 }.into(),
         pull::Message::SlowBurst { sender: BoatId(1), number: 7 }.into(),
         pull::Message::BackingOff { number: 7, for_s: 120 }.into(),

@@ -15,7 +15,7 @@ use super::{
     paced::Paced,
     rollback::Rollback,
     shares::{CLASSES, Class},
-    signer::Signer,
+    signer::{self, Signer},
 };
 use crate::wire::{self, Message, Sealer, Unsealed};
 
@@ -27,9 +27,9 @@ const LONGEST_BACKLOG: Duration = seconds(30);
 const SMALL_FRAME: usize = 64;
 /// Made-up names cannot stretch a boat's wait for its equal part beyond this, or as much longer as a cap demands.
 const LONGEST_PERIOD: Duration = seconds(180);
-/// A neighbour that is silent for a minute is forgotten. So hellos slow down no further in a crowd larger than this,
-/// and the largest crowd takes four times their share.
-const GREETED_CROWD: usize = 256;
+/// A neighbour that is silent for a minute is forgotten. So hellos slow down no further than this, and the largest
+/// crowd takes five times their share.
+const LONGEST_HELLO_PERIOD: Duration = seconds(30);
 /// Neighbours that wait for the same moment spread out over this long at most, so that the later overhear the earlier.
 const LONGEST_SPREAD: Duration = seconds(1);
 /// A waiting sender asks again at least this often, since the crowd may have shrunk.
@@ -80,7 +80,7 @@ impl Egress {
 
     /// Sends messages in one frame, to one neighbour or to all. On a channel everyone hears it either way.
     pub fn send(&mut self, now: Time, class: Class, to: Option<BoatId>, messages: &[Message]) {
-        let len = wire::size(messages);
+        let len = wire::size(messages) + self.signer.as_ref().map_or(0, |_| signer::added_to(messages));
         let cost = self.cost(now, class, len) * self.copies(to);
         let budget = &mut self.budgets[class as usize];
         budget.charge(now, cost);
@@ -188,11 +188,11 @@ impl Egress {
 
     /// How long each boat should leave between frames of this class and length, if all its neighbours send them too.
     pub fn period(&self, now: Time, class: Class, len: usize) -> Duration {
-        let (crowd, longest) = match class {
-            Class::Hello => (self.crowd.min(GREETED_CROWD), LONGEST_PERIOD),
-            _ => (self.crowd, self.radio.patience(LONGEST_PERIOD)),
+        let longest = match class {
+            Class::Hello => LONGEST_HELLO_PERIOD.mul_f64(self.radio.slowdown()).min(LONGEST_PERIOD),
+            _ => self.radio.patience(LONGEST_PERIOD),
         };
-        (self.cost(now, class, len) * crowd.max(1) as u32).min(longest)
+        (self.cost(now, class, len) * self.crowd.max(1) as u32).min(longest)
     }
 
     /// Time for every neighbour to send one small frame within a cap. It is zero without one.

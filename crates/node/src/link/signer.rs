@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{BoatMap, Recent, Time, TokenBucket, seconds};
-use driftnet_release::{BoatId, FleetId, Public, Secret, Trust, role};
+use driftnet_release::{BoatId, FleetId, Licence, Public, Secret, Trust, role};
 
 use crate::wire::{self, Message, TalkLicence, TalkSignature};
 
@@ -13,6 +13,13 @@ use crate::wire::{self, Message, TalkLicence, TalkSignature};
 const LICENCE_EVERY: Duration = seconds(12);
 const LICENCES_SAVED: Duration = seconds(60);
 const MOST_ASKED: usize = 12;
+/// Twice the largest crowd. Beyond that, each new key displaces its neighbour in the table.
+const MOST_KEYS: usize = 2048;
+
+/// The bytes that a signature adds to these messages.
+pub(super) fn added_to(messages: &[Message]) -> usize {
+    if messages.iter().any(|message| matches!(message, Message::Transfer(_))) { 68 } else { 0 }
+}
 
 pub(crate) struct Signer {
     key: Secret<role::Boat>,
@@ -43,7 +50,7 @@ impl Signer {
     /// Adds what a frame with the strategy's messages needs, if there is room. A stranger may well lack our licence too,
     /// so it goes unasked unless the air `is_scarce`.
     pub(super) fn sign(&mut self, now: Time, messages: &mut Vec<Message>, is_scarce: bool) {
-        if !messages.iter().any(|message| matches!(message, Message::Transfer(_))) {
+        if added_to(messages) == 0 {
             return;
         }
         let signature = Message::Signature(TalkSignature::sign(messages, &self.key, self.fleet));
@@ -66,9 +73,7 @@ impl Signer {
         for message in messages {
             match message {
                 Message::WantLicences(boats) => self.is_asked |= boats.contains(&own),
-                Message::Licence(licence) => {
-                    licence.verify(trust).into_iter().for_each(|it| self.keys.insert(it.station, it.key))
-                }
+                Message::Licence(licence) => licence.verify(trust).into_iter().for_each(|it| self.learn(it)),
                 Message::Signature(it) => signature = Some(it),
                 _ => {}
             }
@@ -80,5 +85,13 @@ impl Signer {
             self.strangers.push(from);
         }
         is_by
+    }
+
+    fn learn(&mut self, Licence { station, key }: Licence) {
+        self.keys.insert(station, key);
+        if let Some(place) = self.keys.place(station).filter(|_| self.keys.len() > MOST_KEYS) {
+            let displaced = self.keys.entries()[(place + 1) % self.keys.len()].0;
+            self.keys.retain(|boat, _| boat != displaced);
+        }
     }
 }

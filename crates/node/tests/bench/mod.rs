@@ -21,6 +21,7 @@ use tempfile::TempDir;
 pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 20_000))));
 
 const NEIGHBOUR: BoatId = BoatId(2);
+static NEIGHBOURS_KEY: LazyLock<Secret<role::Boat>> = LazyLock::new(|| Secret::from_seed([5; 32]));
 
 /// `base` with a few bytes changed. No two calls with different arguments make the same model.
 pub fn publish(version: u32, base: &Published) -> Published {
@@ -42,6 +43,7 @@ pub struct Bench {
     pub generation: Generation,
     pub now: Time,
     radio: Radio,
+    licensed: BitSet,
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
@@ -107,6 +109,7 @@ impl Bench {
             generation: Generation::FOUNDING,
             now,
             radio,
+            licensed: BitSet::default(),
             store,
             waiting: vec![],
             ended: vec![],
@@ -254,7 +257,20 @@ impl Bench {
         self.node.status().running == Some(version.release.version) && self.holds(CURRENT, version)
     }
 
-    pub fn receive(&mut self, sender: BoatId, body: Body) {
+    /// Talk on a channel is signed for its sender, whose licence comes with the first of it.
+    pub fn receive(&mut self, sender: BoatId, mut body: Body) {
+        if let Body::Messages(messages) = &mut body
+            && self.radio.kind == RadioKind::Channel
+            && messages.iter().any(|message| matches!(message, Message::Transfer(_)))
+        {
+            messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
+            let key = &*NEIGHBOURS_KEY;
+            messages.push(Message::Signature(TalkSignature::sign(messages, key, FLEET.trust.fleet())));
+            if self.licensed.insert(sender.0) {
+                let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
+                messages.push(Message::Licence(TalkLicence::new(licence)));
+            }
+        }
         self.node.handle_frame(self.now, &Frame { sender, generation: self.generation, body });
         self.carry_out();
     }
