@@ -14,7 +14,7 @@ use driftnet_base::{
 };
 
 use super::{
-    Beacon, Config, Schedule,
+    Beacon, Claim, Config, Schedule,
     arrivals::{Arrivals, Run},
     round::Round,
     topology::Topology,
@@ -22,6 +22,7 @@ use super::{
 };
 
 const DESCRIPTIONS_KEPT: usize = 8;
+const RUMOURS_KEPT: usize = 64;
 /// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
 const OUTRUN_SHARE: f64 = 0.25;
 
@@ -93,6 +94,21 @@ impl Witnesses {
     /// Whether to heed a complaint about our turn. Listeners take turns at that, so one that goes on alone is lying.
     pub fn heeds_complaint(&mut self, from: BoatId, neighbours: usize) -> bool {
         self.last_complainer.replace(from) != Some(from) || self.is_proven(from) || neighbours <= 1
+    }
+}
+
+/// Claims of this election that came at second hand, from boats that have not proven themselves: the first teller, the
+/// claimant and the claim.
+#[derive(Default)]
+pub(super) struct Rumours(Recent<(BoatId, BoatId, Claim), RUMOURS_KEPT>);
+
+impl Rumours {
+    /// Whether another boat has said the same.
+    pub fn confirm(&mut self, teller: BoatId, boat: BoatId, claim: Claim) -> bool {
+        let earlier = self.0.take(|it| (it.1, it.2) == (boat, claim));
+        let first = earlier.map_or(teller, |it| it.0);
+        self.0.push((first, boat, claim));
+        first != teller
     }
 }
 

@@ -10,7 +10,7 @@ use super::{
     delivery::WorstDelivery,
     duty_cycle::DutyCycle,
     election::{Election, Situation},
-    guard::{self, PromiseCheck},
+    guard::{self, PromiseCheck, Rumours},
     interferers::{Interferer, Interferers},
     peer::Peer,
     plan::Plan,
@@ -75,6 +75,7 @@ pub(super) struct Member {
     needs_changed: bool,
     plan: Plan,
     election: Election,
+    rumours: Rumours,
 
     // This round.
     has_won: bool,
@@ -136,6 +137,7 @@ impl Member {
             needs_changed: true,
             plan: Plan::default(),
             election: Election::new(cx.id, cx.position),
+            rumours: Rumours::default(),
             has_won: false,
             turn: None,
             empty_turns: 0,
@@ -406,7 +408,7 @@ impl Member {
     }
 
     fn open_election(&mut self, cx: &mut Context) {
-        self.election = Election::new(cx.id, cx.position);
+        (self.election, self.rumours) = (Election::new(cx.id, cx.position), Rumours::default());
         self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
         cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
     }
@@ -555,9 +557,13 @@ impl Member {
             peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };
             let claims =
                 [(from, beacon.own)].into_iter().chain(beacon.one_hop.iter().chain(&beacon.two_hop).copied());
-            claims
-                .filter(|&(boat, _)| has_a_say(boat))
-                .for_each(|(boat, claim)| self.election.hear(topology, from, boat, claim));
+            for (boat, claim) in claims.filter(|&(boat, _)| has_a_say(boat)) {
+                if boat == from || witness.is_none() || self.rumours.confirm(from, boat, claim) {
+                    self.election.hear(topology, from, boat, claim);
+                } else {
+                    self.election.hear_rumour(topology, from, boat, claim);
+                }
+            }
         }
     }
 

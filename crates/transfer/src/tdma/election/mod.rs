@@ -60,6 +60,8 @@ struct Known {
     claim: Claim,
     /// Who told us of this revision: the boat itself, or else the first to repeat it.
     teller: BoatId,
+    /// Nobody has seconded the teller, so it is not repeated.
+    is_rumour: bool,
     is_neighbour: bool,
     gap: Gap,
     /// Our radio would defer to it.
@@ -90,6 +92,7 @@ impl Election {
         if usize::from(revision) > REVISIONS_A_STEP * (self.step + 2) {
             return;
         }
+        self.known.retain(|known| known.boat != boat || !known.is_rumour);
         if boat == self.id {
             let own = self.own.state.revision;
             let is_forged = revision > own || revision == own && claim.state.is_claimed && claim != self.own;
@@ -104,17 +107,37 @@ impl Election {
             if revision != known.claim.state.revision {
                 known.changed = self.step;
             }
-            // A claim that a boat has signed is undone only by that boat.
-            let is_signed = known.teller == boat && known.claim.state.is_claimed;
-            let is_newer = revision > known.claim.state.revision;
-            if is_newer && (teller == boat || !is_signed) || teller == boat && claim == known.claim {
+            if revision > known.claim.state.revision || teller == boat && claim == known.claim {
                 (known.claim, known.teller) = (claim, teller);
             }
         } else if revision > 0 && self.known.len() < MAX_KNOWN {
             let is_neighbour = topology.get(boat).is_some();
             let (width, changed) = ((1000.0 * (1.0 - topology.overlap(boat))) as u32, self.step);
-            let (gap, is_interferer, stands) = (Gap { is_in_metres: false, width }, false, false);
-            self.known.push(Known { boat, claim, teller, is_neighbour, gap, is_interferer, changed, stands });
+            let (gap, [is_rumour, is_interferer, stands]) = (Gap { is_in_metres: false, width }, [false; 3]);
+            self.known.push(Known {
+                boat,
+                claim,
+                teller,
+                is_rumour,
+                is_neighbour,
+                gap,
+                is_interferer,
+                changed,
+                stands,
+            });
+        }
+    }
+
+    /// Takes a claim on the word of one boat that may be lying, but only if no other neighbour could second it. It then
+    /// matters only to its teller.
+    pub fn hear_rumour(&mut self, topology: &Topology, teller: BoatId, boat: BoatId, claim: Claim) {
+        if boat != self.id
+            && topology.get(boat).is_none()
+            && self.known.iter().all(|known| known.boat != boat || known.is_rumour)
+            && topology.peers.iter().all(|peer| peer.id == teller || !peer.hears(boat))
+        {
+            self.hear(topology, teller, boat, claim);
+            self.known.iter_mut().for_each(|known| known.is_rumour |= known.boat == boat);
         }
     }
 
@@ -188,7 +211,7 @@ impl Election {
         let matters = |it: &&Known| {
             it.is_neighbour || it.is_interferer || topology.peers.iter().any(|peer| peer.hears(it.boat))
         };
-        let mut known: Vec<_> = self.known.iter().filter(matters).collect();
+        let mut known: Vec<_> = self.known.iter().filter(|it| !it.is_rumour).filter(matters).collect();
         known.sort_by_key(|it| {
             Reverse((it.is_neighbour && it.stands, it.is_neighbour && self.is_news(it.changed), it.changed))
         });
