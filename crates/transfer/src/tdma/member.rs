@@ -1,6 +1,6 @@
 //! One boat's way through a schedule's rounds: its turn to send, if it won one, and the election of the next.
 
-use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, crowd};
+use driftnet_base::{BitSet, BoatId, StreamId, Time, crowd};
 
 use super::{
     Beacon, Config, Gap, Message, Needs,
@@ -10,7 +10,7 @@ use super::{
     delivery::WorstDelivery,
     duty_cycle::DutyCycle,
     election::{Election, Situation},
-    guard::{self, PromiseCheck},
+    guard::{self, PromiseCheck, Rumours},
     interferers::{Interferer, Interferers},
     peer::Peer,
     plan::Plan,
@@ -25,7 +25,7 @@ use crate::{Class, Context, Payload, pull::Advert};
 /// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
 const DESCRIPTIONS: f64 = 8.0;
 const NEWS_BEACONS: f64 = 2.0;
-/// News of a change must cross every strait before it is due, and a boat believes it only from two beacons.
+/// News of a change must cross every strait before it is due, and a boat may need it from two others.
 const CHANGE_BEACONS: f64 = 6.0;
 /// A new schedule is announced this many times.
 const ANNOUNCEMENTS: u64 = 4;
@@ -75,6 +75,7 @@ pub(super) struct Member {
     needs_changed: bool,
     plan: Plan,
     election: Election,
+    rumours: Rumours,
 
     // This round.
     has_won: bool,
@@ -136,6 +137,7 @@ impl Member {
             needs_changed: true,
             plan: Plan::default(),
             election: Election::new(cx.id, cx.position),
+            rumours: Rumours::default(),
             has_won: false,
             turn: None,
             empty_turns: 0,
@@ -186,19 +188,6 @@ impl Member {
     fn is_starved(&self) -> bool {
         self.since.heard > DESERTED_AFTER
             || f64::from(self.since.fed) > HUNGRY_AFTER * self.timing.rounds_in_a_lease()
-    }
-
-    /// If the schedule is not feeding us: a neighbour, and a chunk that it seems to have, to pull from it.
-    pub fn chunk_to_pull(&self, cx: &mut Context, topology: &Topology) -> Option<(BoatId, ChunkId)> {
-        // One pull at a time in a neighbourhood is all that the air can bear on top of a schedule.
-        let asks = self.config.pull_when_starved && self.is_starved() && cx.speaks(1.0);
-        let givers = topology.peers.iter().filter(|peer| asks && peer.bid > 0);
-        let offers = givers.filter_map(|peer| {
-            Some((peer.id, self.prediction.needs.chunks.without(&peer.needs.chunks).next()?))
-        });
-        offers
-            .min_by_key(|_| cx.rng.u32(..))
-            .map(|(provider, number)| (provider, self.stream().chunk(number)))
     }
 
     pub fn hear(
@@ -307,7 +296,7 @@ impl Member {
         self.has_won = self.takes_turn(cx, is_free);
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
-        self.promises.hearsay = self.election.hearsay().filter(|_| self.config.signed_talk).collect();
+        self.promises.hearsay = self.election.hearsay().collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
         for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
@@ -419,7 +408,7 @@ impl Member {
     }
 
     fn open_election(&mut self, cx: &mut Context) {
-        self.election = Election::new(cx.id, cx.position);
+        (self.election, self.rumours) = (Election::new(cx.id, cx.position), Rumours::default());
         self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
         cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
     }
@@ -568,9 +557,13 @@ impl Member {
             peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };
             let claims =
                 [(from, beacon.own)].into_iter().chain(beacon.one_hop.iter().chain(&beacon.two_hop).copied());
-            claims
-                .filter(|&(boat, _)| has_a_say(boat))
-                .for_each(|(boat, claim)| self.election.hear(topology, from, boat, claim));
+            for (boat, claim) in claims.filter(|&(boat, _)| has_a_say(boat)) {
+                if boat == from || witness.is_none() || self.rumours.confirm(from, boat, claim) {
+                    self.election.hear(topology, from, boat, claim);
+                } else {
+                    self.election.hear_rumour(topology, from, boat, claim);
+                }
+            }
         }
     }
 
