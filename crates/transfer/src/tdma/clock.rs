@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Time};
+use driftnet_base::{BitSet, BoatId, Time};
 
 /// The slew in one round, once a boat has settled in: several times what two clocks drift apart.
 const SETTLED_SLEW: u64 = 3000;
+/// What one boat that has not proven itself may use of that, so that the next hop can still keep up.
+const UNPROVEN_SLEW: u64 = SETTLED_SLEW / 2;
 /// Each hop joins a little behind the last, and the error is passed on for this many rounds before it is made up.
 const SETTLING_ROUNDS: u8 = 5;
 /// The clock leaps only if, in one round, more than one beacon in this many was too far ahead.
@@ -26,6 +28,8 @@ pub(super) struct Clock {
     /// Rounds until it has settled.
     settles_in: u8,
     slew_left: u64,
+    /// The boats that have not proven themselves, and have put it forward in this round.
+    pushers: BitSet,
     /// This round's beacons: how many came, how many were too far ahead, and by how much the first few of those were.
     heard: usize,
     refused: usize,
@@ -45,6 +49,7 @@ impl Clock {
             slew,
             settles_in: SETTLING_ROUNDS,
             slew_left: slew,
+            pushers: BitSet::default(),
             heard: 0,
             refused: 0,
             leads: Vec::new(),
@@ -72,6 +77,11 @@ impl Clock {
                 .extend((self.leads.len() < LEADS_KEPT && said < AGREEING - 1).then_some((lead, witness)));
             return false;
         }
+        let lead = match witness {
+            Some(boat) if lead > 0 && self.pushers.insert(boat.0) => lead.min(UNPROVEN_SLEW),
+            Some(_) => 0,
+            None => lead,
+        };
         (self.offset, self.slew_left) = (self.offset.wrapping_add(lead), self.slew_left.saturating_sub(lead));
         true
     }

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use driftnet_base::{
-    BitSet, BoatId, MAX_DATAGRAM, Progress, ProgressRule, Promises, Radio, Recent, Time, seconds,
+    BoatId, BoatMap, MAX_DATAGRAM, Progress, ProgressRule, Promises, Radio, Recent, Time, seconds,
 };
 
 use super::{
@@ -25,6 +25,9 @@ const DESCRIPTIONS_KEPT: usize = 8;
 const RUMOURS_KEPT: usize = 64;
 /// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
 const OUTRUN_SHARE: f64 = 0.25;
+/// A relay may be captured too, so it must prove itself again this often. It is judged once in so many symbols.
+const PROOF_LASTS: Duration = seconds(180);
+const JUDGED_EVERY: u32 = 64;
 
 /// Each chunk that a listener gains makes up for this many that it wasted. With much more, a liar could keep step with
 /// its neighbours and still have most of the rounds.
@@ -59,7 +62,8 @@ type Description = (BoatId, Schedule, i64);
 /// Whose word counts, where it steers more than its speaker.
 #[derive(Default)]
 pub(super) struct Witnesses {
-    proven: BitSet,
+    /// Until when.
+    proven: BoatMap<Time>,
     /// The latest from each boat.
     descriptions: Recent<Description, DESCRIPTIONS_KEPT>,
     last_complainer: Option<BoatId>,
@@ -67,14 +71,20 @@ pub(super) struct Witnesses {
 
 impl Witnesses {
     pub fn is_proven(&self, boat: BoatId) -> bool {
-        boat == BoatId::SHORE || self.proven.contains(boat.0)
+        boat == BoatId::SHORE || self.proven.contains(boat)
+    }
+
+    pub fn review(&mut self, now: Time) {
+        self.proven.retain(|_, &until| now < until);
     }
 
     /// If the run has just proven its sender: a beacon that says again what that boat said of the schedule.
     pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &Run) -> Option<Beacon> {
-        let outruns =
-            !self.is_proven(run.sender) && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
-        (outruns && self.proven.insert(run.sender.0)).then_some(())?;
+        let outruns = run.heard.is_multiple_of(JUDGED_EVERY)
+            && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
+        let was_proven = outruns.then(|| self.is_proven(run.sender))?;
+        self.proven.insert(run.sender, now + radio.patience(PROOF_LASTS));
+        (!was_proven).then_some(())?;
         let (_, schedule, offset) = self.descriptions.take(|it| it.0 == run.sender)?;
         let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
         Some(Beacon { clock, schedule: Some(schedule), ..Beacon::default() })

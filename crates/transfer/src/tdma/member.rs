@@ -297,6 +297,9 @@ impl Member {
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
         self.promises.hearsay = self.election.hearsay().collect();
+        for teller in self.election.rumour_tellers() {
+            topology.entry(teller).progress.serve(1.0, &self.utility);
+        }
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
         for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));

@@ -140,7 +140,10 @@ impl Strategy for Tdma {
             Input::Symbol { from, symbol, of } => {
                 self.hear_symbol(cx, from, symbol, of.map(|chunk| chunk.number))
             }
-            Input::Changed => self.topology.poll(cx, &self.config, self.member.is_some()),
+            Input::Changed => {
+                self.witnesses.review(cx.now);
+                self.topology.poll(cx, &self.config, self.member.is_some())
+            }
         }
         if let Some((asker, ask)) = self.pull.observe(cx, input, self.shared(cx.now)) {
             self.hear_ask(cx, asker, ask);

@@ -26,6 +26,8 @@ const MANIFEST_FIRST: Duration = millis(30);
 const MOST_LISTED: u16 = 64;
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
+/// One listener's timing counts once in this many batches, so that it cannot outvote the rest.
+const BATCHES_A_VOTE: u16 = 3;
 const PING_EVERY: Duration = millis(6);
 /// The link to the boat that asked may have faded, so this many others are tried.
 const MOST_UNANSWERED: u8 = 4;
@@ -140,7 +142,7 @@ impl Probe {
                 self.pings.handle_pong(cx.now, from, sent, heard)
             }
             Message::Timing { to, frame_time, delivery } if to == cx.id => {
-                self.coordinator.hear_timing(None, frame_time);
+                self.coordinator.hear_timing(Some(from), frame_time);
                 self.coordinator.hear_delivery(from, delivery);
             }
             _ => {}
@@ -190,14 +192,18 @@ impl Probe {
         if self.sent == 0 {
             self.began = cx.now;
         }
+        if self.sent.is_multiple_of(BATCHES_A_VOTE * u16::from(BATCH)) {
+            self.coordinator.begin_round(cx.now);
+        }
         let batch = self.sent..whole.min(self.sent + u16::from(BATCH));
         batch.clone().for_each(|number| _ = cx.air.send_symbol(None, SymbolId::plain(self.chunk, number)));
         if batch.end.is_multiple_of(BATCH.into()) || batch.end == whole {
             cx.broadcast(&Message::TimeBatch { last: batch.end - 1 });
         }
         // If the radio is slower than we thought, earlier batches are still in its queue.
-        let time_for =
-            |frames: usize| self.coordinator.frame_time().mul_f64(frames as f64 * 1.01 * cx.radio.slowdown());
+        // A quicker one is not believed yet, or one false timing would leave no air for the true ones.
+        let frame_time = self.coordinator.frame_time().max(self.coordinator.limits.nominal);
+        let time_for = |frames: usize| frame_time.mul_f64(frames as f64 * 1.01 * cx.radio.slowdown());
         self.wake_at = (cx.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
         self.sent = batch.end;
     }

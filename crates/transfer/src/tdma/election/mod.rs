@@ -128,17 +128,23 @@ impl Election {
         }
     }
 
-    /// Takes a claim on the word of one boat that may be lying, but only if no other neighbour could second it. It then
-    /// matters only to its teller.
+    /// Takes a claim that nobody has seconded, but only as its teller's word that it is about to get a chunk, from a
+    /// boat that no other neighbour hears.
     pub fn hear_rumour(&mut self, topology: &Topology, teller: BoatId, boat: BoatId, claim: Claim) {
-        if boat != self.id
-            && topology.get(boat).is_none()
-            && self.known.iter().all(|known| known.boat != boat || known.is_rumour)
-            && topology.peers.iter().all(|peer| peer.id == teller || !peer.hears(boat))
-        {
+        let counts = claim.state.is_claimed
+            && boat != self.id
+            && topology.get(teller).is_some_and(|peer| peer.decodes(claim.chunk, claim.xor).is_some())
+            && topology.peers.iter().all(|peer| peer.id == teller || peer.id != boat && !peer.hears(boat));
+        self.known.retain(|it| !(it.is_rumour && it.teller == teller && (counts || it.boat == boat)));
+        if counts && self.known.iter().all(|known| known.boat != boat) {
             self.hear(topology, teller, boat, claim);
             self.known.iter_mut().for_each(|known| known.is_rumour |= known.boat == boat);
         }
+    }
+
+    /// The boats that are to get a chunk by nobody's word but their own.
+    pub fn rumour_tellers(&self) -> impl Iterator<Item = BoatId> {
+        self.known.iter().filter(|known| known.is_rumour).map(|known| known.teller)
     }
 
     /// Bids, claims or withdraws, by what is known now.
