@@ -555,7 +555,7 @@ impl Member {
         peer.hear(beacon, &self.utility);
         peer.delivery.has_reported |=
             self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
-        let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);
+        let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility) && !cx.chunks.is_banned(boat);
         if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {
             peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };
             let claims =

@@ -26,8 +26,6 @@ const MANIFEST_FIRST: Duration = millis(30);
 const MOST_LISTED: u16 = 64;
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
-/// One listener's timing counts once in this many batches, so that it cannot outvote the rest.
-const BATCHES_A_VOTE: u16 = 3;
 const PING_EVERY: Duration = millis(6);
 /// The link to the boat that asked may have faded, so this many others are tried.
 const MOST_UNANSWERED: u8 = 4;
@@ -142,7 +140,9 @@ impl Probe {
                 self.pings.handle_pong(cx.now, from, sent, heard)
             }
             Message::Timing { to, frame_time, delivery } if to == cx.id => {
-                self.coordinator.hear_timing(Some(from), frame_time);
+                // Each has one vote, unless there are too few to outvote a liar anyway.
+                let voter = (cx.neighbours.count() as f64 > TIMERS).then_some(from);
+                self.coordinator.hear_timing(voter, frame_time);
                 self.coordinator.hear_delivery(from, delivery);
             }
             _ => {}
@@ -191,9 +191,6 @@ impl Probe {
     fn send_batch(&mut self, cx: &mut Context, whole: u16) {
         if self.sent == 0 {
             self.began = cx.now;
-        }
-        if self.sent.is_multiple_of(BATCHES_A_VOTE * u16::from(BATCH)) {
-            self.coordinator.begin_round(cx.now);
         }
         let batch = self.sent..whole.min(self.sent + u16::from(BATCH));
         batch.clone().for_each(|number| _ = cx.air.send_symbol(None, SymbolId::plain(self.chunk, number)));
