@@ -39,7 +39,8 @@ pub trait Strategy: Send {
     }
 }
 
-/// Any boat of the fleet can send anything, and under any name unless it is signed talk. So no input may cause a panic, or an unbounded wait.
+/// Any boat of the fleet can send anything, and under any name unless it is signed talk. So no input may cause a
+/// panic, or an unbounded wait.
 #[derive(Clone, Copy)]
 pub enum Input<'a> {
     /// A frame of so many bytes was heard, whatever it holds. This comes before its contents.

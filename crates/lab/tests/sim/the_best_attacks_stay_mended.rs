@@ -80,6 +80,26 @@ fn a_boat_that_stays_behind_does_not_have_most_of_the_rounds() {
     assert_mended(1003, &["{ moment = 'slots', lies = { needs = 2 } }"]);
 }
 
+#[test]
+fn a_claim_that_nobody_seconds_stalls_no_sender() {
+    // 3.1.
+    assert_mended(11016, &["{ moment = 'late-steps', lies = { echo = 6, list = 3, needs = 2 } }"]);
+}
+
+#[test]
+fn one_listener_does_not_outvote_the_others_timings() {
+    // 2.4.
+    let lies = "change = 3, needs = 6, timing = 1, want-vouchers = 7";
+    assert_mended(11000, &[&format!("{{ moment = 'early-steps', lies = {{ {lies} }} }}")]);
+}
+
+#[test]
+fn one_boat_does_not_push_the_clock_out_of_the_next_hops_reach() {
+    // 1.5.
+    let lies = "clock = 5, echo = 5, records = 1, withdraw = 2";
+    assert_mended(11002, &[&format!("{{ moment = 'early-steps', lies = {{ {lies} }} }}")]);
+}
+
 /// Shore and boat 3 hear the captured boat 5. Of those that could send to boat 3, boat 2 hears that boat too, and boat 1 does not.
 const BESIDE_A_JAMMER: [Point; 5] = [[0.7, 0.6], [0.8, -0.3], [1.5, 0.1], [2.3, 0.5], [0.75, -0.5]];
 

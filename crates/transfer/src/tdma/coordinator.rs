@@ -35,6 +35,8 @@ const IN_TIME: f64 = 0.85;
 /// The share by which an old sample may differ from the recent ones, and be kept.
 const FRAME_TIME_TOLERANCE: f64 = 0.025;
 const TOLERANCE: f64 = 0.1;
+/// True timings are scarce, so fewer recent ones than this may be a liar's.
+const FEWEST_TIMINGS: usize = 3;
 /// Of the timings that were taken before the schedule began.
 const PROBE_TIMINGS_KEPT: usize = 16;
 
@@ -75,8 +77,9 @@ impl Coordinator {
         }
     }
 
-    /// A timing `from` a boat replaces its earlier one of this round.
+    /// A timing `from` a boat replaces all of its earlier ones.
     pub fn hear_timing(&mut self, from: Option<BoatId>, frame_time: u32) {
+        from.into_iter().for_each(|boat| self.frame_times.forget(boat));
         let nominal = self.limits.nominal.as_secs_f64() * 1e6;
         let measured = f64::from(frame_time).clamp(nominal / 4.0, nominal * 4.0);
         self.frame_times.add(
@@ -103,9 +106,9 @@ impl Coordinator {
     }
 
     pub fn begin_round(&mut self, now: Time) {
-        self.frame_times.review(now, self.limits.lease, FRAME_TIME_TOLERANCE);
-        self.deliveries.review(now, self.limits.lease, TOLERANCE);
-        self.delays.review(now, self.limits.lease, TOLERANCE);
+        self.frame_times.review(now, self.limits.lease, FRAME_TIME_TOLERANCE, FEWEST_TIMINGS);
+        self.deliveries.review(now, self.limits.lease, TOLERANCE, 1);
+        self.delays.review(now, self.limits.lease, TOLERANCE, 1);
         self.round = now;
     }
 

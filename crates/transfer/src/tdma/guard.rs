@@ -433,6 +433,17 @@ mod tests {
     }
 
     #[test]
+    fn a_proof_lapses() {
+        let mut witnesses = Witnesses::default();
+        witnesses.proven.insert(BoatId(1), Time(0) + PROOF_LASTS);
+        let is_proven = [PROOF_LASTS / 2, PROOF_LASTS].map(|after| {
+            witnesses.review(Time(0) + after);
+            witnesses.is_proven(BoatId(1))
+        });
+        assert_eq!(is_proven, [true, false]);
+    }
+
+    #[test]
     fn a_boat_that_goes_on_complaining_alone_is_ignored_unless_there_is_no_other() {
         let heeded = |mut witnesses: Witnesses, neighbours| {
             [1, 1, 2, 1].map(|from| witnesses.heeds_complaint(BoatId(from), neighbours))

@@ -24,6 +24,10 @@ impl Samples {
         self.0.push(Sample { round, from, value });
     }
 
+    pub fn forget(&mut self, boat: BoatId) {
+        self.0.retain(|old| old.from != Some(boat));
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -36,11 +40,12 @@ impl Samples {
         self.0.keep_newest(count);
     }
 
-    /// Drops those over `age` that differ from the median of the rest by more than the share `tolerance`.
-    pub fn review(&mut self, now: Time, age: Duration, tolerance: f64) {
+    /// Drops those over `age` that differ from the median of the rest by more than the share `tolerance`, if
+    /// there are at least `fewest` of the rest.
+    pub fn review(&mut self, now: Time, age: Duration, tolerance: f64, fewest: usize) {
         let is_recent = |sample: &Sample| now - sample.round < age;
         let recent = self.0.iter().filter(|sample| is_recent(sample)).map(|sample| sample.value);
-        if let Some(median) = quantile(recent, 0.5) {
+        if let Some(median) = quantile(recent.clone(), 0.5).filter(|_| recent.count() >= fewest) {
             self.0.retain(|sample| is_recent(sample) || (sample.value / median - 1.0).abs() <= tolerance);
         }
     }
