@@ -100,6 +100,18 @@ fn one_boat_does_not_push_the_clock_out_of_the_next_hops_reach() {
     assert_mended(11002, &[&format!("{{ moment = 'early-steps', lies = {{ {lies} }} }}")]);
 }
 
+#[test]
+fn the_boat_that_asks_first_does_not_set_the_latency() {
+    // 1.5.
+    assert_mended(12013, &["{ moment = 'early-steps', lies = { ask = 7, pong = 7 } }"]);
+}
+
+#[test]
+fn a_pull_does_not_jam_a_schedule_that_carries_the_same_chunks() {
+    // 1.9.
+    assert_mended(12010, &["{ moment = 'slots', lies = { ask = 9, bid = 7, frame-time = 5, list = 9 } }"]);
+}
+
 /// Shore and boat 3 hear the captured boat 5. Of those that could send to boat 3, boat 2 hears that boat too, and boat 1 does not.
 const BESIDE_A_JAMMER: [Point; 5] = [[0.7, 0.6], [0.8, -0.3], [1.5, 0.1], [2.3, 0.5], [0.75, -0.5]];
 

@@ -34,6 +34,11 @@ impl Pings {
         self.trips.len() >= PONGS || self.sent >= MAX_PINGS
     }
 
+    /// Whether the answers came too thick and fast for a liar to afford.
+    pub fn are_credible(&self) -> bool {
+        self.trips.len() >= PONGS * 2 / 3 && self.latency().is_some()
+    }
+
     pub fn ping(&mut self, now: Time) -> Message {
         let now = now.0 as u32;
         self.sent += 1;

@@ -180,9 +180,10 @@ impl Member {
         self.since.anyone_gave < IDLE_AFTER / 2
     }
 
-    /// A boat that asks early on has only yet to hear of the schedule, and an answer would jam its first rounds.
+    /// A boat that asks early on has only yet to hear of the schedule, and an answer would jam its first rounds. One
+    /// that asks while symbols are flowing can join, and be served in turn.
     pub fn may_answer_a_pull(&self) -> bool {
-        self.turn.is_none() && self.since.joined > DESERTED_AFTER / 2
+        self.turn.is_none() && self.since.joined > DESERTED_AFTER / 2 && self.since.heard > STALLED_AFTER
     }
 
     fn is_starved(&self) -> bool {

@@ -27,7 +27,7 @@ const MOST_LISTED: u16 = 64;
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
 const PING_EVERY: Duration = millis(6);
-/// The link to the boat that asked may have faded, so this many others are tried.
+/// The link to the boat that asked may have faded, or it may be lying, so this many others are tried.
 const MOST_UNANSWERED: u8 = 4;
 /// A boat answers pings and batches only this often, once it has used up what it can save.
 const ANSWER_EVERY: Duration = millis(50);
@@ -160,7 +160,7 @@ impl Probe {
         self.wake_at = cx.now + PING_EVERY;
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
         let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.code.needed;
-        if self.pings.are_enough() && self.pings.latency().is_none() && self.unanswered < MOST_UNANSWERED {
+        if self.pings.are_enough() && !self.pings.are_credible() && self.unanswered < MOST_UNANSWERED {
             let other = cx.rng.choice(cx.neighbours.iter().map(|(boat, _)| boat).collect::<Vec<_>>());
             (self.pings, self.unanswered) = (Pings::new(other.unwrap_or(cx.id)), self.unanswered + 1);
         }
