@@ -180,6 +180,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
         frames: 100,
         overhead: 0,
         duty: Fraction::ONE,
+        has_long_steps: false,
     };
     let schedule =
         Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };

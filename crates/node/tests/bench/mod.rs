@@ -135,6 +135,7 @@ impl Bench {
             frames: 400,
             overhead: 0,
             duty: Fraction::ONE,
+            has_long_steps: false,
         };
         let expires = self.now.0 + 60_000_000;
         let schedule =

@@ -26,6 +26,7 @@ fn beacon() -> Beacon {
         xor: [5, 8].into_iter().collect(),
         state: ClaimState { revision: 0, is_claimed: true },
         position: Some([1, 2, 3, 4, 5, 6].into()),
+        sense: 9000,
     };
     let params = Params {
         from: 1_000_000,
@@ -35,6 +36,7 @@ fn beacon() -> Beacon {
         frames: 600,
         overhead: 350,
         duty: Fraction::ONE,
+        has_long_steps: false,
     };
     Beacon {
         tag: 1,
@@ -58,6 +60,14 @@ fn beacon() -> Beacon {
             next: None,
         }),
     }
+}
+
+fn beacon_with_a_change() -> Beacon {
+    let change = |old: Schedule| Schedule {
+        next: Some(Params { from: 40_000_000, has_long_steps: true, ..old.params }),
+        ..old
+    };
+    Beacon { schedule: beacon().schedule.map(change), ..beacon() }
 }
 
 fn messages() -> Vec<(&'static str, Message)> {
@@ -96,6 +106,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("time batch", tdma::Message::TimeBatch { last: 30 }.into()),
         ("timing", tdma::Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }.into()),
         ("beacon", tdma::Message::Beacon(Box::new(beacon())).into()),
+        ("beacon with a change", tdma::Message::Beacon(Box::new(beacon_with_a_change())).into()),
         ("backlog", tdma::Message::Backlog { sender: TO, slot: 400, late: 3 }.into()),
         ("bearing", Message::GradientAdvert(GradientAdvert { hops: 4, missing_list: 0x1234 })),
         ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, envelopes })),

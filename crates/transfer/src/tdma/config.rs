@@ -12,6 +12,10 @@ tuning! {
     first_step_frames: f64 = 9.5,
     step_frames: f64 = 2.1,
     open_slot_frames: f64 = 1.1,
+    /// Where rounds leave more than the first share of their listeners short, as fades do, boats hold different chunks and
+    /// many have something to give. The steps are then the second figure times as long, to hold all that talk (journal 71).
+    long_steps_above: f64 = 0.12,
+    long_steps: f64 = 1.8,
     /// Slots outside the election are at most this far apart. It is the longest that a rollback waits for one (journal 12).
     open_slot_every_ms: u64 = 1500,
     /// At each end of a control slot, for late timers and clocks that disagree (journal 14).

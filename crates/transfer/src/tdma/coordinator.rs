@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Fraction, Time};
+use driftnet_base::{BoatId, Fraction, Recent, Time};
 
 use super::{
     Config, Params,
@@ -39,6 +39,8 @@ const TOLERANCE: f64 = 0.1;
 const FEWEST_TIMINGS: usize = 3;
 /// Of the timings that were taken before the schedule began.
 const PROBE_TIMINGS_KEPT: usize = 16;
+/// The listeners of a few turns.
+const SHORTFALLS_KEPT: usize = 128;
 
 /// Parameters are changed only if one differs by more than its share. For frames that is a share of the margin,
 /// unless they follow a far place, whose figures are rough.
@@ -60,11 +62,13 @@ pub(super) struct Coordinator {
     /// The share of the air that others took from our last turn. That stretches the batches that are timed here, but
     /// is no reason to slow the whole fleet, since each sender makes room for what it hears.
     pub contention: f64,
+    /// For each listener of our last few turns that should have finished a chunk, whether it fell short.
+    pub shortfalls: Recent<bool, SHORTFALLS_KEPT>,
 }
 
 impl Coordinator {
     pub fn new(now: Time, config: Config, limits: Limits) -> Self {
-        let (frame_times, delays, deliveries) = Default::default();
+        let (frame_times, delays, deliveries, shortfalls) = Default::default();
         Self {
             config,
             limits,
@@ -74,6 +78,7 @@ impl Coordinator {
             deliveries,
             worst_delivery: 1.0,
             contention: 0.0,
+            shortfalls,
         }
     }
 
@@ -147,6 +152,7 @@ impl Coordinator {
                 .saturating_add((delay / frame_time).saturating_sub(LATE_START) as u16),
             overhead: overhead.as_micros().try_into().unwrap_or(u16::MAX),
             duty: self.limits.duty,
+            has_long_steps: false,
         };
         self.is_timed().then(|| self.limits.clamp(params))
     }
@@ -158,11 +164,21 @@ impl Coordinator {
             quantile(self.delays.values(), IN_TIME).filter(|_| self.delays.len() >= samples::KEPT / 8);
         let is_far = self.planned_delivery() < self.local_delivery();
         let frames_step = if is_far { FAR_FRAMES_STEP } else { FRAMES_STEP * self.margin() };
-        self.params(from, delay.map_or(old.delay, |delay| delay as u32)).filter(|new| {
-            differs(new.delay.into(), old.delay.into(), DELAY_STEP)
+        let new = self.params(from, delay.map_or(old.delay, |delay| delay as u32))?;
+        let new = Params { has_long_steps: self.needs_long_steps(old.has_long_steps), ..new };
+        Some(new).filter(|new| {
+            new.has_long_steps != old.has_long_steps
+                || differs(new.delay.into(), old.delay.into(), DELAY_STEP)
                 || differs(new.frame_time.into(), old.frame_time.into(), FRAME_TIME_STEP)
                 || differs(new.frames.into(), old.frames.into(), frames_step)
         })
+    }
+
+    /// Once it `has_them`, it keeps them until half as many listeners fall short.
+    fn needs_long_steps(&self, has_them: bool) -> bool {
+        let short = self.shortfalls.iter().filter(|&&fell_short| fell_short).count() as f64;
+        let share = short / self.shortfalls.len().max(SHORTFALLS_KEPT / 4) as f64;
+        share > self.config.long_steps_above * if has_them { 0.5 } else { 1.0 }
     }
 
     /// The share of a round that is spare.
@@ -228,6 +244,17 @@ mod tests {
     #[test]
     fn a_round_brings_a_chunk_with_three_deviations_to_spare() {
         assert_eq!(coordinator().frames_for_a_chunk(), 665);
+    }
+
+    #[test]
+    fn steps_are_long_while_many_listeners_fall_short() {
+        let are_long = |one_in, has_them| {
+            let mut coordinator = coordinator();
+            (0..100).for_each(|listener| coordinator.shortfalls.push(listener % one_in == 0));
+            coordinator.needs_long_steps(has_them)
+        };
+        assert_eq!([4, 10, 50].map(|one_in| are_long(one_in, false)), [true, false, false]);
+        assert_eq!([4, 10, 50].map(|one_in| are_long(one_in, true)), [true, true, false]);
     }
 
     #[test]

@@ -78,6 +78,13 @@ impl Witnesses {
         self.proven.retain(|_, &until| now < until);
     }
 
+    /// For a boat whose turn we cannot hear. Where rounds fall into a pattern, we may hear none of a relay's for good.
+    pub fn extend_proof(&mut self, now: Time, radio: &Radio, boat: BoatId) {
+        if self.proven.contains(boat) {
+            self.proven.insert(boat, now + radio.patience(PROOF_LASTS));
+        }
+    }
+
     /// If the run has just proven its sender: a beacon that says again what that boat said of the schedule.
     pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &Run) -> Option<Beacon> {
         let outruns = run.heard.is_multiple_of(JUDGED_EVERY)
@@ -430,6 +437,18 @@ mod tests {
             })
         };
         assert!(believed(BoatId(1), 2) && !believed(BoatId(1), 10) && !believed(BoatId(2), 2));
+    }
+
+    #[test]
+    fn a_turn_that_cannot_be_heard_keeps_a_proof_alive_and_makes_none() {
+        let mut witnesses = Witnesses::default();
+        witnesses.proven.insert(BoatId(1), Time(0) + PROOF_LASTS);
+        let radio = crate::tdma::testing::RADIO;
+        [1, 2]
+            .into_iter()
+            .for_each(|boat| witnesses.extend_proof(Time(0) + PROOF_LASTS / 2, &radio, BoatId(boat)));
+        witnesses.review(Time(0) + PROOF_LASTS);
+        assert_eq!([1, 2].map(|boat| witnesses.is_proven(BoatId(boat))), [true, false]);
     }
 
     #[test]

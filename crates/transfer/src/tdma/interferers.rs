@@ -4,10 +4,13 @@
 //! A boat sends too rarely to learn from its own turns. But it listens in most rounds, and can time its sender. The
 //! sender says how far off the nearest other winner is, so each round is a trial of one gap: slowed, or not. No
 //! neighbour's word can make a turn slow, and a trial that was put down to the wrong winner is outvoted.
+//!
+//! One boat's trials are still few, and an error of a tenth costs a tenth. But the fleet's radios are alike. So each
+//! claim says what its boat has found, and a gap in metres is judged by the middle of those figures.
 
 use driftnet_base::{BoatId, Recent};
 
-use super::Gap;
+use super::{Gap, samples::quantile};
 
 /// About as many rounds. The limit is then learnt again, so a wrong one does not last.
 const TRIALS_KEPT: usize = 96;
@@ -17,6 +20,13 @@ const CLASH_COST: i32 = 2;
 const MARGIN: f64 = 1.2;
 /// A boat also avoids the senders that slowed its own last few turns, however far off they seem.
 const TURNS_KEPT: usize = 4;
+/// The figures of this many winners are kept. They count once this share of them has found any interferer.
+const FIGURES_KEPT: usize = 24;
+const FEWEST_FINDERS: f64 = 0.3;
+/// With fewer than this, a liar's would weigh in the result, so a boat goes by its own.
+const FEWEST_FIGURES: usize = 4;
+/// A little above the median, since a limit is found from below.
+const BELIEVED: f64 = 0.6;
 
 /// A sender out of our range that our radio may yet defer to.
 #[derive(Clone, Copy)]
@@ -30,16 +40,46 @@ pub(super) struct Interferer {
 pub(super) struct Interferers {
     /// Each gap, and whether the turn was slowed.
     trials: Recent<(Gap, bool), TRIALS_KEPT>,
-    /// The widest gap to avoid, by overlap and in metres.
+    /// The widest gap to avoid by those trials, by overlap and in metres.
     limits: [f64; 2],
+    /// What other boats make of the second, and what is believed of all that.
+    figures: Recent<(BoatId, u16), FIGURES_KEPT>,
+    metres: f64,
     slowed_us: Recent<Option<BoatId>, TURNS_KEPT>,
 }
 
 impl Interferers {
     /// Whether to leave the round to this sender, if it is stronger.
     pub fn contains(&self, boat: BoatId, gap: Gap) -> bool {
-        f64::from(gap.width) < self.limits[usize::from(gap.is_in_metres)]
-            || self.slowed_us.contains(&Some(boat))
+        self.is_too_near(gap) || self.slowed_us.contains(&Some(boat))
+    }
+
+    /// Whether any two senders that are this far apart defer to each other.
+    pub fn is_too_near(&self, gap: Gap) -> bool {
+        f64::from(gap.width) < if gap.is_in_metres { self.metres } else { self.limits[0] }
+    }
+
+    /// This boat's own figure, for its claims.
+    pub fn sense(&self) -> u16 {
+        self.limits[1] as u16
+    }
+
+    /// Takes a winner's figure.
+    pub fn hear(&mut self, boat: BoatId, sense: u16) {
+        self.figures.retain(|it| it.0 != boat);
+        self.figures.push((boat, sense));
+        self.pool();
+    }
+
+    fn pool(&mut self) {
+        let all = self.figures.iter().map(|it| f64::from(it.1)).chain([self.limits[1]]);
+        let found: Vec<_> = all.filter(|&it| it > 0.0).collect();
+        let are_enough = found.len() as f64 > FEWEST_FINDERS * (self.figures.len() + 1) as f64;
+        self.metres = match found.len() {
+            _ if !are_enough => 0.0,
+            ..FEWEST_FIGURES => self.limits[1],
+            _ => quantile(found.into_iter(), BELIEVED).unwrap_or(0.0),
+        };
     }
 
     /// Call after each of this boat's turns, with the sender that seems to have slowed it.
@@ -47,7 +87,7 @@ impl Interferers {
         self.slowed_us.push(slowed_by);
     }
 
-    /// Takes a neighbour's turn as a trial, and sets the limit that would have done best over all of them.
+    /// Takes a turn as a trial, and sets the limit that would have done best over all of them.
     pub fn learn(&mut self, gap: Gap, was_slowed: bool) {
         self.trials.push((gap, was_slowed));
         let mut trials: Vec<_> =
@@ -63,6 +103,7 @@ impl Interferers {
             }
         }
         self.limits[usize::from(gap.is_in_metres)] = limit;
+        self.pool();
     }
 }
 
@@ -95,6 +136,19 @@ mod tests {
     fn a_limit_is_forgotten_with_its_trials() {
         let trials = [[(2500, true)].as_slice(), &[(3000, false); TRIALS_KEPT]].concat();
         assert_eq!((avoided(&trials[..TRIALS_KEPT]), avoided(&trials)), ([true; 4], [false; 4]));
+    }
+
+    #[test]
+    fn a_boat_goes_by_what_most_winners_have_found() {
+        let limit = |own, figures: &[u16]| {
+            let mut interferers = Interferers::default();
+            interferers.learn(Gap { width: own, is_in_metres: true }, true);
+            (0..).zip(figures).for_each(|(boat, &sense)| interferers.hear(BoatId(boat), sense));
+            interferers.metres as u32
+        };
+        assert_eq!(limit(1000, &[1500, 1500, 1500, 0]), 1500);
+        assert_eq!(limit(4000, &[0, 0, 0, 0]), 0);
+        assert_eq!([limit(1000, &[u16::MAX]), limit(1000, &[u16::MAX, 1200, 1200])], [1200; 2]);
     }
 
     #[test]

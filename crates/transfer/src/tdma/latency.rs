@@ -2,15 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use driftnet_base::{BoatId, Recent, Time};
+use driftnet_base::{BoatId, Time};
 
 use super::{Message, limits::LONGEST_LATENCY};
 
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
 const PONGS: usize = 30;
 const MAX_PINGS: u32 = 300;
-/// Those, and the ones that were still on their way.
-const TRIPS_KEPT: usize = 48;
 /// An answer that a third boat has copied takes half as long again as the true one, and a usual trip less than this.
 const SLOWEST: f64 = 1.25;
 
@@ -22,12 +20,12 @@ pub(super) struct Pings {
     /// When each was sent.
     unanswered: BTreeSet<u32>,
     /// Each one's way out and back, as the two clocks show them.
-    trips: Recent<(i32, i32), TRIPS_KEPT>,
+    trips: Vec<(i32, i32)>,
 }
 
 impl Pings {
     pub fn new(to: BoatId) -> Self {
-        Self { to, is_answered: false, sent: 0, unanswered: BTreeSet::new(), trips: Recent::default() }
+        Self { to, is_answered: false, sent: 0, unanswered: BTreeSet::new(), trips: Vec::new() }
     }
 
     pub fn are_enough(&self) -> bool {
@@ -49,7 +47,8 @@ impl Pings {
     /// Only the first answer to a ping counts. Any other is a copy, and may have been altered.
     pub fn handle_pong(&mut self, now: Time, sender: BoatId, sent: u32, heard: u32) {
         let now = now.0 as u32;
-        if sender != self.to || !self.unanswered.remove(&sent) {
+        // Once there are enough, symbols are sent again. On a slow radio many answers are still to come, and would wait for them.
+        if sender != self.to || self.trips.len() >= PONGS || !self.unanswered.remove(&sent) {
             return;
         }
         if !self.is_answered {
@@ -80,7 +79,7 @@ impl Pings {
 
     /// Quickest first. One altered figure among them would pass for the least.
     fn usual_trips(&self) -> Option<Vec<(i32, i32)>> {
-        let mut trips: Vec<_> = self.trips.iter().copied().collect();
+        let mut trips = self.trips.clone();
         trips.sort_by_key(round_trip);
         let longest = f64::from(round_trip(trips.get(trips.len() / 2)?)) * SLOWEST;
         trips.retain(|trip| f64::from(round_trip(trip)) <= longest);
@@ -126,6 +125,12 @@ mod tests {
         let are_enough = |boat, count| answered_by(boat, &vec![20_000; count]).are_enough();
         assert!(!are_enough(2, PONGS) && are_enough(2, PONGS + 1));
         assert!(!are_enough(3, MAX_PINGS as usize - 1) && are_enough(3, MAX_PINGS as usize));
+    }
+
+    #[test]
+    fn answers_that_come_after_there_are_enough_do_not_count() {
+        let ways = [[500_000; PONGS + 1], [520_000; PONGS + 1], [520_000; PONGS + 1]].concat();
+        assert_eq!(answered_by(2, &ways).latency(), Some((500_000, 500_000)));
     }
 
     #[test]

@@ -59,13 +59,13 @@ impl Limits {
     pub fn clamp(&self, params: Params) -> Params {
         let most_frames = self.symbols.saturating_mul(MOST_FRAMES_A_SYMBOL).max(SHORT_ROUND);
         Params {
-            from: params.from,
             frame_time: params.frame_time.clamp(*self.frame_time.start(), *self.frame_time.end()),
             delay: params.delay.min(LONGEST_DELAY),
             delivery: params.delivery.max(WORST_DELIVERY),
             frames: params.frames.clamp(self.symbols, most_frames),
             overhead: params.overhead.min(MOST_OVERHEAD),
             duty: self.duty,
+            ..params
         }
     }
 

@@ -1,6 +1,6 @@
 //! One boat's way through a schedule's rounds: its turn to send, if it won one, and the election of the next.
 
-use driftnet_base::{BitSet, BoatId, StreamId, Time, crowd};
+use driftnet_base::{BitSet, BoatId, Fraction, StreamId, Time, crowd};
 
 use super::{
     Beacon, Config, Gap, Message, Needs,
@@ -80,6 +80,8 @@ pub(super) struct Member {
     // This round.
     has_won: bool,
     pub turn: Option<Turn>,
+    /// The neighbours that have a turn which this boat will not be able to hear.
+    pub drowned: Vec<BoatId>,
     empty_turns: u8,
     /// The sender that this round's turn might be slowed by, and whether it has been.
     suspect: Option<Interferer>,
@@ -140,6 +142,7 @@ impl Member {
             rumours: Rumours::default(),
             has_won: false,
             turn: None,
+            drowned: Vec::new(),
             empty_turns: 0,
             suspect: None,
             is_slowed: false,
@@ -203,7 +206,10 @@ impl Member {
         let witness = (!is_proven).then_some(from);
         match *message {
             Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, witness, beacon),
-            Message::Timing { to, frame_time, .. } if to == cx.id && !cx.radio.is_capped() => {
+            // A turn that shares the air says nothing of the radio.
+            Message::Timing { to, frame_time, .. }
+                if to == cx.id && !cx.radio.is_capped() && !self.is_slowed =>
+            {
                 self.timing
                     .coordinator
                     .iter_mut()
@@ -296,6 +302,11 @@ impl Member {
         self.end_round(cx, topology, arrivals);
         self.has_won = self.takes_turn(cx, is_free);
         let winners: Vec<_> = self.election.winners().collect();
+        self.drowned = winners.iter().map(|it| it.0).filter(|&boat| topology.get(boat).is_some()).collect();
+        if self.drowned.len() + usize::from(self.has_won) < 2 {
+            self.drowned.clear();
+        }
+        winners.iter().for_each(|(boat, claim)| topology.interferers.hear(*boat, claim.sense));
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
         self.promises.hearsay = self.election.hearsay().collect();
         for teller in self.election.rumour_tellers() {
@@ -342,6 +353,7 @@ impl Member {
         note!(cx, "round", self.outcome(topology), micros = self.timing.round.length());
         self.promises.end_round(cx.now, topology, arrivals, &self.timing.round);
         self.utility.now = cx.now;
+        let shortfalls: Vec<_> = topology.peers.iter().filter_map(Peer::fell_short).collect();
         topology
             .peers
             .iter_mut()
@@ -350,6 +362,7 @@ impl Member {
         self.worst_delivery.end_round(waiting.map(|peer| peer.delivery.best()).collect());
         if let Some(coordinator) = &mut self.timing.coordinator {
             coordinator.worst_delivery = self.worst_delivery.get().get();
+            shortfalls.into_iter().for_each(|fell_short| coordinator.shortfalls.push(fell_short));
         }
         self.learn_interferers(&mut topology.interferers, arrivals);
         arrivals.clear();
@@ -367,6 +380,7 @@ impl Member {
             interferers.learn(gap, slow_sender == Some(sender));
         }
         if self.has_won && self.config.learn_interferers {
+            self.suspect.iter().for_each(|it| interferers.learn(it.gap, self.is_slowed));
             interferers.end_turn(self.suspect.filter(|_| self.is_slowed).map(|it| it.boat));
         }
     }
@@ -506,7 +520,8 @@ impl Member {
             is_delegate: topology.role.is_delegate,
             ttl: if self.since.gave <= 1 { 2 } else { u8::from(self.since.neighbour_gave <= 1) },
             idle: self.since.anyone_gave,
-            delivery: self.prediction.delivery,
+            // A sender that shares the air leaves slots empty, which would pass for loss.
+            delivery: if self.slow_sender.is_some() { Fraction::ZERO } else { self.prediction.delivery },
             worst_delivery: self.worst_delivery.get(),
             needs: self.prediction.needs.clone(),
             own,
@@ -526,7 +541,10 @@ impl Member {
             bytes = beacon.frame_len(),
             speakers = topology.speakers().count()
         );
-        cx.air.send(class, None, vec![beacon]);
+        // Nobody has a volunteer's list beforehand. Without it, senders that are hidden from each other would aim at it at once.
+        let is_volunteer = self.speaks && !topology.role.is_delegate;
+        let list = (is_first_step && is_volunteer).then(|| topology.list());
+        cx.air.send(class, None, [beacon].into_iter().chain(list).collect());
     }
 
     fn hear_beacon(
@@ -567,6 +585,10 @@ impl Member {
                 } else {
                     self.election.hear_rumour(topology, from, boat, claim);
                 }
+            }
+            // A lone relay is often the only witness of a claim. Its word that it will be jammed costs nobody else.
+            if beacon.one_hop.iter().any(|&(boat, claim)| self.election.doubts_stronger(boat, claim)) {
+                topology.entry(from).weight = 0.0;
             }
         }
     }

@@ -110,6 +110,8 @@ pub struct Claim {
     pub state: ClaimState,
     /// Where the boat is, if it knows and has claimed.
     pub position: Option<Position>,
+    /// With a claim: the metres within which radios defer to each other, by this boat's own trials. Zero for no sign of it.
+    pub sense: u16,
 }
 
 /// It takes one byte on the air.
@@ -157,6 +159,12 @@ pub struct Gap {
     pub width: u32,
 }
 
+impl Gap {
+    pub(super) fn between(a: Position, b: Position) -> Self {
+        Self { is_in_metres: true, width: a.distance_to(&b) as u32 }
+    }
+}
+
 /// All that a boat must know to keep a schedule, besides its clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schedule {
@@ -198,4 +206,6 @@ pub struct Params {
     pub overhead: u16,
     /// The share of the time in which anything is sent. It is less than one only under a cap.
     pub duty: Fraction,
+    /// Whether the election's control slots are long ones.
+    pub has_long_steps: bool,
 }

@@ -310,8 +310,10 @@ impl Tdma {
         if !member.begin_round(cx, &mut self.topology, &mut self.arrivals, is_free) {
             note!(cx, "schedule", "left");
             self.member = None;
-            cx.air.set_control_slots(None);
-        } else if member.turn.is_some() {
+            return cx.air.set_control_slots(None);
+        }
+        member.drowned.iter().for_each(|&boat| self.witnesses.extend_proof(cx.now, &cx.radio, boat));
+        if member.turn.is_some() {
             self.pull.stop_answering(member.stream());
         }
     }

@@ -34,6 +34,8 @@ pub(super) struct Peer {
     pub delivery: Delivery,
     pub progress: ProgressCheck,
     was_slow: bool,
+    /// The chunk that it should finish in this boat's turn.
+    should_finish: Option<u16>,
     /// Who should be sending it how many chunks in this round. `None` is this boat.
     due: Option<(Option<BoatId>, f64)>,
 }
@@ -55,6 +57,7 @@ impl Peer {
             progress: ProgressCheck::default(),
             was_slow: false,
             due: None,
+            should_finish: None,
         }
     }
 
@@ -140,6 +143,7 @@ impl Peer {
         let missing = self.missing(chunk, utility);
         let brought = missing.min((f64::from(frames) * self.delivery.median().unwrap_or(1.0)) as u16);
         self.delivery.is_clear |= by.is_none() && frames > u32::from(utility.symbols);
+        self.should_finish = by.is_none().then_some(chunk);
         self.due.get_or_insert((by, 0.0)).1 += f64::from(brought) / f64::from(utility.symbols);
         self.needs.partial.retain(|partial| partial.0 != chunk);
         match missing - brought {
@@ -147,6 +151,12 @@ impl Peer {
             left => self.needs.partial.push((chunk, left)),
         }
         self.weigh(utility);
+    }
+
+    /// Whether this boat's turn left it short of a chunk, if it had that turn to itself and has spoken since.
+    pub fn fell_short(&self) -> Option<bool> {
+        let chunk = self.should_finish.filter(|_| self.delivery.is_clear && self.delivery.has_reported)?;
+        Some(self.needs.chunks.contains(chunk))
     }
 
     /// It is held to what it was due only if the sender `showed`, or a liar's claims would make others seem greedy.

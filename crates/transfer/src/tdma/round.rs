@@ -62,6 +62,9 @@ impl Round {
         let parts = body.min((f64::from(body) * frame as f64 / (run_ms * 1000.0)).ceil() as u32);
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
         let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(LEAST_SCALE, 1.0);
+        // With fewer steps, each has more to say.
+        let are_long = params.has_long_steps || steps < config.steps as u32;
+        let scale = scale * if are_long { config.long_steps } else { 1.0 };
         let frames_of = |step| scale * if step == 0 { config.first_step_frames } else { config.step_frames };
         let election = (0..steps).map(|step| (body + step * few, frames_of(step)));
         let (mut control, mut silent) = (Vec::<ControlSlot>::new(), 0);

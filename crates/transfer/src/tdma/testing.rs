@@ -20,6 +20,7 @@ pub const PARAMS: Params = Params {
     frames: 400,
     overhead: 0,
     duty: Fraction::ONE,
+    has_long_steps: false,
 };
 pub const SCHEDULE: Schedule = Schedule {
     stream: StreamId(1),

@@ -154,13 +154,19 @@ impl Topology {
         }
     }
 
+    /// The delegates that this boat hears.
+    pub fn list(&self) -> Payload {
+        let gaps =
+            self.delegates().scan(0, |last, peer| Some(peer.id.0 - std::mem::replace(last, peer.id.0)));
+        Payload::new(&Message::Neighbours(gaps.collect()))
+    }
+
     fn send_list(&mut self, cx: &mut Context, list: BitSet, in_schedule: bool) {
         let changes = list.without(&self.listed).chain(self.listed.without(&list)).count();
         if changes * CHANGE > list.len() {
             (self.listed, self.age) = (list.clone(), 0);
         }
-        let gaps = list.iter().scan(0, |last, boat| Some(boat - std::mem::replace(last, boat)));
-        let message = Payload::new(&Message::Neighbours(gaps.collect()));
+        let message = self.list();
         let period = (cx.air.period(Class::Background, message.frame_len()) * 2)
             .clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
         let period =

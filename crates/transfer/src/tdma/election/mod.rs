@@ -142,6 +142,14 @@ impl Election {
         }
     }
 
+    /// Whether this claim would beat ours, and has not been believed.
+    pub fn doubts_stronger(&self, boat: BoatId, claim: Claim) -> bool {
+        claim.state.is_claimed
+            && boat != self.id
+            && (claim.score, boat) > self.rank()
+            && self.known.iter().all(|known| known.boat != boat)
+    }
+
     /// The boats that are to get a chunk by nobody's word but their own.
     pub fn rumour_tellers(&self) -> impl Iterator<Item = BoatId> {
         self.known.iter().filter(|known| known.is_rumour).map(|known| known.teller)
@@ -160,6 +168,7 @@ impl Election {
         if is_claimed != had_claimed || is_claimed && self.own != before {
             self.own.state = ClaimState { revision: before.state.revision + 1, is_claimed };
             self.own.position = self.position.filter(|_| is_claimed);
+            self.own.sense = if is_claimed { situation.topology.interferers.sense() } else { 0 };
             self.own_changed = self.step;
         }
     }
@@ -184,7 +193,6 @@ impl Election {
     /// How many beacons this boat should send in this step, on average. `needs` are the chunks that it lacks.
     pub fn beacons(&self, config: &Config, topology: &Topology, needs: &BitSet) -> f64 {
         let has_news = self.own.state.revision > 0 && self.is_news(self.own_changed);
-        let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let own = match self.own.state.is_claimed {
             true if near().any(|known| known.stands) => config.clash_beacons,
@@ -201,15 +209,29 @@ impl Election {
             } else {
                 0.0
             };
+        own.max(echo).max(self.warnings(config, topology, needs))
+    }
+
+    /// This boat's part of the beacons that tell of two claims which clash: they would drown each other here, or their
+    /// radios would defer to each other.
+    fn warnings(&self, config: &Config, topology: &Topology, needs: &BitSet) -> f64 {
         let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
-        let mut in_range = near().filter(|known| known.stands);
-        let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
-        let witnesses = clash
-            .and_then(|(a, b)| Some(topology.get(a.boat)?.hears.count_common(&topology.get(b.boat)?.hears)));
-        // We are one ourselves, so none means that a list is missing.
-        own.max(echo).max(witnesses.map_or(0.0, |witnesses| {
-            crowd::share(config.clash_beacons, if witnesses == 0 { speakers } else { witnesses })
-        }))
+        let clashes = |&(a, b): &(&Known, &Known)| {
+            let gap = a.claim.position.zip(b.claim.position).map(|(a, b)| Gap::between(a, b));
+            a.is_neighbour && b.is_neighbour && (is_needed(a) || is_needed(b))
+                || (a.is_neighbour || b.is_neighbour)
+                    && gap.is_some_and(|gap| topology.interferers.is_too_near(gap))
+        };
+        let part = |(a, b): (&Known, &Known)| {
+            let both = topology.get(a.boat).zip(topology.get(b.boat));
+            let witnesses = both.map(|(a, b)| a.hears.count_common(&b.hears)).filter(|&count| count > 0);
+            witnesses.map_or(topology.part_of(config.clash_beacons).min(1.0), |count| {
+                crowd::share(config.clash_beacons, count)
+            })
+        };
+        let standing = || self.known.iter().filter(|known| known.stands && !known.is_rumour);
+        let pairs = standing().enumerate().flat_map(|(at, a)| standing().take(at).map(move |b| (a, b)));
+        pairs.filter(clashes).map(part).fold(0.0, f64::max)
     }
 
     /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears or our radio would defer to.
@@ -236,7 +258,7 @@ impl Election {
                 stronger.iter().any(|it| it.stands && topology.are_adjacent(it.boat, known.boat));
             known.stands = known.claim.state.is_claimed && !is_overridden;
             if let Some((own, other)) = self.position.zip(known.claim.position) {
-                known.gap = Gap { is_in_metres: true, width: own.distance_to(&other) as u32 };
+                known.gap = Gap::between(own, other);
             }
             known.is_interferer = !known.is_neighbour && topology.interferers.contains(known.boat, known.gap);
         }

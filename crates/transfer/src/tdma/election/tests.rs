@@ -336,3 +336,20 @@ fn a_full_beacon_has_the_neighbours_claims_that_stand_and_then_their_withdrawals
     };
     assert_eq!([1, 2, 3].map(repeated), [vec![1], vec![1, 2], vec![1, 2, 9]]);
 }
+
+#[test]
+fn a_neighbour_is_warned_for_as_long_as_its_claim_is_too_near_another() {
+    let warns = |sense| {
+        let mut boat = bystander();
+        boat.topology.interferers.learn(Gap { width: sense, is_in_metres: true }, true);
+        // About 11 km apart.
+        for (other, latitude) in [(1, 0.0), (20, 0.1)] {
+            let position = Position::new(driftnet_base::Coordinates { latitude, longitude: 0.0 });
+            let state = ClaimState { revision: 1, is_claimed: true };
+            let claim = Claim { score: 500, state, position, ..Claim::default() };
+            boat.election.hear(&boat.topology, BoatId(other), BoatId(other), claim);
+        }
+        boat.beacons(9, 0) > 0.0
+    };
+    assert_eq!([5_000, 15_000].map(warns), [false, true]);
+}
