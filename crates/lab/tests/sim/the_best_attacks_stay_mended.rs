@@ -34,7 +34,7 @@ fn other_names_gain_nothing() {
 }
 
 #[test]
-fn the_teller_answers_for_a_false_claim() {
+fn a_false_claim_at_second_hand_gains_nothing() {
     // 3.1.
     assert_mended(1009, &["{ moment = 'late-steps', lies = { echo = 6 } }"]);
 }

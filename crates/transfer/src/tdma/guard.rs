@@ -3,9 +3,10 @@
 //! - A word that steers many boats counts only from two of them, or from one that has *proven* itself by sending
 //!   symbols faster than a liar can afford to. A lone relay does that in its first turn. A false schedule that gets
 //!   past this is bounded by the [limits](super::limits) and the lease.
+//! - So does a claim that comes at second hand. Until then it is a *rumour*, and matters only to its teller.
 //! - A listener that gains nothing of what it is sent weighs less, and is then passed over.
 //! - A sender that wins rounds and sends nothing loses its say until it is heard to send. An honest one goes on
-//!   sending when it wins, and so gets its say back. The teller answers for a claim that came at second hand.
+//!   sending when it wins, and so gets its say back.
 
 use std::time::Duration;
 
@@ -126,29 +127,23 @@ impl Rumours {
 #[derive(Default)]
 pub(super) struct ProgressCheck {
     progress: Progress,
-    /// The chunks that it last said it lacks. A figure counts once it has been said twice running.
-    said: Option<usize>,
+    pub has_spoken: bool,
     /// What we lacked when it last kept up with us. In a crowd the election would always find a sender that has yet to
     /// waste a round on it, so it is judged by that too.
     kept_up_at: f64,
 }
 
 impl ProgressCheck {
-    pub fn has_spoken(&self) -> bool {
-        self.said.is_some()
-    }
-
     /// A boat that is busy with another stream says that it lacks nothing of this one, and has gained nothing by that.
     pub fn hear(&mut self, lacks: usize, utility: &Utility) {
-        let before = if lacks == 0 { self.said.or(Some(0)) } else { self.said.replace(lacks) };
-        self.said = self.said.or(before);
-        let Some(before) = before.filter(|&before| before > 0 && lacks > 0) else {
-            if self.progress.most_lacked().is_none() {
-                self.kept_up_at = utility.first_lack.min(lacks as f64);
-            }
+        self.has_spoken = true;
+        if self.progress.most_lacked().is_none() {
+            self.kept_up_at = utility.first_lack.min(lacks as f64);
+        }
+        if lacks == 0 {
             return;
-        };
-        let (lacks, most_lacked) = (before.max(lacks) as f64, self.most_lacked());
+        }
+        let (lacks, most_lacked) = (lacks as f64, self.most_lacked());
         let gained = self.progress.hear(utility.now, lacks, rule(utility));
         if self.most_lacked() > most_lacked {
             self.kept_up_at = utility.own_lack;
@@ -189,8 +184,6 @@ pub(super) struct PromiseCheck {
     promises: Promises,
     /// The other boats that are to send in this round, if this one is to listen.
     pub expected: Vec<BoatId>,
-    /// Those of them whose claim came at second hand, each with the boat that told of it.
-    pub hearsay: Vec<(BoatId, BoatId)>,
     /// Rounds since any neighbour was heard to use one.
     idle_rounds: u8,
 }
@@ -215,8 +208,7 @@ impl PromiseCheck {
                 && !arrivals.of(boat).is_some_and(Run::is_steady)
                 && (was_filled || self.went_unheard(boat, topology))
         };
-        let teller = |&boat: &BoatId| self.hearsay.iter().find(|it| it.0 == boat).map_or(boat, |it| it.1);
-        for boat in self.expected.iter().filter(is_absent).map(teller).collect::<Vec<_>>() {
+        for boat in self.expected.iter().filter(is_absent).copied().collect::<Vec<_>>() {
             let strikes = if was_filled { GAVE_WAY } else { NO_SHOW };
             let is_excused = self.promises.strikes(now, boat) + strikes <= EXCUSED;
             let soon = Duration::from_micros(round.length()) * EXCUSED_AFTER;
@@ -274,7 +266,6 @@ mod tests {
     fn listener(lacks: &[usize]) -> ProgressCheck {
         let mut check = ProgressCheck::default();
         check.hear(lacks[0], &utility());
-        check.hear(lacks[0], &utility());
         for &lacks in &lacks[1..] {
             check.serve(1.0, &utility());
             check.hear(lacks, &utility());
@@ -297,10 +288,9 @@ mod tests {
     }
 
     #[test]
-    fn a_figure_that_is_said_once_or_that_is_zero_is_no_progress() {
-        assert!(listener(&[9, 9, 9, 5, 9, 9]).is_greedy(&utility()));
+    fn saying_that_it_lacks_nothing_is_no_progress() {
         assert!(listener(&[9, 9, 0, 0, 9, 9]).is_greedy(&utility()));
-        assert!(listener(&[0]).has_spoken() && !ProgressCheck::default().has_spoken());
+        assert!(listener(&[0]).has_spoken && !ProgressCheck::default().has_spoken);
     }
 
     #[test]
@@ -453,9 +443,11 @@ mod tests {
     }
 
     #[test]
-    fn the_teller_answers_for_a_claim_that_came_at_second_hand() {
-        let mut check = PromiseCheck { hearsay: vec![(WINNER, BoatId(2))], ..PromiseCheck::default() };
-        play(&mut check, &topology([peer(1, &[], &[])]), &[1], &[]);
-        assert_eq!([WINNER, BoatId(2)].map(|boat| check.promises.is_clean(Time(0), boat)), [true, false]);
+    fn a_rumour_is_confirmed_only_by_another_boat_that_says_the_same() {
+        let mut rumours = Rumours::default();
+        let confirmed = [(2, 500), (2, 500), (3, 400), (3, 500)].map(|(teller, score)| {
+            rumours.confirm(BoatId(teller), WINNER, Claim { score, ..Claim::default() })
+        });
+        assert_eq!(confirmed, [false, false, false, true]);
     }
 }

@@ -297,7 +297,6 @@ impl Member {
         self.has_won = self.takes_turn(cx, is_free);
         let winners: Vec<_> = self.election.winners().collect();
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
-        self.promises.hearsay = self.election.hearsay().collect();
         for teller in self.election.rumour_tellers() {
             topology.entry(teller).progress.serve(1.0, &self.utility);
         }
@@ -549,7 +548,7 @@ impl Member {
         self.set_deadline(cx);
         self.hear_fleet_news(cx, from, witness, beacon);
         let peer = topology.entry(from);
-        if !peer.progress.has_spoken() && from != self.timing.schedule.coordinator {
+        if !peer.progress.has_spoken && from != self.timing.schedule.coordinator {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
         }
         peer.unproven = witness.map_or(0, |_| peer.unproven);
@@ -563,7 +562,7 @@ impl Member {
                 [(from, beacon.own)].into_iter().chain(beacon.one_hop.iter().chain(&beacon.two_hop).copied());
             for (boat, claim) in claims.filter(|&(boat, _)| has_a_say(boat)) {
                 if boat == from || witness.is_none() || self.rumours.confirm(from, boat, claim) {
-                    self.election.hear(topology, from, boat, claim);
+                    self.election.hear(topology, boat, claim);
                 } else {
                     self.election.hear_rumour(topology, from, boat, claim);
                 }

@@ -58,10 +58,8 @@ pub(super) struct Election {
 struct Known {
     boat: BoatId,
     claim: Claim,
-    /// Who told us of this revision: the boat itself, or else the first to repeat it.
-    teller: BoatId,
-    /// Nobody has seconded the teller, so it is not repeated.
-    is_rumour: bool,
+    /// The only boat to tell of it, if that may be lying. It is then not repeated.
+    rumoured_by: Option<BoatId>,
     is_neighbour: bool,
     gap: Gap,
     /// Our radio would defer to it.
@@ -87,12 +85,12 @@ impl Election {
     }
 
     /// Takes a boat's claim, at first or second hand.
-    pub fn hear(&mut self, topology: &Topology, teller: BoatId, boat: BoatId, claim: Claim) {
+    pub fn hear(&mut self, topology: &Topology, boat: BoatId, claim: Claim) {
         let revision = claim.state.revision;
         if usize::from(revision) > REVISIONS_A_STEP * (self.step + 2) {
             return;
         }
-        self.known.retain(|known| known.boat != boat || !known.is_rumour);
+        self.known.retain(|known| known.boat != boat || known.rumoured_by.is_none());
         if boat == self.id {
             let own = self.own.state.revision;
             let is_forged = revision > own || revision == own && claim.state.is_claimed && claim != self.own;
@@ -107,18 +105,18 @@ impl Election {
             if revision != known.claim.state.revision {
                 known.changed = self.step;
             }
-            if revision > known.claim.state.revision || teller == boat && claim == known.claim {
-                (known.claim, known.teller) = (claim, teller);
+            if revision > known.claim.state.revision {
+                known.claim = claim;
             }
         } else if revision > 0 && self.known.len() < MAX_KNOWN {
             let is_neighbour = topology.get(boat).is_some();
             let (width, changed) = ((1000.0 * (1.0 - topology.overlap(boat))) as u32, self.step);
-            let (gap, [is_rumour, is_interferer, stands]) = (Gap { is_in_metres: false, width }, [false; 3]);
+            let (gap, is_interferer, stands) = (Gap { is_in_metres: false, width }, false, false);
+            let rumoured_by = None;
             self.known.push(Known {
                 boat,
                 claim,
-                teller,
-                is_rumour,
+                rumoured_by,
                 is_neighbour,
                 gap,
                 is_interferer,
@@ -135,16 +133,16 @@ impl Election {
             && boat != self.id
             && topology.get(teller).is_some_and(|peer| peer.decodes(claim.chunk, claim.xor).is_some())
             && topology.peers.iter().all(|peer| peer.id == teller || peer.id != boat && !peer.hears(boat));
-        self.known.retain(|it| !(it.is_rumour && it.teller == teller && (counts || it.boat == boat)));
+        self.known.retain(|it| !(it.rumoured_by == Some(teller) && (counts || it.boat == boat)));
         if counts && self.known.iter().all(|known| known.boat != boat) {
-            self.hear(topology, teller, boat, claim);
-            self.known.iter_mut().for_each(|known| known.is_rumour |= known.boat == boat);
+            self.hear(topology, boat, claim);
+            self.known.iter_mut().filter(|it| it.boat == boat).for_each(|it| it.rumoured_by = Some(teller));
         }
     }
 
     /// The boats that are to get a chunk by nobody's word but their own.
     pub fn rumour_tellers(&self) -> impl Iterator<Item = BoatId> {
-        self.known.iter().filter(|known| known.is_rumour).map(|known| known.teller)
+        self.known.iter().filter_map(|known| known.rumoured_by)
     }
 
     /// Bids, claims or withdraws, by what is known now.
@@ -167,11 +165,6 @@ impl Election {
     /// The other boats that will send, as far as we know.
     pub fn winners(&self) -> impl Iterator<Item = (BoatId, Claim)> {
         self.known.iter().filter(|known| known.stands).map(|known| (known.boat, known.claim))
-    }
-
-    /// The boats whose claims came only at second hand, each with its teller.
-    pub fn hearsay(&self) -> impl Iterator<Item = (BoatId, BoatId)> {
-        self.known.iter().filter(|known| known.teller != known.boat).map(|known| (known.boat, known.teller))
     }
 
     /// The winner that is likeliest to slow us, even if we share no neighbour.
@@ -217,7 +210,8 @@ impl Election {
         let matters = |it: &&Known| {
             it.is_neighbour || it.is_interferer || topology.peers.iter().any(|peer| peer.hears(it.boat))
         };
-        let mut known: Vec<_> = self.known.iter().filter(|it| !it.is_rumour).filter(matters).collect();
+        let mut known: Vec<_> =
+            self.known.iter().filter(|it| it.rumoured_by.is_none()).filter(matters).collect();
         known.sort_by_key(|it| {
             Reverse((it.is_neighbour && it.stands, it.is_neighbour && self.is_news(it.changed), it.changed))
         });

@@ -28,7 +28,7 @@ impl Boat {
 
     fn hear(&mut self, boat: u16, score: u16, revision: u8, is_claimed: bool) {
         let claim = Claim { score, state: ClaimState { revision, is_claimed }, ..Claim::default() };
-        self.election.hear(&self.topology, BoatId(boat), BoatId(boat), claim);
+        self.election.hear(&self.topology, BoatId(boat), claim);
     }
 
     /// How many beacons it sends in this step, if it lacks the first so many chunks.
@@ -72,7 +72,7 @@ fn winners(fleet: &[(u16, u16)]) -> Vec<usize> {
                     .filter(|peer| usize::from(peer.id.0) == from)
                     .for_each(|peer| peer.bid = own.score);
                 for &(boat, claim) in repeated.iter().chain(&[(BoatId(from as u16), own)]) {
-                    election.hear(topology, boat, boat, claim);
+                    election.hear(topology, boat, claim);
                 }
             }
         }
@@ -172,7 +172,7 @@ fn a_boats_own_claim_is_said_again_for_an_echo_that_is_stale_or_altered_and_not_
         boat.decide(8, None);
         let mut echo = boat.election.own;
         alter(&mut echo);
-        boat.election.hear(&boat.topology, BoatId(1), BoatId(5), echo);
+        boat.election.hear(&boat.topology, BoatId(5), echo);
         (boat.election.own.state.revision, boat.beacons(8, 0) > 1.0)
     };
     assert_eq!(after_echo(|_| {}), (1, false));
@@ -208,12 +208,7 @@ fn neighbours_share_the_echo_of_a_claim_or_a_withdrawal_while_it_is_news() {
 fn a_boat_between_two_hidden_winners_keeps_saying_so_if_it_needs_what_either_sends() {
     let mut boat = bystander();
     boat.hear(1, 500, 1, true);
-    boat.election.hear(
-        &boat.topology,
-        BoatId(2),
-        BoatId(2),
-        Claim { chunk: 5, ..boat.election.known[0].claim },
-    );
+    boat.election.hear(&boat.topology, BoatId(2), Claim { chunk: 5, ..boat.election.known[0].claim });
     assert_eq!([0, 1].map(|lacks| boat.beacons(9, lacks)), [0.0, Config::default().clash_beacons]);
 }
 
@@ -303,21 +298,6 @@ fn beside_a_stronger_sender_a_claim_must_bring_twice_what_it_spoils_and_a_fifth_
     };
     assert!(claims(5, 2, 0) && !claims(3, 2, 0));
     assert!(claims(1, 0, 3) && !claims(1, 0, 5));
-}
-
-#[test]
-fn a_claim_is_hearsay_until_its_owner_is_heard_to_make_it() {
-    let (mut boat, state) = (bystander(), ClaimState { revision: 1, is_claimed: true });
-    let tellers = [(2, 500), (3, 500), (1, 400), (1, 500)].map(|(teller, score)| {
-        boat.election.hear(
-            &boat.topology,
-            BoatId(teller),
-            BoatId(1),
-            Claim { score, state, ..Claim::default() },
-        );
-        boat.election.hearsay().next().map(|(_, teller)| teller.0)
-    });
-    assert_eq!(tellers, [Some(2), Some(2), Some(2), None]);
 }
 
 #[test]
