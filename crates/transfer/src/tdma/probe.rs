@@ -200,6 +200,9 @@ impl Probe {
         // If the radio is slower than we thought, earlier batches are still in its queue.
         // A quicker one is not believed yet, or one false timing would leave no air for the true ones.
         let frame_time = self.coordinator.frame_time().max(self.coordinator.limits.nominal);
+        // If no timing comes, others may be taking so much air that the queue is full, and drops our requests for one.
+        let is_unanswered = !self.coordinator.is_timed() && batch.end > 2 * u16::from(BATCH);
+        let frame_time = frame_time * if is_unanswered { 2 } else { 1 };
         let time_for = |frames: usize| frame_time.mul_f64(frames as f64 * 1.01 * cx.radio.slowdown());
         self.wake_at = (cx.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
         self.sent = batch.end;
