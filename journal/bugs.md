@@ -487,7 +487,14 @@ Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#
 ## The search for attacks
 
 [A search](63-a-search-for-attacks.md) found that one captured boat can stop a release on a channel. That entry lists each wrong rule, and the tests are in `the_best_attacks_stay_mended`.
-They are mended only with `signed_talk`, which is off by default. With it, two attacks still slow a small release by 45 to 80% in some places.
+Signed talk mends them, and [is now always on](68-signed-talk-always.md). That entry has the attacks that later searches found, and the work turned up these too:
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A signature was not charged to its frame's share of the air | A crowd's hellos took half as much again | It is | `a_difference_that_lasts_costs_a_crowd_little_air` |
+| A boat learnt keys only from every fourth greeting | A passing boat was noticed too late, and one that restarted in a crowd would have been deaf for minutes | It asks for them | The simulator's test of a passing boat |
+| Relays that always send together were never heard clearly by their parent, and so counted as leaves | 5% on a thin fleet | Winning a round is enough | `no_relay_on_a_thin_fleet_sends_every_chunk_twice`, by chance |
+| Amid attackers, a probe overfilled the radio's queue, which dropped every request for a timing | The schedule began after 60 s, with rounds three times too long | It slows down until a timing comes | None yet |
 
 ## The wider swarm
 

@@ -16,7 +16,7 @@ const UNPROVEN_SLEW: u64 = SETTLED_SLEW / 2;
 const SETTLING_ROUNDS: u8 = 5;
 /// The clock leaps only if, in one round, more than one beacon in this many was too far ahead.
 const OUTVOTED: usize = 3;
-/// And only to where this many of them agree, since each altered one says something else.
+/// And only to where this many of them agree, which takes two boats or a proven one.
 const AGREEING: usize = 3;
 const LEADS_KEPT: usize = 32;
 

@@ -23,7 +23,7 @@ const LUCKY: f64 = 0.84;
 const FEWEST_DELIVERIES: usize = 4;
 /// Frames are paced this much slower than measured, so that the radio's queue stays empty.
 const SLACK: f64 = 0.001;
-/// A timing below this share of the nominal, and of the median, has been altered. Too slow a pace only wastes air,
+/// A timing below this share of the nominal, and of the median, is false. Too slow a pace only wastes air,
 /// but too quick a one fills every queue, drowns the elections, and leaves no way to take a better timing.
 const TOO_QUICK: f64 = 0.9;
 /// The error of one timing, with 10 ms of jitter.

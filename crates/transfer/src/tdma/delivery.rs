@@ -75,7 +75,7 @@ impl Delivery {
 #[derive(Default)]
 pub(super) struct WorstDelivery {
     here: Option<Fraction>,
-    /// The two worst figures from further out in this round. The second counts, since the first may be altered.
+    /// The two worst figures from further out in this round. The second counts, since the first may be false.
     told: [Option<Fraction>; 2],
     /// The boat that gave the worst, unless it has proven itself. It cannot give the second too.
     teller: Option<BoatId>,
