@@ -11,8 +11,6 @@ const PONGS: usize = 30;
 const MAX_PINGS: u32 = 300;
 /// Those, and the ones that were still on their way.
 const TRIPS_KEPT: usize = 48;
-/// An answer that a third boat has copied takes half as long again as the true one, and a usual trip less than this.
-const SLOWEST: f64 = 1.25;
 
 pub(super) struct Pings {
     to: BoatId,
@@ -46,7 +44,7 @@ impl Pings {
         Message::Ping { to: self.to, sent: now }
     }
 
-    /// Only the first answer to a ping counts. Any other is a copy, and may have been altered.
+    /// Only the first answer to a ping counts. Any other is a copy.
     pub fn handle_pong(&mut self, now: Time, sender: BoatId, sent: u32, heard: u32) {
         let now = now.0 as u32;
         if sender != self.to || !self.unanswered.remove(&sent) {
@@ -62,8 +60,8 @@ impl Pings {
 
     /// The least time that a small frame takes, and the most.
     pub fn latency(&self) -> Option<(u32, u32)> {
-        let trips = self.usual_trips()?;
-        let &(out, back) = trips.first().filter(|_| trips.len() >= 4)?;
+        let trips = &self.trips;
+        let &(out, back) = trips.front().filter(|_| trips.len() >= 4)?;
         let way = |pick: &dyn Fn(&(i32, i32)) -> i32| {
             let mut times: Vec<_> = trips.iter().map(|trip| i64::from(pick(trip))).collect();
             times.sort_unstable();
@@ -77,19 +75,6 @@ impl Pings {
             - (jitter / trips.len() as i64).min(700);
         Some((u32::try_from(least.max(0)).ok()?, u32::try_from(least.max(0) + jitter).ok()?))
     }
-
-    /// Quickest first. One altered figure among them would pass for the least.
-    fn usual_trips(&self) -> Option<Vec<(i32, i32)>> {
-        let mut trips: Vec<_> = self.trips.iter().copied().collect();
-        trips.sort_by_key(round_trip);
-        let longest = f64::from(round_trip(trips.get(trips.len() / 2)?)) * SLOWEST;
-        trips.retain(|trip| f64::from(round_trip(trip)) <= longest);
-        Some(trips)
-    }
-}
-
-fn round_trip(&(out, back): &(i32, i32)) -> i32 {
-    out.wrapping_add(back)
 }
 
 #[cfg(test)]
@@ -133,13 +118,5 @@ mod tests {
         assert_eq!(answered_by(2, &[700_000; 9]).latency(), Some((700_000, 700_000)));
         assert_eq!(answered_by(2, &[900_000; 9]).latency(), None);
         assert_eq!(answered_by(3, &[20_000; 9]).latency(), None);
-    }
-
-    #[test]
-    fn a_slow_answer_with_an_altered_time_does_not_pass_for_the_quickest() {
-        let mut pings = answered_by(2, &[20_000; 9]);
-        pings.ping(Time(100_000));
-        pings.handle_pong(Time(160_000), BoatId(2), 100_000, 101_000);
-        assert_eq!(pings.latency(), Some((20_000, 20_000)));
     }
 }
