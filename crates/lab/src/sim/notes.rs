@@ -106,8 +106,14 @@ impl Notebook {
     }
 
     pub fn decoded(&mut self, now: Micros, chunk: &ChunkRef) {
-        self.chunks.insert(stream_id(chunk.release.id(), chunk.part).chunk(chunk.number));
-        self.write(now, Note::CHUNK, [("chunk", chunk.number.into())]);
+        let stream = stream_id(chunk.release.id(), chunk.part);
+        self.chunks.insert(stream.chunk(chunk.number));
+        let (version, stream) = (chunk.release.version.0.into(), stream.0.into());
+        self.write(
+            now,
+            Note::CHUNK,
+            [("chunk", chunk.number.into()), ("version", version), ("stream", stream)],
+        );
     }
 
     /// For when the boat stops, starts or has its disk replaced: the time in between is no part of its traffic.

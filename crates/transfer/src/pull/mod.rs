@@ -155,7 +155,14 @@ impl Pull {
         // A few more, since chance counts for most in a short answer.
         answer.left =
             answer.left.max((f64::from(ask.missing.min(code.needed)) * self.config.margin) as u32 + 3);
-        note!(cx, "pull_answer", "", chunk = ask.chunk.number, symbols = answer.left);
+        note!(
+            cx,
+            "pull_answer",
+            "",
+            stream = ask.chunk.stream.0,
+            chunk = ask.chunk.number,
+            symbols = answer.left
+        );
     }
 
     pub fn ask_for(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId) {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Time};
+use driftnet_base::{BoatId, Fraction, Time};
 
 /// The slew in one round, once a boat has settled in: several times what two clocks drift apart.
 const SETTLED_SLEW: u64 = 3000;
@@ -77,7 +77,9 @@ impl Clock {
     }
 
     /// Leaps if the neighbours have outvoted it, as when an island comes back with a clock that ran faster.
-    pub fn end_round(&mut self, delay: u64) {
+    /// Rests make a round longer, and the clocks drift further apart in it.
+    pub fn end_round(&mut self, delay: u64, duty: Fraction) {
+        let settled = (SETTLED_SLEW as f64 / duty.get()) as u64;
         self.leads.sort_unstable();
         let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1].0 - leads[0].0 <= delay);
         *self = match agreed.filter(|_| self.refused * OUTVOTED > self.heard) {
@@ -85,7 +87,7 @@ impl Clock {
             None if self.settles_in > 1 => {
                 Self { settles_in: self.settles_in - 1, ..Self::with_slew(self.offset, self.slew) }
             }
-            None => Self::with_slew(self.offset, 0),
+            None => Self::with_slew(self.offset, settled),
         };
     }
 }
@@ -100,7 +102,7 @@ mod tests {
     fn after(beacons: &[u64]) -> u64 {
         let mut clock = Clock::new(Time(0), 0, 0);
         beacons.iter().for_each(|&at_least| _ = clock.sync(Time(0), None, at_least, true));
-        clock.end_round(DELAY);
+        clock.end_round(DELAY, Fraction::ONE);
         clock.read(Time(0))
     }
 
@@ -123,7 +125,7 @@ mod tests {
         let mut clock = Clock::new(Time(0), 0, DELAY);
         for round in 0..2 * SETTLING_ROUNDS {
             assert_eq!(clock.sync(Time(0), None, clock.read(Time(0)) + DELAY, true), round < SETTLING_ROUNDS);
-            clock.end_round(DELAY);
+            clock.end_round(DELAY, Fraction::ONE);
         }
     }
 
@@ -138,7 +140,7 @@ mod tests {
         let after = |witnesses: [u16; 3]| {
             let mut clock = Clock::new(Time(0), 0, 0);
             witnesses.into_iter().for_each(|boat| _ = clock.sync(Time(0), Some(BoatId(boat)), 900_000, true));
-            clock.end_round(DELAY);
+            clock.end_round(DELAY, Fraction::ONE);
             clock.read(Time(0))
         };
         assert_eq!([[1, 1, 1], [1, 1, 2]].map(after), [0, 900_000]);

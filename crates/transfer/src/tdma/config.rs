@@ -17,18 +17,12 @@ tuning! {
     /// At each end of a control slot, for late timers and clocks that disagree (journal 14).
     guard_us: u64 = 1600,
 
-    /// Under a cap, a run of symbols and the rest after it take at most this long together (journal 59).
-    capped_period_ms: u64 = 400,
-    /// Runs take this much of what the cap allows, which leaves the rest for talk (journal 67).
-    cap_fill: f64 = 0.96,
-    /// Two senders' clocks differ, so short runs hold the air for longer than they should. A cap that allows `n` frames in
-    /// ten seconds therefore leaves at least `(cap_scant_frames / n)²` of them unused (journal 67).
-    cap_scant_frames: f64 = 125.0,
-    /// Short rounds are much election. So with chunks of `n` symbols, at least `cap_scant_symbols / n` is unused (journal 67).
-    cap_scant_symbols: f64 = 32.0,
-    /// A round's first rests have room for this many more frames between them. Senders whose radios defer to each
-    /// other spill into those, until one of them stops (journal 67).
-    cap_spare_frames: f64 = 45.0,
+    /// Under a cap, a window and its rest take this long together. It should divide ten seconds (journal 69).
+    capped_period_ms: u64 = 1000,
+    /// Of what a cap allows in ten seconds, the windows leave this long or so many frames unused, whichever is more. That is
+    /// for talk in the rests, for clocks that differ, and for senders that defer to each other until one stops (journal 69).
+    cap_spare_ms: u64 = 250,
+    cap_spare_frames: u32 = 40,
 
     // The coordinator.
 

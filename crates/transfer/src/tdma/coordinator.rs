@@ -120,8 +120,12 @@ impl Coordinator {
         Duration::from_secs_f64(sum / count * (1.0 + SLACK + TIMING_ERROR / f64::sqrt(count)) / 1e6)
     }
 
-    pub fn frames_for_a_chunk(&self) -> u16 {
-        let needed = f64::from(self.limits.symbols) / self.planned_delivery();
+    fn frames_for_a_chunk(&self) -> u16 {
+        self.frames_for(self.limits.symbols)
+    }
+
+    pub fn frames_for(&self, symbols: u16) -> u16 {
+        let needed = f64::from(symbols) / self.planned_delivery();
         ((needed / (1.0 - self.margin().min(MOST_MARGIN))) as u16).saturating_add(1)
     }
 

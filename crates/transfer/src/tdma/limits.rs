@@ -3,7 +3,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use driftnet_base::{Fraction, MAX_DATAGRAM, Radio, StreamId, seconds};
+use driftnet_base::{Fraction, MAX_DATAGRAM, Radio, StreamId, millis, seconds};
 
 use super::{Config, Params, Schedule};
 use crate::Context;
@@ -49,9 +49,9 @@ impl Limits {
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
-        let duty = if radio.is_capped() { duty(radio, config, symbols) } else { Fraction::ONE };
-        let frames = f64::from(symbols) + if radio.is_capped() { 2.0 * config.cap_spare_frames } else { 0.0 };
-        let lease = seconds(config.lease_s).max(nominal.mul_f64(frames * LEASE_IN_CHUNKS / duty.get()));
+        let duty = if radio.is_capped() { duty(radio, config) } else { Fraction::ONE };
+        let chunks = nominal.mul_f64(f64::from(symbols) * LEASE_IN_CHUNKS / duty.get());
+        let lease = seconds(config.lease_s).max(chunks);
         Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
     }
 
@@ -86,12 +86,9 @@ impl Limits {
 }
 
 /// The share of the time that a schedule may use under a cap.
-fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
-    let frames = radio.share * CAP_WINDOW.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM));
-    let unused =
-        (config.cap_scant_frames / frames).powi(2).max(config.cap_scant_symbols / f64::from(symbols));
-    let fill = (1.0 - unused).min(config.cap_fill).max(LEAST_FILL);
-    Fraction::floor(radio.share * fill).max(Fraction(1))
+fn duty(radio: &Radio, config: &Config) -> Fraction {
+    let spare = millis(config.cap_spare_ms).max(radio.bare_airtime(MAX_DATAGRAM) * config.cap_spare_frames);
+    Fraction::nearest((radio.share - spare.div_duration_f64(CAP_WINDOW)).max(radio.share * LEAST_FILL))
 }
 
 #[cfg(test)]
@@ -137,14 +134,13 @@ mod tests {
     }
 
     #[test]
-    fn a_schedule_fills_less_of_a_cap_that_allows_few_frames_or_whose_chunks_are_small() {
-        let percent_filled = |bits_per_second, symbols| {
+    fn a_schedule_fills_less_of_a_cap_that_allows_few_frames() {
+        let percent_filled = |bits_per_second| {
             let radio = Radio { share: 0.5, bits_per_second, ..RADIO };
-            (duty(&radio, &Config::default(), symbols).get() / radio.share * 100.0) as u8
+            (duty(&radio, &Config::default()).get() / radio.share * 100.0) as u8
         };
-        assert!((92..=96).contains(&percent_filled(2_000_000, 1000)));
-        assert!((55..80).contains(&percent_filled(500_000, 1000)));
-        assert!((55..80).contains(&percent_filled(2_000_000, 100)));
-        assert!((30..=35).contains(&percent_filled(100_000, 1000)));
+        assert!((92..=96).contains(&percent_filled(2_000_000)));
+        assert!((70..85).contains(&percent_filled(500_000)));
+        assert!((30..=35).contains(&percent_filled(100_000)));
     }
 }

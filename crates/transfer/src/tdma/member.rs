@@ -15,6 +15,7 @@ use super::{
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
+    slow_start::SlowStart,
     timing::{Heard, Timing},
     topology::Topology,
     transmit::{self, Turn},
@@ -49,7 +50,6 @@ const TURNS_LET_PASS: u8 = 8;
 const VOLUNTEER_FOR: u8 = 2;
 /// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
 const STALLED_AFTER: u8 = 3;
-const STOPS_UNDER_A_CAP: f64 = 0.7;
 /// From this step on few claims change, so a boat that has one gets its symbols ready.
 const PREPARE_FROM: usize = 4;
 /// A round that we reach this late, in microseconds, was slept through.
@@ -223,6 +223,13 @@ impl Member {
                 topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
                 self.hear_backlog(cx, slot.into(), late.into());
             }
+            Message::AmILate { slot } if cx.radio.is_capped() => {
+                let is_late = transmit::answer(cx, Some(&self.timing), from, slot);
+                self.slow_sender = self.slow_sender.or(is_late.then_some(from));
+            }
+            Message::OnTime { sender, slot } if sender == cx.id => {
+                self.turn.iter_mut().for_each(|turn| turn.speed_up(slot.into()));
+            }
             _ => {}
         }
     }
@@ -317,6 +324,9 @@ impl Member {
         // Under a cap a batch seldom fits between two rests, so the probe's timing stands.
         let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
+        if let Some(turn) = self.turn.as_mut().filter(|_| cx.radio.is_capped()) {
+            turn.slow_start = Some(SlowStart::new(&self.timing.schedule));
+        }
 
         let Some(stream) = cx.chunks.stream(self.stream()).filter(|_| self.timing.advance(cx.now)) else {
             return false;
@@ -602,7 +612,7 @@ impl Member {
         }
         note!(cx, "collision", "slowed_by_an_interferer", late = late);
         let is_weaker = self.suspect.filter(|_| !self.is_slowed).map(|it| it.is_stronger);
-        if is_weaker.unwrap_or_else(|| cx.radio.is_capped() && cx.rng.f64() < STOPS_UNDER_A_CAP) {
+        if is_weaker.unwrap_or_else(|| cx.radio.is_capped() && cx.rng.bool()) {
             self.turn = None;
         }
         self.is_slowed = true;

@@ -41,6 +41,14 @@ pub enum Message {
         slot: u16,
         late: u8,
     },
+    /// Under a cap: this is queued behind my symbol for that slot. A few of you, say whether it came on time.
+    AmILate {
+        slot: u16,
+    },
+    OnTime {
+        sender: BoatId,
+        slot: u16,
+    },
 }
 
 impl Protocol for Message {

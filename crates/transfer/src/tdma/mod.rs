@@ -32,8 +32,10 @@ mod peer;
 mod plan;
 mod prediction;
 mod probe;
+mod rests;
 mod round;
 mod samples;
+mod slow_start;
 mod subtree;
 #[cfg(test)]
 pub(crate) mod testing;
@@ -231,6 +233,9 @@ impl Tdma {
             Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() && is_proven => {
                 self.give_way_to_probe(cx, from)
             }
+            &Message::AmILate { slot } if self.member.is_none() && cx.radio.is_capped() => {
+                transmit::answer(cx, None, from, slot);
+            }
             Message::Backlog { sender, .. }
                 if *sender == cx.id && !self.witnesses.heeds_complaint(from, cx.neighbours.count()) =>
             {
@@ -289,6 +294,7 @@ impl Tdma {
             cx,
             "schedule",
             how,
+            stream = stream.0,
             coordinator = coordinator.0,
             frames = params.frames,
             frame_time = params.frame_time,

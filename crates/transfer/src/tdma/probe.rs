@@ -20,6 +20,8 @@ use crate::{Class, Code, Context, Payload, SymbolId};
 pub(super) const BATCH: u8 = 40;
 /// A longer one would break the least cap by itself. So on a radio that slow, the nominal rate is believed.
 const LONGEST_CAPPED_BATCH: Duration = seconds(1);
+/// Under a cap batches go at under half the pace of a schedule, so there are only enough to time the radio.
+const MOST_CAPPED_SYMBOLS: u16 = 200;
 /// Batches deafen the first hop, so a lone relay at the second has this long to fetch the manifest from it, for
 /// each chunk that the manifest lists.
 const MANIFEST_FIRST: Duration = millis(30);
@@ -89,6 +91,8 @@ impl CachedEstimate {
 pub(super) struct Probe {
     chunk: ChunkId,
     code: Code,
+    /// The symbols that a listener is to get from the batches.
+    needed: u16,
     coordinator: Coordinator,
     pings: Pings,
     /// How many boats have not answered them.
@@ -124,6 +128,7 @@ impl Probe {
         Some(Self {
             chunk,
             code,
+            needed: if cx.radio.is_capped() { code.needed.min(MOST_CAPPED_SYMBOLS) } else { code.needed },
             coordinator,
             pings,
             unanswered: 0,
@@ -157,7 +162,7 @@ impl Probe {
         }
         self.wake_at = cx.now + PING_EVERY;
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
-        let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.code.needed;
+        let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.needed;
         if self.pings.are_enough() && self.pings.latency().is_none() && self.unanswered < MOST_UNANSWERED {
             let other = cx.rng.choice(cx.neighbours.iter().map(|(boat, _)| boat).collect::<Vec<_>>());
             (self.pings, self.unanswered) = (Pings::new(other.unwrap_or(cx.id)), self.unanswered + 1);
@@ -167,7 +172,7 @@ impl Probe {
             cx.broadcast(&self.pings.ping(cx.now));
             return true;
         }
-        let whole = self.coordinator.frames_for_a_chunk().min(self.code.length);
+        let whole = self.coordinator.frames_for(self.needed).min(self.code.length);
         // A short chunk has only a batch or two, whose timings may all be lost. It is then sent again.
         let whole = if self.coordinator.is_timed() { whole } else { (2 * whole).min(self.code.length) };
         let goes_on = !self.only_pings && self.sent < whole && cx.chunks.offers(self.chunk);

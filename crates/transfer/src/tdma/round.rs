@@ -8,12 +8,13 @@
 //! keeps. The open slots let records and reports through. The steps elect the next round's senders. A beacon takes a
 //! latency to arrive, so a few symbols fill the time between one step and the next.
 //!
-//! Under a cap there are more open slots, and every control slot is lengthened by a rest. All senders rest together, so
-//! a station that senses many of them is busy no longer than for one.
+//! Under a cap that layout is in air time, which stands still in the [rests](super::rests). They serve as the open slots.
 
 use std::ops::Range;
 
-use super::{Config, Params, Schedule};
+use driftnet_base::Fraction;
+
+use super::{Config, Params, Schedule, rests::Rests};
 
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
 /// than symbols do.
@@ -21,8 +22,6 @@ const BEACONS_A_FRAME: f64 = 9.0;
 /// The steps are tuned for rounds of this many frames. A shorter round loses less by a wrong choice, and has shorter ones.
 const USUAL_ROUND: f64 = 1000.0;
 const LEAST_SCALE: f64 = 0.75;
-/// Under a cap, two senders that defer to each other have found that out after this many runs.
-const EARLY_RESTS: usize = 3;
 /// A bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
 const FEWEST_STEPS: u32 = 5;
 
@@ -31,6 +30,9 @@ pub struct Round {
     pub params: Params,
     /// Symbols in the round, one to a slot.
     pub slots: u32,
+    rests: Rests,
+    /// The span and the control slots, in air time.
+    air: Range<u64>,
     control: Vec<ControlSlot>,
     /// The place of step 0 among them.
     first_step: usize,
@@ -46,8 +48,10 @@ impl Round {
     /// The round that `now` falls in, of a schedule that is within its limits.
     pub fn at(config: &Config, schedule: &Schedule, now: u64) -> Option<Self> {
         let params = schedule.next.filter(|next| now >= next.from).unwrap_or(schedule.params);
-        let length = Self::new(config, params, 0).length();
-        Some(Self::new(config, params, now - now.checked_sub(params.from)? % length))
+        let Self { rests, air, .. } = Self::new(config, params, 0);
+        let since =
+            now.checked_sub(params.from).map(|_| rests.air_time(now) - rests.air_time(params.from))?;
+        Some(Self::new(config, params, rests.air_time(now) - since % air.end))
     }
 
     fn new(config: &Config, params: Params, start: u64) -> Self {
@@ -56,10 +60,8 @@ impl Round {
         let steps_that_fit = (f64::from(params.frames) * config.election_share) as u32 / few.max(1);
         let steps = steps_that_fit.max(FEWEST_STEPS).min(config.steps as u32);
         let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
-        let duty = params.duty.get();
-        let run_ms =
-            if duty < 1.0 { config.capped_period_ms as f64 * duty } else { config.open_slot_every_ms as f64 };
-        let parts = body.min((f64::from(body) * frame as f64 / (run_ms * 1000.0)).ceil() as u32);
+        let runs = (f64::from(body) * frame as f64 / (config.open_slot_every_ms as f64 * 1000.0)).ceil();
+        let parts = if params.duty < Fraction::ONE { 1 } else { body.min(runs as u32) };
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
         let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(LEAST_SCALE, 1.0);
         let frames_of = |step| scale * if step == 0 { config.first_step_frames } else { config.step_frames };
@@ -69,58 +71,73 @@ impl Round {
             let begins = start + u64::from(slots_before) * frame + silent;
             let frames = frames * if config.signed_talk { config.signed_slots } else { 1.0 };
             let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
-            let run =
-                f64::from(slots_before - control.last().map_or(0, |last| last.slots_before)) * frame as f64;
-            let is_early = duty < 1.0 && control.len() < EARLY_RESTS;
-            let spare =
-                if is_early { config.cap_spare_frames * frame as f64 / EARLY_RESTS as f64 } else { 0.0 };
-            let rest = (run + spare) / duty - run;
-            let length = if slots_before >= body { air / duty + rest } else { air.max(rest) } as u64
-                + 2 * config.guard_us;
+            let length = air as u64 + 2 * config.guard_us;
             silent += length;
             control.push(ControlSlot { span: begins..begins + length, slots_before });
         }
         let (slots, first_step) = (body + few * steps, parts as usize - 1);
-        let span = start..start + u64::from(slots) * frame + silent;
-        Self { span, params, slots, control, first_step, guard: config.guard_us }
+        let air = start..start + u64::from(slots) * frame + silent;
+        let rests = Rests::new(config.capped_period_ms, params.duty);
+        let span = rests.clock(air.start)..rests.clock(air.end);
+        Self { span, params, slots, rests, air, control, first_step, guard: config.guard_us }
     }
 
+    /// On average, since one round may have a rest more than the next.
     pub fn length(&self) -> u64 {
-        self.span.end - self.span.start
+        ((self.air.end - self.air.start) as f64 / self.params.duty.get()) as u64
     }
 
-    /// The mean number of symbols between two control slots.
-    pub fn usual_run(&self) -> u32 {
-        self.slots / self.control.len() as u32
+    /// When so many more rounds will have followed this one.
+    pub fn end_after(&self, rounds: u64) -> u64 {
+        self.rests.clock(self.air.end + rounds * (self.air.end - self.air.start))
     }
 
-    /// When it is safe to speak in each control slot.
+    /// When it is safe to speak in each control slot and rest.
     pub fn control_slots(&self) -> impl Iterator<Item = Range<u64>> {
-        self.control.iter().map(|slot| slot.span.start + self.guard..slot.span.end - self.guard)
+        let rests = self.rests.within(&self.span).map(|rest| rest.start + self.guard..rest.end - self.guard);
+        let mut slots: Vec<_> = self.control.iter().map(|slot| self.safe_part(slot)).collect();
+        slots.extend(rests.filter(|rest| !rest.is_empty()));
+        slots.sort_by_key(|slot| slot.start);
+        slots.into_iter()
     }
 
     /// The same for the steps of the election.
     pub fn steps(&self) -> impl Iterator<Item = Range<u64>> {
-        self.control_slots().skip(self.first_step)
+        self.control[self.first_step..].iter().map(|slot| self.safe_part(slot))
+    }
+
+    /// Like a symbol, a control slot that begins before a rest runs on into it, and the next window is that much emptier.
+    fn safe_part(&self, ControlSlot { span, .. }: &ControlSlot) -> Range<u64> {
+        let start = self.rests.clock(span.start);
+        start + self.guard..start + (span.end - span.start) - self.guard
     }
 
     /// When a slot's symbol should go on the air, and when the run of symbols that it is in begins.
     pub fn slot(&self, slot: u32) -> (u64, u64) {
         let (begins, first) = self.run_after(|control| control.slots_before <= slot);
-        (begins + u64::from(slot - first) * u64::from(self.params.frame_time), begins)
+        let due = self.rests.clock(begins + u64::from(slot - first) * u64::from(self.params.frame_time));
+        (due, self.rests.clock(begins).max(self.rests.resumed(due)))
     }
 
     /// The slot that is on the air at `now`, or the next one if none is.
     pub fn slot_at(&self, now: u64) -> u32 {
+        let ahead = if self.rests.is_resting(now) { self.params.frame_time } else { 0 };
+        let now = self.rests.air_time(now) + u64::from(ahead);
         let (begins, first) = self.run_after(|control| control.span.start <= now);
         let since = now.saturating_sub(begins) / u64::from(self.params.frame_time);
         (u64::from(first) + since).min(self.slots.into()) as u32
     }
 
+    /// The slots that went before this one since the last rest, or in the whole round if it has none.
+    pub fn since_rest(&self, slot: u32) -> u32 {
+        let rest = self.rests.resumed(self.slot(slot).0).saturating_sub(1);
+        slot.saturating_sub(if rest > self.span.start { self.slot_at(rest) } else { 0 })
+    }
+
     /// The number of the symbol that a slot carries. It counts on from round to round, so no listener is sent the same
     /// symbol twice, and a symbol's number tells when it should have been sent.
     pub fn symbol(&self, slot: u32, code_length: u16) -> u16 {
-        ((self.span.start / u64::from(self.params.frame_time) + u64::from(slot)) % u64::from(code_length))
+        ((self.air.start / u64::from(self.params.frame_time) + u64::from(slot)) % u64::from(code_length))
             as u16
     }
 
@@ -132,7 +149,7 @@ impl Round {
     /// The start and the first slot of the run of symbols that follows the last control slot which `has_passed`.
     fn run_after(&self, has_passed: impl FnMut(&&ControlSlot) -> bool) -> (u64, u32) {
         let before = self.control.iter().rfind(has_passed);
-        before.map_or((self.span.start, 0), |control| (control.span.end, control.slots_before))
+        before.map_or((self.air.start, 0), |control| (control.span.end, control.slots_before))
     }
 }
 
@@ -193,11 +210,14 @@ mod tests {
     }
 
     #[test]
-    fn under_a_cap_a_round_rests_often_and_for_long_enough() {
-        let params = Params { duty: Fraction::floor(0.25), ..PARAMS };
-        let round = Round::at(&Config::default(), &Schedule { params, ..SCHEDULE }, 0).unwrap();
-        let air = |slots| u64::from(slots * PARAMS.frame_time);
-        assert!((4..6).contains(&(round.length() / air(round.slots))));
-        assert!((50_000..=100_000).contains(&air(round.usual_run())));
+    fn under_a_cap_any_ten_seconds_hold_the_same_number_of_slots() {
+        let schedule = Schedule { params: Params { duty: Fraction::floor(0.25), ..PARAMS }, ..SCHEDULE };
+        let at = |now| Round::at(&Config::default(), &schedule, now).unwrap();
+        let rounds = std::iter::successors(Some(at(0)), |round| Some(at(round.span.end))).take(5);
+        let due: Vec<_> = rounds.flat_map(|it| (0..it.slots).map(move |slot| it.slot(slot).0)).collect();
+        let within = |start: &u64| due.iter().filter(|at| (*start..start + 10_000_000).contains(at)).count();
+        let most = due.iter().map(within).max().unwrap() as u64 * u64::from(PARAMS.frame_time);
+        assert!((2_300_000..2_500_000).contains(&most), "{most}");
+        assert_eq!(at(0).end_after(1), at(at(0).span.end).span.end);
     }
 }

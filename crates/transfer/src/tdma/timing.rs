@@ -136,7 +136,7 @@ impl Timing {
 
     /// Moves on to the round that the clock is now in. Returns whether the schedule goes on.
     pub fn advance(&mut self, now: Time) -> bool {
-        self.clock.end_round(self.schedule.params.delay.into());
+        self.clock.end_round(self.schedule.params.delay.into(), self.schedule.params.duty);
         let reads = self.clock.read(now);
         if let Some(next) = self.schedule.next.take_if(|next| reads >= next.from) {
             self.schedule.params = next;
@@ -159,7 +159,8 @@ impl Timing {
             let is_urgent = air(new) > air(&self.schedule.params) * URGENT;
             self.schedule.next.is_none() && age >= if is_urgent { FIRST_CHANGE } else { 2 * FIRST_CHANGE }
         };
-        let change = coordinator.revise(&self.schedule.params, end + notice * length).filter(may_change);
+        let change =
+            coordinator.revise(&self.schedule.params, self.round.end_after(notice)).filter(may_change);
         if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
             self.schedule.next = self.schedule.next.or(change);
             (self.schedule.expires, self.news) = (self.limits.expiry(self.clock.read(now)), NEWS_FOR);

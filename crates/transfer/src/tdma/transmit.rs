@@ -3,7 +3,14 @@
 
 use driftnet_base::{BoatId, Fraction, StreamId, XorSet};
 
-use super::{Message, plan::Plan, probe::BATCH, round::Round, timing::Timing};
+use super::{
+    Message,
+    plan::Plan,
+    probe::BATCH,
+    round::Round,
+    slow_start::{self, SlowStart},
+    timing::Timing,
+};
 use crate::{Context, SymbolId};
 
 /// Symbols are prepared this many slots before they are due.
@@ -23,10 +30,8 @@ const UNHEARD: f64 = 1.3;
 const BACKLOG: u32 = 4;
 const MAX_BACKLOG: u32 = 128;
 const COMPLAINERS: f64 = 0.5;
-/// Under a cap a run is only a few symbols long, and every late one counts against the cap. So a sender is told
-/// once it is late by one part in this many of a run.
-const CAPPED_RUN_PARTS: u32 = 6;
-const CAPPED_COMPLAINERS: f64 = 1.5;
+/// About this many listeners answer a sender that asks whether it is late.
+const ANSWERERS: f64 = 2.0;
 
 pub(super) struct Turn {
     stream: StreamId,
@@ -41,6 +46,8 @@ pub(super) struct Turn {
     /// The slots that others' frames have taken, and the part of one that is still to be left empty for them.
     taken: f64,
     owed: f64,
+    /// Under a cap.
+    pub slow_start: Option<SlowStart>,
     pub has_sent: bool,
     /// On the schedule's clock.
     pub wake_at: u64,
@@ -61,9 +68,9 @@ impl Turn {
             *ends += share.frames * stretch;
             Some(Part { chunk: share.chunk, xor, ends: *ends })
         });
-        let (parts, (slot, batch_end, resumed, taken, owed, has_sent, wake_at)) =
+        let (parts, (slot, batch_end, resumed, taken, owed, slow_start, has_sent, wake_at)) =
             (parts.collect(), Default::default());
-        Self { stream, parts, slot, is_timed, batch_end, resumed, taken, owed, has_sent, wake_at }
+        Self { stream, parts, slot, is_timed, batch_end, resumed, taken, owed, slow_start, has_sent, wake_at }
     }
 
     /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
@@ -76,7 +83,16 @@ impl Turn {
         }
         self.slot += late;
         self.resumed = self.slot;
-        is_shared(round, late, since)
+        let was_starting = self.slow_start.as_ref().is_some_and(|start| !start.is_over);
+        self.slow_start.iter_mut().for_each(SlowStart::start_again);
+        was_starting || is_shared(late, since)
+    }
+
+    /// A listener heard `slot` on time.
+    pub fn speed_up(&mut self, slot: u32) {
+        if let Some(start) = self.slow_start.as_mut().filter(|_| (self.resumed..self.slot).contains(&slot)) {
+            start.is_over = true;
+        }
     }
 
     /// A neighbour's frame took so many slots of the air. Leaving as many empty keeps the radio's queue short.
@@ -116,6 +132,10 @@ impl Turn {
             if now < self.wake_at {
                 return true;
             }
+            if self.slow_start.as_mut().is_some_and(|start| !start.allows(round, self.slot)) {
+                self.skip_to(self.slot + 1);
+                continue;
+            }
             let Some(symbol) = self.prepare(cx, round, self.slot).filter(|_| !cx.air.is_quiet_period())
             else {
                 (self.batch_end, self.wake_at) = (self.slot, now.max(due) + frame);
@@ -134,6 +154,9 @@ impl Turn {
         let vouchers = cx.air.send_symbol(None, symbol).saturating_sub(1);
         self.prepare(cx, round, self.slot + PREPARE_AHEAD);
         self.skip_to(self.slot + vouchers);
+        if self.slow_start.as_mut().is_some_and(|start| start.sent(round, self.slot)) {
+            cx.broadcast(&Message::AmILate { slot: self.slot as u16 });
+        }
         (self.slot, self.has_sent) = (self.slot + 1, true);
         if self.slot == self.batch_end {
             cx.broadcast(&Message::TimeBatch { last: symbol.number });
@@ -158,30 +181,45 @@ pub(super) fn check_pace(
     number: u16,
     code_length: u16,
 ) -> Option<bool> {
-    let round = &timing.round;
-    let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
-    let (due, slot) = (round.slot_at(left_the_air), round.slot_of(number, code_length));
-    let (late, tolerated, complainers) = if round.params.duty < Fraction::ONE {
-        // Slots stand still in a rest, so a symbol that spills into one is judged by the time.
-        let late = left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time);
-        (
-            late.saturating_sub(1) as u32,
-            (round.usual_run() / CAPPED_RUN_PARTS).clamp(1, BACKLOG),
-            CAPPED_COMPLAINERS,
-        )
-    } else {
-        (due.saturating_sub(slot + 1), BACKLOG, COMPLAINERS)
-    };
-    let is_late = (tolerated..MAX_BACKLOG).contains(&late);
-    if is_late && cx.speaks(complainers) {
-        cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late: late as u8 + 1 });
+    let slot = timing.round.slot_of(number, code_length);
+    let (due, late) = lateness(cx, timing, slot);
+    if let Some(late) = late.filter(|_| cx.speaks(COMPLAINERS)) {
+        cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late });
     }
-    (slot <= due + u32::from(BATCH) + 4 * BACKLOG).then_some(is_late && is_shared(round, late + 1, slot))
+    (slot <= due + u32::from(BATCH) + 4 * BACKLOG)
+        .then_some(late.is_some_and(|late| is_shared(late.into(), slot)))
 }
 
-/// Whether a turn that is so `late` after so many `slots` is sharing the air with another. A rest empties the queue,
-/// so under a cap a backlog never has long to grow.
-fn is_shared(round: &Round, late: u32, slots: u32) -> bool {
-    let slots = if round.params.duty < Fraction::ONE { slots.min(round.usual_run()) / 2 } else { slots };
+/// A listener's answer to a sender in its [slow start](super::slow_start). Returns whether it is late. A boat that has
+/// yet to join cannot tell, and needs the symbols in order to join.
+pub(super) fn answer(cx: &mut Context, timing: Option<&Timing>, sender: BoatId, slot: u16) -> bool {
+    let late = timing.and_then(|timing| lateness(cx, timing, slot.into()).1);
+    if cx.speaks(ANSWERERS) {
+        cx.broadcast(&late.map_or(Message::OnTime { sender, slot }, |late| Message::Backlog {
+            sender,
+            slot,
+            late,
+        }));
+    }
+    late.is_some()
+}
+
+/// For a frame that arrives now: the slot in which it left the air, and how many slots that is after its own, if too many.
+fn lateness(cx: &Context, timing: &Timing, slot: u32) -> (u32, Option<u8>) {
+    let round = &timing.round;
+    let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
+    let due = round.slot_at(left_the_air);
+    let (late, tolerated) = if round.params.duty < Fraction::ONE {
+        // Slots stand still in a rest, so a frame that spills into one is judged by the time.
+        let late = left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time);
+        (late as u32, slow_start::late_slots(&round.params))
+    } else {
+        (due.saturating_sub(slot), BACKLOG)
+    };
+    (due, (tolerated < late && late <= MAX_BACKLOG).then_some(late as u8))
+}
+
+/// Whether a turn that is so `late`, so many `slots` after its queue was empty, is sharing the air with another.
+fn is_shared(late: u32, slots: u32) -> bool {
     f64::from(late) > SHARING * f64::from(slots)
 }

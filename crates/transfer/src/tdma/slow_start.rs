@@ -1,0 +1,65 @@
+//! Under a cap, two senders whose radios defer to each other would hold the air for two windows instead of one. Neither
+//! can tell, so a turn starts slowly: a short burst, and then a pause until a listener says that it came on time. All
+//! senders burst in the same slots. A turn goes back to that when a listener says that a symbol came late, and gives up
+//! after a few tries. So a lost message costs time, and never much air.
+
+use super::{Params, Schedule, round::Round};
+
+/// In microseconds. A frame that is this late has waited for another sender, and not for a little talk.
+const LATE: u32 = 26_000;
+/// So many senders' bursts fit between the start of one and the next.
+const SENDERS: u32 = 3;
+/// The sender asks after each of the last few symbols of a burst.
+const ASKS: u32 = 2;
+/// Each burst uses one, and so does each complaint, since either may have spilt into a rest.
+const TRIES: u8 = 4;
+
+pub(super) struct SlowStart {
+    pub is_over: bool,
+    /// The symbols in a burst, and those of this one that are still to go.
+    burst: u32,
+    left: u32,
+    tries: u8,
+    /// When the last burst's answers should have come, on the schedule's clock.
+    answered_at: u64,
+}
+
+/// By how many slots a frame is late if it has waited for another sender. A radio's queue holds twice the most.
+pub(super) fn late_slots(params: &Params) -> u32 {
+    (LATE / params.frame_time).clamp(1, 32)
+}
+
+impl SlowStart {
+    /// A burst that takes turns with another ends late by its own length, of which jitter may hide some.
+    pub fn new(Schedule { params, latency, .. }: &Schedule) -> Self {
+        let jitter = params.delay.saturating_sub(*latency).min(4 * LATE) / params.frame_time;
+        let burst = late_slots(params) * 5 / 4 + ASKS + jitter;
+        Self { is_over: false, burst, left: 0, tries: TRIES, answered_at: 0 }
+    }
+
+    pub fn start_again(&mut self) {
+        (self.is_over, self.left, self.tries) = (false, 0, self.tries.saturating_sub(1));
+    }
+
+    /// Whether the slot may be used.
+    pub fn allows(&mut self, round: &Round, slot: u32) -> bool {
+        if !self.is_over && self.left == 0 && self.tries > 0 && self.may_burst(round, slot) {
+            (self.left, self.tries) = (self.burst, self.tries - 1);
+        }
+        self.is_over || self.left > 0
+    }
+
+    /// A rest would empty the queue in the middle of a burst, so one begins only where it has room, or has all there is.
+    fn may_burst(&self, round: &Round, slot: u32) -> bool {
+        let place = round.since_rest(slot);
+        let has_room = round.since_rest(slot + self.burst) == place + self.burst || place == 0 && slot > 0;
+        has_room && place.is_multiple_of(SENDERS * self.burst) && round.slot(slot).0 >= self.answered_at
+    }
+
+    /// Call for each symbol that goes. Returns whether to ask if it came on time.
+    pub fn sent(&mut self, round: &Round, slot: u32) -> bool {
+        self.left = self.left.saturating_sub(1);
+        self.answered_at = round.slot(slot).0 + 2 * u64::from(round.params.delay);
+        !self.is_over && self.left < ASKS
+    }
+}
