@@ -29,6 +29,9 @@ pub struct ChunkId {
 }
 
 impl StreamId {
+    /// No part of any release has this number.
+    pub const NONE: Self = Self(u32::MAX);
+
     pub fn chunk(self, number: u16) -> ChunkId {
         ChunkId { stream: self, number }
     }

@@ -2,6 +2,10 @@
 
 use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, XorSet};
 
+const FEWEST_SYMBOLS: u16 = 50;
+/// In chunks: about 7 MB on a channel.
+const SMALL_DELTA: u16 = 16;
+
 /// The node's chunk table, read-only.
 pub trait Chunks {
     fn stream(&self, id: StreamId) -> Option<&Stream>;
@@ -52,6 +56,22 @@ pub struct Stream {
     /// The chunks that are verified and on disk.
     pub have: BitSet,
     pub want: BitSet,
+}
+
+impl Stream {
+    /// Whether its chunks are long enough to be worth a round, and to time the radio with.
+    pub(crate) fn fills_a_round(&self) -> bool {
+        self.layout.usual.needed >= FEWEST_SYMBOLS
+    }
+
+    /// Whether it can do without a TDMA schedule of its own, and ride in any other.
+    pub(crate) fn can_be_a_guest(&self) -> bool {
+        self.fills_a_round() && !self.is_large_delta()
+    }
+
+    pub(crate) fn is_large_delta(&self) -> bool {
+        self.is_delta && self.layout.chunks > SMALL_DELTA
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

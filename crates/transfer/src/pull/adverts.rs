@@ -10,8 +10,6 @@ use crate::{Class, Context, Payload};
 
 /// Longer than the gap between a wanting neighbour's adverts, with a few lost.
 const DEMAND_LASTS: Duration = seconds(20);
-/// A boat that is far behind advertises only the stream that is moving. So the others are remembered this much longer.
-const REMEMBERED: Duration = seconds(100);
 /// New names cost nothing to make up, so they hasten the adverts only this often.
 const MEET_EVERY: Duration = seconds(30);
 /// With no more neighbours than this, one that agrees with us cannot speak for us, since it hears different boats.
@@ -62,11 +60,6 @@ impl Adverts {
         }
     }
 
-    /// Whether no neighbour has lately wanted any other stream.
-    pub fn is_only_demand(&self, stream: StreamId) -> bool {
-        self.demand.keys().all(|&other| other == stream)
-    }
-
     /// `is_useful` says whether the advert offers a chunk that this boat wants.
     pub fn hear(&mut self, cx: &mut Context, from: BoatId, advert: &Advert, is_useful: bool) {
         let Some(own) = cx.chunks.stream(advert.stream) else { return };
@@ -90,7 +83,7 @@ impl Adverts {
     }
 
     pub fn poll(&mut self, cx: &mut Context, shared: Shared, is_answering: bool) {
-        if self.withheld.take_if(|stream| !shared.rests(*stream)).is_some() {
+        if self.withheld.take_if(|stream| !shared.rests(cx, *stream)).is_some() {
             self.hasten(cx);
         }
         let period = cx.air.period(Class::Advert, USUAL_SIZE);
@@ -98,7 +91,7 @@ impl Adverts {
             return;
         }
         let (withheld, adverts): (Vec<_>, Vec<_>) =
-            self.all(cx).into_iter().partition(|advert| shared.rests(advert.stream));
+            self.all(cx).into_iter().partition(|advert| shared.rests(cx, advert.stream));
         self.withheld = withheld.last().map(|advert| advert.stream).or(self.withheld);
         if !adverts.is_empty() {
             let class = if shared.is_busy { Class::Advert } else { Class::Control };
@@ -107,9 +100,9 @@ impl Adverts {
     }
 
     fn all(&mut self, cx: &mut Context) -> Vec<Advert> {
-        self.demand.retain(|_, until| cx.now - *until < REMEMBERED);
+        self.demand.retain(|_, until| cx.now < *until);
         let wanted = &cx.chunks.wanted()[..cx.chunks.wanted().len().min(MAX_WANTED)];
-        let demanded = self.demand.iter().filter(|&(id, &until)| cx.now < until && !wanted.contains(id));
+        let demanded = self.demand.iter().filter(|&(id, _)| !wanted.contains(id));
         let have = |stream| cx.chunks.offered(stream).cloned().unwrap_or_default();
         let wants = wanted.iter().map(|&stream| Advert { stream, have: have(stream), wants: true });
         let offers = demanded.map(|(&stream, _)| Advert { stream, have: have(stream), wants: false });

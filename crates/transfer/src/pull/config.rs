@@ -24,8 +24,8 @@ tuning! {
 
     /// Under a cap, this many senders at the full pace fill six tenths of it, which leaves the rest for talk (journal 67).
     senders_at_full_pace: f64 = 1.5,
-    /// A pull beside a TDMA schedule goes this many times slower, since its bursts run over into the rests (journal 67).
-    slowdown_beside_schedule: f64 = 1.5,
+    /// A pull beside a TDMA schedule goes this many times slower, since it has only what the windows leave of the cap (journal 69).
+    slowdown_beside_schedule: f64 = 10.0,
     /// Under a cap, whether a sender slows down when its radio defers to senders that nobody near it can hear (journal 31).
     hidden_sender_backoff: bool = true,
     /// Each sign of one multiplies the slowdown by the first figure, up to the second (journal 67).

@@ -19,7 +19,7 @@ pub use self::{
     config::Config,
     messages::{Advert, Ask, Message},
 };
-use crate::{Context, Input, Strategy, SymbolId};
+use crate::{Context, Input, Strategy, Stream, SymbolId};
 
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
@@ -65,6 +65,8 @@ struct Answer {
 pub(crate) struct Shared {
     /// A stream that the other is moving. Pull neither advertises it nor asks for it.
     pub stream: Option<StreamId>,
+    /// Whether it moves all that [can be its guests](Stream::can_be_a_guest) too.
+    pub has_guests: bool,
     /// Whether the other needs silence, so that the same holds for every stream.
     pub is_paused: bool,
     /// Whether the other takes most of the air here.
@@ -74,8 +76,14 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    fn rests(&self, stream: StreamId) -> bool {
-        self.is_paused || self.stream == Some(stream)
+    /// A stream that this boat does not know is most likely a model that others are passing on.
+    pub fn is_moving(&self, cx: &Context, stream: StreamId) -> bool {
+        self.stream == Some(stream)
+            || self.has_guests && cx.chunks.stream(stream).is_none_or(Stream::can_be_a_guest)
+    }
+
+    fn rests(&self, cx: &Context, stream: StreamId) -> bool {
+        self.is_paused || self.is_moving(cx, stream)
     }
 }
 
@@ -128,10 +136,10 @@ impl Pull {
             Input::Changed => self.review(cx),
             Input::Message { from, payload } => match payload.decode()? {
                 Message::Adverts(adverts) => {
-                    for advert in
-                        adverts.iter().take(adverts::MAX_ADVERTS).filter(|it| !shared.rests(it.stream))
-                    {
-                        self.hear_advert(cx, from, advert);
+                    for advert in adverts.iter().take(adverts::MAX_ADVERTS) {
+                        if !shared.rests(cx, advert.stream) {
+                            self.hear_advert(cx, from, advert);
+                        }
                     }
                 }
                 &Message::Ask(ask) => return self.hear_ask(cx, from, ask, shared).then_some((from, ask)),
@@ -184,10 +192,6 @@ impl Pull {
         self.answer.is_some()
     }
 
-    pub fn is_only_demand(&self, stream: StreamId) -> bool {
-        self.adverts.is_only_demand(stream)
-    }
-
     pub fn poll_beside(&mut self, cx: &mut Context, shared: Shared) {
         self.adverts.poll(cx, shared, self.answer.is_some());
         self.ask(cx);
@@ -234,7 +238,7 @@ impl Pull {
         let counts = !(self.config.progress_check && progress.is_passed_over(cx.now));
         if counts {
             // A stream that nothing else will bring must not be lost to asks that nobody could answer.
-            progress.serve(cx.now, f64::from(!shared.is_full || shared.rests(stream)), rule);
+            progress.serve(cx.now, f64::from(!shared.is_full || shared.rests(cx, stream)), rule);
             self.adverts.note_demand(cx, stream);
             self.adverts.hasten(cx);
             self.hear_traffic(cx, ask.chunk);
@@ -253,7 +257,7 @@ impl Pull {
         of: Option<ChunkId>,
         shared: Shared,
     ) {
-        let is_pulled = !shared.rests(symbol.chunk.stream);
+        let is_pulled = !shared.rests(cx, symbol.chunk.stream);
         if cx.radio.is_capped() {
             self.contention.hear_symbol(cx, from, symbol.number, is_pulled);
             if let Some(answer) = self.answer.as_mut().filter(|answer| answer.chunk == symbol.chunk) {

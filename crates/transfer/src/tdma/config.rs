@@ -21,8 +21,8 @@ tuning! {
     capped_period_ms: u64 = 1000,
     /// Of what a cap allows in ten seconds, the windows leave this long or so many frames unused, whichever is more. That is
     /// for talk in the rests, for clocks that differ, and for senders that defer to each other until one stops (journal 69).
-    cap_spare_ms: u64 = 250,
-    cap_spare_frames: u32 = 40,
+    cap_spare_ms: u64 = 200,
+    cap_spare_frames: u32 = 32,
 
     // The coordinator.
 

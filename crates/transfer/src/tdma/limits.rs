@@ -6,7 +6,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use driftnet_base::{Fraction, MAX_DATAGRAM, Radio, StreamId, millis, seconds};
 
 use super::{Config, Params, Schedule};
-use crate::Context;
+use crate::{Code, Context, Layout, Stream};
 
 /// A radio may be this many times quicker or slower than its nominal rate.
 const RATE_ERROR: u32 = 2;
@@ -20,12 +20,16 @@ const LONGEST_DELAY: u32 = LONGEST_LATENCY + 200_000;
 const MOST_OVERHEAD: u16 = 400;
 /// In microseconds. A schedule ends at this age, long before its clock could overflow.
 const OLDEST: u64 = 1 << 40;
-/// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow, as under a
-/// cap, it lasts as long as this many take to send.
+/// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow it lasts as
+/// long as this many take to send, and rests do not count towards it.
 const LEASE_IN_CHUNKS: f64 = 16.0;
+/// About as for the largest delta that can be a guest. A block of a model then takes three rounds.
+const SYMBOLS_WITH_NO_HOST: u16 = 256;
 /// A cap holds over any span this long. A schedule may always use this much of it.
 const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
+/// Under a lower cap a window is over before a complaint can come, so more spills into the rests.
+const SHORT_WINDOWS_BELOW: f64 = 0.27;
 
 #[derive(Clone)]
 pub(super) struct Limits {
@@ -40,18 +44,17 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    /// `None` unless the stream is a delta that this boat knows.
+    /// `None` unless the stream can be a [`host`].
     pub fn of_stream(cx: &Context, config: &Config, stream: StreamId) -> Option<Self> {
-        let stream = cx.chunks.stream(stream).filter(|stream| stream.is_delta)?;
-        Some(Self::new(&cx.radio, config, stream.layout.usual.needed))
+        Some(Self::new(&cx.radio, config, host(cx, stream)?.layout.usual.needed))
     }
 
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
         let duty = if radio.is_capped() { duty(radio, config) } else { Fraction::ONE };
-        let chunks = nominal.mul_f64(f64::from(symbols) * LEASE_IN_CHUNKS / duty.get());
-        let lease = seconds(config.lease_s).max(chunks);
+        let chunks = nominal.mul_f64(f64::from(symbols) * LEASE_IN_CHUNKS);
+        let lease = seconds(config.lease_s).max(chunks).div_f64(duty.get());
         Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
     }
 
@@ -85,10 +88,20 @@ impl Limits {
     }
 }
 
+/// A schedule's host is a delta that this boat knows. Few boats know of a model, so a schedule that is begun for one has a
+/// host with no chunks, which all can join.
+pub(super) fn host(cx: &Context, id: StreamId) -> Option<Stream> {
+    let code = Code { needed: SYMBOLS_WITH_NO_HOST, length: SYMBOLS_WITH_NO_HOST };
+    let (layout, (have, want)) = (Layout { chunks: 0, usual: code, last: code }, Default::default());
+    let none = (id == StreamId::NONE).then_some(Stream { layout, is_delta: true, have, want });
+    none.or_else(|| cx.chunks.stream(id).filter(|stream| stream.is_delta).cloned())
+}
+
 /// The share of the time that a schedule may use under a cap.
 fn duty(radio: &Radio, config: &Config) -> Fraction {
     let spare = millis(config.cap_spare_ms).max(radio.bare_airtime(MAX_DATAGRAM) * config.cap_spare_frames);
-    Fraction::nearest((radio.share - spare.div_duration_f64(CAP_WINDOW)).max(radio.share * LEAST_FILL))
+    let spare = spare.div_duration_f64(CAP_WINDOW) * (SHORT_WINDOWS_BELOW / radio.share).powi(2).max(1.0);
+    Fraction::floor((radio.share - spare).max(radio.share * LEAST_FILL))
 }
 
 #[cfg(test)]

@@ -11,7 +11,9 @@ use super::{
     duty_cycle::DutyCycle,
     election::{Election, Situation},
     guard::{self, PromiseCheck},
+    guests::{self, Guests},
     interferers::{Interferer, Interferers},
+    limits,
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
@@ -33,6 +35,8 @@ const ANNOUNCEMENTS: u64 = 4;
 /// Boats that have finished stay in the schedule, to pass on its lease, until it has been idle everywhere for this
 /// many rounds. That news travels at least a hop a round.
 pub(super) const IDLE_AFTER: u8 = 20;
+/// A boat that has only a guest to give counts as having been idle for this many.
+const IDLE_BUT_FOR_GUESTS: u8 = IDLE_AFTER / 2;
 /// Step 0 has failed if fewer than one in this many neighbours were heard, of at most as many as it has room for.
 /// Only a few boats then claim the round, or their symbols would jam the next election too.
 const FEW_HEARD: usize = 8;
@@ -59,6 +63,8 @@ pub(super) struct Member {
     config: Config,
     pub timing: Timing,
     utility: Utility,
+    /// `None` if it carries only its host.
+    guests: Option<Guests>,
     promises: PromiseCheck,
     worst_delivery: WorstDelivery,
     duty_cycle: DutyCycle,
@@ -72,6 +78,7 @@ pub(super) struct Member {
     speaks: bool,
     timer: BeaconTimer,
     prediction: Prediction,
+    guest_needs: Vec<(StreamId, Needs)>,
     needs_changed: bool,
     plan: Plan,
     election: Election,
@@ -105,7 +112,7 @@ struct Since {
 impl Member {
     pub fn new(cx: &mut Context, config: Config, timing: Timing) -> Option<Self> {
         let (stream, is_coordinator) =
-            (cx.chunks.stream(timing.schedule.stream)?, timing.coordinator.is_some());
+            (&limits::host(cx, timing.schedule.stream)?, timing.coordinator.is_some());
         let (gave, anyone_gave) = if is_coordinator { (0, 0) } else { (u8::MAX, IDLE_AFTER) };
         let mut timer = BeaconTimer::default();
         if is_coordinator {
@@ -115,6 +122,8 @@ impl Member {
         let mut member = Self {
             config,
             utility: Utility::new(cx.now, config, stream, timing.round.params),
+            // A large delta would leave them no round, and they do better by pull. But that would break a cap.
+            guests: (cx.radio.is_capped() || !stream.is_large_delta()).then(Guests::default),
             timing,
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
@@ -133,6 +142,7 @@ impl Member {
             speaks: is_coordinator,
             timer,
             prediction: Prediction::default(),
+            guest_needs: Vec::new(),
             needs_changed: true,
             plan: Plan::default(),
             election: Election::new(cx.id, cx.position),
@@ -155,27 +165,52 @@ impl Member {
         topology.peers.iter_mut().for_each(|peer| peer.presume(&lacks, &self.utility));
     }
 
-    /// A boat that advertises our stream has not joined. It will once it hears us send.
-    pub fn hear_adverts(&self, topology: &mut Topology, from: BoatId, adverts: &[Advert]) {
-        if let Some(advert) = adverts.iter().find(|advert| advert.stream == self.stream() && advert.wants) {
-            let chunks = BitSet::full(self.utility.layout.chunks).without(&advert.have).collect();
-            let (needs, peer) = (Needs { chunks, partial: Vec::new() }, topology.entry(from));
-            peer.hear(&Beacon { needs, is_delegate: peer.is_delegate, ..Beacon::default() }, &self.utility);
+    /// A boat that advertises what we carry has not joined. It will once it hears us send.
+    pub fn hear_adverts(&mut self, cx: &Context, topology: &mut Topology, from: BoatId, adverts: &[Advert]) {
+        let needs = |advert: &Advert| {
+            let stream = cx.chunks.stream(advert.stream).filter(|_| advert.wants)?;
+            let is_carried = advert.stream == self.stream() || self.has_guests() && stream.can_be_a_guest();
+            let chunks = BitSet::full(stream.layout.chunks).without(&advert.have).collect();
+            is_carried.then_some((advert.stream, Needs { chunks, partial: Vec::new() }))
+        };
+        let mut guests: Vec<_> = adverts.iter().filter_map(needs).collect();
+        if !guests.is_empty() {
+            let host = guests.extract_if(.., |(stream, _)| *stream == self.stream()).last();
+            let (needs, peer) = (host.map(|(_, needs)| needs).unwrap_or_default(), topology.entry(from));
+            self.hear_needs(
+                cx,
+                peer,
+                &Beacon { needs, guests, is_delegate: peer.is_delegate, ..Beacon::default() },
+            );
         }
+    }
+
+    fn hear_needs(&mut self, cx: &Context, peer: &mut Peer, beacon: &Beacon) {
+        peer.hear(beacon, &self.utility);
+        self.guests.iter_mut().for_each(|guests| guests.hear(cx, &self.utility, peer, beacon));
+    }
+
+    pub fn has_guests(&self) -> bool {
+        self.guests.is_some()
+    }
+
+    /// Whether the host or any guest is taking the air here.
+    pub fn is_busy(&self) -> bool {
+        self.is_engaged() || self.has_guests() && (self.has_won || self.since.heard <= 1)
     }
 
     pub fn stream(&self) -> StreamId {
         self.timing.schedule.stream
     }
 
-    /// Whether this boat, or a neighbour that it can serve, still gains by the schedule.
+    /// Whether this boat, or a neighbour that it can serve, still gains by the schedule's host.
     pub fn is_engaged(&self) -> bool {
         self.since.served <= 1 || !self.prediction.needs.chunks.is_empty() && !self.is_starved()
     }
 
-    /// Whether any boat, however far off, is known to have had something to give lately.
+    /// Whether any boat, however far off, is known to have had something of the host to give lately.
     pub fn is_live(&self) -> bool {
-        self.since.anyone_gave < IDLE_AFTER / 2
+        self.since.anyone_gave < IDLE_BUT_FOR_GUESTS
     }
 
     /// A boat that asks early on has only yet to hear of the schedule, and an answer would jam its first rounds.
@@ -244,9 +279,15 @@ impl Member {
     }
 
     /// `steady` is the symbol's number and its code's length, if it is the newest of a steady run.
-    pub fn hear_symbol(&mut self, cx: &mut Context, from: BoatId, chunk: u16, steady: Option<(u16, u16)>) {
+    pub fn hear_symbol(
+        &mut self,
+        cx: &mut Context,
+        from: BoatId,
+        chunk: ChunkId,
+        steady: Option<(u16, u16)>,
+    ) {
         self.since.heard = 0;
-        if self.prediction.needs.chunks.contains(chunk) {
+        if chunk.stream == self.stream() && self.prediction.needs.chunks.contains(chunk.number) {
             self.since.fed = 0;
         }
         if let Some((number, code_length)) = steady
@@ -316,7 +357,13 @@ impl Member {
         self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
         self.promises.hearsay = self.election.hearsay().filter(|_| self.config.signed_talk).collect();
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
-        for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
+        if let Some(guests) = self.guests.as_mut().filter(|_| self.has_won) {
+            guests.send(&self.plan, |boat| {
+                winners.iter().any(|&(other, _)| topology.are_adjacent(boat, other))
+            });
+        }
+        let sends_host = self.has_won && self.plan.guest.is_none();
+        for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| sends_host) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
         }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
@@ -328,10 +375,10 @@ impl Member {
             turn.slow_start = Some(SlowStart::new(&self.timing.schedule));
         }
 
-        let Some(stream) = cx.chunks.stream(self.stream()).filter(|_| self.timing.advance(cx.now)) else {
+        let Some(stream) = limits::host(cx, self.stream()).filter(|_| self.timing.advance(cx.now)) else {
             return false;
         };
-        self.utility.begin_round(cx.now, stream, &self.timing);
+        self.utility.begin_round(cx.now, &stream, &self.timing);
         self.open_election(cx);
         self.since.anyone_gave <= IDLE_AFTER
     }
@@ -345,6 +392,13 @@ impl Member {
         let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
         let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
         let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
+        let for_a_guest =
+            |(guests, needs): (&Guests, _)| guests.chance_to_volunteer(cx, &self.config, needs, &speakers);
+        let chance =
+            chance.or_else(|| self.guests.as_ref().zip(self.guest_needs.first()).and_then(for_a_guest));
+        // Few boats hold a model. The longer nobody sends it, the likelier it is that no other can.
+        let is_needed = self.plan.guest.is_some() && topology.peers.iter().all(|peer| peer.bid == 0);
+        let chance = chance.or(is_needed.then(|| f64::from(self.since.heard).exp2() / crowd as f64));
         self.volunteers_for = self.volunteers_for.saturating_sub(1);
         if topology.role.is_delegate {
             self.volunteers_for = VOLUNTEER_FOR;
@@ -363,6 +417,7 @@ impl Member {
             .peers
             .iter_mut()
             .for_each(|peer| peer.end_round(|boat| guard::showed(arrivals, boat), &self.utility));
+        self.guests.iter_mut().for_each(|guests| guests.next_round(cx, topology, arrivals, &self.utility));
         let waiting = topology.peers.iter().filter(|peer| peer.is_waiting(&self.utility));
         self.worst_delivery.end_round(waiting.map(|peer| peer.delivery.best()).collect());
         if let Some(coordinator) = &mut self.timing.coordinator {
@@ -414,6 +469,7 @@ impl Member {
                     cx,
                     "win",
                     "",
+                    stream = self.plan.guest.unwrap_or(self.stream()).0,
                     chunk = main.chunk,
                     frames = main.frames,
                     top_ups = top_ups.len(),
@@ -452,7 +508,8 @@ impl Member {
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
         let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
         let may_claim = step > 0
-            && (is_delegate || self.speaks && self.since.heard > STALLED_AFTER)
+            && (is_delegate
+                || self.speaks && (self.since.heard > STALLED_AFTER || self.plan.guest.is_some()))
             && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
         let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology));
@@ -485,10 +542,21 @@ impl Member {
 
     /// Brings the prediction, the plan and the claim up to date.
     fn deliberate(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals, may_claim: bool) {
-        let prediction = Prediction::new(cx, arrivals, &self.timing, self.utility.symbols);
+        let prediction = Prediction::new(cx, arrivals, &self.timing, self.stream(), self.utility.symbols);
         self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
         self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
         self.prediction = prediction;
+        if let Some(guests) = &self.guests {
+            let needs = guests::needs(cx, arrivals, &self.timing);
+            self.needs_changed |=
+                !needs.iter().map(|it| &it.1.chunks).eq(self.guest_needs.iter().map(|it| &it.1.chunks));
+            self.guest_needs = needs;
+            if let Some(plan) =
+                guests.plan(cx, topology, arrivals, &self.timing).filter(|it| it.total() > self.plan.total())
+            {
+                self.plan = plan;
+            }
+        }
         let (plan, utility) = (&self.plan, &self.utility);
         let most_jammed = self.duty_cycle.most_jammed(&topology.peers, utility);
         let had_claimed = self.election.own.state.is_claimed;
@@ -499,6 +567,9 @@ impl Member {
             }
             (true, Some(obstacle)) => note!(cx, "withdrawal", obstacle, step = self.election.step),
             _ => {}
+        }
+        if plan.guest.is_some() {
+            return self.since.anyone_gave = self.since.anyone_gave.min(IDLE_BUT_FOR_GUESTS);
         }
         for (peer, _) in topology.peers.iter().zip(&plan.gains).filter(|&(_, &gain)| gain > 0.0) {
             (self.since.gave, self.since.anyone_gave) = (0, 0);
@@ -526,6 +597,7 @@ impl Member {
             delivery: self.prediction.delivery,
             worst_delivery: self.worst_delivery.get(),
             needs: self.prediction.needs.clone(),
+            guests: self.guest_needs.clone(),
             own,
             one_hop,
             two_hop,
@@ -570,7 +642,7 @@ impl Member {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
         }
         peer.unproven = witness.map_or(0, |_| peer.unproven);
-        peer.hear(beacon, &self.utility);
+        self.hear_needs(cx, peer, beacon);
         peer.delivery.has_reported |=
             self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);

@@ -73,6 +73,8 @@ pub struct Beacon {
     pub worst_delivery: Fraction,
     /// What the sender expects to lack when this round ends.
     pub needs: Needs,
+    /// The same for the [guests](super::guests) that it wants, most urgent first.
+    pub guests: Vec<(StreamId, Needs)>,
     pub own: Claim,
     /// The claims of the sender's neighbours, and of boats that its neighbours hear.
     pub one_hop: Vec<(BoatId, Claim)>,
@@ -118,6 +120,11 @@ pub struct Claim {
     pub state: ClaimState,
     /// Where the boat is, if it knows and has claimed.
     pub position: Option<Position>,
+}
+
+impl Claim {
+    /// The `chunk` of a claim for any guest.
+    pub const GUEST: u16 = u16::MAX;
 }
 
 /// It takes one byte on the air.
@@ -168,7 +175,7 @@ pub struct Gap {
 /// All that a boat must know to keep a schedule, besides its clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schedule {
-    /// What its rounds carry.
+    /// Its host: the delta that its rounds are fitted to. It is [`StreamId::NONE`] if it was begun for a model.
     pub stream: StreamId,
     /// The boat that began it, and alone sets its parameters.
     pub coordinator: BoatId,

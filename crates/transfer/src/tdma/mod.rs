@@ -23,6 +23,7 @@ mod delivery;
 mod duty_cycle;
 mod election;
 mod guard;
+mod guests;
 mod interferers;
 mod latency;
 mod limits;
@@ -69,12 +70,8 @@ use crate::{
     pull::{self, Ask, Pull, Shared},
 };
 
-/// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
-const FEWEST_CHUNKS: usize = 3;
-const FEWEST_SYMBOLS: u16 = 50;
-/// Under a cap, a schedule slows every pull until its own delta has reached the last boat. So a delta with fewer chunks
-/// to go than this is pulled if other streams are wanted too.
-const FEWEST_CHUNKS_UNDER_A_CAP: u16 = 7;
+/// A straggler's last chunks are left to pull.
+const FEWEST_CHUNKS: u16 = 3;
 /// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
 const PROBE_LASTS: Duration = millis(600);
 /// Neighbours' probes get at most half of the time, once they have used up this much.
@@ -93,6 +90,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         topology: Topology::default(),
         arrivals: Arrivals::default(),
         member: None,
+        left: None,
         probe: None,
         probe_at: Time::default(),
         quiet_until: Time::default(),
@@ -112,6 +110,8 @@ struct Tdma {
     arrivals: Arrivals,
     /// A boat keeps one schedule at a time.
     member: Option<Member>,
+    /// The last that it left. Boats that begin the next at the same moment then agree on its rests.
+    left: Option<Timing>,
     probe: Option<Probe>,
     /// No probe of our own begins before this.
     probe_at: Time,
@@ -134,10 +134,10 @@ impl Strategy for Tdma {
             Input::Message { from, payload } => {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
                 if let Some((member, pull::Message::Adverts(adverts))) =
-                    self.member.as_ref().zip(payload.decode())
+                    self.member.as_mut().zip(payload.decode())
                     && self.config.signed_talk
                 {
-                    member.hear_adverts(&mut self.topology, from, adverts);
+                    member.hear_adverts(cx, &mut self.topology, from, adverts);
                 }
             }
             Input::Symbol { from, symbol, of } => {
@@ -152,7 +152,11 @@ impl Strategy for Tdma {
 
     fn poll(&mut self, cx: &mut Context) {
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
-            match probe.finish(cx, self.config) {
+            match probe.finish(
+                cx,
+                self.config,
+                self.member.as_ref().map(|it| &it.timing).or(self.left.as_ref()),
+            ) {
                 Some(timing) => self.keep(cx, timing),
                 None => {
                     note!(cx, "schedule", "probe_failed");
@@ -201,18 +205,23 @@ impl Tdma {
     fn shared(&self, now: Time) -> Shared {
         Shared {
             stream: self.member.as_ref().map(Member::stream),
+            has_guests: self.member.as_ref().is_some_and(Member::has_guests),
             is_paused: self.probe.is_some() || now < self.quiet_until,
-            is_busy: self.is_engaged(),
-            is_full: self.is_engaged() && now < self.air_for_pulls.ready_at(),
+            is_busy: self.is_busy(),
+            is_full: self.is_busy() && now < self.air_for_pulls.ready_at(),
         }
     }
 
-    fn is_engaged(&self) -> bool {
-        self.member.as_ref().is_some_and(Member::is_engaged)
+    fn is_busy(&self) -> bool {
+        self.member.as_ref().is_some_and(Member::is_busy)
     }
 
-    fn carries(&self, stream: StreamId) -> bool {
+    fn is_host(&self, stream: StreamId) -> bool {
         self.member.as_ref().is_some_and(|member| member.stream() == stream)
+    }
+
+    fn carries(&self, cx: &Context, stream: StreamId) -> bool {
+        self.shared(cx.now).is_moving(cx, stream)
     }
 
     fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
@@ -261,7 +270,7 @@ impl Tdma {
         let stream = beacon
             .schedule
             .map(|it| it.stream)
-            .filter(|&it| !self.carries(it) && cx.chunks.wanted().contains(&it));
+            .filter(|&it| !self.is_host(it) && cx.chunks.wanted().contains(&it));
         if let Some(stream) = stream
             && self.config.signed_talk
             && self.topology.role.is_delegate
@@ -274,9 +283,16 @@ impl Tdma {
 
     fn consider_joining(&mut self, cx: &mut Context, beacon: &Beacon) {
         let Some(schedule) = beacon.schedule.filter(|_| beacon.idle < member::IDLE_AFTER) else { return };
-        let is_better = self.member.as_ref().is_none_or(|member| match member.stream() == schedule.stream {
-            true => member.timing.is_younger_than(cx.now, &schedule, beacon),
-            false => beacon.ttl > 0 && !member.is_engaged(),
+        let is_small = |stream| limits::host(cx, stream).is_some_and(|host| !host.is_large_delta());
+        let is_better = self.member.as_ref().is_none_or(|member| {
+            let is_as_good = member.stream() == schedule.stream
+                || is_small(member.stream()) && is_small(schedule.stream)
+                || beacon.ttl == 0 && !member.is_engaged();
+            if is_as_good {
+                member.timing.is_younger_than(cx.now, &schedule, beacon)
+            } else {
+                !member.is_engaged()
+            }
         });
         if is_better
             && let Some(limits) = Limits::of_stream(cx, &self.config, schedule.stream)
@@ -301,7 +317,7 @@ impl Tdma {
             latency = timing.schedule.latency,
             delay = params.delay
         );
-        let is_new_stream = !self.carries(stream);
+        let is_new_stream = !self.is_host(stream);
         (self.member, self.probe, self.quiet_until) = (Member::new(cx, self.config, timing), None, cx.now);
         self.member
             .iter()
@@ -311,7 +327,7 @@ impl Tdma {
 
     fn begin_round(&mut self, cx: &mut Context) {
         let Some(member) = &mut self.member else { return };
-        if member.is_engaged() {
+        if member.is_busy() {
             self.cached.note(cx.now, member.timing.schedule);
         }
         if let Some((provider, chunk)) = member.chunk_to_pull(cx, &self.topology) {
@@ -321,7 +337,7 @@ impl Tdma {
         let is_free = !self.pull.is_answering() || cx.radio.is_capped();
         if !member.begin_round(cx, &mut self.topology, &mut self.arrivals, is_free) {
             note!(cx, "schedule", "left");
-            self.member = None;
+            self.left = self.member.take().map(|member| member.timing);
             cx.air.set_control_slots(None);
         } else if member.turn.is_some() {
             self.pull.stop_answering(member.stream());
@@ -341,31 +357,34 @@ impl Tdma {
     /// The symbol is `of` that chunk to this boat, if of any.
     fn hear_symbol(&mut self, cx: &mut Context, from: BoatId, symbol: SymbolId, of: Option<u16>) {
         let stream = symbol.chunk.stream;
-        if !self.carries(stream) && self.is_engaged() && self.air_for_pulls.ready_at() < cx.now + LONGEST_DEBT
-        {
+        let is_carried = self.carries(cx, stream);
+        if !is_carried && self.is_busy() && self.air_for_pulls.ready_at() < cx.now + LONGEST_DEBT {
             self.air_for_pulls.overdraw(cx.now, self.pull_cost(cx, 1));
         }
-        let Some((chunk, code)) =
-            of.and_then(|it| Some((stream.chunk(it), cx.chunks.code(stream.chunk(it))?)))
-        else {
-            return;
-        };
-        let is_steady = self.arrivals.heard(cx.now, from, chunk, symbol.number, code.length);
+        // A winner keeps its word by sending a guest, even one that this boat does not know.
+        let is_unknown = is_carried && cx.chunks.stream(stream).is_none();
+        let length = of.and_then(|it| cx.chunks.code(stream.chunk(it))).map(|code| code.length);
+        let Some(assumed) = length.or(is_unknown.then_some(u16::MAX)) else { return };
+        let chunk = of.map_or(symbol.chunk, |it| stream.chunk(it));
+        let is_steady = self.arrivals.heard(cx.now, from, chunk, symbol.number, assumed);
         let proves = self.arrivals.of(from).and_then(|run| self.witnesses.hear_run(cx.now, &cx.radio, run));
         proves.into_iter().for_each(|beacon| self.consider_joining(cx, &beacon));
-        if let Some(member) = self.member.as_mut().filter(|member| member.stream() == stream) {
-            member.hear_symbol(cx, from, chunk.number, is_steady.then_some((symbol.number, code.length)));
+        if self.carries(cx, stream)
+            && let Some(member) = &mut self.member
+        {
+            member.hear_symbol(cx, from, chunk, is_steady.then_some(symbol.number).zip(length));
         }
     }
 
     /// Answers an ask by starting a schedule if that is worth it, and otherwise by pull if the air can bear it.
     fn hear_ask(&mut self, cx: &mut Context, asker: BoatId, ask: Ask) {
-        let (is_for_us, is_carried) = (ask.provider == cx.id, self.carries(ask.chunk.stream));
+        let (is_for_us, is_carried) = (ask.provider == cx.id, self.carries(cx, ask.chunk.stream));
         // Another boat's answer is charged as it is heard, unless it cannot be told from the schedule's symbols.
         let symbols = cx.chunks.code(ask.chunk).map_or(0, |code| ask.missing.min(code.needed));
-        let is_charged = self.is_engaged() && (is_for_us || is_carried);
+        let is_charged = self.is_busy() && (is_for_us || is_carried);
         let has_room = !is_charged || self.air_for_pulls.take(cx.now, self.pull_cost(cx, symbols));
-        let must_wait = is_carried && self.member.as_ref().is_some_and(|member| !member.may_answer_a_pull());
+        let must_wait = is_carried
+            && self.member.as_ref().is_some_and(|member| cx.radio.is_capped() || !member.may_answer_a_pull());
         if !is_for_us {
             return;
         }
@@ -386,21 +405,17 @@ impl Tdma {
     }
 
     fn is_worth_a_schedule(&self, cx: &Context, Ask { chunk, lacking, .. }: Ask) -> bool {
-        let Some(stream) = cx.chunks.stream(chunk.stream).filter(|stream| stream.is_delta) else {
-            return false;
-        };
-        let is_free = !self.carries(chunk.stream) && !self.is_engaged() && !self.pull.is_answering();
-        // Two schedules rest at different times, so a station between them would be over a cap.
-        let would_break_a_cap = cx.radio.is_capped() && self.member.as_ref().is_some_and(Member::is_live);
-        let would_starve_others = cx.radio.is_capped()
-            && lacking < FEWEST_CHUNKS_UNDER_A_CAP
-            && !self.pull.is_only_demand(chunk.stream);
-        is_free
-            && !would_starve_others
-            && !would_break_a_cap
+        let Some(stream) = cx.chunks.stream(chunk.stream) else { return false };
+        // Two schedules' clocks drift apart, so a station between them would in time be over a cap.
+        let is_in_the_way = |member: &Member| member.is_engaged() || cx.radio.is_capped() && member.is_live();
+        // One block of a model is as long as that many chunks.
+        let fewest = if stream.is_delta { FEWEST_CHUNKS.min(stream.layout.chunks) } else { 1 };
+        !self.carries(cx, chunk.stream)
+            && !self.member.as_ref().is_some_and(is_in_the_way)
+            && !self.pull.is_answering()
             && cx.now >= self.probe_at
             && cx.chunks.offers(chunk)
-            && stream.have.len().min(lacking.into()) >= FEWEST_CHUNKS.min(stream.layout.chunks.into())
-            && stream.layout.usual.needed >= FEWEST_SYMBOLS
+            && stream.have.len().min(lacking.into()) >= fewest.into()
+            && stream.fills_a_round()
     }
 }

@@ -27,6 +27,7 @@ pub(super) struct Peer {
     /// At the end of this round: as it last said, less what it has been sent since.
     pub needs: Needs,
     pub weight: f64,
+    pub wants_a_guest: bool,
     /// Its score in this election.
     pub bid: u16,
     /// Rounds since its last beacon.
@@ -52,6 +53,7 @@ impl Peer {
             subtree: Subtree::LEAF,
             needs: Needs::default(),
             weight: 0.0,
+            wants_a_guest: false,
             bid: 0,
             silent: 0,
             is_presumed: false,
@@ -176,7 +178,7 @@ impl Peer {
         // a volunteer hears, so its needs cannot be followed at all.
         let needs_last = if self.is_presumed { GONE_AFTER } else { utility.config.needs_last_rounds };
         if !self.is_delegate || self.silent > needs_last {
-            (self.needs, self.weight) = (Needs::default(), 0.0);
+            (self.needs, self.weight, self.wants_a_guest) = (Needs::default(), 0.0, false);
         }
     }
 

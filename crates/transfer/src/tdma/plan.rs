@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 
-use driftnet_base::{BitSet, XorSet};
+use driftnet_base::{BitSet, StreamId, XorSet};
 
 use super::{peer::Peer, utility::Utility};
 
@@ -18,6 +18,8 @@ pub(super) struct Share {
 
 #[derive(Default)]
 pub(super) struct Plan {
+    /// The stream that it is for, unless that is the schedule's host.
+    pub guest: Option<StreamId>,
     /// These go first, and so free their chunks sooner.
     pub top_ups: Vec<Share>,
     pub main: Share,
@@ -41,7 +43,15 @@ impl Plan {
             let decoded = peer.decodes(main.chunk, xor).map(|chunk| Share { chunk, ..main });
             top_ups.iter().chain(&decoded).map(|share| peer.gain(share.chunk, share.frames, utility)).sum()
         };
-        Self { gains: peers.iter().map(gain).collect(), top_ups, main, xor }
+        Self { guest: None, gains: peers.iter().map(gain).collect(), top_ups, main, xor }
+    }
+
+    /// Counts on this boat's symbols reaching the peer.
+    pub fn send_to(&self, peer: &mut Peer, utility: &Utility) {
+        self.top_ups.iter().for_each(|share| peer.is_sent(None, share.chunk, share.frames, utility));
+        if let Some(chunk) = peer.decodes(self.main.chunk, self.xor) {
+            peer.is_sent(None, chunk, self.main.frames, utility);
+        }
     }
 
     pub fn total(&self) -> f64 {

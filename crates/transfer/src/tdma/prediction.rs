@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId, Fraction, millis};
+use driftnet_base::{BitSet, BoatId, Fraction, StreamId, millis};
 
 use super::{
     Claim, Needs, arrivals::Arrivals, plan::Plan, timing::Timing, topology::Topology, utility::Utility,
@@ -26,8 +26,8 @@ pub(super) struct Prediction {
 }
 
 impl Prediction {
-    pub fn new(cx: &Context, arrivals: &Arrivals, timing: &Timing, symbols: u16) -> Self {
-        let (stream, round) = (timing.schedule.stream, &timing.round);
+    pub fn new(cx: &Context, arrivals: &Arrivals, timing: &Timing, stream: StreamId, symbols: u16) -> Self {
+        let round = &timing.round;
         let arriving =
             round.slot_at(timing.clock.read(cx.now).saturating_sub(timing.schedule.latency.into()));
         let lost = RUN_LOST.mul_f64(cx.radio.slowdown());
@@ -67,23 +67,17 @@ pub(super) fn predict_peers(
         let mut heard =
             others.iter().filter(|&&(sender, _)| sender == id || topology.are_adjacent(id, sender));
         let (first, second, peer) = (heard.next(), heard.next(), &mut topology.peers[at]);
-        let (by, main, xor, frames) = match (own, first, second) {
+        match (own, first, second) {
             (None, Some(&(sender, claim)), None) => {
-                (Some(sender), claim.chunk, claim.xor, utility.params.frames.into())
+                if let Some(chunk) = peer.decodes(claim.chunk, claim.xor) {
+                    peer.is_sent(Some(sender), chunk, utility.params.frames.into(), utility);
+                }
             }
-            (Some(plan), None, _) => {
-                plan.top_ups.iter().for_each(|share| peer.is_sent(None, share.chunk, share.frames, utility));
-                (None, plan.main.chunk, plan.xor, plan.main.frames)
-            }
-            (Some(plan), Some(_), _) => {
-                // It will be jammed, but the round was for its sake.
-                peer.progress.serve(plan.gains[at] / total, utility);
-                continue;
-            }
-            _ => continue,
-        };
-        if let Some(chunk) = peer.decodes(main, xor) {
-            peer.is_sent(by, chunk, frames, utility);
+            (Some(plan), ..) if plan.guest.is_some() => {}
+            (Some(plan), None, _) => plan.send_to(peer, utility),
+            // It will be jammed, but the round was for its sake.
+            (Some(plan), Some(_), _) => peer.progress.serve(plan.gains[at] / total, utility),
+            _ => {}
         }
     }
 }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Fraction, Time, TokenBucket, millis, seconds};
+use driftnet_base::{BoatId, ChunkId, Fraction, StreamId, Time, TokenBucket, millis, seconds};
 
 use super::{
     Config, Message, Params, Schedule, arrivals::Arrivals, coordinator::Coordinator, latency::Pings,
@@ -89,6 +89,7 @@ impl CachedEstimate {
 }
 
 pub(super) struct Probe {
+    host: StreamId,
     chunk: ChunkId,
     code: Code,
     /// The symbols that a listener is to get from the batches.
@@ -112,7 +113,8 @@ impl Probe {
         chunk: ChunkId,
         cached: Option<Params>,
     ) -> Option<Self> {
-        let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, chunk.stream)?);
+        let host = if cx.chunks.stream(chunk.stream)?.is_delta { chunk.stream } else { StreamId::NONE };
+        let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, host)?);
         let nominal = coordinator.limits.nominal;
         let only_pings =
             cached.is_some() || cx.radio.is_capped() && nominal * BATCH.into() > LONGEST_CAPPED_BATCH;
@@ -125,10 +127,12 @@ impl Probe {
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
         let chunks = if only_pings { 0 } else { cx.chunks.stream(chunk.stream)?.layout.chunks };
         let began = cx.now + MANIFEST_FIRST * chunks.min(MOST_LISTED).into();
+        let most = if cx.radio.is_capped() { MOST_CAPPED_SYMBOLS } else { coordinator.limits.symbols };
         Some(Self {
+            host,
             chunk,
             code,
-            needed: if cx.radio.is_capped() { code.needed.min(MOST_CAPPED_SYMBOLS) } else { code.needed },
+            needed: code.needed.min(most),
             coordinator,
             pings,
             unanswered: 0,
@@ -183,12 +187,12 @@ impl Probe {
     }
 
     /// The schedule to start, if the neighbours answered, and promptly.
-    pub fn finish(mut self, cx: &Context, config: Config) -> Option<Timing> {
+    pub fn finish(mut self, cx: &Context, config: Config, earlier: Option<&Timing>) -> Option<Timing> {
         self.coordinator.end_probe(cx.now);
         let (latency, delay) = self.pings.latency()?;
-        let (stream, params) = (self.chunk.stream, self.coordinator.params(0, delay)?);
+        let (stream, params) = (self.host, self.coordinator.params(0, delay)?);
         let schedule = Schedule { stream, coordinator: cx.id, latency, expires: 0, params, next: None };
-        Timing::coordinate(cx.now, config, schedule, self.coordinator)
+        Timing::coordinate(cx.now, config, schedule, self.coordinator, earlier)
     }
 
     fn send_batch(&mut self, cx: &mut Context, whole: u16) {

@@ -34,6 +34,12 @@ impl Rests {
         air_time / self.window * self.period + air_time % self.window
     }
 
+    /// The last moment up to `latest` that is as far into its period as `other` is, or else the first after it.
+    pub fn in_phase(self, latest: u64, other: u64) -> u64 {
+        let first = other % self.period;
+        first + latest.saturating_sub(first) / self.period * self.period
+    }
+
     pub fn is_resting(self, clock: u64) -> bool {
         clock % self.period >= self.window
     }

@@ -30,7 +30,7 @@ pub struct Round {
     pub params: Params,
     /// Symbols in the round, one to a slot.
     pub slots: u32,
-    rests: Rests,
+    pub(super) rests: Rests,
     /// The span and the control slots, in air time.
     air: Range<u64>,
     control: Vec<ControlSlot>,

@@ -11,7 +11,8 @@ const LATE: u32 = 26_000;
 const SENDERS: u32 = 3;
 /// The sender asks after each of the last few symbols of a burst.
 const ASKS: u32 = 2;
-/// Each burst uses one, and so does each complaint, since either may have spilt into a rest.
+/// Each burst uses one, and so does each complaint, since either may have spilt into a rest. Long bursts have half
+/// as many.
 const TRIES: u8 = 4;
 
 pub(super) struct SlowStart {
@@ -34,7 +35,13 @@ impl SlowStart {
     pub fn new(Schedule { params, latency, .. }: &Schedule) -> Self {
         let jitter = params.delay.saturating_sub(*latency).min(4 * LATE) / params.frame_time;
         let burst = late_slots(params) * 5 / 4 + ASKS + jitter;
-        Self { is_over: false, burst, left: 0, tries: TRIES, answered_at: 0 }
+        Self {
+            is_over: false,
+            burst,
+            left: 0,
+            tries: if jitter > late_slots(params) { TRIES / 2 } else { TRIES },
+            answered_at: 0,
+        }
     }
 
     pub fn start_again(&mut self) {
@@ -47,6 +54,10 @@ impl SlowStart {
             (self.left, self.tries) = (self.burst, self.tries - 1);
         }
         self.is_over || self.left > 0
+    }
+
+    pub fn has_failed(&self, now: u64) -> bool {
+        !self.is_over && self.left == 0 && self.tries == 0 && now > self.answered_at + u64::from(4 * LATE)
     }
 
     /// A rest would empty the queue in the middle of a burst, so one begins only where it has room, or has all there is.

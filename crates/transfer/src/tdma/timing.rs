@@ -51,15 +51,17 @@ pub(super) enum Heard {
 }
 
 impl Timing {
-    /// Begins just ahead of an election, with time for the neighbours to hear of it.
+    /// Begins just ahead of an election, with time for the neighbours to hear of it. It rests when the `earlier` one does.
     pub fn coordinate(
         now: Time,
         config: Config,
         schedule: Schedule,
         coordinator: Coordinator,
+        earlier: Option<&Self>,
     ) -> Option<Self> {
         let election = Round::at(&config, &schedule, 0)?.steps().next()?.start;
         let reads = election.saturating_sub(3 * u64::from(schedule.params.delay));
+        let reads = earlier.map_or(reads, |it| it.round.rests.in_phase(reads, it.clock.read(now)));
         let limits = coordinator.limits.clone();
         let timing =
             Self::new(now, config, Schedule { expires: limits.expiry(reads), ..schedule }, limits, reads)?;

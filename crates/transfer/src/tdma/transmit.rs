@@ -31,7 +31,7 @@ const BACKLOG: u32 = 4;
 const MAX_BACKLOG: u32 = 128;
 const COMPLAINERS: f64 = 0.5;
 /// About this many listeners answer a sender that asks whether it is late.
-const ANSWERERS: f64 = 2.0;
+const ANSWERERS: f64 = 3.0;
 
 pub(super) struct Turn {
     stream: StreamId,
@@ -61,7 +61,8 @@ struct Part {
 }
 
 impl Turn {
-    pub fn new(stream: StreamId, plan: &Plan, is_timed: bool) -> Self {
+    pub fn new(host: StreamId, plan: &Plan, is_timed: bool) -> Self {
+        let stream = plan.guest.unwrap_or(host);
         let shares = plan.top_ups.iter().map(|&share| (share, XorSet::NONE)).chain([(plan.main, plan.xor)]);
         let stretch = SHORTEST.div_ceil(shares.clone().map(|(share, _)| share.frames).sum::<u32>().max(1));
         let parts = shares.scan(0, |ends, (share, xor)| {
@@ -132,6 +133,10 @@ impl Turn {
             if now < self.wake_at {
                 return true;
             }
+            if self.slow_start.as_ref().is_some_and(|start| start.has_failed(now)) {
+                note!(cx, "collision", "no_clear_air", slot = self.slot);
+                return false;
+            }
             if self.slow_start.as_mut().is_some_and(|start| !start.allows(round, self.slot)) {
                 self.skip_to(self.slot + 1);
                 continue;
@@ -181,7 +186,10 @@ pub(super) fn check_pace(
     number: u16,
     code_length: u16,
 ) -> Option<bool> {
-    let slot = timing.round.slot_of(number, code_length);
+    // A guest's code may be shorter than the round, and then has a slot for each time through.
+    let latest = timing.round.slot_at(timing.clock.read(cx.now)) + u32::from(BATCH);
+    let first = timing.round.slot_of(number, code_length);
+    let slot = first + latest.saturating_sub(first) / u32::from(code_length) * u32::from(code_length);
     let (due, late) = lateness(cx, timing, slot);
     if let Some(late) = late.filter(|_| cx.speaks(COMPLAINERS)) {
         cx.broadcast(&Message::Backlog { sender, slot: slot as u16, late });

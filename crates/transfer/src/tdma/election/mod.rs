@@ -9,7 +9,7 @@
 
 use std::cmp::Reverse;
 
-use driftnet_base::{BitSet, BoatId, Position, crowd};
+use driftnet_base::{BitSet, BoatId, Position, XorSet, crowd};
 
 use super::{
     Claim, ClaimState, Config, Gap, interferers::Interferer, peer::Peer, plan::Plan, topology::Topology,
@@ -120,8 +120,10 @@ impl Election {
         self.settle(situation.topology);
         let (before, plan) = (self.own, situation.plan);
         let (score, had_claimed) = (score(situation), before.state.is_claimed);
-        if !had_claimed || plan.main.chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
-            self.own = Claim { score, chunk: plan.main.chunk, xor: plan.xor, ..before };
+        let (chunk, xor) =
+            if plan.guest.is_some() { (Claim::GUEST, XorSet::NONE) } else { (plan.main.chunk, plan.xor) };
+        if !had_claimed || chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
+            self.own = Claim { score, chunk, xor, ..before };
         }
         self.obstacle = self.obstacle_to_claiming(situation);
         let is_claimed = self.obstacle.is_none();
@@ -169,7 +171,9 @@ impl Election {
             } else {
                 0.0
             };
-        let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
+        let is_needed = |it: &Known| {
+            it.claim.xor.with(it.claim.chunk).any(|chunk| chunk == Claim::GUEST || needs.contains(chunk))
+        };
         let mut in_range = near().filter(|known| known.stands);
         let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
         let witnesses = clash
@@ -268,7 +272,8 @@ impl Election {
 
 fn score(Situation { topology, plan, utility, .. }: Situation) -> u16 {
     let (total, weight) = (plan.total(), topology.peers.iter().map(|peer| peer.weight).sum::<f64>());
-    let logarithm = FLOOR + total.ln() + utility.config.tidiness * (total / weight).ln();
+    let tidiness = if plan.guest.is_some() { 0.0 } else { utility.config.tidiness * (total / weight).ln() };
+    let logarithm = FLOOR + total.ln() + tidiness;
     if total > 0.0 { (POINTS * logarithm).max(1.0) as u16 } else { 0 }
 }
 
@@ -279,6 +284,11 @@ fn is_worth_it(Situation { topology, plan, utility, .. }: Situation, stronger: &
         let mut heard = stronger.iter().filter(|known| peer.hears(known.boat));
         match (heard.next(), heard.next()) {
             (None, _) => served += gain,
+            // What it would get of that guest is not known, so it counts as much as our own best listener to one.
+            (Some(Known { claim, .. }), None) if claim.chunk == Claim::GUEST => {
+                let gains = plan.gains.iter().filter(|_| peer.wants_a_guest && plan.guest.is_some());
+                spoilt += gains.copied().fold(0.0, f64::max);
+            }
             (Some(Known { claim, .. }), None) => {
                 spoilt +=
                     peer.decodes(claim.chunk, claim.xor).map_or(0.0, |it| peer.gain(it, u32::MAX, utility));
