@@ -55,7 +55,9 @@ impl Limits {
         let duty = if radio.is_capped() { duty(radio, config) } else { Fraction::ONE };
         let chunks = nominal.mul_f64(f64::from(symbols) * LEASE_IN_CHUNKS);
         let lease = seconds(config.lease_s).max(chunks).div_f64(duty.get());
-        Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
+        // A timing that is too quick would fill the windows beyond a cap.
+        let least = if radio.is_capped() { micros } else { micros / RATE_ERROR };
+        Self { symbols, nominal, lease, duty, frame_time: least..=micros * RATE_ERROR }
     }
 
     /// The nearest parameters that are within the limits.

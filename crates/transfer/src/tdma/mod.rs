@@ -78,6 +78,9 @@ const PROBE_LASTS: Duration = millis(600);
 const PROBES_SAVED: Duration = seconds(60);
 /// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
 const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
+/// Under a cap, a station that has just started sends no symbols for once or twice this many of pull's: about the longest
+/// round. It then knows of any schedule nearby, and of boats that started together, one probes first.
+const LISTEN_FIRST: u32 = 400;
 /// How often a delegate answers a schedule that it cannot join yet. All do, since only one may hear its teller.
 const HAIL_EVERY: Duration = seconds(1);
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
@@ -91,6 +94,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         arrivals: Arrivals::default(),
         member: None,
         left: None,
+        has_started: false,
         probe: None,
         probe_at: Time::default(),
         quiet_until: Time::default(),
@@ -113,9 +117,10 @@ struct Tdma {
     /// The last that it left. Boats that begin the next at the same moment then agree on its rests.
     left: Option<Timing>,
     probe: Option<Probe>,
+    has_started: bool,
     /// No probe of our own begins before this.
     probe_at: Time,
-    /// Until when the air is left to a neighbour's probe.
+    /// Until when the air is left to a neighbour's probe, or to a schedule that this boat may not have heard of.
     quiet_until: Time,
     cached: CachedEstimate,
     witnesses: Witnesses,
@@ -151,6 +156,10 @@ impl Strategy for Tdma {
     }
 
     fn poll(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.has_started, true) && cx.radio.is_capped() {
+            let round = cx.radio.airtime(MAX_DATAGRAM) * LISTEN_FIRST;
+            self.quiet_until = cx.between(round, round * 2);
+        }
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
             match probe.finish(
                 cx,
@@ -348,7 +357,7 @@ impl Tdma {
         let lasts = cx.radio.patience(PROBE_LASTS);
         let more = cx.now + lasts - self.quiet_until.max(cx.now);
         if self.air_for_probes.take(cx.now, PROBE_LASTS.mul_f64(2.0 * more.div_duration_f64(lasts))) {
-            self.quiet_until = cx.now + lasts;
+            self.quiet_until = self.quiet_until.max(cx.now + lasts);
             // Two probes would measure each other.
             self.probe.take_if(|_| prober < cx.id);
         }

@@ -21,7 +21,7 @@ pub(super) const BATCH: u8 = 40;
 /// A longer one would break the least cap by itself. So on a radio that slow, the nominal rate is believed.
 const LONGEST_CAPPED_BATCH: Duration = seconds(1);
 /// Under a cap batches go at under half the pace of a schedule, so there are only enough to time the radio.
-const MOST_CAPPED_SYMBOLS: u16 = 200;
+const MOST_CAPPED_SYMBOLS: u16 = 120;
 /// Batches deafen the first hop, so a lone relay at the second has this long to fetch the manifest from it, for
 /// each chunk that the manifest lists.
 const MANIFEST_FIRST: Duration = millis(30);
