@@ -133,6 +133,9 @@ fn messages() -> Vec<(&'static str, Message)> {
             )),
         ),
         ("licence", Message::Licence("licence".into())),
+        ("am I late", tdma::Message::AmILate { slot: 400 }.into()),
+        ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
+        ("guests", tdma::Message::Guests(vec![(STREAM, beacon().needs)]).into()),
     ]
 }
 

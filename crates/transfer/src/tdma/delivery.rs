@@ -36,6 +36,10 @@ impl Delivery {
         self.this_round = delivery.or(self.this_round);
     }
 
+    pub fn this_round(&self) -> Option<Fraction> {
+        self.this_round
+    }
+
     pub fn is_listening(&self) -> bool {
         self.this_round.is_some()
     }

@@ -47,12 +47,12 @@ pub(super) fn needs(cx: &Context, arrivals: &Arrivals, timing: &Timing) -> Vec<(
 }
 
 impl Guests {
-    /// A listener is served the first guest that this boat has anything of.
-    pub fn hear(&mut self, cx: &Context, host: &Utility, peer: &mut Peer, beacon: &Beacon) {
-        peer.wants_a_guest = !beacon.guests.is_empty();
+    /// A listener is served the first guest that it has `named` and that this boat has anything of.
+    pub fn hear(&mut self, cx: &Context, host: &Utility, peer: &mut Peer, named: &[(StreamId, Needs)]) {
+        peer.wants_a_guest = !named.is_empty();
         let listeners = self.0.values_mut().flat_map(|guest| &mut guest.listeners);
         listeners.filter(|it| it.id == peer.id).for_each(|listener| listener.needs = Needs::default());
-        for (id, needs) in beacon.guests.iter().take(MOST_NAMED) {
+        for (id, needs) in named.iter().take(MOST_NAMED) {
             let Some(stream) = cx.chunks.stream(*id).filter(|it| it.can_be_a_guest()) else { continue };
             let Guest { utility, listeners, .. } =
                 self.0.entry(*id).or_insert_with(|| Guest::new(host, stream));
@@ -61,7 +61,7 @@ impl Guests {
                 at
             });
             (listeners[at].subtree, listeners[at].unproven) = (peer.subtree, peer.unproven);
-            let &Beacon { is_delegate, delivery, .. } = beacon;
+            let (is_delegate, delivery) = (peer.is_delegate, peer.delivery.this_round().unwrap_or_default());
             listeners[at]
                 .hear(&Beacon { needs: needs.clone(), is_delegate, delivery, ..Beacon::default() }, utility);
             if listeners[at].weight > 0.0 && needs.chunks.count_common(&stream.have) > 0 {

@@ -26,7 +26,7 @@ const LEASE_IN_CHUNKS: f64 = 16.0;
 /// About as for the largest delta that can be a guest. A block of a model then takes three rounds.
 const SYMBOLS_WITH_NO_HOST: u16 = 256;
 /// A cap holds over any span this long. A schedule may always use this much of it.
-const CAP_WINDOW: Duration = seconds(10);
+pub(super) const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
 /// Under a lower cap a window is over before a complaint can come, so more spills into the rests.
 const SHORT_WINDOWS_BELOW: f64 = 0.27;

@@ -1,6 +1,6 @@
 //! One boat's way through a schedule's rounds: its turn to send, if it won one, and the election of the next.
 
-use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, Time, crowd};
+use driftnet_base::{BitSet, BoatId, ChunkId, MAX_DATAGRAM, StreamId, Time, TokenBucket, crowd};
 
 use super::{
     Beacon, Config, Gap, Message, Needs,
@@ -56,6 +56,10 @@ const VOLUNTEER_FOR: u8 = 2;
 const STALLED_AFTER: u8 = 3;
 /// From this step on few claims change, so a boat that has one gets its symbols ready.
 const PREPARE_FROM: usize = 4;
+/// Bytes that a beacon's frame leaves for its signature.
+const ROOM_TO_SIGN: usize = 200;
+/// Under a cap, the share of the time that talk in the rests may take before a sender leaves slots empty to make up for it.
+const FREE_TALK: f64 = 0.01;
 /// A round that we reach this late, in microseconds, was slept through.
 const OVERSLEPT: u64 = 200_000;
 
@@ -68,6 +72,7 @@ pub(super) struct Member {
     promises: PromiseCheck,
     worst_delivery: WorstDelivery,
     duty_cycle: DutyCycle,
+    air_for_talk: TokenBucket,
     since: Since,
     pub deadline: Time,
 
@@ -128,6 +133,7 @@ impl Member {
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
             duty_cycle: DutyCycle::default(),
+            air_for_talk: TokenBucket::new(limits::CAP_WINDOW / 2),
             since: Since {
                 joined: 0,
                 gave,
@@ -177,17 +183,13 @@ impl Member {
         if !guests.is_empty() {
             let host = guests.extract_if(.., |(stream, _)| *stream == self.stream()).last();
             let (needs, peer) = (host.map(|(_, needs)| needs).unwrap_or_default(), topology.entry(from));
-            self.hear_needs(
-                cx,
-                peer,
-                &Beacon { needs, guests, is_delegate: peer.is_delegate, ..Beacon::default() },
-            );
+            peer.hear(&Beacon { needs, is_delegate: peer.is_delegate, ..Beacon::default() }, &self.utility);
+            self.hear_guests(cx, peer, &guests);
         }
     }
 
-    fn hear_needs(&mut self, cx: &Context, peer: &mut Peer, beacon: &Beacon) {
-        peer.hear(beacon, &self.utility);
-        self.guests.iter_mut().for_each(|guests| guests.hear(cx, &self.utility, peer, beacon));
+    fn hear_guests(&mut self, cx: &Context, peer: &mut Peer, named: &[(StreamId, Needs)]) {
+        self.guests.iter_mut().for_each(|guests| guests.hear(cx, &self.utility, peer, named));
     }
 
     pub fn has_guests(&self) -> bool {
@@ -258,6 +260,7 @@ impl Member {
                 topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
                 self.hear_backlog(cx, slot.into(), late.into());
             }
+            Message::Guests(ref named) => self.hear_guests(cx, topology.entry(from), named),
             Message::AmILate { slot } if cx.radio.is_capped() => {
                 let is_late = transmit::answer(cx, Some(&self.timing), from, slot);
                 self.slow_sender = self.slow_sender.or(is_late.then_some(from));
@@ -269,12 +272,15 @@ impl Member {
         }
     }
 
-    /// Any frame that was in the way of our turn took its air.
+    /// Any frame that was in the way of our turn took its air. So does much talk in the rests, since a cap counts both.
     pub fn overhear(&mut self, cx: &Context, len: usize, is_symbol: bool) {
-        if let Some(turn) = self.turn.as_mut().filter(|_| !self.timing.was_out_of_the_way(cx.now, is_symbol))
+        let Some(turn) = &mut self.turn else { return };
+        let airtime = cx.radio.bare_airtime(len);
+        if !self.timing.was_out_of_the_way(cx.now, is_symbol)
+            || self.timing.was_in_a_rest(cx.now)
+                && !self.air_for_talk.take(cx.now, airtime.div_f64(FREE_TALK))
         {
-            let airtime = cx.radio.bare_airtime(len).as_micros() as f64;
-            turn.give_way(airtime / f64::from(self.timing.round.params.frame_time));
+            turn.give_way(airtime.as_micros() as f64 / f64::from(self.timing.round.params.frame_time));
         }
     }
 
@@ -597,7 +603,6 @@ impl Member {
             delivery: self.prediction.delivery,
             worst_delivery: self.worst_delivery.get(),
             needs: self.prediction.needs.clone(),
-            guests: self.guest_needs.clone(),
             own,
             one_hop,
             two_hop,
@@ -615,7 +620,11 @@ impl Member {
             bytes = beacon.frame_len(),
             speakers = topology.speakers().count()
         );
-        cx.air.send(class, None, vec![beacon]);
+        let guests =
+            (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
+        let guests =
+            guests.filter(|guests| beacon.frame_len() + guests.frame_len() < MAX_DATAGRAM - ROOM_TO_SIGN);
+        cx.air.send(class, None, [beacon].into_iter().chain(guests).collect());
     }
 
     fn hear_beacon(
@@ -642,7 +651,8 @@ impl Member {
             self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
         }
         peer.unproven = witness.map_or(0, |_| peer.unproven);
-        self.hear_needs(cx, peer, beacon);
+        peer.hear(beacon, &self.utility);
+        self.hear_guests(cx, peer, &[]);
         peer.delivery.has_reported |=
             self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility);

@@ -49,6 +49,8 @@ pub enum Message {
         sender: BoatId,
         slot: u16,
     },
+    /// After a beacon: what I expect to lack of the streams that ride in the schedule as guests, most urgent first.
+    Guests(Vec<(StreamId, Needs)>),
 }
 
 impl Protocol for Message {
@@ -73,8 +75,6 @@ pub struct Beacon {
     pub worst_delivery: Fraction,
     /// What the sender expects to lack when this round ends.
     pub needs: Needs,
-    /// The same for the [guests](super::guests) that it wants, most urgent first.
-    pub guests: Vec<(StreamId, Needs)>,
     pub own: Claim,
     /// The claims of the sender's neighbours, and of boats that its neighbours hear.
     pub one_hop: Vec<(BoatId, Claim)>,

@@ -417,8 +417,9 @@ impl Tdma {
         let Some(stream) = cx.chunks.stream(chunk.stream) else { return false };
         // Two schedules' clocks drift apart, so a station between them would in time be over a cap.
         let is_in_the_way = |member: &Member| member.is_engaged() || cx.radio.is_capped() && member.is_live();
-        // One block of a model is as long as that many chunks.
-        let fewest = if stream.is_delta { FEWEST_CHUNKS.min(stream.layout.chunks) } else { 1 };
+        // One block of a model is as long as that many chunks, and under a cap pull is slow and keeps no rests.
+        let is_any_enough = !stream.is_delta || cx.radio.is_capped();
+        let fewest = if is_any_enough { 1 } else { FEWEST_CHUNKS.min(stream.layout.chunks) };
         !self.carries(cx, chunk.stream)
             && !self.member.as_ref().is_some_and(is_in_the_way)
             && !self.pull.is_answering()

@@ -192,6 +192,10 @@ impl Timing {
             || !is_symbol && self.round.control_slots().any(|slot| arrivals(slot).contains(&reads))
     }
 
+    pub fn was_in_a_rest(&self, now: Time) -> bool {
+        self.round.rests.is_resting(self.clock.read(now).saturating_sub(self.round.params.delay.into()))
+    }
+
     /// This round's control slots that are still to come, and the first of the next round's.
     pub fn control_slots(&self, now: Time) -> ControlSlots {
         let (next, local) = (self.next_round(), |at| self.clock.local(now, at));
