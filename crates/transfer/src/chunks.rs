@@ -56,6 +56,8 @@ pub struct Stream {
     /// The chunks that are verified and on disk.
     pub have: BitSet,
     pub want: BitSet,
+    /// Whether it is wanted only in case some other boat needs it.
+    pub can_wait: bool,
 }
 
 impl Stream {

@@ -116,7 +116,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::Backlog { sender: us, slot: 4, late: 3 }.into(),
         tdma::Message::AmILate { slot: 4 }.into(),
         tdma::Message::OnTime { sender: us, slot: 4 }.into(),
-        tdma::Message::Guests(vec![(stream, Needs { chunks: all.clone(), partial: vec![(1, 9)] })]).into(),
+        tdma::Message::Guests(vec![tdma::GuestNeeds { stream, can_wait: false, needs: Needs { chunks: all.clone(), partial: vec![(1, 9)] } }]).into(),
         unicast::Message::Needs { stream, chunks: all }.into(),
         unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
         unicast::Message::Receipt(receipt).into(),

@@ -157,6 +157,7 @@ impl ChunkTable {
             stream.state.want = chunks;
             stream.state.have.add(&fetched);
             if wanted.iter().all(|item: &Item| item.stream != id) {
+                stream.state.can_wait = can_wait;
                 wanted.push(Item { stream: id, lacking: !stream.state.want.is_empty(), can_wait });
             }
         }
@@ -199,6 +200,7 @@ impl Stream {
             is_delta: part == Part::Delta,
             have: BitSet::default(),
             want: BitSet::default(),
+            can_wait: false,
         };
         Self { release: release.clone(), part, layout, state }
     }

@@ -4,7 +4,7 @@ use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_transfer::{
     pull,
-    tdma::{self, Beacon, Claim, ClaimState, Gap, Needs, Params, Schedule, Subtree},
+    tdma::{self, Beacon, Claim, ClaimState, Gap, GuestNeeds, Needs, Params, Schedule, Subtree},
     unicast,
 };
 
@@ -135,7 +135,11 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("licence", Message::Licence("licence".into())),
         ("am I late", tdma::Message::AmILate { slot: 400 }.into()),
         ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
-        ("guests", tdma::Message::Guests(vec![(STREAM, beacon().needs)]).into()),
+        (
+            "guests",
+            tdma::Message::Guests(vec![GuestNeeds { stream: STREAM, can_wait: true, needs: beacon().needs }])
+                .into(),
+        ),
     ]
 }
 

@@ -95,7 +95,8 @@ impl Limits {
 pub(super) fn host(cx: &Context, id: StreamId) -> Option<Stream> {
     let code = Code { needed: SYMBOLS_WITH_NO_HOST, length: SYMBOLS_WITH_NO_HOST };
     let (layout, (have, want)) = (Layout { chunks: 0, usual: code, last: code }, Default::default());
-    let none = (id == StreamId::NONE).then_some(Stream { layout, is_delta: true, have, want });
+    let none =
+        (id == StreamId::NONE).then_some(Stream { layout, is_delta: true, have, want, can_wait: false });
     none.or_else(|| cx.chunks.stream(id).filter(|stream| stream.is_delta).cloned())
 }
 

@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId, ChunkId, MAX_DATAGRAM, StreamId, Time, TokenBucket, crowd};
 
 use super::{
-    Beacon, Config, Gap, Message, Needs,
+    Beacon, Config, Gap, GuestNeeds, Message, Needs,
     arrivals::Arrivals,
     beacons::BeaconTimer,
     delegates,
@@ -83,7 +83,7 @@ pub(super) struct Member {
     speaks: bool,
     timer: BeaconTimer,
     prediction: Prediction,
-    guest_needs: Vec<(StreamId, Needs)>,
+    guest_needs: Vec<GuestNeeds>,
     needs_changed: bool,
     plan: Plan,
     election: Election,
@@ -177,18 +177,19 @@ impl Member {
             let stream = cx.chunks.stream(advert.stream).filter(|_| advert.wants)?;
             let is_carried = advert.stream == self.stream() || self.has_guests() && stream.can_be_a_guest();
             let chunks = BitSet::full(stream.layout.chunks).without(&advert.have).collect();
-            is_carried.then_some((advert.stream, Needs { chunks, partial: Vec::new() }))
+            let needs = Needs { chunks, partial: Vec::new() };
+            is_carried.then_some(GuestNeeds { stream: advert.stream, can_wait: false, needs })
         };
         let mut guests: Vec<_> = adverts.iter().filter_map(needs).collect();
         if !guests.is_empty() {
-            let host = guests.extract_if(.., |(stream, _)| *stream == self.stream()).last();
-            let (needs, peer) = (host.map(|(_, needs)| needs).unwrap_or_default(), topology.entry(from));
+            let host = guests.extract_if(.., |it| it.stream == self.stream()).last();
+            let (needs, peer) = (host.map(|it| it.needs).unwrap_or_default(), topology.entry(from));
             peer.hear(&Beacon { needs, is_delegate: peer.is_delegate, ..Beacon::default() }, &self.utility);
             self.hear_guests(cx, peer, &guests);
         }
     }
 
-    fn hear_guests(&mut self, cx: &Context, peer: &mut Peer, named: &[(StreamId, Needs)]) {
+    fn hear_guests(&mut self, cx: &Context, peer: &mut Peer, named: &[GuestNeeds]) {
         self.guests.iter_mut().for_each(|guests| guests.hear(cx, &self.utility, peer, named));
     }
 
@@ -423,7 +424,7 @@ impl Member {
             .peers
             .iter_mut()
             .for_each(|peer| peer.end_round(|boat| guard::showed(arrivals, boat), &self.utility));
-        self.guests.iter_mut().for_each(|guests| guests.next_round(cx, topology, arrivals, &self.utility));
+        self.guests.iter_mut().for_each(|guests| guests.end_round(cx, topology, arrivals, &self.utility));
         let waiting = topology.peers.iter().filter(|peer| peer.is_waiting(&self.utility));
         self.worst_delivery.end_round(waiting.map(|peer| peer.delivery.best()).collect());
         if let Some(coordinator) = &mut self.timing.coordinator {
@@ -554,8 +555,10 @@ impl Member {
         self.prediction = prediction;
         if let Some(guests) = &self.guests {
             let needs = guests::needs(cx, arrivals, &self.timing);
-            self.needs_changed |=
-                !needs.iter().map(|it| &it.1.chunks).eq(self.guest_needs.iter().map(|it| &it.1.chunks));
+            self.needs_changed |= !needs
+                .iter()
+                .map(|it| &it.needs.chunks)
+                .eq(self.guest_needs.iter().map(|it| &it.needs.chunks));
             self.guest_needs = needs;
             if let Some(plan) =
                 guests.plan(cx, topology, arrivals, &self.timing).filter(|it| it.total() > self.plan.total())

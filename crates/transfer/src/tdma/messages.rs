@@ -50,7 +50,7 @@ pub enum Message {
         slot: u16,
     },
     /// After a beacon: what I expect to lack of the streams that ride in the schedule as guests, most urgent first.
-    Guests(Vec<(StreamId, Needs)>),
+    Guests(Vec<GuestNeeds>),
 }
 
 impl Protocol for Message {
@@ -107,6 +107,14 @@ pub struct Needs {
 
 impl Needs {
     pub const MOST_PARTIAL: usize = 6;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuestNeeds {
+    pub stream: StreamId,
+    /// No boat is known to be waiting for it.
+    pub can_wait: bool,
+    pub needs: Needs,
 }
 
 /// A bid for the next round.

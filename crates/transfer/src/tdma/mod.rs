@@ -62,7 +62,9 @@ use self::{
 };
 pub use self::{
     config::Config,
-    messages::{Beacon, Claim, ClaimState, Delegate, Gap, Message, Needs, Params, Schedule, Subtree},
+    messages::{
+        Beacon, Claim, ClaimState, Delegate, Gap, GuestNeeds, Message, Needs, Params, Schedule, Subtree,
+    },
     round::Round,
 };
 use crate::{

@@ -34,7 +34,8 @@ pub const SCHEDULE: Schedule = Schedule {
 pub(super) fn utility() -> Utility {
     let code = Code { needed: SYMBOLS, length: 8 * SYMBOLS };
     let layout = Layout { chunks: 10, usual: code, last: code };
-    let stream = Stream { layout, is_delta: true, have: BitSet::full(10), want: BitSet::default() };
+    let stream =
+        Stream { layout, is_delta: true, have: BitSet::full(10), want: BitSet::default(), can_wait: false };
     Utility::new(Time(0), Config::default(), &stream, PARAMS)
 }
 
@@ -74,6 +75,7 @@ impl World {
             is_delta: true,
             have: BitSet::default(),
             want: BitSet::full(10),
+            can_wait: false,
         };
         let (now, air, counters) = Default::default();
         let id = BoatId(id);

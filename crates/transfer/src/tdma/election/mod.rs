@@ -272,8 +272,11 @@ impl Election {
 
 fn score(Situation { topology, plan, utility, .. }: Situation) -> u16 {
     let (total, weight) = (plan.total(), topology.peers.iter().map(|peer| peer.weight).sum::<f64>());
-    let tidiness = if plan.guest.is_some() { 0.0 } else { utility.config.tidiness * (total / weight).ln() };
-    let logarithm = FLOOR + total.ln() + tidiness;
+    let logarithm = match plan.guest {
+        // Guests' weights are far below one, and this keeps them all above the floor.
+        Some(_) => FLOOR + total.ln() / 2.0,
+        None => FLOOR + total.ln() + utility.config.tidiness * (total / weight).ln(),
+    };
     if total > 0.0 { (POINTS * logarithm).max(1.0) as u16 } else { 0 }
 }
 
