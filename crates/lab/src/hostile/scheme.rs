@@ -81,6 +81,10 @@ pub enum Lie {
     Usurp,
     /// Tells the last sender that its symbols come late.
     Backlog,
+    /// Or that they come on time.
+    OnTime,
+    /// Wants the whole of the newest models at even levels, and of their deltas at odd ones, as guests.
+    Guests,
     /// Tells the coordinator how long a symbol takes.
     Timing,
     /// Seems to be probing the radio.

@@ -201,6 +201,19 @@ impl Schemer {
                 let slot = self.round(clock)?.slot_at(clock).saturating_sub(late.into()) as u16;
                 tdma::Message::Backlog { sender: self.symbol.as_ref()?.0, slot, late }.into()
             }
+            Lie::OnTime => {
+                let slot = self.round(self.clock(now))?.slot_at(self.clock(now)).saturating_sub(1) as u16;
+                tdma::Message::OnTime { sender: self.symbol.as_ref()?.0, slot }.into()
+            }
+            Lie::Guests => {
+                let part = if level.is_multiple_of(2) { Part::Model } else { Part::Delta };
+                let guests = ledger.live().take(3).map(|release| tdma::GuestNeeds {
+                    stream: stream_id(release.id(), part),
+                    can_wait: false,
+                    needs: Needs { chunks: release.layout(part).all(), partial: Vec::new() },
+                });
+                tdma::Message::Guests(guests.collect()).into()
+            }
             Lie::Timing => {
                 let to = self.schedule.map_or(BoatId::SHORE, |schedule| schedule.coordinator);
                 let frame_time = times(self.first.map_or(6200, |first| first.params.frame_time), level);

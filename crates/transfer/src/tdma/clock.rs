@@ -130,6 +130,16 @@ mod tests {
     }
 
     #[test]
+    fn a_round_that_rests_for_long_allows_more_slew() {
+        let follows = |duty| {
+            let mut clock = Clock::new(Time(0), 0, 0);
+            (0..SETTLING_ROUNDS).for_each(|_| clock.end_round(DELAY, duty));
+            clock.sync(Time(0), None, 10_000)
+        };
+        assert!(follows(Fraction::floor(0.2)) && !follows(Fraction::ONE));
+    }
+
+    #[test]
     fn a_moment_on_it_is_found_on_the_boats_own_clock_and_never_in_the_past() {
         let clock = Clock::new(Time(100), 5000, 0);
         assert_eq!([5300, 4000].map(|at| clock.local(Time(200), at)), [Time(400), Time(200)]);

@@ -143,6 +143,15 @@ mod tests {
     }
 
     #[test]
+    fn under_a_cap_a_lease_lasts_as_many_rounds_and_no_pace_is_quicker_than_the_nominal() {
+        let [free, capped] =
+            [1.0, 0.3].map(|share| Limits::new(&Radio { share, ..RADIO }, &Config::default(), SYMBOLS));
+        assert_eq!(capped.lease, free.lease.div_f64(capped.duty.get()));
+        let pace = |limits: &Limits| limits.clamp(Params { frame_time: 6000, ..PARAMS }).frame_time;
+        assert_eq!([pace(&free), pace(&capped)], [6000, PARAMS.frame_time]);
+    }
+
+    #[test]
     fn a_lease_may_seem_too_long_by_a_beacons_delay_and_no_more() {
         let lease = Config::default().lease_s * 1_000_000;
         assert!(allows(RADIO, Schedule { expires: lease + 900_000, ..SCHEDULE }));

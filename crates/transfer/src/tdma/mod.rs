@@ -9,6 +9,8 @@
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
 //! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to
 //!   the worst place.
+//! - **Backlogs and caps.** Other streams ride in the same rounds as `guests`. Under a cap all keep the same `rests`, and each
+//!   turn has a `slow_start`.
 //! - **Distrust.** Talk is signed, but its signer may lie. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`] moves whatever no schedule does.
@@ -162,11 +164,8 @@ impl Strategy for Tdma {
             self.quiet_until = cx.between(round, round * 2);
         }
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
-            match probe.finish(
-                cx,
-                self.config,
-                self.member.as_ref().map(|it| &it.timing).or(self.left.as_ref()),
-            ) {
+            let earlier = self.member.as_ref().map(|member| &member.timing).or(self.left.as_ref());
+            match probe.finish(cx, self.config, earlier) {
                 Some(timing) => self.keep(cx, timing),
                 None => {
                     note!(cx, "schedule", "probe_failed");
@@ -201,7 +200,7 @@ impl Strategy for Tdma {
         true
     }
 
-    /// A model's blocks come by pull.
+    /// A model comes by pull beside a large delta, and its long blocks are slow to cross many hops.
     fn model_cost(&self) -> u64 {
         2
     }
@@ -290,13 +289,14 @@ impl Tdma {
         let Some(schedule) = beacon.schedule.filter(|_| beacon.idle < member::IDLE_AFTER) else { return };
         let is_small = |stream| limits::host(cx, stream).is_some_and(|host| !host.is_large_delta());
         let is_better = self.member.as_ref().is_none_or(|member| {
-            let is_as_good = member.stream() == schedule.stream
+            let takes_guests = cx.radio.is_capped() || is_small(schedule.stream);
+            // Where either would do, the older goes on. Otherwise a host that is moving displaces one that is done.
+            let would_do = member.stream() == schedule.stream
                 || is_small(member.stream()) && is_small(schedule.stream)
-                || beacon.ttl == 0 && !member.is_engaged();
-            if is_as_good {
-                member.timing.is_younger_than(cx.now, &schedule, beacon)
-            } else {
-                !member.is_engaged()
+                || takes_guests && beacon.ttl == 0 && !member.is_engaged();
+            match would_do {
+                true => member.timing.is_younger_than(cx.now, &schedule, beacon),
+                false => beacon.ttl > 0 && !member.is_engaged(),
             }
         });
         if is_better
@@ -408,8 +408,10 @@ impl Tdma {
 
     fn is_worth_a_schedule(&self, cx: &Context, Ask { chunk, lacking, .. }: Ask) -> bool {
         let Some(stream) = cx.chunks.stream(chunk.stream) else { return false };
-        // Two schedules' clocks drift apart, so a station between them would in time be over a cap.
-        let is_in_the_way = |member: &Member| member.is_engaged() || cx.radio.is_capped() && member.is_live();
+        // A host that is still moving elsewhere may be displaced here by another delta, but not by a model. Nor under a cap,
+        // since two schedules' clocks drift apart, and a station between them would in time be over it.
+        let may_displace = stream.is_delta && !cx.radio.is_capped();
+        let is_in_the_way = |member: &Member| member.is_engaged() || member.is_live() && !may_displace;
         // One block of a model is as long as that many chunks, and under a cap pull is slow and keeps no rests.
         let is_any_enough = !stream.is_delta || cx.radio.is_capped();
         let fewest = if is_any_enough { 1 } else { FEWEST_CHUNKS.min(stream.layout.chunks) };

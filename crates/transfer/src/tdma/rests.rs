@@ -56,3 +56,28 @@ impl Rests {
             .map(move |start| start + self.window..start + self.period)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn air_time_stands_still_in_a_rest() {
+        let rests = Rests::new(1000, Fraction(51));
+        assert_eq!([100_000, 700_000, 2_050_000].map(|at| rests.air_time(at)), [100_000, 199_999, 450_000]);
+        assert_eq!([100_000, 200_000, 450_000].map(|at| rests.clock(at)), [100_000, 1_000_000, 2_050_000]);
+        assert_eq!(Vec::from_iter(rests.within(&(50_000..1_100_000))), vec![200_000..1_000_000; 1]);
+    }
+
+    #[test]
+    fn with_no_cap_it_is_the_clock() {
+        let rests = Rests::new(1000, Fraction::ONE);
+        assert_eq!([rests.air_time(700_001), rests.clock(700_001), rests.in_phase(700_001, 5)], [700_001; 3]);
+        assert!(!rests.is_resting(700_001) && rests.within(&(0..5_000_000)).next().is_none());
+    }
+
+    #[test]
+    fn a_new_schedule_can_rest_when_an_earlier_one_does() {
+        assert_eq!(Rests::new(1000, Fraction(51)).in_phase(5_300_000, 77_400_000), 4_400_000);
+    }
+}

@@ -74,3 +74,42 @@ impl SlowStart {
         !self.is_over && self.left < ASKS
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::Fraction;
+
+    use super::*;
+    use crate::tdma::{
+        Config,
+        testing::{PARAMS, SCHEDULE},
+    };
+
+    const CAPPED: Schedule = Schedule { params: Params { duty: Fraction(70), ..PARAMS }, ..SCHEDULE };
+
+    /// The slots that a turn uses, if `listener` is all that it hears when it asks.
+    fn slots_used(mut listener: impl FnMut(&mut SlowStart)) -> Vec<u32> {
+        let (round, mut start) =
+            (Round::at(&Config::default(), &CAPPED, 0).unwrap(), SlowStart::new(&CAPPED));
+        let uses = |&slot: &u32| {
+            let is_allowed = start.allows(&round, slot);
+            if is_allowed && start.sent(&round, slot) && start.left == 0 {
+                listener(&mut start);
+            }
+            is_allowed
+        };
+        (0..round.slots).filter(uses).collect()
+    }
+
+    #[test]
+    fn a_turn_that_is_on_time_uses_the_whole_round() {
+        assert_eq!(slots_used(|start| start.is_over = true).len(), PARAMS.frames.into());
+    }
+
+    #[test]
+    fn one_that_is_not_answered_sends_a_few_bursts_and_one_that_is_late_sends_fewer() {
+        let bursts = |slots: Vec<u32>| Vec::from_iter(slots.chunk_by(|a, b| a + 1 == *b).map(<[_]>::len));
+        assert_eq!(bursts(slots_used(|_| {})), [8; 4]);
+        assert_eq!(bursts(slots_used(SlowStart::start_again)), [8; 2]);
+    }
+}
