@@ -70,7 +70,7 @@ pub use self::{
     round::Round,
 };
 use crate::{
-    Context, Input, Payload, Strategy, SymbolId,
+    Context, Input, Payload, Strategy, Stream, SymbolId,
     pull::{self, Ask, Pull, Shared},
 };
 
@@ -82,9 +82,10 @@ const PROBE_LASTS: Duration = millis(600);
 const PROBES_SAVED: Duration = seconds(60);
 /// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
 const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
-/// Under a cap, a station that has just started sends no symbols for once or twice this many of pull's: about the longest
-/// round. It then knows of any schedule nearby, and of boats that started together, one probes first.
-const LISTEN_FIRST: u32 = 400;
+/// About the longest round under a cap, in symbols at the pace of a pull. A schedule crosses a hop in that time.
+const LISTEN_FOR: u32 = 400;
+const MOST_HOPS_LISTENED: u8 = 8;
+const NEAR_THE_NOMINAL: f64 = 1.1;
 /// How often a delegate answers a schedule that it cannot join yet. All do, since only one may hear its teller.
 const HAIL_EVERY: Duration = seconds(1);
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
@@ -97,8 +98,8 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         topology: Topology::default(),
         arrivals: Arrivals::default(),
         member: None,
-        left: None,
-        has_started: false,
+        other: None,
+        started_at: None,
         probe: None,
         probe_at: Time::default(),
         quiet_until: Time::default(),
@@ -118,13 +119,13 @@ struct Tdma {
     arrivals: Arrivals,
     /// A boat keeps one schedule at a time.
     member: Option<Member>,
-    /// The last that it left. Boats that begin the next at the same moment then agree on its rests.
-    left: Option<Timing>,
+    /// The last that it has left or doubted. One that it begins has the same rests.
+    other: Option<Timing>,
     probe: Option<Probe>,
-    has_started: bool,
+    started_at: Option<Time>,
     /// No probe of our own begins before this.
     probe_at: Time,
-    /// Until when the air is left to a neighbour's probe, or to a schedule that this boat may not have heard of.
+    /// Until when the air is left to a neighbour's probe.
     quiet_until: Time,
     cached: CachedEstimate,
     witnesses: Witnesses,
@@ -153,18 +154,15 @@ impl Strategy for Tdma {
             }
             Input::Changed => self.topology.poll(cx, &self.config, self.member.is_some()),
         }
-        if let Some((asker, ask)) = self.pull.observe(cx, input, self.shared(cx.now)) {
+        if let Some((asker, ask)) = self.pull.observe(cx, input, self.shared(cx)) {
             self.hear_ask(cx, asker, ask);
         }
     }
 
     fn poll(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.has_started, true) && cx.radio.is_capped() {
-            let round = cx.radio.airtime(MAX_DATAGRAM) * LISTEN_FIRST;
-            self.quiet_until = cx.between(round, round * 2);
-        }
+        self.started_at.get_or_insert(cx.now);
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
-            let earlier = self.member.as_ref().map(|member| &member.timing).or(self.left.as_ref());
+            let earlier = self.member.as_ref().map(|member| &member.timing).or(self.other.as_ref());
             match probe.finish(cx, self.config, earlier) {
                 Some(timing) => self.keep(cx, timing),
                 None => {
@@ -177,7 +175,7 @@ impl Strategy for Tdma {
             self.begin_round(cx);
         }
         self.member.iter_mut().for_each(|member| member.poll(cx, &self.topology, &self.arrivals));
-        self.pull.poll_beside(cx, self.shared(cx.now));
+        self.pull.poll_beside(cx, self.shared(cx));
     }
 
     fn deadline(&self) -> Time {
@@ -207,14 +205,25 @@ impl Strategy for Tdma {
 }
 
 impl Tdma {
-    fn shared(&self, now: Time) -> Shared {
+    fn shared(&self, cx: &Context) -> Shared {
+        let now = cx.now;
         Shared {
             stream: self.member.as_ref().map(Member::stream),
             has_guests: self.member.as_ref().is_some_and(Member::has_guests),
             is_paused: self.probe.is_some() || now < self.quiet_until,
             is_busy: self.is_busy(),
-            is_full: self.is_busy() && now < self.air_for_pulls.ready_at(),
+            is_full: self.is_busy() && now < self.air_for_pulls.ready_at() || self.is_listening(cx),
         }
+    }
+
+    /// Two schedules that begin apart rest at different times, which breaks a cap until they meet. So a station that has
+    /// just started sends nothing large until any schedule from nearer to shore has had time to reach it.
+    fn is_listening(&self, cx: &Context) -> bool {
+        let hops = f64::from(cx.neighbours.hops().min(MOST_HOPS_LISTENED));
+        // Boats at one distance wait for different times.
+        let rounds = 1.0 + hops * (1.0 + f64::from(cx.id.0 % 8) / 8.0);
+        let waits = cx.radio.airtime(MAX_DATAGRAM).mul_f64(f64::from(LISTEN_FOR) * rounds);
+        cx.radio.is_capped() && self.member.is_none() && self.started_at.is_none_or(|at| cx.now < at + waits)
     }
 
     fn is_busy(&self) -> bool {
@@ -226,7 +235,7 @@ impl Tdma {
     }
 
     fn carries(&self, cx: &Context, stream: StreamId) -> bool {
-        self.shared(cx.now).is_moving(cx, stream)
+        self.shared(cx).is_moving(cx, stream)
     }
 
     fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
@@ -237,6 +246,7 @@ impl Tdma {
         match message {
             Message::Beacon(beacon) if !self.believes_schedule_of(cx, from, beacon) => {
                 self.hail(cx, beacon);
+                self.note_rests(cx, beacon);
                 return self.hear(
                     cx,
                     from,
@@ -282,6 +292,21 @@ impl Tdma {
         {
             let have = cx.chunks.stream(stream).map(|it| it.have.clone()).unwrap_or_default();
             cx.broadcast(&pull::Message::Adverts(vec![pull::Advert { stream, have, wants: true }]));
+        }
+    }
+
+    /// Under a cap, a schedule that is not believed may yet be true. It does no harm to rest when it does, should this boat
+    /// begin its own. And if its pace is near the nominal, taking that spares a probe's batches, which keep no rests.
+    fn note_rests(&mut self, cx: &Context, beacon: &Beacon) {
+        if let Some(schedule) = beacon.schedule.filter(|_| cx.radio.is_capped())
+            && let Some(limits) = Limits::of_stream(cx, &self.config, schedule.stream)
+        {
+            if Duration::from_micros(schedule.params.frame_time.into())
+                < limits.nominal.mul_f64(NEAR_THE_NOMINAL)
+            {
+                self.cached.note(cx.now, schedule);
+            }
+            self.other = Timing::join(cx.now, self.config, schedule, limits, beacon).or(self.other.take());
         }
     }
 
@@ -339,7 +364,7 @@ impl Tdma {
         let is_free = !self.pull.is_answering() || cx.radio.is_capped();
         if !member.begin_round(cx, &mut self.topology, &mut self.arrivals, is_free) {
             note!(cx, "schedule", "left");
-            self.left = self.member.take().map(|member| member.timing);
+            self.other = self.member.take().map(|member| member.timing);
             cx.air.set_control_slots(None);
         } else if member.turn.is_some() {
             self.pull.stop_answering(member.stream());
@@ -350,7 +375,7 @@ impl Tdma {
         let lasts = cx.radio.patience(PROBE_LASTS);
         let more = cx.now + lasts - self.quiet_until.max(cx.now);
         if self.air_for_probes.take(cx.now, PROBE_LASTS.mul_f64(2.0 * more.div_duration_f64(lasts))) {
-            self.quiet_until = self.quiet_until.max(cx.now + lasts);
+            self.quiet_until = cx.now + lasts;
             // Two probes would measure each other.
             self.probe.take_if(|_| prober < cx.id);
         }
@@ -387,10 +412,12 @@ impl Tdma {
         let has_room = !is_charged || self.air_for_pulls.take(cx.now, self.pull_cost(cx, symbols));
         let must_wait = is_carried
             && self.member.as_ref().is_some_and(|member| cx.radio.is_capped() || !member.may_answer_a_pull());
+        let must_listen =
+            self.is_listening(cx) && cx.chunks.stream(ask.chunk.stream).is_some_and(Stream::fills_a_round);
         if !is_for_us {
             return;
         }
-        if !has_room || must_wait || self.shared(cx.now).is_paused {
+        if !has_room || must_wait || must_listen || self.shared(cx).is_paused {
             return note!(cx, "not_sent", "no_air_for_a_pull", chunk = ask.chunk.number);
         }
         if self.is_worth_a_schedule(cx, ask) {
