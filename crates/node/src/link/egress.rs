@@ -234,7 +234,9 @@ impl Egress {
         let share = class.share();
         match () {
             _ if self.radio.is_capped() && self.is_busy(now) => {
-                share.capped.min(share.busy * self.radio.slowdown())
+                // A schedule's windows fill the cap, so talk has only its usual share of what that allows.
+                let room = if self.slots.is_some() { self.radio.share } else { 1.0 };
+                share.capped.min(share.busy * self.radio.slowdown() * room)
             }
             _ if self.radio.is_capped() => share.capped,
             _ if self.is_busy(now) => share.busy,

@@ -30,6 +30,8 @@ pub(super) const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
 /// Under a lower cap a window is over before a complaint can come, so more spills into the rests.
 const SHORT_WINDOWS_BELOW: f64 = 0.27;
+/// It does so as turns begin, which with fewer symbols than this in a chunk may be twice in ten seconds.
+const SHORT_ROUNDS_BELOW: f64 = 450.0;
 
 #[derive(Clone)]
 pub(super) struct Limits {
@@ -52,7 +54,7 @@ impl Limits {
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
-        let duty = if radio.is_capped() { duty(radio, config) } else { Fraction::ONE };
+        let duty = if radio.is_capped() { duty(radio, config, symbols) } else { Fraction::ONE };
         let chunks = nominal.mul_f64(f64::from(symbols) * LEASE_IN_CHUNKS);
         let lease = seconds(config.lease_s).max(chunks).div_f64(duty.get());
         // A timing that is too quick would fill the windows beyond a cap.
@@ -101,9 +103,12 @@ pub(super) fn host(cx: &Context, id: StreamId) -> Option<Stream> {
 }
 
 /// The share of the time that a schedule may use under a cap.
-fn duty(radio: &Radio, config: &Config) -> Fraction {
+fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
     let spare = millis(config.cap_spare_ms).max(radio.bare_airtime(MAX_DATAGRAM) * config.cap_spare_frames);
-    let spare = spare.div_duration_f64(CAP_WINDOW) * (SHORT_WINDOWS_BELOW / radio.share).powi(2).max(1.0);
+    let more = (SHORT_WINDOWS_BELOW / radio.share)
+        .powi(2)
+        .max((SHORT_ROUNDS_BELOW / f64::from(symbols)).clamp(1.0, 2.0));
+    let spare = spare.div_duration_f64(CAP_WINDOW) * more;
     Fraction::floor((radio.share - spare).max(radio.share * LEAST_FILL))
 }
 
@@ -162,7 +167,7 @@ mod tests {
     fn a_schedule_fills_less_of_a_cap_that_allows_few_frames() {
         let percent_filled = |bits_per_second| {
             let radio = Radio { share: 0.5, bits_per_second, ..RADIO };
-            (duty(&radio, &Config::default()).get() / radio.share * 100.0) as u8
+            (duty(&radio, &Config::default(), 1000).get() / radio.share * 100.0) as u8
         };
         assert!((92..=96).contains(&percent_filled(2_000_000)));
         assert!((70..85).contains(&percent_filled(500_000)));

@@ -257,8 +257,13 @@ impl Tdma {
             Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() && is_proven => {
                 self.give_way_to_probe(cx, from)
             }
+            // A boat that doubts the schedule needs these symbols in order to believe it.
             &Message::AmILate { slot } if self.member.is_none() && cx.radio.is_capped() => {
-                transmit::answer(cx, None, from, slot);
+                if let Some(timing) =
+                    self.other.as_mut().and_then(|other| other.catch_up(cx.now).then_some(other))
+                {
+                    transmit::answer(cx, timing, from, slot);
+                }
             }
             Message::Backlog { sender, .. }
                 if *sender == cx.id && !self.witnesses.heeds_complaint(from, cx.neighbours.count()) =>

@@ -143,8 +143,14 @@ impl Timing {
         if let Some(next) = self.schedule.next.take_if(|next| reads >= next.from) {
             self.schedule.params = next;
         }
+        self.catch_up(now).then(|| self.renew(now)).is_some()
+    }
+
+    /// Finds the round that the clock is in. Returns whether the lease still runs.
+    pub fn catch_up(&mut self, now: Time) -> bool {
+        let reads = self.clock.read(now);
         let round = Round::at(&self.config, &self.schedule, reads).filter(|_| reads < self.schedule.expires);
-        round.map(|round| self.round = round).inspect(|()| self.renew(now)).is_some()
+        round.map(|round| self.round = round).is_some()
     }
 
     /// At the coordinator: announces better parameters if there are any, and extends the lease if that is due.

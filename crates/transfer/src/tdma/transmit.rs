@@ -198,10 +198,9 @@ pub(super) fn check_pace(
         .then_some(late.is_some_and(|late| is_shared(late.into(), slot)))
 }
 
-/// A listener's answer to a sender in its [slow start](super::slow_start). Returns whether it is late. A boat that has
-/// yet to join cannot tell, and needs the symbols in order to join.
-pub(super) fn answer(cx: &mut Context, timing: Option<&Timing>, sender: BoatId, slot: u16) -> bool {
-    let late = timing.and_then(|timing| lateness(cx, timing, slot.into()).1);
+/// A listener's answer to a sender in its [slow start](super::slow_start). Returns whether it is late.
+pub(super) fn answer(cx: &mut Context, timing: &Timing, sender: BoatId, slot: u16) -> bool {
+    let (_, late) = lateness(cx, timing, slot.into());
     if cx.speaks(ANSWERERS) {
         cx.broadcast(&late.map_or(Message::OnTime { sender, slot }, |late| Message::Backlog {
             sender,
