@@ -20,8 +20,6 @@ use crate::{Class, Code, Context, Payload, SymbolId};
 pub(super) const BATCH: u8 = 40;
 /// A longer one would break the least cap by itself. So on a radio that slow, the nominal rate is believed.
 const LONGEST_CAPPED_BATCH: Duration = seconds(1);
-/// Under a cap batches go at under half the pace of a schedule, so there are only enough to time the radio.
-const MOST_CAPPED_SYMBOLS: u16 = 120;
 /// Batches deafen the first hop, so a lone relay at the second has this long to fetch the manifest from it, for
 /// each chunk that the manifest lists.
 const MANIFEST_FIRST: Duration = millis(30);
@@ -92,7 +90,7 @@ pub(super) struct Probe {
     host: StreamId,
     chunk: ChunkId,
     code: Code,
-    /// The symbols that a listener is to get from the batches.
+    /// The symbols that a listener is to get from the batches: a whole chunk, or a round's worth of a model's block.
     needed: u16,
     coordinator: Coordinator,
     pings: Pings,
@@ -127,12 +125,11 @@ impl Probe {
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
         let chunks = if only_pings { 0 } else { cx.chunks.stream(chunk.stream)?.layout.chunks };
         let began = cx.now + MANIFEST_FIRST * chunks.min(MOST_LISTED).into();
-        let most = if cx.radio.is_capped() { MOST_CAPPED_SYMBOLS } else { coordinator.limits.symbols };
         Some(Self {
             host,
             chunk,
             code,
-            needed: code.needed.min(most),
+            needed: code.needed.min(coordinator.limits.symbols),
             coordinator,
             pings,
             unanswered: 0,
