@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::Unsealed;
 
-/// The queue of all that a node asks for, but for frames. Each notice keeps its place among the outputs.
+/// What the node has asked for and told of, in order. Frames are not here: they wait in the egress.
 ///
 /// `E` is for code that wraps a node and has events of its own.
 pub struct Outputs<E = Event>(VecDeque<Queued<E>>);
@@ -139,8 +139,8 @@ pub struct DetectorCall {
     pub folder: PathBuf,
 }
 
-/// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, which
-/// is before anything is done about it.
+/// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, or
+/// shore has given up waiting for that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {

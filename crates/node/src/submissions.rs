@@ -84,6 +84,11 @@ impl Submissions {
         self.saving_delta.is_empty() && self.saving_records.is_empty()
     }
 
+    /// Those that wait for the disk.
+    pub fn records(&self) -> impl Iterator<Item = &Verified<Record>> {
+        self.saving_records.iter().flat_map(|submission| &submission.records)
+    }
+
     pub fn handle_delta_saved(&mut self, out: &mut Outputs, release: Release, result: Result<(), JobError>) {
         let (submission, mut held) = self.saving_delta.pop_front().expect("each saved delta was submitted");
         if let Err(error) = result {
@@ -99,8 +104,8 @@ impl Submissions {
         out.answer(submission.ticket, Ok(()));
     }
 
-    /// If these records were submitted and not heard: the ticket, the release whose delta is now whole, and
-    /// whether they were handed in.
+    /// Call when a save of records has ended. Unless they came from a neighbour, it returns their ticket, the release
+    /// whose delta is now whole, and whether they were handed in.
     pub fn claim(&mut self, records: &[Verified<Record>]) -> Option<(Ticket, Option<Release>, bool)> {
         let at = self.saving_records.iter().position(|submission| submission.records == records)?;
         let Submission { ticket, delta, handed_in, .. } = self.saving_records.remove(at);

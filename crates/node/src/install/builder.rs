@@ -1,4 +1,4 @@
-//! Builds each version that should be installed, along its route, and says which chunks that needs.
+//! Builds each version that should be installed, by way of its [`Upgrade`], and says which chunks that needs.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -9,7 +9,7 @@ use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 use super::{
     Goals, Installed, LASTING, ReadErrors, Search,
     relay_set::RelaySet,
-    route::{Route, oldest_base},
+    upgrade::{Upgrade, oldest_base},
 };
 use crate::{
     chunks::{ChunkTable, Want},
@@ -17,7 +17,8 @@ use crate::{
     output::{Event, Outputs},
 };
 
-/// With nothing arriving for this long, perhaps no neighbour has it: ask for the blocks of a model, or of another.
+/// A boat is starving once nothing that it needs has arrived for this long. Perhaps no neighbour has the delta, so it
+/// then also asks for the blocks of a whole model, and will settle for an older version.
 const STARVED_AFTER: Duration = seconds(180);
 /// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
 const LOOK_AGAIN: Duration = seconds(180);
@@ -34,11 +35,11 @@ pub(crate) struct Builder {
     building: Option<(Release, Option<Release>)>,
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
-    /// The releases that this station's own goals need next, and when a chunk of one last arrived. Others may go on
-    /// arriving for an hour while these are nowhere to be had.
+    /// The releases that this station's own goals need next, and when a chunk of one last arrived. Only these count
+    /// against starving, since other releases may go on arriving while these are nowhere to be had.
     awaited: Vec<ReleaseId>,
     fed_at: Time,
-    /// All that this boat or another may be waiting for.
+    /// The releases that this boat or another may be waiting for. Proxy fetches give way to their deltas.
     due: Vec<ReleaseId>,
     proxy_fetch_at: Time,
     /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
@@ -100,7 +101,6 @@ impl Builder {
     pub fn plan(
         &mut self,
         out: &mut Outputs,
-
         installed: &mut Installed,
         stock: &Stock,
         goals: Goals,
@@ -145,48 +145,53 @@ impl Builder {
     /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
     fn pursue(
         &mut self,
-
         installed: &mut Installed,
         stock: &Stock,
         goal: &Release,
         plan: &mut Plan,
     ) -> Option<Want> {
-        let route = Route::to(goal, installed, stock);
-        self.build_from_delta(installed, stock, &route, plan);
-        let model = self.choose(stock.search, &route.shortcuts);
-        let begun = route.shortcuts.iter().copied().max_by_key(|model| self.fetched(model));
+        let upgrade = Upgrade::to(goal, installed, stock);
+        self.build_from_delta(installed, stock, &upgrade, plan);
+        let model = self.choose(stock.search, &upgrade.shortcuts);
+        let begun = upgrade.shortcuts.iter().copied().max_by_key(|model| self.fetched(model));
         plan.ingredients
             .extend([model, begun, oldest_base(goal, installed, stock)].into_iter().flatten().cloned());
-        if !route.by_blocks {
-            plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
+        if !upgrade.by_blocks {
+            plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(stock.table, release)));
         }
-        let model = model.filter(|_| route.by_blocks || self.starving)?;
-        plan.sought.extend(route.shortcuts.iter().copied().cloned());
+        let model = model.filter(|_| upgrade.by_blocks || self.starving)?;
+        plan.sought.extend(upgrade.shortcuts.iter().copied().cloned());
         // A version that the detector refused has most of the blocks of the one before.
         plan.ingredients.extend(installed.sound().find(|built| installed.has_failed(built)).cloned());
         let mut blocks = self.fetch_blocks(stock.now, installed, model);
-        plan.wants.extend(blocks.take_if(|_| route.by_blocks));
+        plan.wants.extend(blocks.take_if(|_| upgrade.by_blocks));
         blocks
     }
 
-    /// Fetches a model that a neighbour needs, one at a time. The other is kept, for
-    /// a neighbour that has nearly all of it.
+    /// Fetches the models that neighbours ask for, one at a time. What has come of another is kept meanwhile, since its
+    /// neighbour may have nearly all of it.
     fn fetch_by_proxy(&mut self, installed: &mut Installed, stock: &Stock, plan: &mut Plan) {
         plan.ingredients.extend(stock.search.kept(stock.now).cloned());
         let Some(model) = stock.search.proxy_fetches(stock.now).find(|model| !installed.has(model)) else {
             return;
         };
-        let route = Route::to(model, installed, stock);
-        self.build_from_delta(installed, stock, &route, plan);
-        if !route.shortcuts.is_empty() && stock.now >= self.proxy_fetch_at {
+        let upgrade = Upgrade::to(model, installed, stock);
+        self.build_from_delta(installed, stock, &upgrade, plan);
+        if !upgrade.shortcuts.is_empty() && stock.now >= self.proxy_fetch_at {
             plan.wants.extend(self.fetch_blocks(stock.now, installed, model));
         }
-        plan.wants.extend(route.chain.iter().map(|(release, _)| delta(stock.table, release)));
+        plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(stock.table, release)));
     }
 
-    /// Takes the route's first step, if its delta is here.
-    fn build_from_delta(&mut self, installed: &mut Installed, stock: &Stock, route: &Route, plan: &mut Plan) {
-        let Some(&(first, base)) = route.chain.first() else { return };
+    /// Takes the upgrade's first step, if its delta is here.
+    fn build_from_delta(
+        &mut self,
+        installed: &mut Installed,
+        stock: &Stock,
+        upgrade: &Upgrade,
+        plan: &mut Plan,
+    ) {
+        let Some(&(first, base)) = upgrade.chain.first() else { return };
         plan.ingredients.extend([base.clone(), first.clone()]);
         if stock.table.lacking(first).is_empty() {
             self.build(stock.now, installed, first, Some(base));
@@ -195,7 +200,8 @@ impl Builder {
     }
 
     /// Whose blocks to ask for. Of those that have been found, and not asked for in vain: the one that has begun to
-    /// arrive, or else the nearest, or else the first. A liar may claim them all, so after one in vain comes the last.
+    /// arrive, or else the nearest, or else the first. A liar may claim to have them all. So once any has been asked for
+    /// in vain, the boat skips to the last, and does not wait in vain for each in turn.
     fn choose<'a>(&self, search: &Search, models: &[&'a Release]) -> Option<&'a Release> {
         let is_misled = models.iter().any(|model| search.is_in_vain(model));
         models.iter().copied().min_by_key(|model| {

@@ -80,12 +80,12 @@ pub struct Node {
     reporter: Option<Reporter>,
     /// At shore, a random number that tells this start from every other.
     boot: u32,
-    /// Records in the ledger whose first save has not ended. Nothing is begun until there are none.
-    unheard: Vec<Verified<Record>>,
-    /// Records that the disk refused, and when to try again.
-    unsaved: (Vec<Verified<Record>>, Time),
-    /// Models and deltas that the disk would not remove. They are tried again with the records.
+    /// Records in the ledger whose first save has not ended. No build or change of version begins until there are none.
+    first_saves: Vec<Verified<Record>>,
+    /// Records that the disk would not save, models and deltas that it would not remove, and when to try both again.
+    unsaved: Vec<Verified<Record>>,
     unremoved: Vec<(Release, Part)>,
+    disk_retry_at: Time,
     /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
     lapsed: Vec<Verified<Record>>,
     review_at: Time,
@@ -128,9 +128,10 @@ impl Node {
             router: Router::new(&mut link),
             reporter,
             boot,
-            unheard: Vec::new(),
-            unsaved: (Vec::new(), now),
+            first_saves: Vec::new(),
+            unsaved: Vec::new(),
             unremoved: Vec::new(),
+            disk_retry_at: now,
             lapsed: Vec::new(),
             review_at: now,
             key: settings.key,
@@ -351,7 +352,7 @@ impl Node {
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.link.id == BoatId::SHORE && !self.submissions.is_idle();
-        if self.unheard.is_empty() && !publishing {
+        if self.first_saves.is_empty() && !publishing {
             self.retries.review(self.link.now, &mut self.out, &mut self.installed, &self.activator);
             self.review_versions();
             self.forget_the_past();

@@ -22,7 +22,7 @@ impl Node {
     pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
         self.link.now = now;
         let pending =
-            |record: &Verified<Record>| self.unheard.contains(record) || self.unsaved.0.contains(record);
+            |record: &Verified<Record>| self.first_saves.contains(record) || self.unsaved.contains(record);
         let saved =
             |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
         // If shore has cleared a base away, perhaps nobody has it, and a release on it could never be built.
@@ -38,15 +38,27 @@ impl Node {
             _ if is_kept(base) => Ok(()),
             _ => Err(LedgerError::BaseGone(base.version)),
         };
-        // A boat's disk may hang, and the time for a revert runs from now.
-        let acts_at_once = !at_shore && bundle.chunks.is_empty();
-        let urgent: Vec<_> =
-            bundle.records.iter().filter(|it| acts_at_once && is_urgent(it)).cloned().collect();
         let ticket = self.submissions.submit(&mut self.out, &self.ledger, bundle, saved, vet);
-        for record in &urgent {
-            self.admit(record);
+        // A boat's disk may hang, and the time for a revert runs from now.
+        if !at_shore {
+            self.admit_urgent_submissions();
         }
         ticket
+    }
+
+    /// For shore, when its disk seems to hang: the rollbacks and amendments that wait for it spread now. Whoever gave
+    /// them is still answered only once they are saved.
+    pub fn spread_unsaved(&mut self) {
+        for record in self.admit_urgent_submissions() {
+            announce(&mut self.out, self.link.id, &record);
+        }
+    }
+
+    /// Returns those that were new.
+    fn admit_urgent_submissions(&mut self) -> Vec<Verified<Record>> {
+        let mut urgent: Vec<_> = self.submissions.records().filter(|it| is_urgent(it)).cloned().collect();
+        urgent.retain(|record| self.admit(record));
+        urgent
     }
 
     /// Takes a record from a neighbour.
@@ -69,7 +81,7 @@ impl Node {
             self.note_order(record);
             self.gossip.learnt(&mut self.link, &self.ledger, record);
             self.activator.command(self.link.now, &mut self.out, &self.ledger);
-            self.unheard.push(record.clone());
+            self.first_saves.push(record.clone());
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);
             }
@@ -91,15 +103,16 @@ impl Node {
         let claim = self.submissions.claim(&records);
         let mut admitted = Vec::new();
         for record in records {
-            if claim.is_some() && (result.is_ok() || is_urgent(&record)) && self.admit(&record) {
-                admitted.push(record.clone());
+            if claim.is_some() && (result.is_ok() || is_urgent(&record)) {
+                self.admit(&record);
             }
-            if let Some(at) = self.unheard.iter().position(|unheard| unheard.id == record.id) {
-                announce(&mut self.out, self.link.id, &self.unheard.swap_remove(at));
+            if let Some(at) = self.first_saves.iter().position(|saving| saving.id == record.id) {
+                announce(&mut self.out, self.link.id, &record);
+                admitted.push(self.first_saves.swap_remove(at));
             }
             if result.is_err() && self.ledger.record(record.id.into()).is_some() {
-                self.unsaved.0.push(record);
-                self.unsaved.1 = self.link.now + SAVE_AGAIN;
+                self.unsaved.push(record);
+                self.disk_retry_at = self.link.now + SAVE_AGAIN;
             }
         }
         let result = result.inspect_err(|error| self.out.disk_error(error));
@@ -144,16 +157,16 @@ impl Node {
         if let Err(error) = result {
             self.out.disk_error(&error);
             self.unremoved.push((release, part));
-            self.unsaved.1 = self.link.now + SAVE_AGAIN;
+            self.disk_retry_at = self.link.now + SAVE_AGAIN;
         }
     }
 
     pub(super) fn try_the_disk_again(&mut self) {
-        if self.link.now < self.unsaved.1 {
+        if self.link.now < self.disk_retry_at {
             return;
         }
-        if !self.unsaved.0.is_empty() {
-            self.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved.0)));
+        if !self.unsaved.is_empty() {
+            self.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved)));
         }
         // It may be wanted again by now. So it is only counted as begun, and the review clears it away if it is not.
         for (release, part) in self.unremoved.drain(..) {
