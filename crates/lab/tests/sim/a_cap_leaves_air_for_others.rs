@@ -1,6 +1,6 @@
 //! The lab's radio measures the share of the air, and a run that goes over `radio.share` does not pass.
 
-use driftnet_lab::{history::Happening, report::Report, sim};
+use driftnet_lab::{history::Happening, report::Report, scenario::Scenario, sim};
 
 use crate::{
     common,
@@ -89,16 +89,21 @@ fn a_rollback_does_not_wait_for_the_cap() {
     }
 }
 
-/// Ten columns of three boats, and a first delta that is gone before anybody has it.
-fn whole_models(sense: f64) -> Report {
+/// Ten columns of three boats. `rest` carries on from `[fleet]`.
+fn columns(seed: u64, rest: &str) -> Report {
     let boats: Vec<_> = (0..30u8).map(|n| [f64::from(n / 3 + 1) / 1.5, f64::from(n % 3) / 1.5]).collect();
-    let radio = format!("[radio]\nkind = 'channel'\nrate = '4Mbps'\nshare = 0.3\nsense = {sense:?}\n");
-    let events = [release("at = '0s'", 2, ""), release("at = '1s'", 3, "").replace("2MB", "20kB")];
-    let mut scenario = common::scenario(&boats, &format!("keep.deltas = 1\n{radio}{}", events.concat()));
+    let mut scenario = Scenario { seed, ..common::scenario(&boats, rest) };
     scenario.limit.0 *= 3;
     let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
     assert!(report.passed() && report.settled_s.is_some(), "{report:#?}");
     report
+}
+
+/// The first delta is gone before anybody has it.
+fn whole_models(sense: f64) -> Report {
+    let radio = format!("[radio]\nkind = 'channel'\nrate = '4Mbps'\nshare = 0.3\nsense = {sense:?}\n");
+    let events = [release("at = '0s'", 2, ""), release("at = '1s'", 3, "").replace("2MB", "20kB")];
+    columns(1, &format!("keep.deltas = 1\n{radio}{}", events.concat()))
 }
 
 #[test]
@@ -114,4 +119,38 @@ fn a_cap_holds_while_a_whole_model_moves_among_senders_that_sense_each_other_fro
 #[test]
 fn a_cap_holds_while_a_crowd_on_slow_links_passes_on_missing_lists_and_flooded_reports() {
     capped("kind = 'links'\nrate = '500kbps'", 15, 0.04, &[small_release("200kB")]);
+}
+
+/// By pull it took 50 minutes.
+#[test]
+fn a_backlog_of_a_model_and_three_deltas_rides_in_one_schedule() {
+    let releases = String::from_iter((2..=6).map(|version| release("after = '1s'", version, "")));
+    let radio = "[radio]\nkind = 'channel'\nshare = 0.5\nsense = 2.0\n";
+    let settled_s = columns(1, &format!("keep.deltas = 3\n{radio}{releases}")).settled_s.unwrap();
+    assert!(settled_s < 1500.0, "{settled_s}");
+}
+
+/// Every hop has chunks for the next, and could begin a schedule of its own.
+#[test]
+fn a_cap_holds_when_the_whole_fleet_starts_again_amid_a_release() {
+    let events = [
+        release("at = '0s'", 2, ""),
+        event("when = { version = 2, boats = 'all', hold = 0.3 }", "kill", "boats = ['all', 'shore']"),
+        event("after = '1s'", "start", "boats = ['all', 'shore']"),
+    ];
+    for seed in 1..=4 {
+        columns(seed, &format!("[radio]\nkind = 'channel'\nshare = 0.3\nsense = 2.0\n{}", events.concat()));
+    }
+}
+
+/// Long rounds let the clocks drift apart, and many of them have two senders that defer to each other.
+#[test]
+fn a_cap_holds_through_a_long_release_with_poor_clocks_and_wide_sense() {
+    let boats: Vec<_> = (0..49u8).map(|n| [0.5 + f64::from(n / 7) * 0.6, f64::from(n % 7) * 0.6]).collect();
+    let head = "warm_up = '20s'\nlimit = '65m'\n[fleet]\npositions = ''\nmodel = '20MB'\nclock_ppm = 200\n";
+    let text =
+        format!("{head}[radio]\nkind = 'channel'\nshare = 0.2\nsense = 2.0\n{}", small_release("12MB"));
+    let scenario = Scenario::parse(&text, common::chart(&boats)).unwrap();
+    let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+    assert!(report.passed() && report.settled_s.is_some(), "{report:#?}");
 }

@@ -117,12 +117,12 @@ fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
 }
 
 #[test]
-fn pulls_under_a_cap_back_off_from_senders_that_nobody_can_hear() {
+fn pulls_under_a_cap_leave_room_for_senders_that_nobody_can_hear() {
     let share = |setting| {
         let (settings, radio) = (format!("strategy = 'pull'\n{setting}"), "share = 0.2\nsense = 3.0");
         mean(&settings, &square(), "250kB", radio, |report| report.air.busiest_share.unwrap())
     };
-    assert_costs(1.25, share("pull.hidden_sender_backoff = false") / share(""));
+    assert_costs(1.25, share("pull.slowdown_under_a_cap = 1.0") / share(""));
 }
 
 #[test]

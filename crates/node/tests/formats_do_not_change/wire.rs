@@ -121,9 +121,6 @@ fn messages() -> Vec<(&'static str, Message)> {
             .into(),
         ),
         ("installed", Message::Installed(vec![Version(2), Version(300)])),
-        ("contention", pull::Message::Contention { senders: 3 }.into()),
-        ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),
-        ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
         (
             "signature",
             Message::Signature(TalkSignature::sign(

@@ -22,15 +22,9 @@ tuning! {
     /// The answers that it gets first: more than loss or a busy provider usually explains (journal 27).
     free_answers: f64 = 12.0,
 
-    /// Under a cap, this many senders at the full pace fill six tenths of it, which leaves the rest for talk (journal 67).
-    senders_at_full_pace: f64 = 1.5,
-    /// A pull beside a TDMA schedule goes this many times slower, since it has only what the windows leave of the cap (journal 69).
+    /// Pulls keep no common time, so under a cap the frames of all the senders that a radio senses add up. Each goes this many
+    /// times slower than the cap's own margin demands, which leaves room for seven (journal 69).
+    slowdown_under_a_cap: f64 = 3.0,
+    /// Beside a TDMA schedule a pull has only what the windows leave of the cap (journal 69).
     slowdown_beside_schedule: f64 = 10.0,
-    /// Under a cap, whether a sender slows down when its radio defers to senders that nobody near it can hear (journal 31).
-    hidden_sender_backoff: bool = true,
-    /// Each sign of one multiplies the slowdown by the first figure, up to the second (journal 67).
-    backoff_factor: f64 = 4.0,
-    most_backoff: f64 = 5.0,
-    /// The slowdown falls by 1.0 in this time, so that it is gone within two minutes of the last sign (journal 53).
-    backoff_decay_s: u64 = 27,
 }

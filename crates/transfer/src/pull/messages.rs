@@ -1,4 +1,4 @@
-//! What boats say to pull chunks. New kinds go at the end.
+//! What boats say to pull chunks. New kinds go at the end, from 5 on: earlier programs sent 2 to 4 under a cap.
 
 use driftnet_base::{BitSet, BoatId, ChunkId, StreamId};
 use serde::{Deserialize, Serialize};
@@ -9,20 +9,6 @@ use crate::Protocol;
 pub enum Message {
     Adverts(Vec<Advert>),
     Ask(Ask),
-    /// Under a cap: I hear symbols from so many senders.
-    Contention {
-        senders: u8,
-    },
-    /// Under a cap: `sender`'s burst with this symbol took longer than it would alone.
-    SlowBurst {
-        sender: BoatId,
-        number: u16,
-    },
-    /// Under a cap, after my burst with this symbol: I send slowly for so many more seconds.
-    BackingOff {
-        number: u16,
-        for_s: u16,
-    },
 }
 
 impl Protocol for Message {

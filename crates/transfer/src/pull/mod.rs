@@ -5,16 +5,16 @@
 //! about twice as long as with [`tdma`](crate::tdma).
 
 mod adverts;
-mod bursts;
 mod config;
-mod contention;
 mod messages;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Progress, ProgressRule, Recent, StreamId, Time, millis, seconds};
+use driftnet_base::{
+    BoatId, ChunkId, MAX_DATAGRAM, Progress, ProgressRule, Recent, StreamId, Time, millis, seconds,
+};
 
-use self::{adverts::Adverts, contention::Contention};
+use self::adverts::Adverts;
 pub use self::{
     config::Config,
     messages::{Advert, Ask, Message},
@@ -32,7 +32,8 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
 pub(crate) struct Pull {
     config: Config,
     adverts: Adverts,
-    contention: Contention,
+    /// Under a cap, no symbol goes before this.
+    rests_until: Time,
     askers: Recent<(BoatId, StreamId, Progress), MAX_ASKERS>,
     /// How many chunks are held and wanted, and when that last changed.
     counts: (usize, usize),
@@ -114,7 +115,7 @@ impl Pull {
         Self {
             config,
             adverts: Adverts::new(&config),
-            contention: Contention::new(config),
+            rests_until: Time::default(),
             askers: Recent::default(),
             counts: (0, 0),
             changed_at: Time::default(),
@@ -132,7 +133,7 @@ impl Pull {
                 self.adverts.meet(cx);
             }
             Input::Frame { .. } => {}
-            Input::Symbol { from, symbol, of } => self.hear_symbol(cx, from, symbol, of, shared),
+            Input::Symbol { symbol, of, .. } => self.hear_symbol(cx, symbol, of, shared),
             Input::Changed => self.review(cx),
             Input::Message { from, payload } => match payload.decode()? {
                 Message::Adverts(adverts) => {
@@ -143,7 +144,6 @@ impl Pull {
                     }
                 }
                 &Message::Ask(ask) => return self.hear_ask(cx, from, ask, shared).then_some((from, ask)),
-                other => self.contention.hear(cx, from, other),
             },
         }
         None
@@ -249,21 +249,13 @@ impl Pull {
         counts
     }
 
-    fn hear_symbol(
-        &mut self,
-        cx: &mut Context,
-        from: BoatId,
-        symbol: SymbolId,
-        of: Option<ChunkId>,
-        shared: Shared,
-    ) {
+    fn hear_symbol(&mut self, cx: &mut Context, symbol: SymbolId, of: Option<ChunkId>, shared: Shared) {
         let is_pulled = !shared.rests(cx, symbol.chunk.stream);
-        if cx.radio.is_capped() {
-            self.contention.hear_symbol(cx, from, symbol.number, is_pulled);
-            if let Some(answer) = self.answer.as_mut().filter(|answer| answer.chunk == symbol.chunk) {
-                // Two neighbours who were asked for one chunk share its listeners, and so its symbols.
-                answer.left = answer.left.saturating_sub(1);
-            }
+        if let Some(answer) =
+            self.answer.as_mut().filter(|it| it.chunk == symbol.chunk && cx.radio.is_capped())
+        {
+            // Two neighbours who were asked for one chunk share its listeners, and so its symbols.
+            answer.left = answer.left.saturating_sub(1);
         }
         let Some(chunk) = of else { return };
         if is_pulled {
@@ -316,21 +308,23 @@ impl Pull {
                 return;
             };
             let queue_is_short_at = cx.now + (cx.air.idle_at() - cx.now).saturating_sub(LEAD);
-            answer.send_at = queue_is_short_at.max(cx.air.clear_at()).max(self.contention.next_burst_at());
+            answer.send_at = queue_is_short_at.max(cx.air.clear_at()).max(self.rests_until);
             if answer.send_at > cx.now {
                 return;
             }
             // If no symbol is ready, `poll` is called once it is.
             answer.send_at = Time::NEVER;
-            let numbers =
-                bursts::starting_at(&cx.radio, answer.next).take_while(|&number| number < code.length);
-            let send = |&number: &u16| cx.air.send_symbol(None, SymbolId::plain(answer.chunk, number)) > 0;
-            let Some(last) = numbers.take(answer.left as usize).take_while(send).last() else { return };
-            if cx.radio.is_capped() {
-                self.contention.sent_burst(cx, answer.next..last + 1, shared.is_busy);
+            if cx.air.send_symbol(None, SymbolId::plain(answer.chunk, answer.next)) == 0 {
+                return;
             }
-            (answer.next, answer.left) =
-                ((last + 1) % code.length, answer.left - u32::from(last + 1 - answer.next));
+            (answer.next, answer.left) = ((answer.next + 1) % code.length, answer.left - 1);
+            if cx.radio.is_capped() {
+                let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
+                let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
+                // At random, or two hidden senders that collided would go on colliding.
+                let rest = cx.radio.airtime(MAX_DATAGRAM).mul_f64(slowdown);
+                self.rests_until = cx.between(rest / 2, rest * 3 / 2);
+            }
         }
     }
 }
