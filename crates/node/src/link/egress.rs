@@ -14,7 +14,7 @@ use super::{
     budget::{Budget, Sent},
     paced::Paced,
     rollback::Rollback,
-    shares::{CLASSES, Class},
+    shares::{ANY, CLASSES, Class},
     signer::{self, Signer},
 };
 use crate::wire::{self, Message, Sealer, Unsealed};
@@ -38,6 +38,8 @@ const ASK_EVERY: Duration = seconds(4);
 const IDLE_AFTER: Duration = seconds(15);
 /// Longer than any release should take. The air then counts as idle, or a greedy boat could keep all shares low.
 const LONGEST_BUSY: Duration = seconds(1800);
+/// No class has more of what a cap allows, while a schedule runs under it.
+const MOST_BESIDE_WINDOWS: f64 = 0.07;
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
@@ -233,10 +235,13 @@ impl Egress {
     fn share(&self, now: Time, class: Class) -> f64 {
         let share = class.share();
         match () {
+            // A schedule's windows fill the cap, so talk has only its usual share of what that allows.
+            _ if self.radio.is_capped() && self.slots.is_some() && share.capped != ANY => {
+                let usual = if self.is_busy(now) { share.busy } else { share.idle };
+                share.capped.min(usual * self.radio.slowdown() * self.radio.share).min(MOST_BESIDE_WINDOWS)
+            }
             _ if self.radio.is_capped() && self.is_busy(now) => {
-                // A schedule's windows fill the cap, so talk has only its usual share of what that allows.
-                let room = if self.slots.is_some() { self.radio.share } else { 1.0 };
-                share.capped.min(share.busy * self.radio.slowdown() * room)
+                share.capped.min(share.busy * self.radio.slowdown())
             }
             _ if self.radio.is_capped() => share.capped,
             _ if self.is_busy(now) => share.busy,

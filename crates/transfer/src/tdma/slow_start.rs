@@ -110,7 +110,7 @@ mod tests {
 
     #[test]
     fn a_turn_that_is_on_time_uses_the_whole_round() {
-        assert_eq!(slots_used(true, |start| start.is_over = true).len(), PARAMS.frames.into());
+        assert_eq!(slots_used(true, |start| start.is_over = true).len(), usize::from(PARAMS.frames));
     }
 
     #[test]
