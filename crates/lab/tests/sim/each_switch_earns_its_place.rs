@@ -73,8 +73,10 @@ fn senders_learn_their_interferers() {
 
 #[test]
 fn a_greedy_boat_is_passed_over_in_elections_and_in_pulls() {
-    for switch in ["tdma.progress_check = false", "pull.progress_check = false"] {
-        assert_costs(1.05, cost_of(switch, &island(), "3MB", &capture("'boat18'", "greedy")));
+    // Beside a small delta every other stream is a guest, and little is left to pull.
+    for (switch, delta) in [("tdma.progress_check = false", "3MB"), ("pull.progress_check = false", "7500kB")]
+    {
+        assert_costs(1.05, cost_of(switch, &island(), delta, &capture("'boat18'", "greedy")));
     }
 }
 
@@ -128,13 +130,17 @@ fn pulls_under_a_cap_leave_room_for_senders_that_nobody_can_hear() {
 #[test]
 fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
     let boats: Vec<_> = square().into_iter().filter(|&[x, y]| x < 2.5 && y < 2.0).collect();
+    // Smaller ones would all ride in the first schedule.
     let releases =
-        String::from_iter((2..=6).map(|version| release("after = '5s'", version, "").replace("2MB", "1MB")));
+        String::from_iter((2..=4).map(|version| release("after = '5s'", version, "").replace("2MB", "8MB")));
     let mean_frame_time = |setting| {
         let rest = format!("[transfer]\n{setting}\n[radio]\nkind = 'channel'\nsense = 2\n{releases}");
         let mut times = Vec::new();
         for seed in 1..=3 {
-            let scenario = Scenario { seed, ..common::scenario(&boats, &rest) };
+            let head = format!(
+                "seed = {seed}\nwarm_up = '20s'\nlimit = '20m'\n[fleet]\npositions = ''\nmodel = '20MB'"
+            );
+            let scenario = Scenario::parse(&format!("{head}\n{rest}"), common::chart(&boats)).unwrap();
             let outcome = sim::run_tapped(&scenario, sim::Options::default(), |frame| {
                 if let Body::Messages(messages) = &frame.body
                     && let Some(tdma::Message::Beacon(beacon)) = messages.first().and_then(|it| it.decode())
