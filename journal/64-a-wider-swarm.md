@@ -52,7 +52,7 @@ All are `driftnet-lab swarm --from FIRST --seeds N`, built with overflow checks.
 
 ## Still failing
 
-About one seed in 750. They are left in the draw.
+About one seed in 750. They are left in the draw. The first two kinds have since been [mended](69-spells-and-guests.md).
 
 - **Megabytes of backlog on a slow or capped channel settle late** (1000238, 1001352, 1002332, 1003102). Whole models go by pull, at a third of the cap or far less. 1002332 takes
   3,018 s of the 2,280 allowed, and 1000238, under a cap of 0.2, is not done in two hours.

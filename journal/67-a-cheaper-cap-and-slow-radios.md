@@ -26,7 +26,7 @@ We then tried to buy the margin back, on `isles` with three tuning seeds. The ai
 | The spare frames in two rests | | **0.304** | **0.211** |
 | [Before](59-rests.md#what-failed), on other seeds | 1.35 | 0.279 | 0.195 |
 
-None holds both caps, so we kept the quickest, and the docs tell an operator with such radios to set the cap a tenth lower. A coordinator that lowers the duty when it hears of clashes would do that by itself. It is not built.
+None holds both caps, so we kept the quickest, and the docs tell an operator with such radios to set the cap a tenth lower. A coordinator that lowers the duty when it hears of clashes would do that by itself. It is not built. [69](69-spells-and-guests.md) found that the cause was another, and mends this and the next.
 
 **Pulls leak more.** Whole models that move by pull among radios with wide sense reached 38% under a cap of 0.3,
 and [the swarm](64-a-wider-swarm.md#still-failing) found 58% under 0.5. A boat cannot decode the senders that it senses, and the daemon does not read the radio's busy time. That, or carrying whole models in the schedule, would be the mend.

@@ -530,3 +530,15 @@ After the fixes below, at `3c1002f`, it passed `by-hand` 7201 and 7204, `rollout
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
 | The audit log's entry for a delivery ended the forecast | `status` said that nothing was left, with up to a quarter of the time to go | Only an entry from before a restart does | None yet |
+
+## Under a cap, and in backlogs
+
+[69](69-spells-and-guests.md) tells of these.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| A beacon could move a clock by 3 ms a round, however long rests made the round | Clocks 15 ms apart, so short runs held the air a quarter longer | The allowance grows with the rests, and there are fewer, longer spells | `a_cap_holds_through_a_long_release_with_poor_clocks_and_wide_sense` |
+| A sender that deferred to another went on unless a listener complained, and its listeners were jammed | 22.8% under 0.2 | A slow start | The same |
+| A lease under a cap lasted 12 rounds, where it lasts 28 without | A deep fleet split into schedules with different rests: 32% under 0.2 | Rests do not count towards it | `under_a_cap_a_lease_lasts_as_many_rounds_and_no_pace_is_quicker_than_the_nominal` |
+| After a power cut, each hop could begin its own schedule | 51% under 0.3 | A station first listens, for longer the further out it is | `a_cap_holds_when_the_whole_fleet_starts_again_amid_a_release` |
+| Models and all deltas but one went by pull | 1000238, 1001352, 1002332, 1003102 and 700197 settled late or never | Guests | Three of those, and `a_backlog_of_a_model_and_three_deltas_rides_in_one_schedule` |

@@ -39,7 +39,7 @@ const IDLE_AFTER: Duration = seconds(15);
 /// Longer than any release should take. The air then counts as idle, or a greedy boat could keep all shares low.
 const LONGEST_BUSY: Duration = seconds(1800);
 /// No class has more of what a cap allows, while a schedule runs under it.
-const MOST_BESIDE_WINDOWS: f64 = 0.07;
+const MOST_BESIDE_SPELLS: f64 = 0.07;
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
@@ -235,10 +235,10 @@ impl Egress {
     fn share(&self, now: Time, class: Class) -> f64 {
         let share = class.share();
         match () {
-            // A schedule's windows fill the cap, so talk has only its usual share of what that allows.
+            // A schedule's spells fill the cap, so talk has only its usual share of what that allows.
             _ if self.radio.is_capped() && self.slots.is_some() && share.capped != ANY => {
                 let usual = if self.is_busy(now) { share.busy } else { share.idle };
-                share.capped.min(usual * self.radio.slowdown() * self.radio.share).min(MOST_BESIDE_WINDOWS)
+                share.capped.min(usual * self.radio.slowdown() * self.radio.share).min(MOST_BESIDE_SPELLS)
             }
             _ if self.radio.is_capped() && self.is_busy(now) => {
                 share.capped.min(share.busy * self.radio.slowdown())

@@ -17,9 +17,9 @@ tuning! {
     /// At each end of a control slot, for late timers and clocks that disagree (journal 14).
     guard_us: u64 = 1600,
 
-    /// Under a cap, a window and its rest take this long together. It should divide ten seconds (journal 69).
+    /// Under a cap, a spell and its rest take this long together. It should divide ten seconds (journal 69).
     capped_period_ms: u64 = 1000,
-    /// Of what a cap allows in ten seconds, the windows leave this long or so many frames unused, whichever is more. That is
+    /// Of what a cap allows in ten seconds, the spells leave this long or so many frames unused, whichever is more. That is
     /// for talk in the rests, for clocks that differ, and for senders that defer to each other until one stops (journal 69).
     cap_spare_ms: u64 = 200,
     cap_spare_frames: u32 = 32,
@@ -39,7 +39,8 @@ tuning! {
     worst_delivery_floor: f64 = 0.7,
     /// Whether a link probe starts from the last schedule's estimate, and so need not time symbols in noise (journal 45).
     cached_estimate: bool = true,
-    /// How long a schedule lasts after its coordinator renews it, unless 16 chunks take longer to send (journal 53).
+    /// How long a schedule lasts after its coordinator renews it, unless 16 chunks take longer to send. Rests
+    /// do not count (journal 53).
     lease_s: u64 = 80,
 
     // Who takes part.

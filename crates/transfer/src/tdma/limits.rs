@@ -28,8 +28,8 @@ const SYMBOLS_WITH_NO_HOST: u16 = 256;
 /// A cap holds over any span this long. A schedule may always use this much of it.
 pub(super) const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
-/// Under a lower cap a window is over before a complaint can come, so more spills into the rests.
-const SHORT_WINDOWS_BELOW: f64 = 0.27;
+/// Under a lower cap a spell is over before a complaint can come, so more spills into the rests.
+const SHORT_SPELLS_BELOW: f64 = 0.27;
 /// It does so as turns begin, which with fewer symbols than this in a chunk may be twice in ten seconds.
 const SHORT_ROUNDS_BELOW: f64 = 450.0;
 
@@ -57,7 +57,7 @@ impl Limits {
         let duty = if radio.is_capped() { duty(radio, config, symbols) } else { Fraction::ONE };
         let chunks = nominal.mul_f64(f64::from(symbols) * LEASE_IN_CHUNKS);
         let lease = seconds(config.lease_s).max(chunks).div_f64(duty.get());
-        // A timing that is too quick would fill the windows beyond a cap.
+        // A timing that is too quick would fill the spells beyond a cap.
         let least = if radio.is_capped() { micros } else { micros / RATE_ERROR };
         Self { symbols, nominal, lease, duty, frame_time: least..=micros * RATE_ERROR }
     }
@@ -105,7 +105,7 @@ pub(super) fn host(cx: &Context, id: StreamId) -> Option<Stream> {
 /// The share of the time that a schedule may use under a cap.
 fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
     let spare = millis(config.cap_spare_ms).max(radio.bare_airtime(MAX_DATAGRAM) * config.cap_spare_frames);
-    let more = (SHORT_WINDOWS_BELOW / radio.share)
+    let more = (SHORT_SPELLS_BELOW / radio.share)
         .powi(2)
         .max((SHORT_ROUNDS_BELOW / f64::from(symbols)).clamp(1.0, 2.0));
     let spare = spare.div_duration_f64(CAP_WINDOW) * more;

@@ -1,12 +1,12 @@
 //! How a schedule keeps under a cap: all stations rest together, and their rounds stand still meanwhile.
 //!
 //! ```text
-//! window |       rest       | window |       rest       | window |
+//! spell |       rest       | spell |       rest       | spell |
 //! ```
 //!
 //! A station that senses many senders is then busy no longer than for one. A whole number of periods fit in the ten
-//! seconds that a cap is judged by, so any ten seconds hold the same amount of window. Periods are long, since two
-//! senders' clocks differ by a few milliseconds, and each window is that much longer to a station that senses both.
+//! seconds that a cap is judged by, so any ten seconds hold as many spells. Periods are long, since two
+//! senders' clocks differ by a few milliseconds, and each spell is that much longer to a station that senses both.
 
 use std::ops::Range;
 
@@ -16,22 +16,22 @@ use driftnet_base::Fraction;
 #[derive(Clone, Copy)]
 pub(super) struct Rests {
     period: u64,
-    window: u64,
+    spell: u64,
 }
 
 impl Rests {
     /// With a `duty` of one there are none.
     pub fn new(period_ms: u64, duty: Fraction) -> Self {
         let period = if duty < Fraction::ONE { period_ms * 1000 } else { 1 };
-        Self { period, window: ((period as f64 * duty.get()) as u64).max(1) }
+        Self { period, spell: ((period as f64 * duty.get()) as u64).max(1) }
     }
 
     pub fn air_time(self, clock: u64) -> u64 {
-        clock / self.period * self.window + (clock % self.period).min(self.window - 1)
+        clock / self.period * self.spell + (clock % self.period).min(self.spell - 1)
     }
 
     pub fn clock(self, air_time: u64) -> u64 {
-        air_time / self.window * self.period + air_time % self.window
+        air_time / self.spell * self.period + air_time % self.spell
     }
 
     /// The last moment up to `latest` that is as far into its period as `other` is, or else the first after it.
@@ -41,19 +41,19 @@ impl Rests {
     }
 
     pub fn is_resting(self, clock: u64) -> bool {
-        clock % self.period >= self.window
+        clock % self.period >= self.spell
     }
 
     /// When the last rest before this moment ended.
     pub fn resumed(self, clock: u64) -> u64 {
-        if self.window < self.period { clock - clock % self.period } else { 0 }
+        if self.spell < self.period { clock - clock % self.period } else { 0 }
     }
 
     /// The rests in a span of the clock.
     pub fn within(self, span: &Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
         (self.resumed(span.start)..self.resumed(span.end))
             .step_by(self.period as usize)
-            .map(move |start| start + self.window..start + self.period)
+            .map(move |start| start + self.spell..start + self.period)
     }
 }
 

@@ -105,7 +105,7 @@ impl Round {
         self.control[self.first_step..].iter().map(|slot| self.safe_part(slot))
     }
 
-    /// Like a symbol, a control slot that begins before a rest runs on into it, and the next window is that much emptier.
+    /// Like a symbol, a control slot that begins before a rest runs on into it, and the next spell is that much emptier.
     fn safe_part(&self, ControlSlot { span, .. }: &ControlSlot) -> Range<u64> {
         let start = self.rests.clock(span.start);
         start + self.guard..start + (span.end - span.start) - self.guard

@@ -1,4 +1,4 @@
-//! Under a cap, two senders whose radios defer to each other would hold the air for two windows instead of one. Neither
+//! Under a cap, two senders whose radios defer to each other would hold the air for two spells instead of one. Neither
 //! can tell, so a turn starts slowly: a short burst, and then a pause until a listener says that it came on time. All
 //! senders burst in the same slots. A turn goes back to that when a listener says that a symbol came late, and gives up
 //! after a few tries. So a lost message costs time, and never much air.
