@@ -29,7 +29,7 @@ const SYMBOLS_WITH_NO_HOST: u16 = 256;
 pub(super) const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
 /// Under a lower cap a spell is over before a complaint can come, so more spills into the rests.
-const SHORT_SPELLS_BELOW: f64 = 0.27;
+const SHORT_SPELLS_BELOW: f64 = 0.39;
 /// It does so as turns begin, which with fewer symbols than this in a chunk may be twice in ten seconds.
 const SHORT_ROUNDS_BELOW: f64 = 450.0;
 
@@ -105,9 +105,8 @@ pub(super) fn host(cx: &Context, id: StreamId) -> Option<Stream> {
 /// The share of the time that a schedule may use under a cap.
 fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
     let spare = millis(config.cap_spare_ms).max(radio.bare_airtime(MAX_DATAGRAM) * config.cap_spare_frames);
-    let more = (SHORT_SPELLS_BELOW / radio.share)
-        .powi(2)
-        .max((SHORT_ROUNDS_BELOW / f64::from(symbols)).clamp(1.0, 2.0));
+    let more =
+        (SHORT_SPELLS_BELOW / radio.share).max((SHORT_ROUNDS_BELOW / f64::from(symbols)).clamp(1.0, 2.0));
     let spare = spare.div_duration_f64(CAP_WINDOW) * more;
     Fraction::floor((radio.share - spare).max(radio.share * LEAST_FILL))
 }

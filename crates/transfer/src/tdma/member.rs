@@ -73,7 +73,6 @@ pub(super) struct Member {
     worst_delivery: WorstDelivery,
     duty_cycle: DutyCycle,
     air_for_talk: TokenBucket,
-    has_heard_of_lateness: bool,
     since: Since,
     pub deadline: Time,
 
@@ -136,7 +135,6 @@ impl Member {
             worst_delivery: WorstDelivery::default(),
             duty_cycle: DutyCycle::default(),
             air_for_talk: TokenBucket::new(limits::CAP_WINDOW / 2),
-            has_heard_of_lateness: false,
             since: Since {
                 joined: 0,
                 gave,
@@ -240,7 +238,6 @@ impl Member {
     ) {
         // A boat that has not proven itself counts once, however often it speaks.
         let witness = (!is_proven).then_some(from);
-        self.has_heard_of_lateness |= matches!(message, Message::Backlog { .. });
         match *message {
             Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, witness, beacon),
             Message::Timing { to, frame_time, .. } if to == cx.id && !cx.radio.is_capped() => {
@@ -371,7 +368,7 @@ impl Member {
         let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
         if let Some(turn) = self.turn.as_mut().filter(|_| cx.radio.is_capped()) {
-            turn.slow_start = Some(SlowStart::new(&self.timing.schedule, self.has_heard_of_lateness));
+            turn.slow_start = Some(SlowStart::new(&self.timing.schedule));
         }
 
         let Some(stream) = limits::host(cx, self.stream()).filter(|_| self.timing.advance(cx.now)) else {

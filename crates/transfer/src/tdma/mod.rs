@@ -85,7 +85,9 @@ const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
 /// About the longest round under a cap, in symbols at the pace of a pull. A schedule crosses a hop in that time.
 const LISTEN_FOR: u32 = 400;
 const MOST_HOPS_LISTENED: u8 = 8;
+/// A frame time, as a multiple of the nominal.
 const NEAR_THE_NOMINAL: f64 = 1.1;
+const FAR_TOO_SLOW: f64 = 1.3;
 /// How often a delegate answers a schedule that it cannot join yet. All do, since only one may hear its teller.
 const HAIL_EVERY: Duration = seconds(1);
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
@@ -163,7 +165,14 @@ impl Strategy for Tdma {
         self.started_at.get_or_insert(cx.now);
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
             let earlier = self.member.as_ref().map(|member| &member.timing).or(self.other.as_ref());
-            match probe.finish(cx, self.config, earlier) {
+            // Under a cap the probe's timing stands for good, so one that is far too slow is taken a second time.
+            let slowest = cx.radio.bare_airtime(MAX_DATAGRAM).mul_f64(FAR_TOO_SLOW).as_micros() as u32;
+            let is_doubted = |timing: &Timing| {
+                cx.radio.is_capped()
+                    && self.probe_at == Time::default()
+                    && timing.round.params.frame_time > slowest
+            };
+            match probe.finish(cx, self.config, earlier).filter(|timing| !is_doubted(timing)) {
                 Some(timing) => self.keep(cx, timing),
                 None => {
                     note!(cx, "schedule", "probe_failed");

@@ -2,9 +2,6 @@
 //! can tell, so a turn starts slowly: a short burst, and then a pause until a listener says that it came on time. All
 //! senders burst in the same slots. A turn goes back to that when a listener says that a symbol came late, and gives up
 //! after a few tries. So a lost message costs time, and never much air.
-//!
-//! The pause comes out of the round's margin. So until a boat has heard of any late symbol, its first burst goes on for as
-//! long as an answer takes.
 
 use super::{Params, Schedule, round::Round};
 
@@ -22,8 +19,6 @@ pub(super) struct SlowStart {
     /// The symbols in a burst, and those of this one that are still to go.
     burst: u32,
     left: u32,
-    /// The symbols that may follow the first burst.
-    credit: u32,
     tries: u8,
     /// When the last burst's answers should have come, on the schedule's clock.
     answered_at: u64,
@@ -36,27 +31,26 @@ pub(super) fn late_slots(params: &Params) -> u32 {
 
 impl SlowStart {
     /// A burst that takes turns with another ends late by its own length, of which jitter may hide some.
-    pub fn new(Schedule { params, latency, .. }: &Schedule, is_wary: bool) -> Self {
+    pub fn new(Schedule { params, latency, .. }: &Schedule) -> Self {
         let jitter = params.delay.saturating_sub(*latency).min(4 * LATE) / params.frame_time;
         let burst = late_slots(params) * 5 / 4 + ASKS + jitter;
         Self {
             is_over: false,
             burst,
             left: 0,
-            credit: if is_wary { 0 } else { (2 * params.delay).min(3 * LATE) / params.frame_time + ASKS },
             tries: if jitter > late_slots(params) { TRIES / 2 } else { TRIES },
             answered_at: 0,
         }
     }
 
     pub fn start_again(&mut self) {
-        (self.is_over, self.left, self.credit, self.tries) = (false, 0, 0, self.tries.saturating_sub(2));
+        (self.is_over, self.left, self.tries) = (false, 0, self.tries.saturating_sub(2));
     }
 
     /// Whether the slot may be used.
     pub fn allows(&mut self, round: &Round, slot: u32) -> bool {
         if !self.is_over && self.left == 0 && self.tries > 0 && self.may_burst(round, slot) {
-            (self.left, self.tries) = (self.burst + self.credit, self.tries - 1);
+            (self.left, self.tries) = (self.burst, self.tries - 1);
         }
         self.is_over || self.left > 0
     }
@@ -76,9 +70,7 @@ impl SlowStart {
     pub fn sent(&mut self, round: &Round, slot: u32) -> bool {
         self.left = self.left.saturating_sub(1);
         self.answered_at = round.slot(slot).0 + 2 * u64::from(round.params.delay);
-        let asks = self.left < ASKS || (self.credit..self.credit + ASKS).contains(&self.left);
-        self.credit = if self.left == 0 { 0 } else { self.credit };
-        !self.is_over && asks
+        !self.is_over && self.left < ASKS
     }
 }
 
@@ -95,9 +87,9 @@ mod tests {
     const CAPPED: Schedule = Schedule { params: Params { duty: Fraction(70), ..PARAMS }, ..SCHEDULE };
 
     /// The slots that a turn uses, if `listener` is all that it hears when it asks.
-    fn slots_used(is_wary: bool, mut listener: impl FnMut(&mut SlowStart)) -> Vec<u32> {
+    fn slots_used(mut listener: impl FnMut(&mut SlowStart)) -> Vec<u32> {
         let (round, mut start) =
-            (Round::at(&Config::default(), &CAPPED, 0).unwrap(), SlowStart::new(&CAPPED, is_wary));
+            (Round::at(&Config::default(), &CAPPED, 0).unwrap(), SlowStart::new(&CAPPED));
         let uses = |&slot: &u32| {
             let is_allowed = start.allows(&round, slot);
             if is_allowed && start.sent(&round, slot) && start.left == 0 {
@@ -110,14 +102,13 @@ mod tests {
 
     #[test]
     fn a_turn_that_is_on_time_uses_the_whole_round() {
-        assert_eq!(slots_used(true, |start| start.is_over = true).len(), usize::from(PARAMS.frames));
+        assert_eq!(slots_used(|start| start.is_over = true).len(), usize::from(PARAMS.frames));
     }
 
     #[test]
     fn one_that_is_not_answered_sends_a_few_bursts_and_one_that_is_late_sends_fewer() {
         let bursts = |slots: Vec<u32>| Vec::from_iter(slots.chunk_by(|a, b| a + 1 == *b).map(<[_]>::len));
-        assert_eq!(bursts(slots_used(true, |_| {})), [8; 4]);
-        assert_eq!(bursts(slots_used(true, SlowStart::start_again)), [8; 2]);
-        assert_eq!(bursts(slots_used(false, |_| {})), [19, 8, 8, 8]);
+        assert_eq!(bursts(slots_used(|_| {})), [8; 4]);
+        assert_eq!(bursts(slots_used(SlowStart::start_again)), [8; 2]);
     }
 }
