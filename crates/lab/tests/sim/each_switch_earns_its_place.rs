@@ -122,24 +122,28 @@ fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
 }
 
 #[test]
-fn pulls_under_a_cap_back_off_from_senders_that_nobody_can_hear() {
+fn pulls_under_a_cap_leave_room_for_senders_that_nobody_can_hear() {
     let share = |setting| {
         let (settings, radio) = (format!("strategy = 'pull'\n{setting}"), "share = 0.2\nsense = 3.0");
         mean(&settings, &square(), "250kB", radio, |report| report.air.busiest_share.unwrap())
     };
-    assert_costs(1.25, share("pull.hidden_sender_backoff = false") / share(""));
+    assert_costs(1.25, share("pull.slowdown_under_a_cap = 1.0") / share(""));
 }
 
 #[test]
 fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
     let boats: Vec<_> = square().into_iter().filter(|&[x, y]| x < 2.5 && y < 2.0).collect();
+    // Smaller ones would all ride in the first schedule.
     let releases =
-        String::from_iter((2..=6).map(|version| release("after = '5s'", version, "").replace("2MB", "1MB")));
+        String::from_iter((2..=4).map(|version| release("after = '5s'", version, "").replace("2MB", "8MB")));
     let mean_frame_time = |setting| {
         let rest = format!("[transfer]\n{setting}\n[radio]\nkind = 'channel'\nsense = 2\n{releases}");
         let mut times = Vec::new();
         for seed in 1..=3 {
-            let scenario = Scenario { seed, ..common::scenario(&boats, &rest) };
+            let head = format!(
+                "seed = {seed}\nwarm_up = '20s'\nlimit = '20m'\n[fleet]\npositions = ''\nmodel = '20MB'"
+            );
+            let scenario = Scenario::parse(&format!("{head}\n{rest}"), common::chart(&boats)).unwrap();
             let outcome = sim::run_tapped(&scenario, sim::Options::default(), |frame| {
                 if let Body::Messages(messages) = &frame.body
                     && let Some(tdma::Message::Beacon(beacon)) = messages.first().and_then(|it| it.decode())

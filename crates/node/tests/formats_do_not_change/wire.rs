@@ -4,7 +4,7 @@ use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_transfer::{
     pull,
-    tdma::{self, Beacon, Claim, ClaimState, Gap, Needs, Params, Schedule, Subtree},
+    tdma::{self, Beacon, Claim, ClaimState, Gap, GuestNeeds, Needs, Params, Schedule, Subtree},
     unicast,
 };
 
@@ -132,9 +132,6 @@ fn messages() -> Vec<(&'static str, Message)> {
             .into(),
         ),
         ("installed", Message::Installed(vec![Version(2), Version(300)])),
-        ("contention", pull::Message::Contention { senders: 3 }.into()),
-        ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),
-        ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
         (
             "signature",
             Message::Signature(TalkSignature::sign(
@@ -145,6 +142,13 @@ fn messages() -> Vec<(&'static str, Message)> {
         ),
         ("licence", Message::Licence(TalkLicence::new("licence".into()))),
         ("want licences", Message::WantLicences(vec![BoatId(7), BoatId(300)])),
+        ("am I late", tdma::Message::AmILate { slot: 400 }.into()),
+        ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
+        (
+            "guests",
+            tdma::Message::Guests(vec![GuestNeeds { stream: STREAM, can_wait: true, needs: beacon().needs }])
+                .into(),
+        ),
     ]
 }
 

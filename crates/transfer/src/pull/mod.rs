@@ -5,21 +5,21 @@
 //! about twice as long as with [`tdma`](crate::tdma).
 
 mod adverts;
-mod bursts;
 mod config;
-mod contention;
 mod messages;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Progress, ProgressRule, Recent, StreamId, Time, millis, seconds};
+use driftnet_base::{
+    BoatId, ChunkId, MAX_DATAGRAM, Progress, ProgressRule, Recent, StreamId, Time, millis, seconds,
+};
 
-use self::{adverts::Adverts, contention::Contention};
+use self::adverts::Adverts;
 pub use self::{
     config::Config,
     messages::{Advert, Ask, Message},
 };
-use crate::{Context, Input, Strategy, SymbolId};
+use crate::{Context, Input, Strategy, Stream, SymbolId};
 
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
@@ -32,7 +32,8 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
 pub(crate) struct Pull {
     config: Config,
     adverts: Adverts,
-    contention: Contention,
+    /// Under a cap, no symbol goes before this.
+    rests_until: Time,
     askers: Recent<(BoatId, StreamId, Progress), MAX_ASKERS>,
     /// How many chunks are held and wanted, and when that last changed.
     counts: (usize, usize),
@@ -65,6 +66,8 @@ struct Answer {
 pub(crate) struct Shared {
     /// A stream that the other is moving. Pull neither advertises it nor asks for it.
     pub stream: Option<StreamId>,
+    /// Whether it moves all that [can be its guests](Stream::can_be_a_guest) too.
+    pub has_guests: bool,
     /// Whether the other needs silence, so that the same holds for every stream.
     pub is_paused: bool,
     /// Whether the other takes most of the air here.
@@ -74,8 +77,14 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    fn rests(&self, stream: StreamId) -> bool {
-        self.is_paused || self.stream == Some(stream)
+    /// A stream that this boat does not know is most likely a model that others are passing on.
+    pub fn is_moving(&self, cx: &Context, stream: StreamId) -> bool {
+        self.stream == Some(stream)
+            || self.has_guests && cx.chunks.stream(stream).is_none_or(Stream::can_be_a_guest)
+    }
+
+    fn rests(&self, cx: &Context, stream: StreamId) -> bool {
+        self.is_paused || self.is_moving(cx, stream)
     }
 }
 
@@ -106,7 +115,7 @@ impl Pull {
         Self {
             config,
             adverts: Adverts::new(&config),
-            contention: Contention::new(config),
+            rests_until: Time::default(),
             askers: Recent::default(),
             counts: (0, 0),
             changed_at: Time::default(),
@@ -124,18 +133,17 @@ impl Pull {
                 self.adverts.meet(cx);
             }
             Input::Frame { .. } => {}
-            Input::Symbol { from, symbol, of } => self.hear_symbol(cx, from, symbol, of, shared),
+            Input::Symbol { symbol, of, .. } => self.hear_symbol(cx, symbol, of, shared),
             Input::Changed => self.review(cx),
             Input::Message { from, payload } => match payload.decode()? {
                 Message::Adverts(adverts) => {
-                    for advert in
-                        adverts.iter().take(adverts::MAX_ADVERTS).filter(|it| !shared.rests(it.stream))
-                    {
-                        self.hear_advert(cx, from, advert);
+                    for advert in adverts.iter().take(adverts::MAX_ADVERTS) {
+                        if !shared.rests(cx, advert.stream) {
+                            self.hear_advert(cx, from, advert);
+                        }
                     }
                 }
                 &Message::Ask(ask) => return self.hear_ask(cx, from, ask, shared).then_some((from, ask)),
-                other => self.contention.hear(cx, from, other),
             },
         }
         None
@@ -155,7 +163,14 @@ impl Pull {
         // A few more, since chance counts for most in a short answer.
         answer.left =
             answer.left.max((f64::from(ask.missing.min(code.needed)) * self.config.margin) as u32 + 3);
-        note!(cx, "pull_answer", "", chunk = ask.chunk.number, symbols = answer.left);
+        note!(
+            cx,
+            "pull_answer",
+            "",
+            stream = ask.chunk.stream.0,
+            chunk = ask.chunk.number,
+            symbols = answer.left
+        );
     }
 
     fn ask_for(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId) {
@@ -175,10 +190,6 @@ impl Pull {
 
     pub fn is_answering(&self) -> bool {
         self.answer.is_some()
-    }
-
-    pub fn is_only_demand(&self, stream: StreamId) -> bool {
-        self.adverts.is_only_demand(stream)
     }
 
     pub fn poll_beside(&mut self, cx: &mut Context, shared: Shared) {
@@ -227,7 +238,7 @@ impl Pull {
         let counts = !(self.config.progress_check && progress.is_passed_over(cx.now));
         if counts {
             // A stream that nothing else will bring must not be lost to asks that nobody could answer.
-            progress.serve(cx.now, f64::from(!shared.is_full || shared.rests(stream)), rule);
+            progress.serve(cx.now, f64::from(!shared.is_full || shared.rests(cx, stream)), rule);
             self.adverts.note_demand(cx, stream);
             self.adverts.hasten(cx);
             self.hear_traffic(cx, ask.chunk);
@@ -238,21 +249,13 @@ impl Pull {
         counts
     }
 
-    fn hear_symbol(
-        &mut self,
-        cx: &mut Context,
-        from: BoatId,
-        symbol: SymbolId,
-        of: Option<ChunkId>,
-        shared: Shared,
-    ) {
-        let is_pulled = !shared.rests(symbol.chunk.stream);
-        if cx.radio.is_capped() {
-            self.contention.hear_symbol(cx, from, symbol.number, is_pulled);
-            if let Some(answer) = self.answer.as_mut().filter(|answer| answer.chunk == symbol.chunk) {
-                // Two neighbours who were asked for one chunk share its listeners, and so its symbols.
-                answer.left = answer.left.saturating_sub(1);
-            }
+    fn hear_symbol(&mut self, cx: &mut Context, symbol: SymbolId, of: Option<ChunkId>, shared: Shared) {
+        let is_pulled = !shared.rests(cx, symbol.chunk.stream);
+        if let Some(answer) =
+            self.answer.as_mut().filter(|it| it.chunk == symbol.chunk && cx.radio.is_capped())
+        {
+            // Two neighbours who were asked for one chunk share its listeners, and so its symbols.
+            answer.left = answer.left.saturating_sub(1);
         }
         let Some(chunk) = of else { return };
         if is_pulled {
@@ -305,21 +308,23 @@ impl Pull {
                 return;
             };
             let queue_is_short_at = cx.now + (cx.air.idle_at() - cx.now).saturating_sub(LEAD);
-            answer.send_at = queue_is_short_at.max(cx.air.clear_at()).max(self.contention.next_burst_at());
+            answer.send_at = queue_is_short_at.max(cx.air.clear_at()).max(self.rests_until);
             if answer.send_at > cx.now {
                 return;
             }
             // If no symbol is ready, `poll` is called once it is.
             answer.send_at = Time::NEVER;
-            let numbers =
-                bursts::starting_at(&cx.radio, answer.next).take_while(|&number| number < code.length);
-            let send = |&number: &u16| cx.air.send_symbol(None, SymbolId::plain(answer.chunk, number)) > 0;
-            let Some(last) = numbers.take(answer.left as usize).take_while(send).last() else { return };
-            if cx.radio.is_capped() {
-                self.contention.sent_burst(cx, answer.next..last + 1, shared.is_busy);
+            if cx.air.send_symbol(None, SymbolId::plain(answer.chunk, answer.next)) == 0 {
+                return;
             }
-            (answer.next, answer.left) =
-                ((last + 1) % code.length, answer.left - u32::from(last + 1 - answer.next));
+            (answer.next, answer.left) = ((answer.next + 1) % code.length, answer.left - 1);
+            if cx.radio.is_capped() {
+                let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
+                let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
+                // At random, or two hidden senders that collided would go on colliding.
+                let rest = cx.radio.airtime(MAX_DATAGRAM).mul_f64(slowdown);
+                self.rests_until = cx.between(rest / 2, rest * 3 / 2);
+            }
         }
     }
 }

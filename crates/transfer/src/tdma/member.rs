@@ -1,9 +1,9 @@
 //! One boat's way through a schedule's rounds: its turn to send, if it won one, and the election of the next.
 
-use driftnet_base::{BitSet, BoatId, Fraction, StreamId, Time, crowd};
+use driftnet_base::{BitSet, BoatId, ChunkId, Fraction, MAX_DATAGRAM, StreamId, Time, TokenBucket, crowd};
 
 use super::{
-    Beacon, Config, Gap, Message, Needs,
+    Beacon, Config, Gap, GuestNeeds, Message, Needs,
     arrivals::Arrivals,
     beacons::BeaconTimer,
     delegates,
@@ -11,10 +11,13 @@ use super::{
     duty_cycle::DutyCycle,
     election::{Election, Situation},
     guard::{self, PromiseCheck, Rumours},
+    guests::{self, Guests},
     interferers::{Interferer, Interferers},
+    limits,
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
+    slow_start::SlowStart,
     timing::{Heard, Timing},
     topology::Topology,
     transmit::{self, Turn},
@@ -32,6 +35,8 @@ const ANNOUNCEMENTS: u64 = 4;
 /// Boats that have finished stay in the schedule, to pass on its lease, until it has been idle everywhere for this
 /// many rounds. That news travels at least a hop a round.
 pub(super) const IDLE_AFTER: u8 = 20;
+/// A boat that has only a guest to give counts as having been idle for this many.
+const IDLE_BUT_FOR_GUESTS: u8 = IDLE_AFTER / 2;
 /// Step 0 has failed if fewer than one in this many neighbours were heard, of at most as many as it has room for.
 /// Only a few boats then claim the round, or their symbols would jam the next election too.
 const FEW_HEARD: usize = 8;
@@ -49,9 +54,12 @@ const TURNS_LET_PASS: u8 = 8;
 const VOLUNTEER_FOR: u8 = 2;
 /// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
 const STALLED_AFTER: u8 = 3;
-const STOPS_UNDER_A_CAP: f64 = 0.7;
 /// From this step on few claims change, so a boat that has one gets its symbols ready.
 const PREPARE_FROM: usize = 4;
+/// Bytes that a beacon's frame leaves for its signature.
+const ROOM_TO_SIGN: usize = 200;
+/// Under a cap, the share of the time that talk in the rests may take before a sender leaves slots empty to make up for it.
+const FREE_TALK: f64 = 0.005;
 /// A round that we reach this late, in microseconds, was slept through.
 const OVERSLEPT: u64 = 200_000;
 
@@ -59,9 +67,12 @@ pub(super) struct Member {
     config: Config,
     pub timing: Timing,
     utility: Utility,
+    /// `None` if it carries only its host.
+    guests: Option<Guests>,
     promises: PromiseCheck,
     worst_delivery: WorstDelivery,
     duty_cycle: DutyCycle,
+    air_for_talk: TokenBucket,
     since: Since,
     pub deadline: Time,
 
@@ -72,6 +83,7 @@ pub(super) struct Member {
     speaks: bool,
     timer: BeaconTimer,
     prediction: Prediction,
+    guest_needs: Vec<GuestNeeds>,
     needs_changed: bool,
     plan: Plan,
     election: Election,
@@ -108,7 +120,7 @@ struct Since {
 impl Member {
     pub fn new(cx: &mut Context, config: Config, timing: Timing) -> Option<Self> {
         let (stream, is_coordinator) =
-            (cx.chunks.stream(timing.schedule.stream)?, timing.coordinator.is_some());
+            (&limits::host(cx, timing.schedule.stream)?, timing.coordinator.is_some());
         let (gave, anyone_gave) = if is_coordinator { (0, 0) } else { (u8::MAX, IDLE_AFTER) };
         let mut timer = BeaconTimer::default();
         if is_coordinator {
@@ -118,10 +130,13 @@ impl Member {
         let mut member = Self {
             config,
             utility: Utility::new(cx.now, config, stream, timing.round.params),
+            // A large delta would leave them no round, and they do better by pull. But that would break a cap.
+            guests: (cx.radio.is_capped() || !stream.is_large_delta()).then(Guests::default),
             timing,
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
             duty_cycle: DutyCycle::default(),
+            air_for_talk: TokenBucket::new(limits::CAP_WINDOW / 2),
             since: Since {
                 joined: 0,
                 gave,
@@ -136,6 +151,7 @@ impl Member {
             speaks: is_coordinator,
             timer,
             prediction: Prediction::default(),
+            guest_needs: Vec::new(),
             needs_changed: true,
             plan: Plan::default(),
             election: Election::new(cx.id, cx.position),
@@ -160,27 +176,49 @@ impl Member {
         topology.peers.iter_mut().for_each(|peer| peer.presume(&lacks, &self.utility));
     }
 
-    /// A boat that advertises our stream has not joined. It will once it hears us send.
-    pub fn hear_adverts(&self, topology: &mut Topology, from: BoatId, adverts: &[Advert]) {
-        if let Some(advert) = adverts.iter().find(|advert| advert.stream == self.stream() && advert.wants) {
-            let chunks = BitSet::full(self.utility.layout.chunks).without(&advert.have).collect();
-            let (needs, peer) = (Needs { chunks, partial: Vec::new() }, topology.entry(from));
+    /// A boat that advertises what we carry has not joined. It will once it hears us send.
+    pub fn hear_adverts(&mut self, cx: &Context, topology: &mut Topology, from: BoatId, adverts: &[Advert]) {
+        let needs = |advert: &Advert| {
+            let stream = cx.chunks.stream(advert.stream).filter(|_| advert.wants)?;
+            let is_carried = advert.stream == self.stream() || self.has_guests() && stream.can_be_a_guest();
+            let chunks = BitSet::full(stream.layout.chunks).without(&advert.have).collect();
+            let needs = Needs { chunks, partial: Vec::new() };
+            is_carried.then_some(GuestNeeds { stream: advert.stream, can_wait: false, needs })
+        };
+        let mut guests: Vec<_> = adverts.iter().filter_map(needs).collect();
+        if !guests.is_empty() {
+            let host = guests.extract_if(.., |it| it.stream == self.stream()).last();
+            let (needs, peer) = (host.map(|it| it.needs).unwrap_or_default(), topology.entry(from));
             peer.hear(&Beacon { needs, is_delegate: peer.is_delegate, ..Beacon::default() }, &self.utility);
+            self.hear_guests(cx, peer, &guests);
         }
+    }
+
+    fn hear_guests(&mut self, cx: &Context, peer: &mut Peer, named: &[GuestNeeds]) {
+        self.guests.iter_mut().for_each(|guests| guests.hear(cx, &self.utility, peer, named));
+    }
+
+    pub fn has_guests(&self) -> bool {
+        self.guests.is_some()
+    }
+
+    /// Whether the host or any guest is taking the air here.
+    pub fn is_busy(&self) -> bool {
+        self.is_engaged() || self.has_guests() && (self.has_won || self.since.heard <= 1)
     }
 
     pub fn stream(&self) -> StreamId {
         self.timing.schedule.stream
     }
 
-    /// Whether this boat, or a neighbour that it can serve, still gains by the schedule.
+    /// Whether this boat, or a neighbour that it can serve, still gains by the schedule's host.
     pub fn is_engaged(&self) -> bool {
         self.since.served <= 1 || !self.prediction.needs.chunks.is_empty() && !self.is_starved()
     }
 
-    /// Whether any boat, however far off, is known to have had something to give lately.
+    /// Whether any boat, however far off, is known to have had something of the host to give lately.
     pub fn is_live(&self) -> bool {
-        self.since.anyone_gave < IDLE_AFTER / 2
+        self.since.anyone_gave < IDLE_BUT_FOR_GUESTS
     }
 
     /// A boat that asks early on has only yet to hear of the schedule, and an answer would jam its first rounds. One
@@ -219,23 +257,40 @@ impl Member {
                 topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
                 self.hear_backlog(cx, slot.into(), late.into());
             }
+            Message::Guests(ref named) => self.hear_guests(cx, topology.entry(from), named),
+            Message::AmILate { slot } if cx.radio.is_capped() => {
+                let is_late = transmit::answer(cx, &self.timing, from, slot);
+                self.slow_sender = self.slow_sender.or(is_late.then_some(from));
+            }
+            Message::OnTime { sender, slot } if sender == cx.id => {
+                self.turn.iter_mut().for_each(|turn| turn.speed_up(slot.into()));
+            }
             _ => {}
         }
     }
 
-    /// Any frame that was in the way of our turn took its air.
+    /// Any frame that was in the way of our turn took its air. So does much talk in the rests, since a cap counts both.
     pub fn overhear(&mut self, cx: &Context, len: usize, is_symbol: bool) {
-        if let Some(turn) = self.turn.as_mut().filter(|_| !self.timing.was_out_of_the_way(cx.now, is_symbol))
+        let Some(turn) = &mut self.turn else { return };
+        let airtime = cx.radio.bare_airtime(len);
+        if !self.timing.was_out_of_the_way(cx.now, is_symbol)
+            || self.timing.was_in_a_rest(cx.now)
+                && !self.air_for_talk.take(cx.now, airtime.div_f64(FREE_TALK))
         {
-            let airtime = cx.radio.bare_airtime(len).as_micros() as f64;
-            turn.give_way(airtime / f64::from(self.timing.round.params.frame_time));
+            turn.give_way(airtime.as_micros() as f64 / f64::from(self.timing.round.params.frame_time));
         }
     }
 
     /// `steady` is the symbol's number and its code's length, if it is the newest of a steady run.
-    pub fn hear_symbol(&mut self, cx: &mut Context, from: BoatId, chunk: u16, steady: Option<(u16, u16)>) {
+    pub fn hear_symbol(
+        &mut self,
+        cx: &mut Context,
+        from: BoatId,
+        chunk: ChunkId,
+        steady: Option<(u16, u16)>,
+    ) {
         self.since.heard = 0;
-        if self.prediction.needs.chunks.contains(chunk) {
+        if chunk.stream == self.stream() && self.prediction.needs.chunks.contains(chunk.number) {
             self.since.fed = 0;
         }
         if let Some((number, code_length)) = steady
@@ -312,7 +367,13 @@ impl Member {
             topology.entry(teller).progress.serve(1.0, &self.utility);
         }
         predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
-        for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| self.has_won) {
+        if let Some(guests) = self.guests.as_mut().filter(|_| self.has_won) {
+            guests.send(&self.plan, |boat| {
+                winners.iter().any(|&(other, _)| topology.are_adjacent(boat, other))
+            });
+        }
+        let sends_host = self.has_won && self.plan.guest.is_none();
+        for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| sends_host) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
         }
         self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
@@ -320,11 +381,14 @@ impl Member {
         // Under a cap a batch seldom fits between two rests, so the probe's timing stands.
         let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
         self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
+        if let Some(turn) = self.turn.as_mut().filter(|_| cx.radio.is_capped()) {
+            turn.slow_start = Some(SlowStart::new(&self.timing.schedule));
+        }
 
-        let Some(stream) = cx.chunks.stream(self.stream()).filter(|_| self.timing.advance(cx.now)) else {
+        let Some(stream) = limits::host(cx, self.stream()).filter(|_| self.timing.advance(cx.now)) else {
             return false;
         };
-        self.utility.begin_round(cx.now, stream, &self.timing);
+        self.utility.begin_round(cx.now, &stream, &self.timing);
         self.open_election(cx);
         self.since.anyone_gave <= IDLE_AFTER
     }
@@ -338,6 +402,13 @@ impl Member {
         let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
         let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
         let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
+        let for_a_guest =
+            |(guests, needs): (&Guests, _)| guests.chance_to_volunteer(cx, &self.config, needs, &speakers);
+        let chance =
+            chance.or_else(|| self.guests.as_ref().zip(self.guest_needs.first()).and_then(for_a_guest));
+        // Few boats hold a model. The longer nobody sends it, the likelier it is that no other can.
+        let is_needed = self.plan.guest.is_some() && topology.peers.iter().all(|peer| peer.bid == 0);
+        let chance = chance.or(is_needed.then(|| f64::from(self.since.heard).exp2() / crowd as f64));
         self.volunteers_for = self.volunteers_for.saturating_sub(1);
         if topology.role.is_delegate {
             self.volunteers_for = VOLUNTEER_FOR;
@@ -357,6 +428,7 @@ impl Member {
             .peers
             .iter_mut()
             .for_each(|peer| peer.end_round(|boat| guard::showed(arrivals, boat), &self.utility));
+        self.guests.iter_mut().for_each(|guests| guests.end_round(cx, topology, arrivals, &self.utility));
         let waiting = topology.peers.iter().filter(|peer| peer.is_waiting(&self.utility));
         self.worst_delivery.end_round(waiting.map(|peer| peer.delivery.best()).collect());
         if let Some(coordinator) = &mut self.timing.coordinator {
@@ -410,6 +482,7 @@ impl Member {
                     cx,
                     "win",
                     "",
+                    stream = self.plan.guest.unwrap_or(self.stream()).0,
                     chunk = main.chunk,
                     frames = main.frames,
                     top_ups = top_ups.len(),
@@ -448,7 +521,8 @@ impl Member {
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
         let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
         let may_claim = step > 0
-            && (is_delegate || self.speaks && self.since.heard > STALLED_AFTER)
+            && (is_delegate
+                || self.speaks && (self.since.heard > STALLED_AFTER || self.plan.guest.is_some()))
             && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
         let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology));
@@ -481,10 +555,23 @@ impl Member {
 
     /// Brings the prediction, the plan and the claim up to date.
     fn deliberate(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals, may_claim: bool) {
-        let prediction = Prediction::new(cx, arrivals, &self.timing, self.utility.symbols);
+        let prediction = Prediction::new(cx, arrivals, &self.timing, self.stream(), self.utility.symbols);
         self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
         self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
         self.prediction = prediction;
+        if let Some(guests) = &self.guests {
+            let needs = guests::needs(cx, arrivals, &self.timing);
+            self.needs_changed |= !needs
+                .iter()
+                .map(|it| &it.needs.chunks)
+                .eq(self.guest_needs.iter().map(|it| &it.needs.chunks));
+            self.guest_needs = needs;
+            if let Some(plan) =
+                guests.plan(cx, topology, arrivals, &self.timing).filter(|it| it.total() > self.plan.total())
+            {
+                self.plan = plan;
+            }
+        }
         let (plan, utility) = (&self.plan, &self.utility);
         let most_jammed = self.duty_cycle.most_jammed(&topology.peers, utility);
         let had_claimed = self.election.own.state.is_claimed;
@@ -495,6 +582,9 @@ impl Member {
             }
             (true, Some(obstacle)) => note!(cx, "withdrawal", obstacle, step = self.election.step),
             _ => {}
+        }
+        if plan.guest.is_some() {
+            return self.since.anyone_gave = self.since.anyone_gave.min(IDLE_BUT_FOR_GUESTS);
         }
         for (peer, _) in topology.peers.iter().zip(&plan.gains).filter(|&(_, &gain)| gain > 0.0) {
             (self.since.gave, self.since.anyone_gave) = (0, 0);
@@ -543,7 +633,12 @@ impl Member {
         // Nobody has a volunteer's list beforehand. Without it, senders that are hidden from each other would aim at it at once.
         let is_volunteer = self.speaks && !topology.role.is_delegate;
         let list = (is_first_step && is_volunteer).then(|| topology.list());
-        cx.air.send(class, None, [beacon].into_iter().chain(list).collect());
+        let guests =
+            (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
+        let mut room = (MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len());
+        let fits = |it: &Payload| room.checked_sub(it.frame_len()).inspect(|&left| room = left).is_some();
+        let others = guests.into_iter().chain(list).filter(fits);
+        cx.air.send(class, None, [beacon].into_iter().chain(others).collect());
     }
 
     fn hear_beacon(
@@ -571,6 +666,7 @@ impl Member {
         }
         peer.unproven = witness.map_or(0, |_| peer.unproven);
         peer.hear(beacon, &self.utility);
+        self.hear_guests(cx, peer, &[]);
         peer.delivery.has_reported |=
             self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
         let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility) && !cx.chunks.is_banned(boat);
@@ -620,7 +716,7 @@ impl Member {
         }
         note!(cx, "collision", "slowed_by_an_interferer", late = late);
         let is_weaker = self.suspect.filter(|_| !self.is_slowed).map(|it| it.is_stronger);
-        if is_weaker.unwrap_or_else(|| cx.radio.is_capped() && cx.rng.f64() < STOPS_UNDER_A_CAP) {
+        if is_weaker.unwrap_or_else(|| cx.radio.is_capped() && cx.rng.bool()) {
             self.turn = None;
         }
         self.is_slowed = true;

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Fraction, Time, TokenBucket, millis, seconds};
+use driftnet_base::{BoatId, ChunkId, Fraction, StreamId, Time, TokenBucket, millis, seconds};
 
 use super::{
     Config, Message, Params, Schedule, arrivals::Arrivals, coordinator::Coordinator, latency::Pings,
@@ -87,8 +87,11 @@ impl CachedEstimate {
 }
 
 pub(super) struct Probe {
+    host: StreamId,
     chunk: ChunkId,
     code: Code,
+    /// The symbols that a listener is to get from the batches: a whole chunk, or a round's worth of a model's block.
+    needed: u16,
     coordinator: Coordinator,
     pings: Pings,
     /// How many boats have not answered them.
@@ -108,7 +111,8 @@ impl Probe {
         chunk: ChunkId,
         cached: Option<Params>,
     ) -> Option<Self> {
-        let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, chunk.stream)?);
+        let host = if cx.chunks.stream(chunk.stream)?.is_delta { chunk.stream } else { StreamId::NONE };
+        let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, host)?);
         let nominal = coordinator.limits.nominal;
         let only_pings =
             cached.is_some() || cx.radio.is_capped() && nominal * BATCH.into() > LONGEST_CAPPED_BATCH;
@@ -122,8 +126,10 @@ impl Probe {
         let chunks = if only_pings { 0 } else { cx.chunks.stream(chunk.stream)?.layout.chunks };
         let began = cx.now + MANIFEST_FIRST * chunks.min(MOST_LISTED).into();
         Some(Self {
+            host,
             chunk,
             code,
+            needed: code.needed.min(coordinator.limits.symbols),
             coordinator,
             pings,
             unanswered: 0,
@@ -159,7 +165,7 @@ impl Probe {
         }
         self.wake_at = cx.now + PING_EVERY;
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
-        let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.code.needed;
+        let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.needed;
         if self.pings.are_enough() && !self.pings.are_credible() && self.unanswered < MOST_UNANSWERED {
             let other = cx.rng.choice(cx.neighbours.iter().map(|(boat, _)| boat).collect::<Vec<_>>());
             (self.pings, self.unanswered) = (Pings::new(other.unwrap_or(cx.id)), self.unanswered + 1);
@@ -169,7 +175,7 @@ impl Probe {
             cx.broadcast(&self.pings.ping(cx.now));
             return true;
         }
-        let whole = self.coordinator.frames_for_a_chunk().min(self.code.length);
+        let whole = self.coordinator.frames_for(self.needed).min(self.code.length);
         // A short chunk has only a batch or two, whose timings may all be lost. It is then sent again.
         let whole = if self.coordinator.is_timed() { whole } else { (2 * whole).min(self.code.length) };
         let goes_on = !self.only_pings && self.sent < whole && cx.chunks.offers(self.chunk);
@@ -180,12 +186,12 @@ impl Probe {
     }
 
     /// The schedule to start, if the neighbours answered, and promptly.
-    pub fn finish(mut self, cx: &Context, config: Config) -> Option<Timing> {
+    pub fn finish(mut self, cx: &Context, config: Config, earlier: Option<&Timing>) -> Option<Timing> {
         self.coordinator.end_probe(cx.now);
         let (latency, delay) = self.pings.latency()?;
-        let (stream, params) = (self.chunk.stream, self.coordinator.params(0, delay)?);
+        let (stream, params) = (self.host, self.coordinator.params(0, delay)?);
         let schedule = Schedule { stream, coordinator: cx.id, latency, expires: 0, params, next: None };
-        Timing::coordinate(cx.now, config, schedule, self.coordinator)
+        Timing::coordinate(cx.now, config, schedule, self.coordinator, earlier)
     }
 
     fn send_batch(&mut self, cx: &mut Context, whole: u16) {

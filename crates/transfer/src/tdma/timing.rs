@@ -51,15 +51,17 @@ pub(super) enum Heard {
 }
 
 impl Timing {
-    /// Begins just ahead of an election, with time for the neighbours to hear of it.
+    /// Begins just ahead of an election, with time for the neighbours to hear of it. It rests when the `earlier` one does.
     pub fn coordinate(
         now: Time,
         config: Config,
         schedule: Schedule,
         coordinator: Coordinator,
+        earlier: Option<&Self>,
     ) -> Option<Self> {
         let election = Round::at(&config, &schedule, 0)?.steps().next()?.start;
         let reads = election.saturating_sub(3 * u64::from(schedule.params.delay));
+        let reads = earlier.map_or(reads, |it| it.round.rests.in_phase(reads, it.clock.read(now)));
         let limits = coordinator.limits.clone();
         let timing =
             Self::new(now, config, Schedule { expires: limits.expiry(reads), ..schedule }, limits, reads)?;
@@ -136,13 +138,19 @@ impl Timing {
 
     /// Moves on to the round that the clock is now in. Returns whether the schedule goes on.
     pub fn advance(&mut self, now: Time) -> bool {
-        self.clock.end_round(self.schedule.params.delay.into());
+        self.clock.end_round(self.schedule.params.delay.into(), self.schedule.params.duty);
         let reads = self.clock.read(now);
         if let Some(next) = self.schedule.next.take_if(|next| reads >= next.from) {
             self.schedule.params = next;
         }
+        self.catch_up(now).then(|| self.renew(now)).is_some()
+    }
+
+    /// Finds the round that the clock is in. Returns whether the lease still runs.
+    pub fn catch_up(&mut self, now: Time) -> bool {
+        let reads = self.clock.read(now);
         let round = Round::at(&self.config, &self.schedule, reads).filter(|_| reads < self.schedule.expires);
-        round.map(|round| self.round = round).inspect(|()| self.renew(now)).is_some()
+        round.map(|round| self.round = round).is_some()
     }
 
     /// At the coordinator: announces better parameters if there are any, and extends the lease if that is due.
@@ -159,7 +167,8 @@ impl Timing {
             let is_urgent = air(new) > air(&self.schedule.params) * URGENT;
             self.schedule.next.is_none() && age >= if is_urgent { FIRST_CHANGE } else { 2 * FIRST_CHANGE }
         };
-        let change = coordinator.revise(&self.schedule.params, end + notice * length).filter(may_change);
+        let change =
+            coordinator.revise(&self.schedule.params, self.round.end_after(notice)).filter(may_change);
         if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
             self.schedule.next = self.schedule.next.or(change);
             (self.schedule.expires, self.news) = (self.limits.expiry(self.clock.read(now)), NEWS_FOR);
@@ -187,6 +196,10 @@ impl Timing {
             |slot: Range<u64>| slot.start + u64::from(self.schedule.latency)..slot.end + delay * 5 / 4;
         reads < self.round.span.start + delay
             || !is_symbol && self.round.control_slots().any(|slot| arrivals(slot).contains(&reads))
+    }
+
+    pub fn was_in_a_rest(&self, now: Time) -> bool {
+        self.round.rests.is_resting(self.clock.read(now).saturating_sub(self.round.params.delay.into()))
     }
 
     /// This round's control slots that are still to come, and the first of the next round's.
