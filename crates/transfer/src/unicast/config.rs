@@ -24,6 +24,10 @@ tuning! {
     /// An offer goes to the neediest of this many boats, drawn at random. Were all compared, every provider would
     /// pick the same one (journal 11).
     boats_compared: usize = 4,
+    /// A boat is far behind another if it needs twice as many of our chunks, and this many more (journal 70).
+    far_behind_chunks: usize = 5,
+    /// While we serve such a boat, the least gap between offers to any that are so far ahead of it (journal 70).
+    offer_ahead_ms: u64 = 1000,
     /// An offer names this many of the scarcest chunks (journal 11).
     chunks_offered: usize = 8,
     /// Noise in a chunk's scarcity, which runs from 0 to 1, so that two providers seldom offer the same (journal 11).

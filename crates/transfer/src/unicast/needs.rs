@@ -98,6 +98,12 @@ impl Needs {
             .map(|((boat, need), stream, have)| (*boat, stream, &need.chunks, have))
     }
 
+    /// How many of our chunks the boat needs.
+    pub fn lag(&self, cx: &Context, boat: BoatId, stream: StreamId) -> usize {
+        let need = self.0.get(&stream).and_then(|crowd| crowd.boats.get(boat));
+        need.zip(cx.chunks.offered(stream)).map_or(0, |(need, have)| have.count_common(&need.chunks))
+    }
+
     /// For each chunk of the stream, the share of the neighbours that need it.
     pub fn scarcity(&self, stream: StreamId) -> impl Fn(u16) -> f64 {
         let crowd = self.0.get(&stream);

@@ -1,7 +1,8 @@
 //! When to make an offer, to whom, and of what.
 //!
 //! Offers go to the neighbour that we could give most, so a boat in a strait spends its radio on the island
-//! beyond and not on the one behind it.
+//! beyond and not on the one behind it. A lone boat cannot take every offer, so while one that is far behind is being
+//! served, the rest are offered little. They have other providers, and it may have none.
 
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ pub(super) struct Offers {
     round_trip: Duration,
     offer_at: Time,
     rested_at: Time,
+    /// When the next offer may go to a boat that is far ahead of one that we serve.
+    offer_ahead_at: Time,
 }
 
 /// An offer that has not been taken up.
@@ -84,17 +87,26 @@ impl Offers {
         let patience = self.round_trip + millis(self.config.offer_slack_ms);
         let awaited =
             self.open.iter().filter(|open| !open.declined && cx.now - open.made_at < patience).count();
+        let load = uploads.busy(cx.now).count();
         let has_time = match cx.radio.is_capped() {
-            true => uploads.load(cx.now) == 0 && cx.now >= self.rested_at.max(cx.air.idle_at()),
-            false => {
-                uploads.load(cx.now) as f64 + awaited as f64 * self.config.offer_weight < self.config.uploads
-            }
+            true => load == 0 && cx.now >= self.rested_at.max(cx.air.idle_at()),
+            false => load as f64 + awaited as f64 * self.config.offer_weight < self.config.uploads,
         };
         let chosen = if has_time { self.choose(cx, needs, uploads) } else { None };
         let idle = has_time && chosen.is_none() && self.open.is_empty() && uploads.is_empty();
         self.offer_at = if idle { Time::NEVER } else { cx.now + millis(self.config.offer_gap_ms) };
 
         let (to, stream, useful) = chosen?;
+        // A boat that is further out never waits, so one that only pretends to be behind cuts nobody off.
+        let far_behind = 2 * useful.len() + self.config.far_behind_chunks;
+        if !cx.neighbours.is_further_out(to)
+            && uploads.busy(cx.now).any(|(boat, stream)| needs.lag(cx, boat, stream) > far_behind)
+        {
+            if cx.now < self.offer_ahead_at {
+                return None;
+            }
+            self.offer_ahead_at = cx.now + millis(self.config.offer_ahead_ms);
+        }
         self.rested_at = cx.now + cx.air.period(Class::Advert, USUAL_SIZE);
         let serial = self.serial;
         self.serial = serial.wrapping_add(1);

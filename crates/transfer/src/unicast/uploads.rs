@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Time, millis};
+use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, StreamId, Time, millis};
 
 use super::{Config, Receipt, latest_end, to_read};
 use crate::{Code, Context, SymbolId};
@@ -57,15 +57,12 @@ impl Uploads {
                 < self.config.uploads_to_one
     }
 
-    /// How many uploads have plenty to send, and a receiver that answers.
-    pub fn load(&self, now: Time) -> usize {
-        self.active
-            .iter()
-            .filter(|upload| {
-                upload.unsent() > self.config.tail_symbols
-                    && now - upload.heard_at < millis(self.config.stalled_ms)
-            })
-            .count()
+    /// The uploads that have plenty to send, and a receiver that answers.
+    pub fn busy(&self, now: Time) -> impl Iterator<Item = (BoatId, StreamId)> {
+        let Config { tail_symbols, stalled_ms, .. } = self.config;
+        let is_busy =
+            move |it: &&Upload| it.unsent() > tail_symbols && now - it.heard_at < millis(stalled_ms);
+        self.active.iter().filter(is_busy).map(|upload| (upload.to, upload.chunk.stream))
     }
 
     pub fn begin(&mut self, cx: &Context, to: BoatId, Receipt { chunk, next, missing }: Receipt) {
@@ -111,7 +108,7 @@ impl Uploads {
         self.active.retain(|upload| upload.goes_on(now, timeout) && cx.chunks.offers(upload.chunk));
         let airtime = cx.radio.airtime(MAX_DATAGRAM);
         let pipe = round_trip.div_duration_f64(airtime);
-        let window = self.config.window_symbols + pipe / self.load(now).max(1) as f64;
+        let window = self.config.window_symbols + pipe / self.busy(now).count().max(1) as f64;
         let unpaced = pipe
             + if !cx.chunks.wanted().is_empty() {
                 self.config.unpaced_symbols
