@@ -24,7 +24,8 @@ tuning! {
     /// An offer goes to the neediest of this many boats, drawn at random. Were all compared, every provider would
     /// pick the same one (journal 11).
     boats_compared: usize = 4,
-    /// A boat is far behind another if it needs twice as many of our chunks, and this many more (journal 70).
+    /// A boat is far behind another if it needs twice as many of our chunks, and this many more. It then comes first,
+    /// drawn or not (journal 70).
     far_behind_chunks: usize = 5,
     /// While we serve such a boat, the least gap between offers to any that are so far ahead of it (journal 70).
     offer_ahead_ms: u64 = 1000,

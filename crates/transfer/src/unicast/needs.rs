@@ -29,6 +29,8 @@ struct Crowd {
 struct Need {
     chunks: BitSet,
     heard_at: Time,
+    /// How many of them we held then. A count against what we hold now would grow merely because it has been quiet.
+    lag: usize,
     unanswered: u8,
     /// Offers in a row that it has not taken, and when it may have another.
     untaken: u8,
@@ -46,6 +48,7 @@ impl Needs {
         let need = crowd.boats.get_mut(boat).expect("it is there now");
         recount(&mut crowd.demand, &need.chunks, chunks);
         (need.chunks, need.heard_at, need.unanswered) = (chunks.clone(), cx.now, 0);
+        need.lag = cx.chunks.offered(stream).map_or(0, |have| have.count_common(chunks));
         if crowd.boats.len() > MAX_BOATS {
             let oldest = crowd.boats.iter().map(|(_, need)| need.heard_at).fold(cx.now, Time::min);
             crowd.forget(|need| need.heard_at == oldest);
@@ -98,10 +101,9 @@ impl Needs {
             .map(|((boat, need), stream, have)| (*boat, stream, &need.chunks, have))
     }
 
-    /// How many of our chunks the boat needs.
-    pub fn lag(&self, cx: &Context, boat: BoatId, stream: StreamId) -> usize {
-        let need = self.0.get(&stream).and_then(|crowd| crowd.boats.get(boat));
-        need.zip(cx.chunks.offered(stream)).map_or(0, |(need, have)| have.count_common(&need.chunks))
+    /// How many of our chunks the boat needed when it last spoke.
+    pub fn lag(&self, boat: BoatId, stream: StreamId) -> usize {
+        self.0.get(&stream).and_then(|crowd| crowd.boats.get(boat)).map_or(0, |need| need.lag)
     }
 
     /// For each chunk of the stream, the share of the neighbours that need it.

@@ -98,9 +98,9 @@ impl Offers {
 
         let (to, stream, useful) = chosen?;
         // A boat that is further out never waits, so one that only pretends to be behind cuts nobody off.
-        let far_behind = 2 * useful.len() + self.config.far_behind_chunks;
+        let far_behind = self.far_behind(needs.lag(to, stream));
         if !cx.neighbours.is_further_out(to)
-            && uploads.busy(cx.now).any(|(boat, stream)| needs.lag(cx, boat, stream) > far_behind)
+            && uploads.busy(cx.now).any(|(boat, stream)| needs.lag(boat, stream) > far_behind)
         {
             if cx.now < self.offer_ahead_at {
                 return None;
@@ -121,6 +121,11 @@ impl Offers {
         ))
     }
 
+    /// The lag beyond which a boat is far behind one with this lag.
+    fn far_behind(&self, lag: usize) -> usize {
+        2 * lag + self.config.far_behind_chunks
+    }
+
     /// A needy neighbour, and the chunks that we could give it.
     fn choose(
         &self,
@@ -137,13 +142,15 @@ impl Offers {
                     millis(self.config.offer_again_ms)
                 }
         };
-        let (boat, stream, needed, have, _) = needs
+        let mut all = needs
             .needy(now, cx.rng, |stream| chunks.offered(stream))
             .map(|(boat, stream, needed, have)| (boat, stream, needed, have, have.count_common(needed)))
             .filter(|&(boat, .., useful)| useful > 0 && uploads.has_room_for(boat))
-            .filter(|&(boat, ..)| !self.open.iter().any(|open| open.to == boat && rests(open)))
-            .take(self.config.boats_compared)
-            .max_by_key(|&(.., useful)| useful)?;
+            .filter(|&(boat, ..)| !self.open.iter().any(|open| open.to == boat && rests(open)));
+        let drawn = all.by_ref().take(self.config.boats_compared).max_by_key(|&(.., useful)| useful)?;
+        let far_behind = self.far_behind(needs.lag(drawn.0, drawn.1));
+        let (boat, stream, needed, have, _) =
+            all.find(|&(boat, stream, ..)| needs.lag(boat, stream) > far_behind).unwrap_or(drawn);
         Some((boat, stream, have.common(needed).collect()))
     }
 }
