@@ -79,6 +79,14 @@ fn a_latecomer_is_not_drowned_by_a_crowds_offers() {
 }
 
 #[test]
+fn a_boat_with_one_provider_keeps_up_with_the_crowd_around_that_provider() {
+    let mut boats: Vec<Point> = vec![[1.75, 0.0], [0.8, 0.0]];
+    boats.extend((0..60).map(|n| [0.1 + f64::from(n % 10) / 20.0, f64::from(n / 10) / 20.0]));
+    let outcome = play(&boats, "", PUBLISH);
+    assert!(last(&outcome) < 1.3 * last_of_the_rest(&outcome), "{}", last(&outcome));
+}
+
+#[test]
 fn a_rollback_does_not_wait_behind_data() {
     let line: Vec<Point> = (1..=9).map(|hop| [0.8 * f64::from(hop), 0.0]).collect();
     let next = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 3\nbase = 1\ndelta = '3MB'\n";
