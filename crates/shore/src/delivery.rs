@@ -1,15 +1,15 @@
 //! How the newest live release has spread, as far as shore has been told, and how long the rest should take.
 //!
 //! Most boats keep quiet while a release moves past them, so the curve trails the truth. It begins when shore first
-//! sees the release, and again if shore restarts. The forecast does not trail: see [`Pace`].
+//! sees the release, and again if shore restarts. The forecast does not trail: see [`pace`].
 
-use driftnet_node::{Radio, RadioKind, Time};
+use driftnet_node::{Radio, Time};
 use driftnet_release::{Layout, Part, Report, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AuditAction, BoatView, LATELY, Shore, forecast,
-    pace::{Pace, Reading, Timing, quantile},
+    pace::{self, Reading, Timing, quantile},
 };
 
 /// With more, every other one is dropped.
@@ -18,15 +18,6 @@ const MAX_POINTS: usize = 512;
 const LONGEST_QUIET_S: u64 = 1800;
 /// A release is taken to be moving for this long, while no boat has said how fast.
 const FIRST_READING_S: u64 = 300;
-/// The first readings are few, and come from the quick boats near shore. So the fleet's last deliveries give way to
-/// them only gradually, until some boat holds this share.
-const HISTORY_UNTIL: f64 = 0.5;
-
-/// If there are none, the airtime stands in. It knows nothing of the weather, and counts only for this many chunks.
-/// On links they are far smaller, and come unevenly until the first have crossed the fleet.
-fn airtime_until(radio: RadioKind) -> f64 {
-    if radio == RadioKind::Links { 60.0 } else { 15.0 }
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
@@ -80,7 +71,8 @@ pub(crate) struct Tracker {
     seen_at: Time,
     /// How long the release had been moving by then. It is more than nothing if shore has restarted.
     head_start_s: f64,
-    pace: Pace,
+    /// How long it should take, going by the deliveries before it.
+    history_s: Option<f64>,
     /// Whether the audit log had the delivery already, from before a restart.
     was_over: bool,
 }
@@ -95,7 +87,7 @@ impl Tracker {
             remaining_s: None,
             points: Vec::new(),
         };
-        Self { delivery, seen_at, head_start_s: 0.0, pace: Pace::default(), was_over: false }
+        Self { delivery, seen_at, head_start_s: 0.0, history_s: None, was_over: false }
     }
 
     /// `heard` is each boat's latest report, with its age in seconds. Returns the timing if the delivery is over.
@@ -104,33 +96,27 @@ impl Tracker {
         now: Time,
         fleet: usize,
         heard: &[(&Report, f64)],
-        history_s: Option<f64>,
-        (radio, delta): (Radio, Layout),
+        radio: Radio,
+        delta: Layout,
     ) -> Option<Timing> {
         let (version, elapsed_s) = (self.delivery.version, (now - self.seen_at).as_secs_f64());
-        let mut head_starts = Vec::new();
+        let (mut readings, mut head_starts, chunks) = (Vec::new(), Vec::new(), f64::from(delta.chunks()));
         for &(report, age_s) in heard.iter().filter(|(report, _)| report.state.newest == version) {
             let held = f64::from(report.state.held_percent.min(100)) / 100.0;
             let took_s = f64::from(report.download_ms) / 1000.0;
             if held > 0.0 && took_s > 0.0 {
-                self.pace.note(report.boat, Reading { held, took_s });
+                readings.push(Reading { hops: report.hops.into(), chunks: held * chunks, took_s });
                 head_starts.extend((held < 1.0).then_some(took_s + age_s - elapsed_s));
             }
         }
         self.head_start_s = quantile(head_starts.into_iter(), 0.5).unwrap_or(0.0).max(self.head_start_s);
 
-        let hops = quantile(heard.iter().map(|(report, _)| report.hops.into()), 0.95).unwrap_or(1.0);
-        let (expected_s, until_held) = match history_s {
-            Some(history_s) => (history_s, HISTORY_UNTIL),
-            None => (
-                forecast::by_airtime(radio, hops, delta.len),
-                airtime_until(radio.kind) / f64::from(delta.chunks()),
-            ),
-        };
-        let trust = (self.pace.most_held() / until_held.min(1.0)).min(1.0);
-        let (timing, delivery) = (self.pace.timing(radio.kind), &mut self.delivery);
-        let total_s = timing.map(|timing| trust * timing.total_s() + (1.0 - trust) * expected_s);
-        let takes_s = total_s.or(history_s).map(|total_s| total_s - self.head_start_s);
+        let hops = quantile(heard.iter().map(|(report, _)| report.hops.into()), 0.99).unwrap_or(1.0);
+        let took_s = self.history_s.unwrap_or_else(|| forecast::by_airtime(radio, hops, delta.len));
+        let timing = pace::timing(radio.kind, Reading { hops, chunks, took_s }, &readings);
+        let takes_s =
+            timing.map(Timing::total_s).or(self.history_s).map(|total_s| total_s - self.head_start_s);
+        let delivery = &mut self.delivery;
         delivery.elapsed_s = elapsed_s as u64;
         let moving_s = takes_s.map_or(FIRST_READING_S.min(delivery.elapsed_s), |takes_s| takes_s as u64);
         delivery.moving_s = delivery.moving_s.max(moving_s.min(LONGEST_QUIET_S));
@@ -166,11 +152,12 @@ impl Shore {
             Some((self.reports.report(boat.id)?, self.reports.silence(boat.id, now)?.as_secs_f64()))
         });
         let is_logged = audit.actions(version).any(|action| matches!(action, AuditAction::Delivered { .. }));
-        let history_s = if is_logged { Some(0.0) } else { forecast::by_history(audit.entries(), delta.len) };
-        let tracker =
-            self.tracker.get_or_insert_with(|| Tracker { was_over: is_logged, ..Tracker::new(version, now) });
-        let timing =
-            tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), history_s, (self.node.radio(), delta));
+        let tracker = self.tracker.get_or_insert_with(|| {
+            let history_s =
+                if is_logged { Some(0.0) } else { forecast::by_history(audit.entries(), delta.len) };
+            Tracker { history_s, was_over: is_logged, ..Tracker::new(version, now) }
+        });
+        let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), self.node.radio(), delta);
         // The entry is written when nine boats in ten hold it, and the forecast goes on for the rest.
         if tracker.was_over {
             tracker.delivery.remaining_s = Some(0);

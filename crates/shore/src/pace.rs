@@ -1,37 +1,36 @@
 //! How fast a release is arriving, by the boats' own clocks.
 //!
-//! Chunks flow through the fleet as through a pipe. Most boats gain at about the same rate, and those further out
-//! begin later. So the rate is a mean over all boats, and the end is that of the boat that lags most.
+//! Chunks flow through the fleet as through a pipe. A boat gains one in each *beat*, and each hop before it costs a few
+//! beats more. So one report of what a boat holds, and how long that took, gives the length of its beat, and its end.
+//! The delivery ends with the last boat.
 //!
-//! On links, boats behind a busy relay gain at half the rate or less until the quick boats are done, and then at
-//! nearly the full rate. On a channel, a boat that has been slow tends to stay so.
-//!
-//! Shore's neighbours are quicker than the rest, and are heard sooner and more often. So a boat counts for no more
-//! because it has gained more, and one that has been heard only once counts too.
-
-use std::collections::BTreeMap;
+//! A beat that is timed over few chunks is mostly chance. So a boat's is drawn towards the fleet's, and the fleet's
+//! towards what shore expected, less and less as they gain.
 
 use driftnet_node::RadioKind;
-use driftnet_release::BoatId;
 use serde::{Deserialize, Serialize};
 
-/// A boat that would end this many times later than the median is left out. It may be half out of range, or lying.
-const TOO_LATE: f64 = 2.5;
-/// For the same reason, a boat that is this many times slower than the median does not count towards the rate.
+/// A boat whose beat is this many times longer or shorter than the median is left out. It may have restarted, or be
+/// half out of range, or be lying.
 const OUTLIER: f64 = 4.0;
-/// No boat is believed to be more than this many times quicker than the mean.
-const TOO_QUICK: f64 = 2.5;
-/// With only one reading, a late start passes for a slow rate. Such a boat counts in full once it holds this share.
-const WELL_BEGUN: f64 = 1.0 / 3.0;
-/// With two, it counts in full once they are this far apart.
-const WELL_TIMED: f64 = 0.1;
-/// On links, once the quickest boat is done, the others need this many times as long as it did for each chunk.
-/// Like the next, it is fitted: see journal/61.
-const CATCHING_UP: f64 = 1.15;
-/// On a channel, this much of the gap between a boat's own rate and the mean is taken to last.
-const OWN_PART: f64 = 1.0 / 3.0;
 
-/// How long a delivery takes: a delay before the furthest boats begin, and then a time in proportion to its size.
+/// All in beats, and fitted to recorded runs: see journal/70.
+struct Pipe {
+    /// The delay before any boat gains, and for each hop.
+    start: f64,
+    hop: f64,
+    /// What shore expected counts as much as this many of the average boat's.
+    expected: f64,
+    /// The fleet's beat counts as much as this many of a boat's own.
+    fleet: f64,
+}
+
+/// The first chunks are quick, since nobody further out needs the air yet.
+const CHANNEL: Pipe = Pipe { start: -0.8, hop: 0.4, expected: 4.0, fleet: 10.0 };
+/// Chunks are far smaller here, and none is whole until several have set out.
+const LINKS: Pipe = Pipe { start: 16.0, hop: 1.5, expected: 20.0, fleet: 20.0 };
+
+/// How long a delivery takes: a delay before the last boat begins, and then a time in proportion to its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Timing {
     pub delay_s: f64,
@@ -44,92 +43,34 @@ impl Timing {
     }
 }
 
-/// A boat held this share of the delta, so long after it had heard of the release.
+/// A boat that is `hops` from shore held so many chunks, so long after it had heard of the release.
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
-    pub held: f64,
+    pub hops: f64,
+    pub chunks: f64,
     pub took_s: f64,
 }
 
-/// A boat's first reading and its latest.
-struct Readings {
-    first: Reading,
-    last: Reading,
-}
+/// `expected` is what the last boat was expected to say at the end. `None` until some boat has begun.
+pub(crate) fn timing(radio: RadioKind, expected: Reading, readings: &[Reading]) -> Option<Timing> {
+    let pipe = if radio == RadioKind::Links { LINKS } else { CHANNEL };
+    let beats = |it: &Reading| (pipe.start + pipe.hop * it.hops.min(expected.hops) + it.chunks).max(0.5);
+    let beat_s = |it: &Reading| it.took_s / beats(it);
+    let median_s = quantile(readings.iter().map(beat_s), 0.5)?;
+    let usual = readings.iter().filter(|it| (1.0 / OUTLIER..=OUTLIER).contains(&(beat_s(it) / median_s)));
+    let mean =
+        |of: &dyn Fn(&Reading) -> f64| usual.clone().map(of).sum::<f64>() / usual.clone().count() as f64;
 
-impl Readings {
-    fn gain(&self) -> f64 {
-        self.last.held - self.first.held
-    }
-
-    /// The time for the whole delta at this boat's rate, and how far that can be trusted, from 0 to 1.
-    fn flow(&self) -> (f64, f64) {
-        let (Self { first, last }, gain) = (self, self.gain());
-        if gain > 0.0 {
-            ((last.took_s - first.took_s) / gain, (gain / WELL_TIMED).min(1.0))
-        } else {
-            (last.took_s / last.held, (last.held / WELL_BEGUN).min(1.0))
-        }
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Pace(BTreeMap<BoatId, Readings>);
-
-impl Pace {
-    pub fn note(&mut self, boat: BoatId, reading: Reading) {
-        let Readings { first, last } =
-            self.0.entry(boat).or_insert(Readings { first: reading, last: reading });
-        // It has restarted, and its clock with it.
-        if reading.took_s < last.took_s || reading.held < last.held {
-            *first = reading;
-        }
-        *last = reading;
-    }
-
-    pub fn most_held(&self) -> f64 {
-        self.0.values().map(|boat| boat.last.held).fold(0.0, f64::max)
-    }
-
-    /// `None` until some boat has begun.
-    pub fn timing(&self, radio: RadioKind) -> Option<Timing> {
-        let quickest = |test: fn(&&Readings) -> bool| {
-            self.0.values().filter(test).map(|boat| boat.flow().0).reduce(f64::min)
-        };
-        let (quick_s, mean_s) = match quickest(|boat| boat.gain() > 0.0) {
-            Some(quick_s) => self.mean_flow_s().map(|mean_s| (quick_s.max(mean_s / TOO_QUICK), mean_s))?,
-            // One reading cannot tell the delay from the flow, but the quickest boat has had least delay.
-            None => quickest(|_| true).map(|flow_s| (flow_s, flow_s))?,
-        };
-        let ends = self.0.values().map(|boat| {
-            let ((own_s, weight), Reading { held, took_s }) = (boat.flow(), boat.last);
-            let slower_s = weight * (own_s - mean_s);
-            match radio {
-                // A late start is common here, and one reading would pass it off as a slow rate.
-                RadioKind::Channel if boat.gain() == 0.0 => took_s + (1.0 - held) * mean_s,
-                RadioKind::Channel => took_s + (1.0 - held) * (mean_s + OWN_PART * slower_s),
-                RadioKind::Links => {
-                    // The share that it gains until the quickest boat is done.
-                    let meanwhile = ((quick_s - took_s) / (mean_s + slower_s)).max(0.0).min(1.0 - held);
-                    took_s
-                        + meanwhile * (mean_s + slower_s)
-                        + (1.0 - held - meanwhile) * CATCHING_UP * quick_s
-                }
-            }
-        });
-        let median = quantile(ends.clone(), 0.5)?;
-        let total_s = ends.filter(|&end| end <= TOO_LATE * median).fold(0.0, f64::max);
-        Some(Timing { delay_s: (total_s - mean_s).max(0.0), flow_s: mean_s.min(total_s) })
-    }
-
-    fn mean_flow_s(&self) -> Option<f64> {
-        let flows = self.0.values().map(Readings::flow);
-        let median = quantile(flows.clone().map(|(flow_s, _)| flow_s), 0.5)?;
-        let usual = flows.filter(|&(flow_s, _)| flow_s <= OUTLIER * median);
-        let (sum_s, weights) =
-            usual.fold((0.0, 0.0), |sum, (flow_s, weight)| (sum.0 + weight * flow_s, sum.1 + weight));
-        Some(sum_s / weights)
-    }
+    let fleet_s =
+        (mean(&|it| it.took_s) + pipe.expected * beat_s(&expected)) / (mean(&beats) + pipe.expected);
+    let timings = usual.map(|it| {
+        let own_s = (it.took_s + pipe.fleet * fleet_s) / (beats(it) + pipe.fleet);
+        // The boats beyond it may not have been heard yet, so it speaks for the furthest.
+        let total_s = it.took_s + (beats(&expected) - beats(it)) * own_s;
+        let flow_s = total_s.min(expected.chunks * own_s);
+        Timing { delay_s: total_s - flow_s, flow_s }
+    });
+    timings.max_by(|a, b| a.total_s().total_cmp(&b.total_s()))
 }
 
 pub(crate) fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<f64> {
@@ -142,47 +83,40 @@ pub(crate) fn quantile(values: impl Iterator<Item = f64>, share: f64) -> Option<
 mod tests {
     use super::*;
 
+    /// Each is hops, chunks and seconds.
+    fn total_s(radio: RadioKind, expected: [f64; 3], readings: &[[f64; 3]]) -> f64 {
+        let reading = |&[hops, chunks, took_s]: &[f64; 3]| Reading { hops, chunks, took_s };
+        let readings: Vec<_> = readings.iter().map(reading).collect();
+        timing(radio, reading(&expected), &readings).unwrap().total_s()
+    }
+
     #[test]
     fn a_late_start_is_not_taken_for_a_slow_pace_and_one_liar_moves_nothing() {
-        let mut pace = Pace::default();
-        for (boat, held) in (1..=20).flat_map(|boat| [(boat, 0.05), (boat, 0.15)]) {
-            let delay_s = if boat > 10 { 40.0 } else { 0.0 };
-            pace.note(BoatId(boat), Reading { held, took_s: delay_s + 100.0 * held });
+        let honest = [[2.0, 4.0, 40.0], [7.0, 2.0, 40.0], [7.0, 1.0, 30.0]];
+        for liar in [[2.0, 4.0, 1e6], [2.0, 20.0, 0.1]] {
+            let readings = [&honest[..], &[liar]].concat();
+            assert_eq!(total_s(RadioKind::Channel, [7.0, 20.0, 220.0], &readings).round(), 220.0);
         }
-        pace.note(BoatId(1), Reading { held: 0.2, took_s: 1e6 });
-        assert_eq!(pace.timing(RadioKind::Channel).unwrap().total_s().round(), 140.0);
     }
 
     #[test]
     fn a_few_boats_behind_a_strait_are_waited_for_when_the_rest_are_done() {
-        let mut pace = Pace::default();
-        (1..=50).for_each(|boat| pace.note(BoatId(boat), Reading { held: 1.0, took_s: 300.0 }));
-        pace.note(BoatId(51), Reading { held: 0.5, took_s: 310.0 });
-        assert!(pace.timing(RadioKind::Channel).unwrap().total_s() >= 460.0);
+        let readings = [&[[2.0, 40.0, 300.0]; 50][..], &[[4.0, 20.0, 310.0]]].concat();
+        assert!(total_s(RadioKind::Channel, [4.0, 40.0, 300.0], &readings) >= 460.0);
     }
 
     #[test]
-    fn on_links_a_slow_boat_stays_slow_until_the_quick_ones_are_done() {
-        // These are a convoy's readings, early in a delivery that took 492 s.
-        let mut pace = Pace::default();
-        for boat in (1..=10).map(BoatId) {
-            pace.note(boat, Reading { held: 0.05, took_s: 25.0 });
-            pace.note(boat, Reading { held: 0.25, took_s: 83.0 });
-        }
-        pace.note(BoatId(11), Reading { held: 0.05, took_s: 50.0 });
-        pace.note(BoatId(11), Reading { held: 0.15, took_s: 101.0 });
-        assert!((pace.timing(RadioKind::Links).unwrap().total_s() / 492.0 - 1.0).abs() < 0.2);
+    fn on_links_a_slow_boat_sets_the_end() {
+        // These are a convoy's chunks and times, early in a delivery that took 492 s.
+        let readings = [&[[2.0, 170.0, 83.0]; 10][..], &[[7.0, 102.0, 101.0]]].concat();
+        assert!((total_s(RadioKind::Links, [7.0, 682.0, 337.0], &readings) / 492.0 - 1.0).abs() < 0.2);
     }
 
     #[test]
     fn shores_quick_neighbours_do_not_set_the_pace_alone() {
-        // These are the readings a fifth of the way through a delivery that took 188 s.
-        let near = [1, 2].into_iter().flat_map(|boat| [(boat, 0.05, 4.0), (boat, 0.26, 22.0)]);
-        let far = (3..).zip([10.0, 16.0, 19.0, 22.0, 22.0]).map(|(boat, took_s)| (boat, 0.05, took_s));
-        let mut pace = Pace::default();
-        for (boat, held, took_s) in near.chain(far) {
-            pace.note(BoatId(boat), Reading { held, took_s });
-        }
-        assert!((pace.timing(RadioKind::Channel).unwrap().total_s() / 188.0 - 1.0).abs() < 0.2);
+        // These are the chunks and times a fifth of the way through a delivery that took 188 s.
+        let far = [[2.0, 1.0, 10.0], [3.0, 1.0, 16.0], [3.0, 1.0, 19.0], [4.0, 1.0, 22.0], [4.0, 1.0, 22.0]];
+        let readings = [&[[1.0, 5.0, 22.0]; 2][..], &far].concat();
+        assert!((total_s(RadioKind::Channel, [7.0, 19.0, 190.0], &readings) / 188.0 - 1.0).abs() < 0.2);
     }
 }
