@@ -14,11 +14,13 @@ use serde::{Deserialize, Serialize};
 /// half out of range, or be lying.
 const OUTLIER: f64 = 4.0;
 
-/// All in beats, and fitted to recorded runs: see journal/70.
+/// All but `turns` are in beats, and fitted to recorded runs: see journal/70.
 struct Pipe {
     /// The delay before any boat gains, and for each hop.
     start: f64,
     hop: f64,
+    /// So many hops in a row must take turns. A boat that is nearer than that can run ahead, and so counts for less.
+    turns: f64,
     /// What shore expected counts as much as this many of the average boat's.
     expected: f64,
     /// The fleet's beat counts as much as this many of a boat's own.
@@ -26,9 +28,9 @@ struct Pipe {
 }
 
 /// The first chunks are quick, since nobody further out needs the air yet.
-const CHANNEL: Pipe = Pipe { start: -0.8, hop: 0.4, expected: 4.0, fleet: 10.0 };
+const CHANNEL: Pipe = Pipe { start: -0.4, hop: 0.4, turns: 3.0, expected: 4.0, fleet: 10.0 };
 /// Chunks are far smaller here, and none is whole until several have set out.
-const LINKS: Pipe = Pipe { start: 16.0, hop: 1.5, expected: 20.0, fleet: 20.0 };
+const LINKS: Pipe = Pipe { start: 16.0, hop: 1.5, turns: 1.0, expected: 20.0, fleet: 20.0 };
 
 /// How long a delivery takes: a delay before the last boat begins, and then a time in proportion to its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,13 +60,15 @@ pub(crate) fn timing(radio: RadioKind, expected: Reading, readings: &[Reading]) 
     let beat_s = |it: &Reading| it.took_s / beats(it);
     let median_s = quantile(readings.iter().map(beat_s), 0.5)?;
     let usual = readings.iter().filter(|it| (1.0 / OUTLIER..=OUTLIER).contains(&(beat_s(it) / median_s)));
-    let mean =
-        |of: &dyn Fn(&Reading) -> f64| usual.clone().map(of).sum::<f64>() / usual.clone().count() as f64;
+    let weight = |it: &Reading| (it.hops.max(1.0) / expected.hops.clamp(1.0, pipe.turns)).min(1.0).powi(2);
+    let mean = |of: &dyn Fn(&Reading) -> f64| {
+        usual.clone().map(|it| weight(it) * of(it)).sum::<f64>() / usual.clone().count() as f64
+    };
 
     let fleet_s =
         (mean(&|it| it.took_s) + pipe.expected * beat_s(&expected)) / (mean(&beats) + pipe.expected);
-    let timings = usual.map(|it| {
-        let own_s = (it.took_s + pipe.fleet * fleet_s) / (beats(it) + pipe.fleet);
+    let timings = usual.clone().map(|it| {
+        let own_s = (weight(it) * it.took_s + pipe.fleet * fleet_s) / (weight(it) * beats(it) + pipe.fleet);
         // The boats beyond it may not have been heard yet, so it speaks for the furthest.
         let total_s = it.took_s + (beats(&expected) - beats(it)) * own_s;
         let flow_s = total_s.min(expected.chunks * own_s);
@@ -92,10 +96,10 @@ mod tests {
 
     #[test]
     fn a_late_start_is_not_taken_for_a_slow_pace_and_one_liar_moves_nothing() {
-        let honest = [[2.0, 4.0, 40.0], [7.0, 2.0, 40.0], [7.0, 1.0, 30.0]];
+        let honest = [[3.0, 4.0, 48.0], [6.0, 2.0, 40.0], [6.0, 1.0, 30.0]];
         for liar in [[2.0, 4.0, 1e6], [2.0, 20.0, 0.1]] {
             let readings = [&honest[..], &[liar]].concat();
-            assert_eq!(total_s(RadioKind::Channel, [7.0, 20.0, 220.0], &readings).round(), 220.0);
+            assert_eq!(total_s(RadioKind::Channel, [6.0, 20.0, 220.0], &readings).round(), 220.0);
         }
     }
 
