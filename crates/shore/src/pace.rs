@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// half out of range, or be lying.
 const OUTLIER: f64 = 4.0;
 
-/// All but `turns` are in beats, and fitted to recorded runs: see journal/70.
+/// Delays and weights are in beats. All but `turns` are fitted to recorded runs: see journal/70.
 struct Pipe {
     /// The delay before any boat gains, and for each hop.
     start: f64,
@@ -25,12 +25,14 @@ struct Pipe {
     expected: f64,
     /// The fleet's beat counts as much as this many of a boat's own.
     fleet: f64,
+    /// Once the quickest boat is done, the others make up this share of the gap between their beat and its.
+    catch_up: f64,
 }
 
 /// The first chunks are quick, since nobody further out needs the air yet.
-const CHANNEL: Pipe = Pipe { start: -0.4, hop: 0.4, turns: 3.0, expected: 4.0, fleet: 10.0 };
-/// Chunks are far smaller here, and none is whole until several have set out.
-const LINKS: Pipe = Pipe { start: 16.0, hop: 1.5, turns: 1.0, expected: 20.0, fleet: 20.0 };
+const CHANNEL: Pipe = Pipe { start: -0.4, hop: 0.4, turns: 3.0, expected: 4.0, fleet: 10.0, catch_up: 0.0 };
+/// Chunks are far smaller here, and none is whole until several have set out. A relay that is done sends faster.
+const LINKS: Pipe = Pipe { start: 16.0, hop: 1.5, turns: 1.0, expected: 20.0, fleet: 10.0, catch_up: 0.5 };
 
 /// How long a delivery takes: a delay before the last boat begins, and then a time in proportion to its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,11 +69,17 @@ pub(crate) fn timing(radio: RadioKind, expected: Reading, readings: &[Reading]) 
 
     let fleet_s =
         (mean(&|it| it.took_s) + pipe.expected * beat_s(&expected)) / (mean(&beats) + pipe.expected);
+    let own_s = |it: &Reading| {
+        (weight(it) * it.took_s + pipe.fleet * fleet_s) / (weight(it) * beats(it) + pipe.fleet)
+    };
+    // The boats beyond it may not have been heard yet, so each speaks for the furthest.
+    let end_s = |it: &Reading| it.took_s + (beats(&expected) - beats(it)) * own_s(it);
+    let quick_s = usual.clone().map(own_s).reduce(f64::min)?;
+    let first_end_s = usual.clone().map(end_s).reduce(f64::min)?;
     let timings = usual.clone().map(|it| {
-        let own_s = (weight(it) * it.took_s + pipe.fleet * fleet_s) / (weight(it) * beats(it) + pipe.fleet);
-        // The boats beyond it may not have been heard yet, so it speaks for the furthest.
-        let total_s = it.took_s + (beats(&expected) - beats(it)) * own_s;
-        let flow_s = total_s.min(expected.chunks * own_s);
+        let late_s = end_s(it) - first_end_s.max(it.took_s);
+        let total_s = end_s(it) - late_s * pipe.catch_up * (1.0 - quick_s / own_s(it));
+        let flow_s = total_s.min(expected.chunks * own_s(it));
         Timing { delay_s: total_s - flow_s, flow_s }
     });
     timings.max_by(|a, b| a.total_s().total_cmp(&b.total_s()))
