@@ -30,7 +30,8 @@ struct Need {
     chunks: BitSet,
     heard_at: Time,
     /// How many of them we held then. A count against what we hold now would grow merely because it has been quiet.
-    lag: usize,
+    /// `None` if it had not begun: for all we know, it still has not.
+    lag: Option<usize>,
     unanswered: u8,
     /// Offers in a row that it has not taken, and when it may have another.
     untaken: u8,
@@ -48,7 +49,8 @@ impl Needs {
         let need = crowd.boats.get_mut(boat).expect("it is there now");
         recount(&mut crowd.demand, &need.chunks, chunks);
         (need.chunks, need.heard_at, need.unanswered) = (chunks.clone(), cx.now, 0);
-        need.lag = cx.chunks.offered(stream).map_or(0, |have| have.count_common(chunks));
+        let lag = cx.chunks.offered(stream).map_or(0, |have| have.count_common(chunks));
+        need.lag = (chunks.len() < layout.chunks.into()).then_some(lag);
         if crowd.boats.len() > MAX_BOATS {
             let oldest = crowd.boats.iter().map(|(_, need)| need.heard_at).fold(cx.now, Time::min);
             crowd.forget(|need| need.heard_at == oldest);
@@ -102,8 +104,8 @@ impl Needs {
     }
 
     /// How many of our chunks the boat needed when it last spoke.
-    pub fn lag(&self, boat: BoatId, stream: StreamId) -> usize {
-        self.0.get(&stream).and_then(|crowd| crowd.boats.get(boat)).map_or(0, |need| need.lag)
+    pub fn lag(&self, boat: BoatId, stream: StreamId) -> Option<usize> {
+        self.0.get(&stream)?.boats.get(boat)?.lag
     }
 
     /// For each chunk of the stream, the share of the neighbours that need it.

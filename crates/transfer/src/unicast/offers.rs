@@ -98,9 +98,9 @@ impl Offers {
 
         let (to, stream, useful) = chosen?;
         // A boat that is further out never waits, so one that only pretends to be behind cuts nobody off.
-        let far_behind = self.far_behind(needs.lag(to, stream));
+        let lag = needs.lag(to, stream);
         if !cx.neighbours.is_further_out(to)
-            && uploads.busy(cx.now).any(|(boat, stream)| needs.lag(boat, stream) > far_behind)
+            && uploads.busy(cx.now).any(|(boat, stream)| self.is_far_behind(needs.lag(boat, stream), lag))
         {
             if cx.now < self.offer_ahead_at {
                 return None;
@@ -121,9 +121,8 @@ impl Offers {
         ))
     }
 
-    /// The lag beyond which a boat is far behind one with this lag.
-    fn far_behind(&self, lag: usize) -> usize {
-        2 * lag + self.config.far_behind_chunks
+    fn is_far_behind(&self, lag: Option<usize>, other: Option<usize>) -> bool {
+        lag.zip(other).is_some_and(|(lag, other)| lag > 2 * other + self.config.far_behind_chunks)
     }
 
     /// A needy neighbour, and the chunks that we could give it.
@@ -148,9 +147,9 @@ impl Offers {
             .filter(|&(boat, .., useful)| useful > 0 && uploads.has_room_for(boat))
             .filter(|&(boat, ..)| !self.open.iter().any(|open| open.to == boat && rests(open)));
         let drawn = all.by_ref().take(self.config.boats_compared).max_by_key(|&(.., useful)| useful)?;
-        let far_behind = self.far_behind(needs.lag(drawn.0, drawn.1));
+        let lag = needs.lag(drawn.0, drawn.1);
         let (boat, stream, needed, have, _) =
-            all.find(|&(boat, stream, ..)| needs.lag(boat, stream) > far_behind).unwrap_or(drawn);
+            all.find(|&(boat, stream, ..)| self.is_far_behind(needs.lag(boat, stream), lag)).unwrap_or(drawn);
         Some((boat, stream, have.common(needed).collect()))
     }
 }
