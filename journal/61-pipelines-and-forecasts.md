@@ -171,3 +171,5 @@ The machine was busy, and the rig failed both runs for late frames: one in a hun
 
 **Open: the aim is not met.** On links, a slow boat has hardly shown its rate when a fifth has arrived, and behind two slow relays it does not catch up as we assume.
 With 9 MB the new rules are not shown to be better than the old. Neither 1,000 boats nor a fleet's second release has been measured with them.
+
+[70](70-the-fleet-as-a-pipe.md) replaced these rules.

@@ -536,7 +536,8 @@ After the fixes below, at `3c1002f`, it passed `by-hand` 7201 and 7204, `rollout
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
-| The audit log's entry for a delivery ended the forecast | `status` said that nothing was left, with up to a quarter of the time to go | Only an entry from before a restart does | None yet |
+| The audit log's entry for a delivery ended the forecast | `status` said that nothing was left, with up to a quarter of the time to go | Only an entry from before a restart does | `for_the_last_boat_after_nine_in_ten_hold_the_release` |
+| On links, a relay gave a crowd the places that a lone boat could not take at once | That boat gained at half the rate | [Those ahead are offered little](70-the-fleet-as-a-pipe.md#the-slow-boats-on-links) | `a_boat_with_one_provider_keeps_up_with_the_crowd_around_that_provider` |
 
 ## Under a cap, and in backlogs
 
