@@ -36,8 +36,8 @@ The swarm's stories then found what else gets into the rests:
 | With 50 ms of jitter, the probe timed the radio 3% too quick | Under a cap no pace is quicker than the nominal |
 
 **What failed.** Longer rounds to make up for the pause gained nothing, since listeners' delivery figures already do that. Nor did a longer first step or wider guards. A probe of only part of a chunk saved 30 s
-and lost 100: the first hop was left with a part, and about one turn in twelve from then on had to top one up. We first blamed the pause for that, and so a boat that has heard of no lateness does not pause.
-We kept that, and have not measured it alone.
+and lost 100: the first hop was left with a part, and about one turn in twelve from then on had to top one up. We first blamed the pause for that, and let a first burst run on until a boat had heard of some lateness.
+That went again once the cause was known. Timing the radio afresh in the schedule did not mend a bad probe, since short rounds hold no batch, so a probe that is far too slow is taken again.
 
 ## Backlogs
 
@@ -53,14 +53,30 @@ A schedule carried one stream. In 700197 dozens began and displaced each other, 
 With no cap a large delta takes no guests, so the main job is as it was. Guests are planned by the same code as the host, and the election knows only that a claim is for one.
 
 Order mattered here, though [it did not for pull](45-backlogs.md#what-did-not-help), since one sender now silences the rest. With all guests alike, `far-boats-refuse-the-newest` took 878 s: the model waited at each hop
-while the hop before fetched deltas. With models first it took 413. And 107179 did not settle until deltas that no boat was waiting for went last.
+while the hop before fetched deltas. With models first it took 413, before talk was signed. And 107179 did not settle until deltas that no boat was waiting for went last.
 
 The 55 stories settled in 0.63 of the time, by the geometric mean, and two that had never settled now did. A few short ones with no cap took up to half as long again.
 
 Under a cap, pull now moves only what is under 70 kB. So its counting of senders and its backoff went, with three messages, for one fixed slow pace. 60 kB takes up to two thirds longer by that.
 
-The protocol grew all the same, by LINES lines.
+The protocol grew all the same, by about 320 lines.
 
 ## On fresh seeds
 
-FRESH
+[The radio](../docs/radio.md#leaving-air-for-vessel-control) has the times and the air, from seeds 1000201 and 1000202. Those with no cap, and the 0.2 at a sense of 1.5, are from 1000101 to 1000103.
+All are from before the election's changes for fades were merged. At 0.3 and a sense of 1 the two runs took 1.13 and **1.153** times the uncapped mean over the share.
+The seeds from 1000101 had given 1.09 to 1.11. But one of them had `sparse` at 30.4% under 0.3 with a sense of 2, and we gave up about 3% for that. One tuning seed there still reaches **30.1%**, with long frames of talk in the rests.
+
+The nine stories that were open in [64](64-a-wider-swarm.md#still-failing) and before all pass. 700197 has the least slack, at 1,672 s of 1,800. `far-boats-refuse-the-newest` takes 604 s of its 900, where it took 894.
+On a dozen other seeds, as the code changed, it took 298 to 880 s, and once 1,041 after a bad probe. It is slow when a delta is the host, and so goes before the model.
+
+Of the swarm's seeds from 4,000,000 to 4,004,999, we ran the 685 on a channel that have a cap and under 100 boats, or large releases and at least eight. 485 have a cap. That was before the last small changes. Four failed, and are open:
+
+| Seed | |
+|---|---|
+| 4004892 | 22.7% under 0.2. Two schedules went on side by side for minutes, among attackers. Most likely the boats did not know the older one's host |
+| 4001044 | No cap. Three models in turn cross a long line, and it settles after 2,008 s of 1,800. It took 1,932 s before, and 1,420 with signed talk alone |
+| 4001787 | A boat steps back after a power cut with a detector that confirms late. It does so without these changes too |
+| 4001423 | A boat whose every version was corrupt runs its mended factory version 59 s after a rollback. The cause seems to lie in the install, and was not traced |
+
+One run on 30 real daemons, with a whole model under a cap of 0.5 and a sense of 1.5, passed with 40% of the air. The outside check's `capped` work was not run.
