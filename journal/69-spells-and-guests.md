@@ -67,7 +67,10 @@ The protocol grew all the same, by about 320 lines.
 All are from before the election's changes for fades were merged. At 0.3 and a sense of 1 the two runs took 1.13 and **1.153** times the uncapped mean over the share.
 The seeds from 1000101 had given 1.09 to 1.11. But one of them had `sparse` at 30.4% under 0.3 with a sense of 2, and we gave up about 3% for that. One tuning seed there still reaches **30.1%**, with long frames of talk in the rests.
 
-The nine stories that were open in [64](64-a-wider-swarm.md#still-failing) and before all pass. 700197 has the least slack, at 1,672 s of 1,800. `far-boats-refuse-the-newest` takes 604 s of its 900, where it took 894.
+With the election's changes merged, seed 1000301 held the cap at a sense of 1 and 1.5, and under 0.2 at a sense of 2. **Under 0.3 at a sense of 2 it reached 30.4%,** and one of three tuning seeds 30.01%. Both were in the first ten minutes.
+In the worse, two senders began each spell about 35 ms apart. We take that for the error that each hop adds as it joins, not yet made up. It is open.
+
+The nine stories that were open in [64](64-a-wider-swarm.md#still-failing) and before all pass. 1001352 has the least slack, at 1,921 s of 2,280. `far-boats-refuse-the-newest` takes 604 s of its 900, where it took 894.
 On a dozen other seeds, as the code changed, it took 298 to 880 s, and once 1,041 after a bad probe. It is slow when a delta is the host, and so goes before the model.
 
 Of the swarm's seeds from 4,000,000 to 4,004,999, we ran the 685 on a channel that have a cap and under 100 boats, or large releases and at least eight. 485 have a cap. That was before the last small changes. Four failed, and are open:
