@@ -29,6 +29,9 @@ struct Crowd {
 struct Need {
     chunks: BitSet,
     heard_at: Time,
+    /// How many of them we held then. A count against what we hold now would grow merely because it has been quiet.
+    /// `None` if it had not begun: for all we know, it still has not.
+    lag: Option<usize>,
     unanswered: u8,
     /// Offers in a row that it has not taken, and when it may have another.
     untaken: u8,
@@ -46,6 +49,8 @@ impl Needs {
         let need = crowd.boats.get_mut(boat).expect("it is there now");
         recount(&mut crowd.demand, &need.chunks, chunks);
         (need.chunks, need.heard_at, need.unanswered) = (chunks.clone(), cx.now, 0);
+        let lag = cx.chunks.offered(stream).map_or(0, |have| have.count_common(chunks));
+        need.lag = (chunks.len() < layout.chunks.into()).then_some(lag);
         if crowd.boats.len() > MAX_BOATS {
             let oldest = crowd.boats.iter().map(|(_, need)| need.heard_at).fold(cx.now, Time::min);
             crowd.forget(|need| need.heard_at == oldest);
@@ -96,6 +101,11 @@ impl Needs {
         std::iter::from_fn(move || rng.choice(0..left.len()).map(|at| left.swap_remove(at)))
             .filter(move |((_, need), ..)| need.unanswered < MAX_UNANSWERED && now >= need.rests_until)
             .map(|((boat, need), stream, have)| (*boat, stream, &need.chunks, have))
+    }
+
+    /// How many of our chunks the boat needed when it last spoke.
+    pub fn lag(&self, boat: BoatId, stream: StreamId) -> Option<usize> {
+        self.0.get(&stream)?.boats.get(boat)?.lag
     }
 
     /// For each chunk of the stream, the share of the neighbours that need it.
