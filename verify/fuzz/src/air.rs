@@ -113,9 +113,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Signature(TalkSignature::new(vec![7; 64].into())),
         Message::Licence(TalkLicence::new(LICENCE.clone())),
         Message::WantLicences(vec![us]),
-        pull::Message::Contention { senders: 3 }.into(),
-        pull::Message::SlowBurst { sender: BoatId(1), number: 7 }.into(),
-        pull::Message::BackingOff { number: 7, for_s: 120 }.into(),
         voucher(stream),
         tdma::Message::Neighbours(vec![1, 2]).into(),
         pull::Message::Adverts(vec![pull::Advert { stream, have: all.clone(), wants: false }]).into(),
@@ -128,6 +125,9 @@ pub fn seeds() -> Vec<Vec<u8>> {
         beacon(stream, 30),
         beacon(stream, 60),
         tdma::Message::Backlog { sender: us, slot: 4, late: 3 }.into(),
+        tdma::Message::AmILate { slot: 4 }.into(),
+        tdma::Message::OnTime { sender: us, slot: 4 }.into(),
+        tdma::Message::Guests(vec![tdma::GuestNeeds { stream, can_wait: false, needs: Needs { chunks: all.clone(), partial: vec![(1, 9)] } }]).into(),
         unicast::Message::Needs { stream, chunks: all }.into(),
         unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
         unicast::Message::Receipt(receipt).into(),
@@ -180,6 +180,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
         frames: 100,
         overhead: 0,
         duty: Fraction::ONE,
+        has_long_steps: false,
     };
     let schedule =
         Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };

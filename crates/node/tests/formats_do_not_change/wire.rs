@@ -4,7 +4,7 @@ use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_transfer::{
     pull,
-    tdma::{self, Beacon, Claim, ClaimState, Gap, Needs, Params, Schedule, Subtree},
+    tdma::{self, Beacon, Claim, ClaimState, Gap, GuestNeeds, Needs, Params, Schedule, Subtree},
     unicast,
 };
 
@@ -26,6 +26,7 @@ fn beacon() -> Beacon {
         xor: [5, 8].into_iter().collect(),
         state: ClaimState { revision: 0, is_claimed: true },
         position: Some([1, 2, 3, 4, 5, 6].into()),
+        sense: 9000,
     };
     let params = Params {
         from: 1_000_000,
@@ -35,6 +36,7 @@ fn beacon() -> Beacon {
         frames: 600,
         overhead: 350,
         duty: Fraction::ONE,
+        has_long_steps: false,
     };
     Beacon {
         tag: 1,
@@ -58,6 +60,14 @@ fn beacon() -> Beacon {
             next: None,
         }),
     }
+}
+
+fn beacon_with_a_change() -> Beacon {
+    let change = |old: Schedule| Schedule {
+        next: Some(Params { from: 40_000_000, has_long_steps: true, ..old.params }),
+        ..old
+    };
+    Beacon { schedule: beacon().schedule.map(change), ..beacon() }
 }
 
 fn messages() -> Vec<(&'static str, Message)> {
@@ -96,6 +106,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("time batch", tdma::Message::TimeBatch { last: 30 }.into()),
         ("timing", tdma::Message::Timing { to: TO, frame_time: 6000, delivery: Fraction(204) }.into()),
         ("beacon", tdma::Message::Beacon(Box::new(beacon())).into()),
+        ("beacon with a change", tdma::Message::Beacon(Box::new(beacon_with_a_change())).into()),
         ("backlog", tdma::Message::Backlog { sender: TO, slot: 400, late: 3 }.into()),
         ("bearing", Message::GradientAdvert(GradientAdvert { hops: 4, missing_list: 0x1234 })),
         ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, envelopes })),
@@ -121,9 +132,6 @@ fn messages() -> Vec<(&'static str, Message)> {
             .into(),
         ),
         ("installed", Message::Installed(vec![Version(2), Version(300)])),
-        ("contention", pull::Message::Contention { senders: 3 }.into()),
-        ("slow burst", pull::Message::SlowBurst { sender: BoatId(300), number: 700 }.into()),
-        ("backing off", pull::Message::BackingOff { number: 700, for_s: 360 }.into()),
         (
             "signature",
             Message::Signature(TalkSignature::sign(
@@ -134,6 +142,13 @@ fn messages() -> Vec<(&'static str, Message)> {
         ),
         ("licence", Message::Licence(TalkLicence::new("licence".into()))),
         ("want licences", Message::WantLicences(vec![BoatId(7), BoatId(300)])),
+        ("am I late", tdma::Message::AmILate { slot: 400 }.into()),
+        ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
+        (
+            "guests",
+            tdma::Message::Guests(vec![GuestNeeds { stream: STREAM, can_wait: true, needs: beacon().needs }])
+                .into(),
+        ),
     ]
 }
 

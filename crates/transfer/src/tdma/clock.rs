@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId, Time};
+use driftnet_base::{BitSet, BoatId, Fraction, Time};
 
 /// The slew in one round, once a boat has settled in: several times what two clocks drift apart.
 const SETTLED_SLEW: u64 = 3000;
@@ -87,7 +87,9 @@ impl Clock {
     }
 
     /// Leaps if the neighbours have outvoted it, as when an island comes back with a clock that ran faster.
-    pub fn end_round(&mut self, delay: u64) {
+    /// Rests make a round longer, and the clocks drift further apart in it.
+    pub fn end_round(&mut self, delay: u64, duty: Fraction) {
+        let settled = (SETTLED_SLEW as f64 / duty.get()) as u64;
         self.leads.sort_unstable();
         let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1].0 - leads[0].0 <= delay);
         *self = match agreed.filter(|_| self.refused * OUTVOTED > self.heard) {
@@ -95,7 +97,7 @@ impl Clock {
             None if self.settles_in > 1 => {
                 Self { settles_in: self.settles_in - 1, ..Self::with_slew(self.offset, self.slew) }
             }
-            None => Self::with_slew(self.offset, 0),
+            None => Self::with_slew(self.offset, settled),
         };
     }
 }
@@ -110,7 +112,7 @@ mod tests {
     fn after(beacons: &[u64]) -> u64 {
         let mut clock = Clock::new(Time(0), 0, 0);
         beacons.iter().for_each(|&at_least| _ = clock.sync(Time(0), None, at_least));
-        clock.end_round(DELAY);
+        clock.end_round(DELAY, Fraction::ONE);
         clock.read(Time(0))
     }
 
@@ -133,8 +135,18 @@ mod tests {
         let mut clock = Clock::new(Time(0), 0, DELAY);
         for round in 0..2 * SETTLING_ROUNDS {
             assert_eq!(clock.sync(Time(0), None, clock.read(Time(0)) + DELAY), round < SETTLING_ROUNDS);
-            clock.end_round(DELAY);
+            clock.end_round(DELAY, Fraction::ONE);
         }
+    }
+
+    #[test]
+    fn a_round_that_rests_for_long_allows_more_slew() {
+        let follows = |duty| {
+            let mut clock = Clock::new(Time(0), 0, 0);
+            (0..SETTLING_ROUNDS).for_each(|_| clock.end_round(DELAY, duty));
+            clock.sync(Time(0), None, 10_000)
+        };
+        assert!(follows(Fraction::floor(0.2)) && !follows(Fraction::ONE));
     }
 
     #[test]
@@ -148,7 +160,7 @@ mod tests {
         let after = |witnesses: [u16; 3]| {
             let mut clock = Clock::new(Time(0), 0, 0);
             witnesses.into_iter().for_each(|boat| _ = clock.sync(Time(0), Some(BoatId(boat)), 900_000));
-            clock.end_round(DELAY);
+            clock.end_round(DELAY, Fraction::ONE);
             clock.read(Time(0))
         };
         assert_eq!([[1, 1, 1], [1, 1, 2]].map(after), [0, 900_000]);

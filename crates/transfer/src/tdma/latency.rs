@@ -2,15 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use driftnet_base::{BoatId, Recent, Time};
+use driftnet_base::{BoatId, Time};
 
 use super::{Message, limits::LONGEST_LATENCY};
 
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
 const PONGS: usize = 30;
 const MAX_PINGS: u32 = 300;
-/// Those, and the ones that were still on their way.
-const TRIPS_KEPT: usize = 48;
 
 pub(super) struct Pings {
     to: BoatId,
@@ -20,12 +18,12 @@ pub(super) struct Pings {
     /// When each was sent.
     unanswered: BTreeSet<u32>,
     /// Each one's way out and back, as the two clocks show them.
-    trips: Recent<(i32, i32), TRIPS_KEPT>,
+    trips: Vec<(i32, i32)>,
 }
 
 impl Pings {
     pub fn new(to: BoatId) -> Self {
-        Self { to, is_answered: false, sent: 0, unanswered: BTreeSet::new(), trips: Recent::default() }
+        Self { to, is_answered: false, sent: 0, unanswered: BTreeSet::new(), trips: Vec::new() }
     }
 
     pub fn are_enough(&self) -> bool {
@@ -47,7 +45,8 @@ impl Pings {
     /// Only the first answer to a ping counts. Any other is a copy.
     pub fn handle_pong(&mut self, now: Time, sender: BoatId, sent: u32, heard: u32) {
         let now = now.0 as u32;
-        if sender != self.to || !self.unanswered.remove(&sent) {
+        // Once there are enough, symbols are sent again. On a slow radio many answers are still to come, and would wait for them.
+        if sender != self.to || self.trips.len() >= PONGS || !self.unanswered.remove(&sent) {
             return;
         }
         if !self.is_answered {
@@ -61,7 +60,7 @@ impl Pings {
     /// The least time that a small frame takes, and the most.
     pub fn latency(&self) -> Option<(u32, u32)> {
         let trips = &self.trips;
-        let &(out, back) = trips.front().filter(|_| trips.len() >= 4)?;
+        let &(out, back) = trips.first().filter(|_| trips.len() >= 4)?;
         let way = |pick: &dyn Fn(&(i32, i32)) -> i32| {
             let mut times: Vec<_> = trips.iter().map(|trip| i64::from(pick(trip))).collect();
             times.sort_unstable();
@@ -111,6 +110,12 @@ mod tests {
         let are_enough = |boat, count| answered_by(boat, &vec![20_000; count]).are_enough();
         assert!(!are_enough(2, PONGS) && are_enough(2, PONGS + 1));
         assert!(!are_enough(3, MAX_PINGS as usize - 1) && are_enough(3, MAX_PINGS as usize));
+    }
+
+    #[test]
+    fn answers_that_come_after_there_are_enough_do_not_count() {
+        let ways = [[500_000; PONGS + 1], [520_000; PONGS + 1], [520_000; PONGS + 1]].concat();
+        assert_eq!(answered_by(2, &ways).latency(), Some((500_000, 500_000)));
     }
 
     #[test]

@@ -3,10 +3,10 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use driftnet_base::{Fraction, MAX_DATAGRAM, Radio, StreamId, seconds};
+use driftnet_base::{Fraction, MAX_DATAGRAM, Radio, StreamId, millis, seconds};
 
 use super::{Config, Params, Schedule};
-use crate::Context;
+use crate::{Code, Context, Layout, Stream};
 
 /// A radio may be this many times quicker or slower than its nominal rate.
 const RATE_ERROR: u32 = 2;
@@ -20,12 +20,18 @@ const LONGEST_DELAY: u32 = LONGEST_LATENCY + 200_000;
 const MOST_OVERHEAD: u16 = 400;
 /// In microseconds. A schedule ends at this age, long before its clock could overflow.
 const OLDEST: u64 = 1 << 40;
-/// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow, as under a
-/// cap, it lasts as long as this many take to send.
+/// A lease must outlast the rounds that carry its renewal across the fleet. So where chunks are very slow it lasts as
+/// long as this many take to send, and rests do not count towards it.
 const LEASE_IN_CHUNKS: f64 = 16.0;
+/// About as for the largest delta that can be a guest. A block of a model then takes three rounds.
+const SYMBOLS_WITH_NO_HOST: u16 = 256;
 /// A cap holds over any span this long. A schedule may always use this much of it.
-const CAP_WINDOW: Duration = seconds(10);
+pub(super) const CAP_WINDOW: Duration = seconds(10);
 const LEAST_FILL: f64 = 0.35;
+/// Under a lower cap a spell is over before a complaint can come, so more spills into the rests.
+const SHORT_SPELLS_BELOW: f64 = 0.39;
+/// It does so as turns begin, which with fewer symbols than this in a chunk may be twice in ten seconds.
+const SHORT_ROUNDS_BELOW: f64 = 450.0;
 
 #[derive(Clone)]
 pub(super) struct Limits {
@@ -40,32 +46,33 @@ pub(super) struct Limits {
 }
 
 impl Limits {
-    /// `None` unless the stream is a delta that this boat knows.
+    /// `None` unless the stream can be a [`host`].
     pub fn of_stream(cx: &Context, config: &Config, stream: StreamId) -> Option<Self> {
-        let stream = cx.chunks.stream(stream).filter(|stream| stream.is_delta)?;
-        Some(Self::new(&cx.radio, config, stream.layout.usual.needed))
+        Some(Self::new(&cx.radio, config, host(cx, stream)?.layout.usual.needed))
     }
 
     pub fn new(radio: &Radio, config: &Config, symbols: u16) -> Self {
         let nominal = radio.bare_airtime(MAX_DATAGRAM);
         let micros = nominal.as_micros() as u32;
         let duty = if radio.is_capped() { duty(radio, config, symbols) } else { Fraction::ONE };
-        let frames = f64::from(symbols) + if radio.is_capped() { 2.0 * config.cap_spare_frames } else { 0.0 };
-        let lease = seconds(config.lease_s).max(nominal.mul_f64(frames * LEASE_IN_CHUNKS / duty.get()));
-        Self { symbols, nominal, lease, duty, frame_time: micros / RATE_ERROR..=micros * RATE_ERROR }
+        let chunks = nominal.mul_f64(f64::from(symbols) * LEASE_IN_CHUNKS);
+        let lease = seconds(config.lease_s).max(chunks).div_f64(duty.get());
+        // A timing that is too quick would fill the spells beyond a cap.
+        let least = if radio.is_capped() { micros } else { micros / RATE_ERROR };
+        Self { symbols, nominal, lease, duty, frame_time: least..=micros * RATE_ERROR }
     }
 
     /// The nearest parameters that are within the limits.
     pub fn clamp(&self, params: Params) -> Params {
         let most_frames = self.symbols.saturating_mul(MOST_FRAMES_A_SYMBOL).max(SHORT_ROUND);
         Params {
-            from: params.from,
             frame_time: params.frame_time.clamp(*self.frame_time.start(), *self.frame_time.end()),
             delay: params.delay.min(LONGEST_DELAY),
             delivery: params.delivery.max(WORST_DELIVERY),
             frames: params.frames.clamp(self.symbols, most_frames),
             overhead: params.overhead.min(MOST_OVERHEAD),
             duty: self.duty,
+            ..params
         }
     }
 
@@ -85,13 +92,23 @@ impl Limits {
     }
 }
 
+/// A schedule's host is a delta that this boat knows. Few boats know of a model, so a schedule that is begun for one has a
+/// host with no chunks, which all can join.
+pub(super) fn host(cx: &Context, id: StreamId) -> Option<Stream> {
+    let code = Code { needed: SYMBOLS_WITH_NO_HOST, length: SYMBOLS_WITH_NO_HOST };
+    let (layout, (have, want)) = (Layout { chunks: 0, usual: code, last: code }, Default::default());
+    let none =
+        (id == StreamId::NONE).then_some(Stream { layout, is_delta: true, have, want, can_wait: false });
+    none.or_else(|| cx.chunks.stream(id).filter(|stream| stream.is_delta).cloned())
+}
+
 /// The share of the time that a schedule may use under a cap.
 fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
-    let frames = radio.share * CAP_WINDOW.div_duration_f64(radio.bare_airtime(MAX_DATAGRAM));
-    let unused =
-        (config.cap_scant_frames / frames).powi(2).max(config.cap_scant_symbols / f64::from(symbols));
-    let fill = (1.0 - unused).min(config.cap_fill).max(LEAST_FILL);
-    Fraction::floor(radio.share * fill).max(Fraction(1))
+    let spare = millis(config.cap_spare_ms).max(radio.bare_airtime(MAX_DATAGRAM) * config.cap_spare_frames);
+    let more =
+        (SHORT_SPELLS_BELOW / radio.share).max((SHORT_ROUNDS_BELOW / f64::from(symbols)).clamp(1.0, 2.0));
+    let spare = spare.div_duration_f64(CAP_WINDOW) * more;
+    Fraction::floor((radio.share - spare).max(radio.share * LEAST_FILL))
 }
 
 #[cfg(test)]
@@ -130,6 +147,15 @@ mod tests {
     }
 
     #[test]
+    fn under_a_cap_a_lease_lasts_as_many_rounds_and_no_pace_is_quicker_than_the_nominal() {
+        let [free, capped] =
+            [1.0, 0.3].map(|share| Limits::new(&Radio { share, ..RADIO }, &Config::default(), SYMBOLS));
+        assert_eq!(capped.lease, free.lease.div_f64(capped.duty.get()));
+        let pace = |limits: &Limits| limits.clamp(Params { frame_time: 6000, ..PARAMS }).frame_time;
+        assert_eq!([pace(&free), pace(&capped)], [6000, PARAMS.frame_time]);
+    }
+
+    #[test]
     fn a_lease_may_seem_too_long_by_a_beacons_delay_and_no_more() {
         let lease = Config::default().lease_s * 1_000_000;
         assert!(allows(RADIO, Schedule { expires: lease + 900_000, ..SCHEDULE }));
@@ -137,14 +163,13 @@ mod tests {
     }
 
     #[test]
-    fn a_schedule_fills_less_of_a_cap_that_allows_few_frames_or_whose_chunks_are_small() {
-        let percent_filled = |bits_per_second, symbols| {
+    fn a_schedule_fills_less_of_a_cap_that_allows_few_frames() {
+        let percent_filled = |bits_per_second| {
             let radio = Radio { share: 0.5, bits_per_second, ..RADIO };
-            (duty(&radio, &Config::default(), symbols).get() / radio.share * 100.0) as u8
+            (duty(&radio, &Config::default(), 1000).get() / radio.share * 100.0) as u8
         };
-        assert!((92..=96).contains(&percent_filled(2_000_000, 1000)));
-        assert!((55..80).contains(&percent_filled(500_000, 1000)));
-        assert!((55..80).contains(&percent_filled(2_000_000, 100)));
-        assert!((30..=35).contains(&percent_filled(100_000, 1000)));
+        assert!((92..=96).contains(&percent_filled(2_000_000)));
+        assert!((70..85).contains(&percent_filled(500_000)));
+        assert!((30..=35).contains(&percent_filled(100_000)));
     }
 }

@@ -41,6 +41,16 @@ pub enum Message {
         slot: u16,
         late: u8,
     },
+    /// Under a cap: this is queued behind my symbol for that slot. A few of you, say whether it came on time.
+    AmILate {
+        slot: u16,
+    },
+    OnTime {
+        sender: BoatId,
+        slot: u16,
+    },
+    /// After a beacon: what I expect to lack of the streams that ride in the schedule as guests, most urgent first.
+    Guests(Vec<GuestNeeds>),
 }
 
 impl Protocol for Message {
@@ -99,6 +109,14 @@ impl Needs {
     pub const MOST_PARTIAL: usize = 6;
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GuestNeeds {
+    pub stream: StreamId,
+    /// No boat is known to be waiting for it.
+    pub can_wait: bool,
+    pub needs: Needs,
+}
+
 /// A bid for the next round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
@@ -110,6 +128,13 @@ pub struct Claim {
     pub state: ClaimState,
     /// Where the boat is, if it knows and has claimed.
     pub position: Option<Position>,
+    /// With a claim: the metres within which radios defer to each other, by this boat's own trials. Zero for no sign of it.
+    pub sense: u16,
+}
+
+impl Claim {
+    /// The `chunk` of a claim for any guest.
+    pub const GUEST: u16 = u16::MAX;
 }
 
 /// It takes one byte on the air.
@@ -157,10 +182,16 @@ pub struct Gap {
     pub width: u32,
 }
 
+impl Gap {
+    pub(super) fn between(a: Position, b: Position) -> Self {
+        Self { is_in_metres: true, width: a.distance_to(&b) as u32 }
+    }
+}
+
 /// All that a boat must know to keep a schedule, besides its clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schedule {
-    /// What its rounds carry.
+    /// Its host: the delta that its rounds are fitted to. It is [`StreamId::NONE`] if it was begun for a model.
     pub stream: StreamId,
     /// The boat that began it, and alone sets its parameters.
     pub coordinator: BoatId,
@@ -198,4 +229,6 @@ pub struct Params {
     pub overhead: u16,
     /// The share of the time in which anything is sent. It is less than one only under a cap.
     pub duty: Fraction,
+    /// Whether the election's control slots are long ones.
+    pub has_long_steps: bool,
 }

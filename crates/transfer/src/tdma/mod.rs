@@ -9,6 +9,8 @@
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
 //! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to
 //!   the worst place.
+//! - **Backlogs and caps.** Other streams ride in the same rounds as `guests`. Under a cap all keep the same `rests`, and each
+//!   turn has a `slow_start`.
 //! - **Distrust.** Talk is signed, but its signer may lie. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`] moves whatever no schedule does.
@@ -23,6 +25,7 @@ mod delivery;
 mod duty_cycle;
 mod election;
 mod guard;
+mod guests;
 mod interferers;
 mod latency;
 mod limits;
@@ -32,8 +35,10 @@ mod peer;
 mod plan;
 mod prediction;
 mod probe;
+mod rests;
 mod round;
 mod samples;
+mod slow_start;
 mod subtree;
 #[cfg(test)]
 pub(crate) mod testing;
@@ -59,26 +64,30 @@ use self::{
 };
 pub use self::{
     config::Config,
-    messages::{Beacon, Claim, ClaimState, Delegate, Gap, Message, Needs, Params, Schedule, Subtree},
+    messages::{
+        Beacon, Claim, ClaimState, Delegate, Gap, GuestNeeds, Message, Needs, Params, Schedule, Subtree,
+    },
     round::Round,
 };
 use crate::{
-    Context, Input, Payload, Strategy, SymbolId,
+    Context, Input, Payload, Strategy, Stream, SymbolId,
     pull::{self, Ask, Pull, Shared},
 };
 
-/// A straggler's last chunks are left to pull, and so is a delta whose chunks are too small to time the radio with.
-const FEWEST_CHUNKS: usize = 3;
-const FEWEST_SYMBOLS: u16 = 50;
-/// Under a cap, a schedule slows every pull until its own delta has reached the last boat. So a delta with fewer chunks
-/// to go than this is pulled if other streams are wanted too.
-const FEWEST_CHUNKS_UNDER_A_CAP: u16 = 7;
+/// A straggler's last chunks are left to pull.
+const FEWEST_CHUNKS: u16 = 3;
 /// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
 const PROBE_LASTS: Duration = millis(600);
 /// Neighbours' probes get at most half of the time, once they have used up this much.
 const PROBES_SAVED: Duration = seconds(60);
 /// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
 const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
+/// About the longest round under a cap, in symbols at the pace of a pull. A schedule crosses a hop in that time.
+const LISTEN_FOR: u32 = 400;
+const MOST_HOPS_LISTENED: u8 = 8;
+/// A frame time, as a multiple of the nominal.
+const NEAR_THE_NOMINAL: f64 = 1.1;
+const FAR_TOO_SLOW: f64 = 1.3;
 /// How often a delegate answers one teller of a schedule that it cannot join yet. All do, since only one may hear it. If
 /// they did so much more often, they would drown the relay that they are waiting for.
 const HAIL_EVERY: Duration = seconds(5);
@@ -93,6 +102,8 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         topology: Topology::default(),
         arrivals: Arrivals::default(),
         member: None,
+        other: None,
+        started_at: None,
         probe: None,
         probe_at: Time::default(),
         quiet_until: Time::default(),
@@ -112,7 +123,10 @@ struct Tdma {
     arrivals: Arrivals,
     /// A boat keeps one schedule at a time.
     member: Option<Member>,
+    /// The last that it has left or doubted. One that it begins has the same rests.
+    other: Option<Timing>,
     probe: Option<Probe>,
+    started_at: Option<Time>,
     /// No probe of our own begins before this.
     probe_at: Time,
     /// Until when the air is left to a neighbour's probe.
@@ -134,9 +148,9 @@ impl Strategy for Tdma {
             Input::Message { from, payload } => {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
                 if let Some((member, pull::Message::Adverts(adverts))) =
-                    self.member.as_ref().zip(payload.decode())
+                    self.member.as_mut().zip(payload.decode())
                 {
-                    member.hear_adverts(&mut self.topology, from, adverts);
+                    member.hear_adverts(cx, &mut self.topology, from, adverts);
                 }
             }
             Input::Symbol { from, symbol, of } => {
@@ -147,14 +161,23 @@ impl Strategy for Tdma {
                 self.topology.poll(cx, &self.config, self.member.is_some())
             }
         }
-        if let Some((asker, ask)) = self.pull.observe(cx, input, self.shared(cx.now)) {
+        if let Some((asker, ask)) = self.pull.observe(cx, input, self.shared(cx)) {
             self.hear_ask(cx, asker, ask);
         }
     }
 
     fn poll(&mut self, cx: &mut Context) {
+        self.started_at.get_or_insert(cx.now);
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
-            match probe.finish(cx, self.config) {
+            let earlier = self.member.as_ref().map(|member| &member.timing).or(self.other.as_ref());
+            // Under a cap the probe's timing stands for good, so one that is far too slow is taken a second time.
+            let slowest = cx.radio.bare_airtime(MAX_DATAGRAM).mul_f64(FAR_TOO_SLOW).as_micros() as u32;
+            let is_doubted = |timing: &Timing| {
+                cx.radio.is_capped()
+                    && self.probe_at == Time::default()
+                    && timing.round.params.frame_time > slowest
+            };
+            match probe.finish(cx, self.config, earlier).filter(|timing| !is_doubted(timing)) {
                 Some(timing) => self.keep(cx, timing),
                 None => {
                     note!(cx, "schedule", "probe_failed");
@@ -166,7 +189,7 @@ impl Strategy for Tdma {
             self.begin_round(cx);
         }
         self.member.iter_mut().for_each(|member| member.poll(cx, &self.topology, &self.arrivals));
-        self.pull.poll_beside(cx, self.shared(cx.now));
+        self.pull.poll_beside(cx, self.shared(cx));
     }
 
     fn deadline(&self) -> Time {
@@ -189,28 +212,44 @@ impl Strategy for Tdma {
         true
     }
 
-    /// A model's blocks come by pull.
+    /// A model comes by pull beside a large delta, and its long blocks are slow to cross many hops.
     fn model_cost(&self) -> u64 {
         2
     }
 }
 
 impl Tdma {
-    fn shared(&self, now: Time) -> Shared {
+    fn shared(&self, cx: &Context) -> Shared {
+        let now = cx.now;
         Shared {
             stream: self.member.as_ref().map(Member::stream),
+            has_guests: self.member.as_ref().is_some_and(Member::has_guests),
             is_paused: self.probe.is_some() || now < self.quiet_until,
-            is_busy: self.is_engaged(),
-            is_full: self.is_engaged() && now < self.air_for_pulls.ready_at(),
+            is_busy: self.is_busy(),
+            is_full: self.is_busy() && now < self.air_for_pulls.ready_at() || self.is_listening(cx),
         }
     }
 
-    fn is_engaged(&self) -> bool {
-        self.member.as_ref().is_some_and(Member::is_engaged)
+    /// Two schedules that begin apart rest at different times, which breaks a cap until they meet. So a station that has
+    /// just started sends nothing large until any schedule from nearer to shore has had time to reach it.
+    fn is_listening(&self, cx: &Context) -> bool {
+        let hops = f64::from(cx.neighbours.hops().min(MOST_HOPS_LISTENED));
+        // Boats at one distance wait for different times.
+        let rounds = 1.0 + hops * (1.0 + f64::from(cx.id.0 % 8) / 8.0);
+        let waits = cx.radio.airtime(MAX_DATAGRAM).mul_f64(f64::from(LISTEN_FOR) * rounds);
+        cx.radio.is_capped() && self.member.is_none() && self.started_at.is_none_or(|at| cx.now < at + waits)
     }
 
-    fn carries(&self, stream: StreamId) -> bool {
+    fn is_busy(&self) -> bool {
+        self.member.as_ref().is_some_and(Member::is_busy)
+    }
+
+    fn is_host(&self, stream: StreamId) -> bool {
         self.member.as_ref().is_some_and(|member| member.stream() == stream)
+    }
+
+    fn carries(&self, cx: &Context, stream: StreamId) -> bool {
+        self.shared(cx).is_moving(cx, stream)
     }
 
     fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
@@ -221,6 +260,7 @@ impl Tdma {
         match message {
             Message::Beacon(beacon) if !self.believes_schedule_of(cx, from, beacon) => {
                 self.hail(cx, from, beacon);
+                self.note_rests(cx, beacon);
                 return self.hear(
                     cx,
                     from,
@@ -230,6 +270,14 @@ impl Tdma {
             Message::Beacon(beacon) => self.consider_joining(cx, beacon),
             Message::Ping { .. } | Message::TimeBatch { .. } if self.member.is_none() && is_proven => {
                 self.give_way_to_probe(cx, from)
+            }
+            // A boat that doubts the schedule needs these symbols in order to believe it.
+            &Message::AmILate { slot } if self.member.is_none() && cx.radio.is_capped() => {
+                if let Some(timing) =
+                    self.other.as_mut().and_then(|other| other.catch_up(cx.now).then_some(other))
+                {
+                    transmit::answer(cx, timing, from, slot);
+                }
             }
             Message::Backlog { sender, .. }
                 if *sender == cx.id && !self.witnesses.heeds_complaint(from, cx.neighbours.count()) =>
@@ -256,7 +304,7 @@ impl Tdma {
         let stream = beacon
             .schedule
             .map(|it| it.stream)
-            .filter(|&it| !self.carries(it) && cx.chunks.wanted().contains(&it));
+            .filter(|&it| !self.is_host(it) && cx.chunks.wanted().contains(&it));
         if let Some(stream) = stream
             && self.topology.role.is_delegate
             && self.hailed.iter().all(|&(boat, at)| boat != teller || cx.now - at >= HAIL_EVERY)
@@ -267,11 +315,34 @@ impl Tdma {
         }
     }
 
+    /// Under a cap, a schedule that is not believed may yet be true. It does no harm to rest when it does, should this boat
+    /// begin its own. And if its pace is near the nominal, taking that spares a probe's batches, which keep no rests.
+    fn note_rests(&mut self, cx: &Context, beacon: &Beacon) {
+        if let Some(schedule) = beacon.schedule.filter(|_| cx.radio.is_capped())
+            && let Some(limits) = Limits::of_stream(cx, &self.config, schedule.stream)
+        {
+            if Duration::from_micros(schedule.params.frame_time.into())
+                < limits.nominal.mul_f64(NEAR_THE_NOMINAL)
+            {
+                self.cached.note(cx.now, schedule);
+            }
+            self.other = Timing::join(cx.now, self.config, schedule, limits, beacon).or(self.other.take());
+        }
+    }
+
     fn consider_joining(&mut self, cx: &mut Context, beacon: &Beacon) {
         let Some(schedule) = beacon.schedule.filter(|_| beacon.idle < member::IDLE_AFTER) else { return };
-        let is_better = self.member.as_ref().is_none_or(|member| match member.stream() == schedule.stream {
-            true => member.timing.is_younger_than(cx.now, &schedule, beacon),
-            false => beacon.ttl > 0 && !member.is_engaged(),
+        let is_small = |stream| limits::host(cx, stream).is_some_and(|host| !host.is_large_delta());
+        let is_better = self.member.as_ref().is_none_or(|member| {
+            let takes_guests = cx.radio.is_capped() || is_small(schedule.stream);
+            // Where either would do, the older goes on. Otherwise a host that is moving displaces one that is done.
+            let would_do = member.stream() == schedule.stream
+                || is_small(member.stream()) && is_small(schedule.stream)
+                || takes_guests && beacon.ttl == 0 && !member.is_engaged();
+            match would_do {
+                true => member.timing.is_younger_than(cx.now, &schedule, beacon),
+                false => beacon.ttl > 0 && !member.is_engaged(),
+            }
         });
         if is_better
             && let Some(limits) = Limits::of_stream(cx, &self.config, schedule.stream)
@@ -289,13 +360,14 @@ impl Tdma {
             cx,
             "schedule",
             how,
+            stream = stream.0,
             coordinator = coordinator.0,
             frames = params.frames,
             frame_time = params.frame_time,
             latency = timing.schedule.latency,
             delay = params.delay
         );
-        let is_new_stream = !self.carries(stream);
+        let is_new_stream = !self.is_host(stream);
         (self.member, self.probe, self.quiet_until) = (Member::new(cx, self.config, timing), None, cx.now);
         self.member
             .iter()
@@ -305,16 +377,18 @@ impl Tdma {
 
     fn begin_round(&mut self, cx: &mut Context) {
         let Some(member) = &mut self.member else { return };
-        if member.is_engaged() {
+        if member.is_busy() {
             self.cached.note(cx.now, member.timing.schedule);
         }
         // Under a cap an answer can take a hundred rounds, and nobody else would send in those that this boat won.
         let is_free = !self.pull.is_answering() || cx.radio.is_capped();
         if !member.begin_round(cx, &mut self.topology, &mut self.arrivals, is_free) {
             note!(cx, "schedule", "left");
-            self.member = None;
-            cx.air.set_control_slots(None);
-        } else if member.turn.is_some() {
+            self.other = self.member.take().map(|member| member.timing);
+            return cx.air.set_control_slots(None);
+        }
+        member.drowned.iter().for_each(|&boat| self.witnesses.extend_proof(cx.now, &cx.radio, boat));
+        if member.turn.is_some() {
             self.pull.stop_answering(member.stream());
         }
     }
@@ -332,35 +406,40 @@ impl Tdma {
     /// The symbol is `of` that chunk to this boat, if of any.
     fn hear_symbol(&mut self, cx: &mut Context, from: BoatId, symbol: SymbolId, of: Option<u16>) {
         let stream = symbol.chunk.stream;
-        if !self.carries(stream) && self.is_engaged() && self.air_for_pulls.ready_at() < cx.now + LONGEST_DEBT
-        {
+        let is_carried = self.carries(cx, stream);
+        if !is_carried && self.is_busy() && self.air_for_pulls.ready_at() < cx.now + LONGEST_DEBT {
             self.air_for_pulls.overdraw(cx.now, self.pull_cost(cx, 1));
         }
-        let Some((chunk, code)) =
-            of.and_then(|it| Some((stream.chunk(it), cx.chunks.code(stream.chunk(it))?)))
-        else {
-            return;
-        };
-        let is_steady = self.arrivals.heard(cx.now, from, chunk, symbol.number, code.length);
+        // A winner keeps its word by sending a guest, even one that this boat does not know.
+        let is_unknown = is_carried && cx.chunks.stream(stream).is_none();
+        let length = of.and_then(|it| cx.chunks.code(stream.chunk(it))).map(|code| code.length);
+        let Some(assumed) = length.or(is_unknown.then_some(u16::MAX)) else { return };
+        let chunk = of.map_or(symbol.chunk, |it| stream.chunk(it));
+        let is_steady = self.arrivals.heard(cx.now, from, chunk, symbol.number, assumed);
         let proves = self.arrivals.of(from).and_then(|run| self.witnesses.hear_run(cx.now, &cx.radio, run));
         proves.into_iter().for_each(|beacon| self.consider_joining(cx, &beacon));
-        if let Some(member) = self.member.as_mut().filter(|member| member.stream() == stream) {
-            member.hear_symbol(cx, from, chunk.number, is_steady.then_some((symbol.number, code.length)));
+        if self.carries(cx, stream)
+            && let Some(member) = &mut self.member
+        {
+            member.hear_symbol(cx, from, chunk, is_steady.then_some(symbol.number).zip(length));
         }
     }
 
     /// Answers an ask by starting a schedule if that is worth it, and otherwise by pull if the air can bear it.
     fn hear_ask(&mut self, cx: &mut Context, asker: BoatId, ask: Ask) {
-        let (is_for_us, is_carried) = (ask.provider == cx.id, self.carries(ask.chunk.stream));
+        let (is_for_us, is_carried) = (ask.provider == cx.id, self.carries(cx, ask.chunk.stream));
         // Another boat's answer is charged as it is heard, unless it cannot be told from the schedule's symbols.
         let symbols = cx.chunks.code(ask.chunk).map_or(0, |code| ask.missing.min(code.needed));
-        let is_charged = self.is_engaged() && (is_for_us || is_carried);
+        let is_charged = self.is_busy() && (is_for_us || is_carried);
         let has_room = !is_charged || self.air_for_pulls.take(cx.now, self.pull_cost(cx, symbols));
-        let must_wait = is_carried && self.member.as_ref().is_some_and(|member| !member.may_answer_a_pull());
+        let must_wait = is_carried
+            && self.member.as_ref().is_some_and(|member| cx.radio.is_capped() || !member.may_answer_a_pull());
+        let must_listen =
+            self.is_listening(cx) && cx.chunks.stream(ask.chunk.stream).is_some_and(Stream::fills_a_round);
         if !is_for_us {
             return;
         }
-        if !has_room || must_wait || self.shared(cx.now).is_paused {
+        if !has_room || must_wait || must_listen || self.shared(cx).is_paused {
             return note!(cx, "not_sent", "no_air_for_a_pull", chunk = ask.chunk.number);
         }
         if self.is_worth_a_schedule(cx, ask) {
@@ -377,21 +456,20 @@ impl Tdma {
     }
 
     fn is_worth_a_schedule(&self, cx: &Context, Ask { chunk, lacking, .. }: Ask) -> bool {
-        let Some(stream) = cx.chunks.stream(chunk.stream).filter(|stream| stream.is_delta) else {
-            return false;
-        };
-        let is_free = !self.carries(chunk.stream) && !self.is_engaged() && !self.pull.is_answering();
-        // Two schedules rest at different times, so a station between them would be over a cap.
-        let would_break_a_cap = cx.radio.is_capped() && self.member.as_ref().is_some_and(Member::is_live);
-        let would_starve_others = cx.radio.is_capped()
-            && lacking < FEWEST_CHUNKS_UNDER_A_CAP
-            && !self.pull.is_only_demand(chunk.stream);
-        is_free
-            && !would_starve_others
-            && !would_break_a_cap
+        let Some(stream) = cx.chunks.stream(chunk.stream) else { return false };
+        // A host that is still moving elsewhere may be displaced here by another delta, but not by a model. Nor under a cap,
+        // since two schedules' clocks drift apart, and a station between them would in time be over it.
+        let may_displace = stream.is_delta && !cx.radio.is_capped();
+        let is_in_the_way = |member: &Member| member.is_engaged() || member.is_live() && !may_displace;
+        // One block of a model is as long as that many chunks, and under a cap pull is slow and keeps no rests.
+        let is_any_enough = !stream.is_delta || cx.radio.is_capped();
+        let fewest = if is_any_enough { 1 } else { FEWEST_CHUNKS.min(stream.layout.chunks) };
+        !self.carries(cx, chunk.stream)
+            && !self.member.as_ref().is_some_and(is_in_the_way)
+            && !self.pull.is_answering()
             && cx.now >= self.probe_at
             && cx.chunks.offers(chunk)
-            && stream.have.len().min(lacking.into()) >= FEWEST_CHUNKS.min(stream.layout.chunks.into())
-            && stream.layout.usual.needed >= FEWEST_SYMBOLS
+            && stream.have.len().min(lacking.into()) >= fewest.into()
+            && stream.fills_a_round()
     }
 }

@@ -9,7 +9,7 @@
 
 use std::cmp::Reverse;
 
-use driftnet_base::{BitSet, BoatId, Position, crowd};
+use driftnet_base::{BitSet, BoatId, Position, XorSet, crowd};
 
 use super::{
     Claim, ClaimState, Config, Gap, interferers::Interferer, peer::Peer, plan::Plan, topology::Topology,
@@ -140,6 +140,14 @@ impl Election {
         }
     }
 
+    /// Whether this claim would beat ours, and has not been believed.
+    pub fn doubts_stronger(&self, boat: BoatId, claim: Claim) -> bool {
+        claim.state.is_claimed
+            && boat != self.id
+            && (claim.score, boat) > self.rank()
+            && self.known.iter().all(|known| known.boat != boat)
+    }
+
     /// The boats that are to get a chunk by nobody's word but their own.
     pub fn rumour_tellers(&self) -> impl Iterator<Item = BoatId> {
         self.known.iter().filter_map(|known| known.rumoured_by)
@@ -150,14 +158,17 @@ impl Election {
         self.settle(situation.topology);
         let (before, plan) = (self.own, situation.plan);
         let (score, had_claimed) = (score(situation), before.state.is_claimed);
-        if !had_claimed || plan.main.chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
-            self.own = Claim { score, chunk: plan.main.chunk, xor: plan.xor, ..before };
+        let (chunk, xor) =
+            if plan.guest.is_some() { (Claim::GUEST, XorSet::NONE) } else { (plan.main.chunk, plan.xor) };
+        if !had_claimed || chunk != before.chunk || score.abs_diff(before.score) > SAME_SCORE {
+            self.own = Claim { score, chunk, xor, ..before };
         }
         self.obstacle = self.obstacle_to_claiming(situation);
         let is_claimed = self.obstacle.is_none();
         if is_claimed != had_claimed || is_claimed && self.own != before {
             self.own.state = ClaimState { revision: before.state.revision + 1, is_claimed };
             self.own.position = self.position.filter(|_| is_claimed);
+            self.own.sense = if is_claimed { situation.topology.interferers.sense() } else { 0 };
             self.own_changed = self.step;
         }
     }
@@ -177,7 +188,6 @@ impl Election {
     /// How many beacons this boat should send in this step, on average. `needs` are the chunks that it lacks.
     pub fn beacons(&self, config: &Config, topology: &Topology, needs: &BitSet) -> f64 {
         let has_news = self.own.state.revision > 0 && self.is_news(self.own_changed);
-        let speakers = topology.speakers().count();
         let near = || self.known.iter().filter(|known| known.is_neighbour);
         let own = match self.own.state.is_claimed {
             true if near().any(|known| known.stands) => config.clash_beacons,
@@ -194,15 +204,31 @@ impl Election {
             } else {
                 0.0
             };
-        let is_needed = |it: &Known| it.claim.xor.with(it.claim.chunk).any(|chunk| needs.contains(chunk));
-        let mut in_range = near().filter(|known| known.stands);
-        let clash = in_range.next().zip(in_range.next()).filter(|(a, b)| is_needed(a) || is_needed(b));
-        let witnesses = clash
-            .and_then(|(a, b)| Some(topology.get(a.boat)?.hears.count_common(&topology.get(b.boat)?.hears)));
-        // We are one ourselves, so none means that a list is missing.
-        own.max(echo).max(witnesses.map_or(0.0, |witnesses| {
-            crowd::share(config.clash_beacons, if witnesses == 0 { speakers } else { witnesses })
-        }))
+        own.max(echo).max(self.warnings(config, topology, needs))
+    }
+
+    /// This boat's part of the beacons that tell of two claims which clash: they would drown each other here, or their
+    /// radios would defer to each other.
+    fn warnings(&self, config: &Config, topology: &Topology, needs: &BitSet) -> f64 {
+        let is_needed = |it: &Known| {
+            it.claim.xor.with(it.claim.chunk).any(|chunk| chunk == Claim::GUEST || needs.contains(chunk))
+        };
+        let clashes = |&(a, b): &(&Known, &Known)| {
+            let gap = a.claim.position.zip(b.claim.position).map(|(a, b)| Gap::between(a, b));
+            a.is_neighbour && b.is_neighbour && (is_needed(a) || is_needed(b))
+                || (a.is_neighbour || b.is_neighbour)
+                    && gap.is_some_and(|gap| topology.interferers.is_too_near(gap))
+        };
+        let part = |(a, b): (&Known, &Known)| {
+            let both = topology.get(a.boat).zip(topology.get(b.boat));
+            let witnesses = both.map(|(a, b)| a.hears.count_common(&b.hears)).filter(|&count| count > 0);
+            witnesses.map_or(topology.part_of(config.clash_beacons).min(1.0), |count| {
+                crowd::share(config.clash_beacons, count)
+            })
+        };
+        let standing = || self.known.iter().filter(|known| known.stands && known.rumoured_by.is_none());
+        let pairs = standing().enumerate().flat_map(|(at, a)| standing().take(at).map(move |b| (a, b)));
+        pairs.filter(clashes).map(part).fold(0.0, f64::max)
     }
 
     /// The claims to repeat: those of neighbours, and those of boats that a neighbour hears or our radio would defer to.
@@ -230,7 +256,7 @@ impl Election {
                 stronger.iter().any(|it| it.stands && topology.are_adjacent(it.boat, known.boat));
             known.stands = known.claim.state.is_claimed && !is_overridden;
             if let Some((own, other)) = self.position.zip(known.claim.position) {
-                known.gap = Gap { is_in_metres: true, width: own.distance_to(&other) as u32 };
+                known.gap = Gap::between(own, other);
             }
             known.is_interferer = !known.is_neighbour && topology.interferers.contains(known.boat, known.gap);
         }
@@ -294,7 +320,11 @@ impl Election {
 
 fn score(Situation { topology, plan, utility, .. }: Situation) -> u16 {
     let (total, weight) = (plan.total(), topology.peers.iter().map(|peer| peer.weight).sum::<f64>());
-    let logarithm = FLOOR + total.ln() + utility.config.tidiness * (total / weight).ln();
+    let logarithm = match plan.guest {
+        // Guests' weights are far below one, and this keeps them all above the floor.
+        Some(_) => FLOOR + total.ln() / 2.0,
+        None => FLOOR + total.ln() + utility.config.tidiness * (total / weight).ln(),
+    };
     if total > 0.0 { (POINTS * logarithm).max(1.0) as u16 } else { 0 }
 }
 
@@ -305,6 +335,11 @@ fn is_worth_it(Situation { topology, plan, utility, .. }: Situation, stronger: &
         let mut heard = stronger.iter().filter(|known| peer.hears(known.boat));
         match (heard.next(), heard.next()) {
             (None, _) => served += gain,
+            // What it would get of that guest is not known, so it counts as much as our own best listener to one.
+            (Some(Known { claim, .. }), None) if claim.chunk == Claim::GUEST => {
+                let gains = plan.gains.iter().filter(|_| peer.wants_a_guest && plan.guest.is_some());
+                spoilt += gains.copied().fold(0.0, f64::max);
+            }
             (Some(Known { claim, .. }), None) => {
                 spoilt +=
                     peer.decodes(claim.chunk, claim.xor).map_or(0.0, |it| peer.gain(it, u32::MAX, utility));
