@@ -61,3 +61,10 @@ sent blind. Even when boats are told the true sense, the schedule takes 2,100 to
 
 **Wrong guesses.** That a steadier length of round would cure fades: pinning it gained nothing with fades alone. That a sender's queue, spilling into the election, was what made clashes repeat.
 That fleets which miss their deadlines on the default radio do so for want of talk. In the model, all of 72 fleets meet theirs with 4% to spare, and real boats lose a round here and there that no one rule explains.
+
+## Two tests that failed
+
+Signing made `bad-weather` 3% slower, so that it was over its limit on a third of 24 seeds. Its rounds are short, and 7% of each was election. Such rounds now have nine steps for twelve. That is level on sixteen
+fleets of 400 with 6 MB (157 s for 156), and takes the strait from 163 s to 161. It is still over its 164 on 6 of 24 seeds. Six steps cost 8%.
+
+With a sense of 3 and a cap of 0.2, 600 kB reached 20.4% on one seed in sixteen. The shortest rounds now leave a quarter more spare, and the worst of 24 is 19.5%.

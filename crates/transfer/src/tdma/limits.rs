@@ -32,6 +32,7 @@ const LEAST_FILL: f64 = 0.35;
 const SHORT_SPELLS_BELOW: f64 = 0.39;
 /// It does so as turns begin, which with fewer symbols than this in a chunk may be twice in ten seconds.
 const SHORT_ROUNDS_BELOW: f64 = 450.0;
+const MOST_SPARE: f64 = 2.5;
 
 #[derive(Clone)]
 pub(super) struct Limits {
@@ -105,8 +106,8 @@ pub(super) fn host(cx: &Context, id: StreamId) -> Option<Stream> {
 /// The share of the time that a schedule may use under a cap.
 fn duty(radio: &Radio, config: &Config, symbols: u16) -> Fraction {
     let spare = millis(config.cap_spare_ms).max(radio.bare_airtime(MAX_DATAGRAM) * config.cap_spare_frames);
-    let more =
-        (SHORT_SPELLS_BELOW / radio.share).max((SHORT_ROUNDS_BELOW / f64::from(symbols)).clamp(1.0, 2.0));
+    let more = (SHORT_SPELLS_BELOW / radio.share)
+        .max((SHORT_ROUNDS_BELOW / f64::from(symbols)).clamp(1.0, MOST_SPARE));
     let spare = spare.div_duration_f64(CAP_WINDOW) * more;
     Fraction::floor((radio.share - spare).max(radio.share * LEAST_FILL))
 }

@@ -19,7 +19,7 @@ use super::{Config, Params, Schedule, rests::Rests};
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
 /// than symbols do.
 const BEACONS_A_FRAME: f64 = 9.0;
-/// The steps are tuned for rounds of this many frames. A shorter round loses less by a wrong choice, and has shorter ones.
+/// The steps are tuned for rounds of this many frames. A shorter round loses less by a wrong choice, and has fewer and shorter ones.
 const USUAL_ROUND: f64 = 1000.0;
 const LEAST_SCALE: f64 = 0.75;
 /// A bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
@@ -57,15 +57,16 @@ impl Round {
     fn new(config: &Config, params: Params, start: u64) -> Self {
         let frame = u64::from(params.frame_time);
         let few = u64::from(params.delay).div_ceil(frame) as u32;
+        let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(LEAST_SCALE, 1.0);
+        let usual_steps = (config.steps as f64 * scale).round() as u32;
         let steps_that_fit = (f64::from(params.frames) * config.election_share) as u32 / few.max(1);
-        let steps = steps_that_fit.max(FEWEST_STEPS).min(config.steps as u32);
+        let steps = steps_that_fit.max(FEWEST_STEPS).min(usual_steps);
         let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
         let runs = (f64::from(body) * frame as f64 / (config.open_slot_every_ms as f64 * 1000.0)).ceil();
         let parts = if params.duty < Fraction::ONE { 1 } else { body.min(runs as u32) };
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
-        let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(LEAST_SCALE, 1.0);
-        // With fewer steps, each has more to say.
-        let are_long = params.has_long_steps || steps < config.steps as u32;
+        // Where latency leaves fewer steps, each has more to say.
+        let are_long = params.has_long_steps || steps < usual_steps;
         let scale = scale * if are_long { config.long_steps } else { 1.0 };
         let frames_of = |step| scale * if step == 0 { config.first_step_frames } else { config.step_frames };
         let election = (0..steps).map(|step| (body + step * few, frames_of(step)));
