@@ -112,13 +112,15 @@ fn boats_that_each_missed_another_chunk_are_served_at_once() {
 #[test]
 fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/a-relay-sends-every-chunk-twice.toml");
-    // Not every seed falls into that rhythm, so the worst counts.
+    // About one seed in six falls into that rhythm, so the worst of many counts.
     let copies = |setting: &str| {
         let scenario = Scenario::load(file.as_ref(), &[setting.parse().unwrap()]).unwrap();
         let run = |seed| sim::run(&Scenario { seed, ..scenario.clone() }, sim::Options::default()).unwrap();
-        (1..=3).map(|seed| run(seed).report.air.busiest_link).fold(0.0, f64::max)
+        (1..=24).map(|seed| run(seed).report.air.busiest_link).fold(0.0, f64::max)
     };
-    assert_costs(1.15, copies("transfer.tdma.duty_cycle=false") / copies("transfer.tdma.duty_cycle=true"));
+    let (off, on) = (copies("transfer.tdma.duty_cycle=false"), copies("transfer.tdma.duty_cycle=true"));
+    assert!(on <= 2.0 && off > 2.0, "{on} and {off}");
+    assert_costs(1.15, off / on);
 }
 
 #[test]
