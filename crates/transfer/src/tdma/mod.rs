@@ -51,7 +51,7 @@ mod utility;
 
 use std::{ops::Range, time::Duration};
 
-use driftnet_base::{BoatId, MAX_DATAGRAM, Neighbours, StreamId, Time, TokenBucket, millis, seconds};
+use driftnet_base::{BoatId, MAX_DATAGRAM, Neighbours, Recent, StreamId, Time, TokenBucket, millis, seconds};
 
 use self::{
     arrivals::Arrivals,
@@ -88,8 +88,10 @@ const MOST_HOPS_LISTENED: u8 = 8;
 /// A frame time, as a multiple of the nominal.
 const NEAR_THE_NOMINAL: f64 = 1.1;
 const FAR_TOO_SLOW: f64 = 1.3;
-/// How often a delegate answers a schedule that it cannot join yet. All do, since only one may hear its teller.
-const HAIL_EVERY: Duration = seconds(1);
+/// How often a delegate answers one teller of a schedule that it cannot join yet. All do, since only one may hear it. If
+/// they did so much more often, they would drown the relay that they are waiting for.
+const HAIL_EVERY: Duration = seconds(5);
+const TELLERS_KEPT: usize = 8;
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
 const LONGEST_DEBT: Duration = seconds(60);
 
@@ -110,7 +112,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
-        air_for_hails: TokenBucket::new(HAIL_EVERY * 2),
+        hailed: Recent::default(),
     })
 }
 
@@ -134,7 +136,7 @@ struct Tdma {
     air_for_probes: TokenBucket,
     air_for_answers: TokenBucket,
     air_for_pulls: TokenBucket,
-    air_for_hails: TokenBucket,
+    hailed: Recent<(BoatId, Time), TELLERS_KEPT>,
 }
 
 impl Strategy for Tdma {
@@ -257,7 +259,7 @@ impl Tdma {
         let is_proven = self.witnesses.is_proven(from);
         match message {
             Message::Beacon(beacon) if !self.believes_schedule_of(cx, from, beacon) => {
-                self.hail(cx, beacon);
+                self.hail(cx, from, beacon);
                 self.note_rests(cx, beacon);
                 return self.hear(
                     cx,
@@ -298,15 +300,16 @@ impl Tdma {
 
     /// A boat that cannot join on this beacon's word says what it lacks, while the control slot may still last. An honest
     /// teller then sends to it, and so proves itself.
-    fn hail(&mut self, cx: &mut Context, beacon: &Beacon) {
+    fn hail(&mut self, cx: &mut Context, teller: BoatId, beacon: &Beacon) {
         let stream = beacon
             .schedule
             .map(|it| it.stream)
             .filter(|&it| !self.is_host(it) && cx.chunks.wanted().contains(&it));
         if let Some(stream) = stream
             && self.topology.role.is_delegate
-            && self.air_for_hails.take(cx.now, HAIL_EVERY)
+            && self.hailed.iter().all(|&(boat, at)| boat != teller || cx.now - at >= HAIL_EVERY)
         {
+            self.hailed.push((teller, cx.now));
             let have = cx.chunks.stream(stream).map(|it| it.have.clone()).unwrap_or_default();
             cx.broadcast(&pull::Message::Adverts(vec![pull::Advert { stream, have, wants: true }]));
         }
