@@ -31,7 +31,7 @@ Twenty drawn fleets of 100 boats with 20 MB, against the unsigned program. Each 
 
 So a little over 1% is the longer slots, and most of the rest is doubt about boats that have not been heard to send. Slower joining, which we had blamed, costs nothing that we can measure. 
 
-On ten fresh fleets of 120 boats with 45 MB, the mean was 865 s against 837. That is 3.3%, or 2.2% without the worst, `outposts`, which took 985 s against 868 and which we have not traced. **The cost in peace is not won back.**
+On ten fresh fleets of 120 boats with 45 MB, the mean was 865 s against 837. That is 3.3%, or 2.2% without the worst, `outposts`, which took 985 s against 868 and which we have not traced. Before the last fix below the mean was 878, and `marina` took 1,058 s. **The cost in peace is not won back.**
 
 ## What the searches found
 
@@ -64,3 +64,6 @@ seeds gave 1.03 to 1.42. On two of those, wrong symbols alone cost 10%, false cl
 - **A boat's own word outranks any echo.** Its neighbours then never blamed a liar, while boats further off still believed it: 3.2.
 - **A lone echo counts if at most two neighbours could second it.** Two such boats repeated it, and so seconded each other: 3.5.
 - **A leaf may claim as large a subtree as any relay nearby.** Worse both in peace and under attack.
+
+**Tests that pass narrowly.** The last fix moved three tests just past their limits, on two earlier states of the code: the attack on subtrees (1.31), the worth of the cached estimate (1.09 for 1.1), and
+the forecast with only canaries staged (+21%). All pass as the code now stands, but through other changes, and not through a cure.
