@@ -39,6 +39,8 @@ const TOLERANCE: f64 = 0.1;
 const FEWEST_TIMINGS: usize = 3;
 /// Of the timings that were taken before the schedule began.
 const PROBE_TIMINGS_KEPT: usize = 16;
+/// The worst delivery ratio is smoothed over about this many rounds.
+const WORST_ROUNDS: f64 = 8.0;
 /// The listeners of a few turns.
 const SHORTFALLS_KEPT: usize = 128;
 
@@ -58,7 +60,7 @@ pub(super) struct Coordinator {
     delays: Samples,
     deliveries: Samples,
     /// The worst delivery ratio that has been reported from anywhere.
-    pub worst_delivery: f64,
+    worst_delivery: f64,
     /// The share of the air that others took from our last turn. That stretches the batches that are timed here, but
     /// is no reason to slow the whole fleet, since each sender makes room for what it hears.
     pub contention: f64,
@@ -97,6 +99,13 @@ impl Coordinator {
     /// A listener's figure for this round so far. It replaces its earlier one.
     pub fn hear_delivery(&mut self, listener: BoatId, delivery: Fraction) {
         self.deliveries.add(self.round, Some(listener), delivery.midpoint());
+    }
+
+    /// Once a round. The figure is a few boats' and rough, so while it stays bad, small changes in it are smoothed.
+    pub fn hear_worst_delivery(&mut self, figure: f64) {
+        let is_wobble = self.planned_delivery() < self.local_delivery()
+            && (figure / self.worst_delivery - 1.0).abs() < TOLERANCE;
+        self.worst_delivery += (figure - self.worst_delivery) / if is_wobble { WORST_ROUNDS } else { 1.0 };
     }
 
     /// A beacon took so many microseconds to arrive, by the schedule's clock.
@@ -259,6 +268,16 @@ mod tests {
         };
         assert_eq!([4, 10, 50].map(|one_in| are_long(one_in, false)), [true, false, false]);
         assert_eq!([4, 10, 50].map(|one_in| are_long(one_in, true)), [true, true, false]);
+    }
+
+    #[test]
+    fn a_wobble_in_the_worst_delivery_is_smoothed_and_a_change_of_weather_is_not() {
+        let mut coordinator = coordinator();
+        let believed = [0.7, 0.66, 0.8].map(|figure| {
+            coordinator.hear_worst_delivery(figure);
+            (coordinator.worst_delivery * 1000.0).round()
+        });
+        assert_eq!(believed, [700.0, 695.0, 800.0]);
     }
 
     #[test]

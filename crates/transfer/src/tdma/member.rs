@@ -432,7 +432,7 @@ impl Member {
         let waiting = topology.peers.iter().filter(|peer| peer.is_waiting(&self.utility));
         self.worst_delivery.end_round(waiting.map(|peer| peer.delivery.best()).collect());
         if let Some(coordinator) = &mut self.timing.coordinator {
-            coordinator.worst_delivery = self.worst_delivery.get().get();
+            coordinator.hear_worst_delivery(self.worst_delivery.get().get());
             shortfalls.into_iter().for_each(|fell_short| coordinator.shortfalls.push(fell_short));
         }
         self.learn_interferers(&mut topology.interferers, arrivals);
