@@ -31,13 +31,13 @@ one boat began 70 s late: 119 s for 93. A boat that had not begun now has no lag
 
 ## The forecast
 
-A boat that is *h* hops out holds *x* chunks after about *start* + *hop* × *h* + *x* beats. So one report gives its beat and its end, and shore keeps no earlier readings. That replaced the first and
+A boat that is *h* hops out holds *x* chunks after about *start* + *hop* × *h* + *x* periods. So one report gives its period and its end, and shore keeps no earlier readings. That replaced the first and
 last readings, the two phases on links, and the gradual change from the expected time. Shore is 46 lines shorter, and the transfer 19 longer. There are still five fitted constants for each radio.
 
 | Option, on 94 recorded runs on a channel | Outside 20% |
 |---|---|
 | The rules that each run was recorded with | 16 |
-| The fleet's beat for every boat | 5 |
+| The fleet's period for every boat | 5 |
 | Each boat's own, drawn towards what was expected | 2. But it does badly if the radio is not what it claims to be |
 | Each boat's own, drawn towards the fleet's, and that towards what was expected | 2. Chosen |
 

@@ -67,6 +67,6 @@ That fleets which miss their deadlines on the default radio do so for want of ta
 Signing made `bad-weather` 3% slower, so that it was over its limit on a third of 24 seeds. Its rounds are short, and 7% of each was election. Such rounds now have nine steps for twelve. That is level on sixteen
 fleets of 400 with 6 MB (157 s for 156), and takes the strait from 163 s to 161. Six steps cost 8%.
 The test's own seed then failed again, by a hair. The coordinator followed every wobble of the far boats' figure, and changed the rounds five times in 100 s. With that smoothed, 64 seeds average 160.1 s for 160.9,
-and about 6 of them are over the limit of 163.8, where about 13 were. So this test still has little to spare. A margin that allows for the far place's larger variance was slower.
+and about 6 of them are over the limit of 163.8, where about 14 were. So this test still has little to spare. A margin that allows for the far place's larger variance was slower.
 
 With a sense of 3 and a cap of 0.2, 600 kB reached 20.4% on one seed in sixteen. The shortest rounds now leave a quarter more spare, and the worst of 24 is 19.5%.

@@ -1,20 +1,20 @@
 //! How fast a release is arriving, by the boats' own clocks.
 //!
-//! Chunks flow through the fleet as through a pipe. A boat gains one in each *beat*, and each hop before it costs a few
-//! beats more. So one report of what a boat holds, and how long that took, gives the length of its beat, and its end.
+//! Chunks flow through the fleet as through a pipe. A boat gains one in each *period*, and each hop before it costs a few
+//! periods more. So one report of what a boat holds, and how long that took, gives the length of its period, and its end.
 //! The delivery ends with the last boat.
 //!
-//! A beat that is timed over few chunks is mostly chance. So a boat's is drawn towards the fleet's, and the fleet's
+//! A period that is timed over few chunks is mostly chance. So a boat's is drawn towards the fleet's, and the fleet's
 //! towards what shore expected, less and less as they gain.
 
 use driftnet_node::RadioKind;
 use serde::{Deserialize, Serialize};
 
-/// A boat whose beat is this many times longer or shorter than the median is left out. It may have restarted, or be
+/// A boat whose period is this many times longer or shorter than the median is left out. It may have restarted, or be
 /// half out of range, or be lying.
 const OUTLIER: f64 = 4.0;
 
-/// Delays and weights are in beats. All but `turns` are fitted to recorded runs: see journal/70.
+/// Delays and weights are in periods. All but `turns` are fitted to recorded runs: see journal/70.
 struct Pipe {
     /// The delay before any boat gains, and for each hop.
     start: f64,
@@ -23,9 +23,9 @@ struct Pipe {
     turns: f64,
     /// What shore expected counts as much as this many of the average boat's.
     expected: f64,
-    /// The fleet's beat counts as much as this many of a boat's own.
+    /// The fleet's period counts as much as this many of a boat's own.
     fleet: f64,
-    /// Once the quickest boat is done, the others make up this share of the gap between their beat and its.
+    /// Once the quickest boat is done, the others make up this share of the gap between their period and its.
     catch_up: f64,
 }
 
@@ -58,22 +58,22 @@ pub(crate) struct Reading {
 /// `expected` is what the last boat was expected to say at the end. `None` until some boat has begun.
 pub(crate) fn timing(radio: RadioKind, expected: Reading, readings: &[Reading]) -> Option<Timing> {
     let pipe = if radio == RadioKind::Links { LINKS } else { CHANNEL };
-    let beats = |it: &Reading| (pipe.start + pipe.hop * it.hops.min(expected.hops) + it.chunks).max(0.5);
-    let beat_s = |it: &Reading| it.took_s / beats(it);
-    let median_s = quantile(readings.iter().map(beat_s), 0.5)?;
-    let usual = readings.iter().filter(|it| (1.0 / OUTLIER..=OUTLIER).contains(&(beat_s(it) / median_s)));
+    let periods = |it: &Reading| (pipe.start + pipe.hop * it.hops.min(expected.hops) + it.chunks).max(0.5);
+    let period_s = |it: &Reading| it.took_s / periods(it);
+    let median_s = quantile(readings.iter().map(period_s), 0.5)?;
+    let usual = readings.iter().filter(|it| (1.0 / OUTLIER..=OUTLIER).contains(&(period_s(it) / median_s)));
     let weight = |it: &Reading| (it.hops.max(1.0) / expected.hops.clamp(1.0, pipe.turns)).min(1.0).powi(2);
     let mean = |of: &dyn Fn(&Reading) -> f64| {
         usual.clone().map(|it| weight(it) * of(it)).sum::<f64>() / usual.clone().count() as f64
     };
 
     let fleet_s =
-        (mean(&|it| it.took_s) + pipe.expected * beat_s(&expected)) / (mean(&beats) + pipe.expected);
+        (mean(&|it| it.took_s) + pipe.expected * period_s(&expected)) / (mean(&periods) + pipe.expected);
     let own_s = |it: &Reading| {
-        (weight(it) * it.took_s + pipe.fleet * fleet_s) / (weight(it) * beats(it) + pipe.fleet)
+        (weight(it) * it.took_s + pipe.fleet * fleet_s) / (weight(it) * periods(it) + pipe.fleet)
     };
     // The boats beyond it may not have been heard yet, so each speaks for the furthest.
-    let end_s = |it: &Reading| it.took_s + (beats(&expected) - beats(it)) * own_s(it);
+    let end_s = |it: &Reading| it.took_s + (periods(&expected) - periods(it)) * own_s(it);
     let quick_s = usual.clone().map(own_s).reduce(f64::min)?;
     let first_end_s = usual.clone().map(end_s).reduce(f64::min)?;
     let timings = usual.clone().map(|it| {

@@ -1,0 +1,201 @@
+//! What a member makes of its neighbours' beacons, symbols and complaints.
+
+use driftnet_base::{BitSet, BoatId, ChunkId};
+
+use super::Member;
+use crate::tdma::{
+    Beacon, GuestNeeds, Message, Needs,
+    peer::Peer,
+    timing::Heard,
+    topology::Topology,
+    transmit::{self},
+};
+use crate::{Context, pull::Advert};
+
+/// Under a cap, the share of the time that talk in the rests may take before a sender leaves slots empty to make up for it.
+const FREE_TALK: f64 = 0.005;
+
+impl Member {
+    /// A boat that advertises what we carry has not joined. It will once it hears us send.
+    pub fn hear_adverts(&mut self, cx: &Context, topology: &mut Topology, from: BoatId, adverts: &[Advert]) {
+        let needs = |advert: &Advert| {
+            let stream = cx.chunks.stream(advert.stream).filter(|_| advert.wants)?;
+            let is_carried = advert.stream == self.stream() || self.has_guests() && stream.can_be_a_guest();
+            let chunks = BitSet::full(stream.layout.chunks).without(&advert.have).collect();
+            let needs = Needs { chunks, partial: Vec::new() };
+            is_carried.then_some(GuestNeeds { stream: advert.stream, can_wait: false, needs })
+        };
+        let mut guests: Vec<_> = adverts.iter().filter_map(needs).collect();
+        if !guests.is_empty() {
+            let host = guests.extract_if(.., |it| it.stream == self.stream()).last();
+            let (needs, peer) = (host.map(|it| it.needs).unwrap_or_default(), topology.entry(from));
+            peer.hear(&Beacon { needs, is_delegate: peer.is_delegate, ..Beacon::default() }, &self.utility);
+            self.hear_guests(cx, peer, &guests);
+        }
+    }
+
+    fn hear_guests(&mut self, cx: &Context, peer: &mut Peer, named: &[GuestNeeds]) {
+        self.guests.iter_mut().for_each(|guests| guests.hear(cx, &self.utility, peer, named));
+    }
+
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        topology: &mut Topology,
+        from: BoatId,
+        is_proven: bool,
+        message: &Message,
+    ) {
+        // A boat that has not proven itself counts once, however often it speaks.
+        let witness = (!is_proven).then_some(from);
+        match *message {
+            Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, witness, beacon),
+            // A turn that shares the air says nothing of the radio.
+            Message::Timing { to, frame_time, .. }
+                if to == cx.id && !cx.radio.is_capped() && !self.is_slowed =>
+            {
+                self.timing
+                    .coordinator
+                    .iter_mut()
+                    .for_each(|coordinator| coordinator.hear_timing(witness, frame_time));
+            }
+            Message::Backlog { sender, slot, late } if sender == cx.id => {
+                topology.peers.iter_mut().for_each(|peer| peer.delivery.is_clear = false);
+                self.hear_backlog(cx, slot.into(), late.into());
+            }
+            Message::Guests(ref named) => self.hear_guests(cx, topology.entry(from), named),
+            Message::AmILate { slot } if cx.radio.is_capped() => {
+                let is_late = transmit::answer(cx, &self.timing, from, slot);
+                self.slow_sender = self.slow_sender.or(is_late.then_some(from));
+            }
+            Message::OnTime { sender, slot } if sender == cx.id => {
+                self.turn.iter_mut().for_each(|turn| turn.speed_up(slot.into()));
+            }
+            _ => {}
+        }
+    }
+
+    /// Any frame that was in the way of our turn took its air. So does much talk in the rests, since a cap counts both.
+    pub fn overhear(&mut self, cx: &Context, len: usize, is_symbol: bool) {
+        let Some(turn) = &mut self.turn else { return };
+        let airtime = cx.radio.bare_airtime(len);
+        if !self.timing.was_out_of_the_way(cx.now, is_symbol)
+            || self.timing.was_in_a_rest(cx.now)
+                && !self.air_for_talk.take(cx.now, airtime.div_f64(FREE_TALK))
+        {
+            turn.give_way(airtime.as_micros() as f64 / f64::from(self.timing.round.params.frame_time));
+        }
+    }
+
+    /// `steady` is the symbol's number and its code's length, if it is the newest of a steady run.
+    pub fn hear_symbol(
+        &mut self,
+        cx: &mut Context,
+        from: BoatId,
+        chunk: ChunkId,
+        steady: Option<(u16, u16)>,
+    ) {
+        self.since.heard = 0;
+        if chunk.stream == self.stream() && self.prediction.needs.chunks.contains(chunk.number) {
+            self.since.fed = 0;
+        }
+        if let Some((number, code_length)) = steady
+            && self.promises.has_a_say(from, &self.utility)
+            && let Some(is_slowed) = transmit::check_pace(cx, &self.timing, from, number, code_length)
+        {
+            self.slow_sender = self.slow_sender.or(is_slowed.then_some(from));
+            if self.turn.is_none() {
+                return;
+            }
+            // Two neighbours both won. Any rule will do that they agree on, and that varies.
+            let lot = |boat: BoatId| boat.0 ^ self.timing.round.span.start as u16;
+            if lot(from) > lot(cx.id) {
+                note!(cx, "collision", "two_neighbours_won", other = from.0);
+                (self.turn, self.promises.expected) = (None, vec![from]);
+            }
+            // That explains any backlog. If the one that goes on gave way to an interferer too, nobody would send.
+            self.suspect = None;
+        }
+    }
+
+    fn hear_beacon(
+        &mut self,
+        cx: &mut Context,
+        topology: &mut Topology,
+        from: BoatId,
+        witness: Option<BoatId>,
+        beacon: &Beacon,
+    ) {
+        match self.timing.hear(cx.now, witness, beacon) {
+            Heard::Foreign => return,
+            Heard::InStep => {}
+            Heard::Realigned => {
+                note!(cx, "schedule", "realigned");
+                self.turn = None;
+                self.open_election(cx);
+            }
+        }
+        self.set_deadline(cx);
+        self.hear_fleet_news(cx, from, witness, beacon);
+        let peer = topology.entry(from);
+        if !peer.progress.has_spoken && from != self.timing.schedule.coordinator {
+            self.promises.meet(from, beacon.needs.chunks.len(), &self.utility);
+        }
+        peer.unproven = witness.map_or(0, |_| peer.unproven);
+        peer.hear(beacon, &self.utility);
+        self.hear_guests(cx, peer, &[]);
+        peer.delivery.has_reported |=
+            self.timing.round.slot_at(beacon.sent_at()) > self.timing.round.slots / 4 * 3;
+        let has_a_say = |boat| self.promises.has_a_say(boat, &self.utility) && !cx.chunks.is_banned(boat);
+        if has_a_say(from) && self.timing.round.span.contains(&beacon.sent_at()) {
+            peer.bid = if beacon.is_delegate { beacon.own.score } else { 0 };
+            let claims =
+                [(from, beacon.own)].into_iter().chain(beacon.one_hop.iter().chain(&beacon.two_hop).copied());
+            for (boat, claim) in claims.filter(|&(boat, _)| has_a_say(boat)) {
+                if boat == from || witness.is_none() || self.rumours.confirm(from, boat, claim) {
+                    self.election.hear(topology, boat, claim);
+                } else {
+                    self.election.hear_rumour(topology, from, boat, claim);
+                }
+            }
+            // A lone relay is often the only witness of a claim. Its word that it will be jammed costs nobody else.
+            if beacon.one_hop.iter().any(|&(boat, claim)| self.election.doubts_stronger(boat, claim)) {
+                topology.entry(from).weight = 0.0;
+            }
+        }
+    }
+
+    /// What a beacon says beyond its sender's own needs and claims.
+    fn hear_fleet_news(&mut self, cx: &Context, from: BoatId, witness: Option<BoatId>, beacon: &Beacon) {
+        if beacon.ttl > 1 {
+            self.since.neighbour_gave = 0;
+        }
+        self.since.anyone_gave = self.since.anyone_gave.min(beacon.idle);
+        if let Some(coordinator) = &mut self.timing.coordinator {
+            coordinator.hear_delay(self.timing.clock.read(cx.now).saturating_sub(beacon.sent_at()));
+            beacon
+                .known_delivery()
+                .into_iter()
+                .for_each(|delivery| coordinator.hear_delivery(from, delivery));
+        }
+        self.trial = beacon.gap.map(|gap| (from, gap)).or(self.trial);
+        if cx.neighbours.is_further_out(from) {
+            self.worst_delivery.hear(witness, beacon.worst_delivery);
+        }
+    }
+
+    /// A backlog that grows fast means that our radio is deferring to a sender that we cannot hear. One whole chunk is
+    /// better than two halves, so the weaker stops. If neither knows which that is, they share the round. Under a
+    /// cap they cannot, so each stops by chance.
+    fn hear_backlog(&mut self, cx: &mut Context, slot: u32, late: u32) {
+        if !self.turn.as_mut().is_some_and(|turn| turn.back_off(&self.timing.round, slot, late)) {
+            return;
+        }
+        note!(cx, "collision", "slowed_by_an_interferer", late = late);
+        let is_weaker = self.suspect.filter(|_| !self.is_slowed).map(|it| it.is_stronger);
+        if is_weaker.unwrap_or_else(|| cx.radio.is_capped() && cx.rng.bool()) {
+            self.turn = None;
+        }
+        self.is_slowed = true;
+    }
+}

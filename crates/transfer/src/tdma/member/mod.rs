@@ -1,0 +1,364 @@
+//! One boat's way through a schedule's rounds: its turn to send, if it won one, and the election of the next.
+//! `hearing` takes in what neighbours say and send, and `speaking` is this boat's part in each step of the election.
+
+mod hearing;
+mod speaking;
+
+use driftnet_base::{BitSet, BoatId, StreamId, Time, TokenBucket};
+
+use super::{
+    Config, Gap, GuestNeeds,
+    arrivals::Arrivals,
+    beacons::BeaconTimer,
+    delivery::WorstDelivery,
+    duty_cycle::DutyCycle,
+    election::Election,
+    guard::{self, PromiseCheck, Rumours},
+    guests::Guests,
+    interferers::{Interferer, Interferers},
+    limits,
+    peer::Peer,
+    plan::Plan,
+    prediction::{Prediction, predict_peers},
+    slow_start::SlowStart,
+    timing::Timing,
+    topology::Topology,
+    transmit::Turn,
+    utility::Utility,
+};
+use crate::Context;
+
+/// A new schedule is announced this many times.
+const ANNOUNCEMENTS: u64 = 4;
+/// Boats that have finished stay in the schedule, to pass on its lease, until it has been idle everywhere for this
+/// many rounds. That news travels at least a hop a round.
+pub(super) const IDLE_AFTER: u8 = 20;
+/// A boat that has only a guest to give counts as having been idle for this many.
+const IDLE_BUT_FOR_GUESTS: u8 = IDLE_AFTER / 2;
+/// A boat is starved after this many rounds without any symbol, or this many leases without a useful one. The second
+/// is long, since a schedule that is busy with needier boats is doing right.
+const DESERTED_AFTER: u8 = 12;
+const HUNGRY_AFTER: f64 = 4.0;
+/// After this many turns in a row in which no symbol was ready, the disk is too slow for the schedule. The boat then
+/// takes only one turn in so many, since a boat that has a turn answers no pull.
+const EMPTY_TURNS: u8 = 3;
+const TURNS_LET_PASS: u8 = 8;
+/// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
+const STALLED_AFTER: u8 = 3;
+/// From this step on few claims change, so a boat that has one gets its symbols ready.
+const PREPARE_FROM: usize = 4;
+/// A round that we reach this late, in microseconds, was slept through.
+const OVERSLEPT: u64 = 200_000;
+
+pub(super) struct Member {
+    config: Config,
+    pub timing: Timing,
+    utility: Utility,
+    /// `None` if it carries only its host.
+    guests: Option<Guests>,
+    promises: PromiseCheck,
+    worst_delivery: WorstDelivery,
+    duty_cycle: DutyCycle,
+    air_for_talk: TokenBucket,
+    since: Since,
+    pub deadline: Time,
+
+    /// Elections in which this boat is still to volunteer.
+    volunteers_for: u8,
+
+    // The election of the next round.
+    speaks: bool,
+    timer: BeaconTimer,
+    prediction: Prediction,
+    guest_needs: Vec<GuestNeeds>,
+    needs_changed: bool,
+    plan: Plan,
+    election: Election,
+    rumours: Rumours,
+
+    // This round.
+    has_won: bool,
+    pub turn: Option<Turn>,
+    /// The neighbours that have a turn which this boat will not be able to hear.
+    pub drowned: Vec<BoatId>,
+    empty_turns: u8,
+    /// The sender that this round's turn might be slowed by, and whether it has been.
+    suspect: Option<Interferer>,
+    is_slowed: bool,
+    /// A neighbour that has a turn, with its gap. And one whose turn we have heard being slowed.
+    trial: Option<(BoatId, Gap)>,
+    slow_sender: Option<BoatId>,
+}
+
+/// Rounds since each thing last happened.
+struct Since {
+    joined: u8,
+    /// This boat had something to give; a neighbour had; any boat had, as far as we have heard.
+    gave: u8,
+    neighbour_gave: u8,
+    anyone_gave: u8,
+    /// This boat had something to give to a neighbour that is not deaf.
+    served: u8,
+    /// A symbol came; a useful one did.
+    heard: u8,
+    fed: u8,
+}
+
+impl Member {
+    pub fn new(cx: &mut Context, config: Config, timing: Timing) -> Option<Self> {
+        let (stream, is_coordinator) =
+            (&limits::host(cx, timing.schedule.stream)?, timing.coordinator.is_some());
+        let (gave, anyone_gave) = if is_coordinator { (0, 0) } else { (u8::MAX, IDLE_AFTER) };
+        let mut timer = BeaconTimer::default();
+        if is_coordinator {
+            let (now, frame) = (timing.clock.read(cx.now), u64::from(timing.round.params.frame_time));
+            timer.send_at((0..ANNOUNCEMENTS).map(|count| now + count * frame));
+        }
+        let mut member = Self {
+            config,
+            utility: Utility::new(cx.now, config, stream, timing.round.params),
+            // A large delta would leave them no round, and they do better by pull. But that would break a cap.
+            guests: (cx.radio.is_capped() || !stream.is_large_delta()).then(Guests::default),
+            timing,
+            promises: PromiseCheck::default(),
+            worst_delivery: WorstDelivery::default(),
+            duty_cycle: DutyCycle::default(),
+            air_for_talk: TokenBucket::new(limits::CAP_WINDOW / 2),
+            since: Since {
+                joined: 0,
+                gave,
+                neighbour_gave: u8::MAX,
+                anyone_gave,
+                served: 0,
+                heard: 0,
+                fed: 0,
+            },
+            deadline: cx.now,
+            volunteers_for: 0,
+            speaks: is_coordinator,
+            timer,
+            prediction: Prediction::default(),
+            guest_needs: Vec::new(),
+            needs_changed: true,
+            plan: Plan::default(),
+            election: Election::new(cx.id, cx.position),
+            rumours: Rumours::default(),
+            has_won: false,
+            turn: None,
+            drowned: Vec::new(),
+            empty_turns: 0,
+            suspect: None,
+            is_slowed: false,
+            trial: None,
+            slow_sender: None,
+        };
+        member.open_election(cx);
+        Some(member)
+    }
+
+    /// A boat that is only starting takes its neighbours to be starting too, so it can bid before they speak.
+    pub fn presume(&self, cx: &Context, topology: &mut Topology) {
+        let is_starting = cx.chunks.stream(self.stream()).is_some_and(|stream| stream.have.len() < 2);
+        let lacks = BitSet::full(if is_starting { self.utility.layout.chunks } else { 0 });
+        topology.peers.iter_mut().for_each(|peer| peer.presume(&lacks, &self.utility));
+    }
+
+    pub fn has_guests(&self) -> bool {
+        self.guests.is_some()
+    }
+
+    /// Whether the host or any guest is taking the air here.
+    pub fn is_busy(&self) -> bool {
+        self.is_engaged() || self.has_guests() && (self.has_won || self.since.heard <= 1)
+    }
+
+    pub fn stream(&self) -> StreamId {
+        self.timing.schedule.stream
+    }
+
+    /// Whether this boat, or a neighbour that it can serve, still gains by the schedule's host.
+    pub fn is_engaged(&self) -> bool {
+        self.since.served <= 1 || !self.prediction.needs.chunks.is_empty() && !self.is_starved()
+    }
+
+    /// Whether any boat, however far off, is known to have had something of the host to give lately.
+    pub fn is_live(&self) -> bool {
+        self.since.anyone_gave < IDLE_BUT_FOR_GUESTS
+    }
+
+    /// A boat that asks early on has only yet to hear of the schedule, and an answer would jam its first rounds. One
+    /// that asks while symbols are flowing can join, and be served in turn.
+    pub fn may_answer_a_pull(&self) -> bool {
+        self.turn.is_none() && self.since.joined > DESERTED_AFTER / 2 && self.since.heard > STALLED_AFTER
+    }
+
+    fn is_starved(&self) -> bool {
+        self.since.heard > DESERTED_AFTER
+            || f64::from(self.since.fed) > HUNGRY_AFTER * self.timing.rounds_in_a_lease()
+    }
+
+    pub fn poll(&mut self, cx: &mut Context, topology: &Topology, arrivals: &Arrivals) {
+        let now = self.timing.clock.read(cx.now);
+        if let Some(step) = self.timer.step_due(now) {
+            self.take_step(cx, topology, arrivals, step);
+        }
+        if self.timer.beacon_due(now) {
+            self.send_beacon(cx, topology);
+        }
+        // A relay's chunk is decoded about now, and any delay in its first symbols comes out of the next hop's margin.
+        if self.election.step >= PREPARE_FROM
+            && self.election.own.state.is_claimed
+            && let Some(next) = self.timing.next_round()
+        {
+            Turn::new(self.stream(), &self.plan, false).prepare(cx, &next, 0);
+        }
+        if let Some(turn) = &mut self.turn {
+            let goes_on = turn.poll(cx, &self.timing.round, now);
+            if turn.has_sent || cx.air.is_quiet_period() {
+                self.empty_turns = 0;
+            }
+            if let Some((coordinator, share)) = self.timing.coordinator.as_mut().zip(turn.contention()) {
+                coordinator.contention = share;
+            }
+            self.turn.take_if(|_| !goes_on);
+        }
+        self.set_deadline(cx);
+    }
+
+    pub fn is_round_over(&self, cx: &Context) -> bool {
+        self.timing.clock.read(cx.now) >= self.timing.round_ends()
+    }
+
+    /// Closes the election and begins the next round. Returns whether the schedule goes on here.
+    pub fn begin_round(
+        &mut self,
+        cx: &mut Context,
+        topology: &mut Topology,
+        arrivals: &mut Arrivals,
+        is_free: bool,
+    ) -> bool {
+        self.deliberate(cx, topology, arrivals, false);
+        self.consider_volunteering(cx, topology);
+        self.end_round(cx, topology, arrivals);
+        self.has_won = self.takes_turn(cx, is_free);
+        let winners: Vec<_> = self.election.winners().collect();
+        self.drowned = winners.iter().map(|it| it.0).filter(|&boat| topology.get(boat).is_some()).collect();
+        if self.drowned.len() + usize::from(self.has_won) < 2 {
+            self.drowned.clear();
+        }
+        winners.iter().for_each(|(boat, claim)| topology.interferers.hear(*boat, claim.sense));
+        self.promises.expected = winners.iter().filter(|_| !self.has_won).map(|&(boat, _)| boat).collect();
+        for teller in self.election.rumour_tellers() {
+            topology.entry(teller).progress.serve(1.0, &self.utility);
+        }
+        predict_peers(topology, &winners, self.has_won.then_some(&self.plan), &self.utility);
+        if let Some(guests) = self.guests.as_mut().filter(|_| self.has_won) {
+            guests.send(&self.plan, |boat| {
+                winners.iter().any(|&(other, _)| topology.are_adjacent(boat, other))
+            });
+        }
+        let sends_host = self.has_won && self.plan.guest.is_none();
+        for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| sends_host) {
+            self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
+        }
+        self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
+        (self.suspect, self.is_slowed) = (self.election.nearest_winner().filter(|_| self.has_won), false);
+        // Under a cap a batch seldom fits between two rests, so the probe's timing stands.
+        let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
+        self.turn = self.has_won.then(|| Turn::new(self.stream(), &self.plan, is_timed));
+        if let Some(turn) = self.turn.as_mut().filter(|_| cx.radio.is_capped()) {
+            turn.slow_start = Some(SlowStart::new(&self.timing.schedule));
+        }
+
+        let Some(stream) = limits::host(cx, self.stream()).filter(|_| self.timing.advance(cx.now)) else {
+            return false;
+        };
+        self.utility.begin_round(cx.now, &stream, &self.timing);
+        self.open_election(cx);
+        self.since.anyone_gave <= IDLE_AFTER
+    }
+
+    /// Judges the round that is ending.
+    fn end_round(&mut self, cx: &mut Context, topology: &mut Topology, arrivals: &mut Arrivals) {
+        note!(cx, "round", self.outcome(topology), micros = self.timing.round.length());
+        self.promises.end_round(cx.now, topology, arrivals, &self.timing.round);
+        self.utility.now = cx.now;
+        let shortfalls: Vec<_> = topology.peers.iter().filter_map(Peer::fell_short).collect();
+        topology
+            .peers
+            .iter_mut()
+            .for_each(|peer| peer.end_round(|boat| guard::showed(arrivals, boat), &self.utility));
+        self.guests.iter_mut().for_each(|guests| guests.end_round(cx, topology, arrivals, &self.utility));
+        let waiting = topology.peers.iter().filter(|peer| peer.is_waiting(&self.utility));
+        self.worst_delivery.end_round(waiting.map(|peer| peer.delivery.best()).collect());
+        if let Some(coordinator) = &mut self.timing.coordinator {
+            coordinator.hear_worst_delivery(self.worst_delivery.get().get());
+            shortfalls.into_iter().for_each(|fell_short| coordinator.shortfalls.push(fell_short));
+        }
+        self.learn_interferers(&mut topology.interferers, arrivals);
+        arrivals.clear();
+        let Since { joined, gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
+        for rounds in [joined, gave, neighbour_gave, anyone_gave, served, heard, fed] {
+            *rounds = rounds.saturating_add(1);
+        }
+    }
+
+    fn learn_interferers(&mut self, interferers: &mut Interferers, arrivals: &Arrivals) {
+        let slow_sender = self.slow_sender.take();
+        if let Some((sender, gap)) = self.trial.take().filter(|_| self.config.learn_interferers)
+            && (slow_sender == Some(sender) || guard::showed(arrivals, sender))
+        {
+            interferers.learn(gap, slow_sender == Some(sender));
+        }
+        if self.has_won && self.config.learn_interferers {
+            self.suspect.iter().for_each(|it| interferers.learn(it.gap, self.is_slowed));
+            interferers.end_turn(self.suspect.filter(|_| self.is_slowed).map(|it| it.boat));
+        }
+    }
+
+    /// What the round that is ending was to this boat.
+    fn outcome(&self, topology: &Topology) -> &'static str {
+        let senders_in_range = self.promises.expected.iter().filter(|&&boat| topology.get(boat).is_some());
+        match self.since {
+            _ if self.has_won => "sent",
+            _ if self.utility.own_lack == 0.0 => "done",
+            Since { fed: 0, .. } => "received",
+            _ if senders_in_range.count() > 1 => "collision",
+            Since { heard: 0, .. } => "not_needed",
+            _ => "no_sender",
+        }
+    }
+
+    /// `is_free` is false while this boat is answering a pull.
+    fn takes_turn(&self, cx: &mut Context, is_free: bool) -> bool {
+        let obstacle = match self.election.obstacle {
+            Some(obstacle) => obstacle,
+            None if !is_free => "answering_a_pull",
+            None if self.timing.clock.read(cx.now) >= self.timing.round.span.end + OVERSLEPT => "overslept",
+            None if self.empty_turns >= EMPTY_TURNS && cx.rng.u8(..TURNS_LET_PASS) > 0 => "slow_disk",
+            None => {
+                let Plan { main, top_ups, xor, .. } = &self.plan;
+                note!(
+                    cx,
+                    "win",
+                    "",
+                    stream = self.plan.guest.unwrap_or(self.stream()).0,
+                    chunk = main.chunk,
+                    frames = main.frames,
+                    top_ups = top_ups.len(),
+                    xor = xor.chunks().len()
+                );
+                return true;
+            }
+        };
+        if self.election.own.score > 0 {
+            note!(cx, "not_sent", obstacle, chunk = self.plan.main.chunk);
+        }
+        false
+    }
+
+    fn set_deadline(&mut self, cx: &Context) {
+        let others = self.timer.deadline().into_iter().chain(self.turn.as_ref().map(|turn| turn.wake_at));
+        self.deadline = self.timing.clock.local(cx.now, others.fold(self.timing.round_ends(), u64::min));
+    }
+}

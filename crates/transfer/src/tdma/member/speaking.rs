@@ -1,0 +1,216 @@
+//! A member's part in each step of an election: whether it speaks, what it plans and claims, and its beacons.
+
+use driftnet_base::{Fraction, MAX_DATAGRAM, crowd};
+
+use super::{IDLE_BUT_FOR_GUESTS, Member, STALLED_AFTER};
+use crate::tdma::{
+    Beacon, Message,
+    arrivals::Arrivals,
+    delegates,
+    election::{Election, Situation},
+    guard::Rumours,
+    guests::{self, Guests},
+    peer::Peer,
+    plan::Plan,
+    prediction::Prediction,
+    topology::Topology,
+};
+use crate::{Class, Context, Payload};
+
+/// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
+const DESCRIPTIONS: f64 = 8.0;
+const NEWS_BEACONS: f64 = 2.0;
+/// News of a change must cross every strait before it is due, and a boat may need it from two others.
+const CHANGE_BEACONS: f64 = 6.0;
+/// Step 0 has failed if fewer than one in this many neighbours were heard, of at most as many as it has room for.
+/// Only a few boats then claim the round, or their symbols would jam the next election too.
+const FEW_HEARD: usize = 8;
+const ROOM: usize = 64;
+const BLIND_CLAIMS: f64 = 2.0;
+/// A volunteer goes on for this many elections, and so does a delegate that steps down, so that the rest know.
+const VOLUNTEER_FOR: u8 = 2;
+/// Bytes that a beacon's frame leaves for its signature.
+const ROOM_TO_SIGN: usize = 200;
+
+impl Member {
+    pub(super) fn open_election(&mut self, cx: &mut Context) {
+        (self.election, self.rumours) = (Election::new(cx.id, cx.position), Rumours::default());
+        self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
+        cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
+    }
+
+    pub(super) fn take_step(
+        &mut self,
+        cx: &mut Context,
+        topology: &Topology,
+        arrivals: &Arrivals,
+        step: usize,
+    ) {
+        let steps = self.timing.round.steps().count();
+        (self.election.step, self.election.steps_left) = (step, steps.saturating_sub(step + 1));
+        let is_delegate = topology.role.is_delegate || self.timing.coordinator.is_some();
+        self.speaks = is_delegate || self.volunteers_for > 0;
+        if step > 0 && !self.speaks && !self.election.own.state.is_claimed {
+            // A listener has nothing to say or decide until the election closes.
+            self.timing.age_news();
+            return self.timer.await_step(
+                cx.rng,
+                &self.timing.round,
+                self.timing.clock.read(cx.now),
+                step + 1,
+            );
+        }
+        let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
+        let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
+        let may_claim = step > 0
+            && (is_delegate
+                || self.speaks && (self.since.heard > STALLED_AFTER || self.plan.guest.is_some()))
+            && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
+        self.deliberate(cx, topology, arrivals, may_claim);
+        let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology));
+        self.timer.take_step(cx.rng, &self.timing.round, now, step, beacons);
+        if step > 0 {
+            self.timing.age_news();
+        }
+        cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
+    }
+
+    /// How many beacons to send in this step, on average.
+    fn beacons(&self, cx: &Context, topology: &Topology) -> f64 {
+        let (config, crowd) = (&self.config, topology.speakers().count());
+        if !self.speaks {
+            let quota = if self.election.step == 0 { config.idle_beacons } else { 0.0 };
+            return crowd::share(quota, cx.neighbours.crowd()).min(1.0);
+        }
+        if self.election.step == 0 {
+            let quota = (crowd as f64).max(config.fewest_first_beacons).min(config.most_first_beacons);
+            return topology.part_of(quota);
+        }
+        let part =
+            |has_reason, quota, most: f64| if has_reason { topology.part_of(quota).min(most) } else { 0.0 };
+        let news = if self.timing.schedule.next.is_some() { CHANGE_BEACONS } else { NEWS_BEACONS };
+        let news = if self.timing.coordinator.is_some() { f64::MAX } else { news };
+        (self.election.beacons(config, topology, &self.prediction.needs.chunks))
+            .max(part(self.needs_changed, config.changed_needs_beacons, 1.0))
+            .max(part(self.timing.is_news(), news, 2.0))
+    }
+
+    /// Brings the prediction, the plan and the claim up to date.
+    pub(super) fn deliberate(
+        &mut self,
+        cx: &mut Context,
+        topology: &Topology,
+        arrivals: &Arrivals,
+        may_claim: bool,
+    ) {
+        let prediction = Prediction::new(cx, arrivals, &self.timing, self.stream(), self.utility.symbols);
+        self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
+        self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
+        self.prediction = prediction;
+        if let Some(guests) = &self.guests {
+            let needs = guests::needs(cx, arrivals, &self.timing);
+            self.needs_changed |= !needs
+                .iter()
+                .map(|it| &it.needs.chunks)
+                .eq(self.guest_needs.iter().map(|it| &it.needs.chunks));
+            self.guest_needs = needs;
+            if let Some(plan) =
+                guests.plan(cx, topology, arrivals, &self.timing).filter(|it| it.total() > self.plan.total())
+            {
+                self.plan = plan;
+            }
+        }
+        let (plan, utility) = (&self.plan, &self.utility);
+        let most_jammed = self.duty_cycle.most_jammed(&topology.peers, utility);
+        let had_claimed = self.election.own.state.is_claimed;
+        self.election.decide(Situation { topology, plan, utility, most_jammed, may_claim });
+        match (had_claimed, self.election.obstacle) {
+            (false, None) => {
+                note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
+            }
+            (true, Some(obstacle)) => note!(cx, "withdrawal", obstacle, step = self.election.step),
+            _ => {}
+        }
+        if plan.guest.is_some() {
+            return self.since.anyone_gave = self.since.anyone_gave.min(IDLE_BUT_FOR_GUESTS);
+        }
+        for (peer, _) in topology.peers.iter().zip(&plan.gains).filter(|&(_, &gain)| gain > 0.0) {
+            (self.since.gave, self.since.anyone_gave) = (0, 0);
+            if !peer.is_deaf(utility) {
+                self.since.served = 0;
+            }
+        }
+    }
+
+    pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
+        let (is_first_step, own) = (self.election.step == 0, self.election.own);
+        // One strait that misses a change of parameters cuts off all that is behind it.
+        let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
+        let has_not_joined = |peer: &Peer| peer.is_presumed && peer.silent > 0 && peer.is_delegate;
+        let invites = topology.peers.iter().any(has_not_joined) || self.timing.is_renewal_overdue();
+        let describes =
+            self.timing.is_news() || warns || is_first_step && (invites || topology.speaks(cx, DESCRIPTIONS));
+        let [one_hop, two_hop] = self.election.claims_to_repeat(&self.config, topology);
+        let beacon = Beacon {
+            tag: self.timing.schedule.tag(),
+            clock: self.timing.clock.read(cx.now) / Beacon::TICK,
+            is_delegate: topology.role.is_delegate,
+            ttl: if self.since.gave <= 1 { 2 } else { u8::from(self.since.neighbour_gave <= 1) },
+            idle: self.since.anyone_gave,
+            // A sender that shares the air leaves slots empty, which would pass for loss.
+            delivery: if self.slow_sender.is_some() { Fraction::ZERO } else { self.prediction.delivery },
+            worst_delivery: self.worst_delivery.get(),
+            needs: self.prediction.needs.clone(),
+            own,
+            one_hop,
+            two_hop,
+            gap: self.suspect.map(|it| it.gap),
+            schedule: describes.then_some(self.timing.schedule),
+        };
+        (self.needs_changed, self.election.bid) = (false, own.score);
+        let class = if is_first_step { Class::Beacon } else { Class::Control };
+        let beacon = Payload::new(&Message::Beacon(Box::new(beacon)));
+        note!(
+            cx,
+            "beacon",
+            "",
+            step = self.election.step,
+            bytes = beacon.frame_len(),
+            speakers = topology.speakers().count()
+        );
+        // Nobody has a volunteer's list beforehand. Without it, senders that are hidden from each other would aim at it at once.
+        let is_volunteer = self.speaks && !topology.role.is_delegate;
+        let list = (is_first_step && is_volunteer).then(|| topology.list());
+        let guests =
+            (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
+        let mut room = (MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len());
+        let fits = |it: &Payload| room.checked_sub(it.frame_len()).inspect(|&left| room = left).is_some();
+        let others = guests.into_iter().chain(list).filter(fits);
+        cx.air.send(class, None, [beacon].into_iter().chain(others).collect());
+    }
+
+    /// Call as an election closes, when the others' needs are fresh.
+    pub(super) fn consider_volunteering(&mut self, cx: &mut Context, topology: &Topology) {
+        // Boats further out are often needier, and are served by other senders.
+        let is_beside_us = |peer: &&Peer| {
+            !cx.neighbours.is_further_out(peer.id) && peer.silent == 0 && !peer.is_deaf(&self.utility)
+        };
+        let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
+        let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
+        let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
+        let for_a_guest =
+            |(guests, needs): (&Guests, _)| guests.chance_to_volunteer(cx, &self.config, needs, &speakers);
+        let chance =
+            chance.or_else(|| self.guests.as_ref().zip(self.guest_needs.first()).and_then(for_a_guest));
+        // Few boats hold a model. The longer nobody sends it, the likelier it is that no other can.
+        let is_needed = self.plan.guest.is_some() && topology.peers.iter().all(|peer| peer.bid == 0);
+        let chance = chance.or(is_needed.then(|| f64::from(self.since.heard).exp2() / crowd as f64));
+        self.volunteers_for = self.volunteers_for.saturating_sub(1);
+        if topology.role.is_delegate {
+            self.volunteers_for = VOLUNTEER_FOR;
+        } else if chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance) {
+            note!(cx, "volunteer", "");
+            self.volunteers_for = VOLUNTEER_FOR;
+        }
+    }
+}
