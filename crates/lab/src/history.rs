@@ -154,6 +154,8 @@ pub enum Happening {
         version: Version,
         hash: String,
     },
+    /// In `sim`: the stand-in will be slow to confirm the model that it has just loaded.
+    WillConfirmLate,
     /// The stand-in was told to run nothing.
     Stopped,
     SentBad {

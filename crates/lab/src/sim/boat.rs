@@ -332,10 +332,11 @@ impl Boat {
                     daemon.node.handle_done(self.time(), done);
                 }
                 Some(Work::Seen(line)) => {
-                    self.stand_in.has = None;
                     if let Happening::Running { version, .. } = line {
                         self.stand_in.has = Some(version);
                         self.loaded_at.entry(version).or_insert(self.now);
+                    } else if line == Happening::Stopped {
+                        self.stand_in.has = None;
                     }
                     self.note([line]);
                 }

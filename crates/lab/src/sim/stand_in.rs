@@ -51,6 +51,8 @@ impl StandIn {
         };
         let hash = world.hashes.get(&index).cloned().unwrap_or_else(|| index.to_string());
         let running = Happening::Running { version: version.0, hash };
-        vec![(loads_after, Work::Seen(running)), answer(answers_after, true)]
+        let late = (answers_after > loads_after).then_some(Happening::WillConfirmLate);
+        let seen = [running].into_iter().chain(late).map(|line| (loads_after, Work::Seen(line)));
+        seen.chain([answer(answers_after, true)]).collect()
     }
 }

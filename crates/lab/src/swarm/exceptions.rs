@@ -83,7 +83,7 @@ fn swap_never_counted(whole: &Log, log: &[Entry], passed: Version) -> bool {
     let end = log[load..].iter().find(|entry| entry.event.stops()).unwrap_or(&log[log.len() - 1]).awake;
     let (loaded, late) = (log[load].awake, seconds(SLOWNESS));
     let was_late =
-        [loaded - late, loaded].map(|at| misbehaviour_at(log, at)).contains(&Misbehaviour::ConfirmsLate);
+        log[load..].iter().any(|entry| *entry.event == Happening::WillConfirmLate && entry.awake == loaded);
     let was_unsynced =
         was_unwritable(loaded, end.min(loaded + late)) && was_unwritable(end - MARKS_AGAIN, end);
     let is_cut_short = |entry: &Entry| match *entry.event {
@@ -214,6 +214,16 @@ mod tests {
         assert!(!is_excused(&format!("{HEARD}; 50 kill; 51 start; 52 running 1")));
         let mended = format!("{HEARD}; 11 running 1; 20 writable; 60 read-only");
         assert!(!is_excused(&format!("{mended}; 70 kill; 71 start; 72 running 2")));
+    }
+
+    #[test]
+    fn a_swap_is_undone_only_by_a_restart_that_comes_before_a_late_answer() {
+        let story = |late, cut| format!("1 running 2; {late}; {cut} power-cut; 30 start; 31 running 1");
+        assert!(is_excused(&story("1 will_confirm_late", 9)));
+        assert!(!is_excused(&story("1 will_confirm_late", 20)));
+        assert!(!is_excused(&story("1 will_confirm_late; 8 activated 2", 9)));
+        // That command began too early to be slow.
+        assert!(!is_excused(&story("1 detector confirms-late", 9)));
     }
 
     #[test]
