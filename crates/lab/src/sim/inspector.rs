@@ -3,21 +3,21 @@
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 use driftnet_node::{
-    Event::{Activated, Delivered},
+    Event::{Activated, Built, Damaged, Delivered},
     Frame, Ledger,
 };
 use driftnet_release::Version;
 use driftnet_shore::Event;
-use driftnet_store::{ChunkRef, chunk_file};
+use driftnet_store::{ChunkRef, chunk_file, version_folder};
 
 use super::{disk::MemoryDisk, world::World};
-use crate::{history::Happening, witness};
+use crate::{history::Happening, model::MODEL_FILE, witness};
 
 pub(super) struct Inspector {
     disk: Arc<MemoryDisk>,
     activated: BTreeSet<Version>,
     /// The files that the lab has corrupted, and that have not been fetched again. A job may have removed one, and not
-    /// yet told the boat.
+    /// yet told the boat. The factory model leaves this set when the boat finds it damaged, which is before any repair.
     pub corrupted: BTreeSet<PathBuf>,
     /// Whether its records have been corrupted since it last started.
     may_forget: bool,
@@ -58,6 +58,7 @@ impl Inspector {
         event: &Event,
         world: &World,
     ) -> [Option<Happening>; 2] {
+        let factory = || version_folder(ledger.trust().factory()).join(MODEL_FILE);
         let finding = match *event {
             Event::Node(Delivered { version }) => {
                 match world.releases.get(&version).map(|release| self.disk.gaps(now, release)) {
@@ -68,6 +69,17 @@ impl Inspector {
                     }
                     _ => Some(Happening::FalseDelivery { version: version.0 }),
                 }
+            }
+            Event::Node(Damaged { version: Version::FACTORY }) => {
+                self.corrupted.remove(&factory());
+                None
+            }
+            // The lab has corrupted it again behind the repair's reads, so it is not mended.
+            Event::Node(Built { version: Version::FACTORY })
+                if self.corrupted.contains(&factory())
+                    && !self.disk.has_whole_model(now, ledger.trust().factory()) =>
+            {
+                return [None, None];
             }
             Event::Node(Activated { version }) => {
                 self.activated.insert(version);

@@ -137,7 +137,8 @@ fn fallback_failed_its_last_try(log: &[Entry]) -> bool {
 }
 
 /// A corrupt model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
-/// but a boat whose last resort, the factory version, is past its parity can only stop the detector in time.
+/// but a boat whose last resort, the factory version, is corrupt may only manage to stop the detector in time:
+/// the damage may be past its parity, or the disk too slow for the repair.
 fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
     let before = history.iter().filter(|line| line.boat == violation.boat && line.t <= violation.t);
     let (mut corrupt, mut in_snapshot) = (false, false);

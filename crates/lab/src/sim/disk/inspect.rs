@@ -36,6 +36,11 @@ impl MemoryDisk {
         self.is_corrupt(&file) || self.synced(now).is_corrupt(&file)
     }
 
+    /// Whether a power cut at `now` would leave the model whole.
+    pub fn has_whole_model(&self, now: Duration, release: &Release) -> bool {
+        Arc::new(self.synced(now)).model_hash(&version_folder(release)) == Some(release.model.index)
+    }
+
     /// Whether the model is whole, though the lab has corrupted the records that would say so.
     pub fn is_orphan(self: &Arc<Self>, release: &Release) -> bool {
         self.is_corrupt(Path::new(RECORDS[1]))
