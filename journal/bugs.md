@@ -550,3 +550,13 @@ After the fixes below, at `3c1002f`, it passed `by-hand` 7201 and 7204, `rollout
 | A lease under a cap lasted 12 rounds, where it lasts 28 without | A deep fleet split into schedules with different rests: 32% under 0.2 | Rests do not count towards it | `under_a_cap_a_lease_lasts_as_many_rounds_and_no_pace_is_quicker_than_the_nominal` |
 | After a power cut, each hop could begin its own schedule | 51% under 0.3 | A station first listens, for longer the further out it is | `a_cap_holds_when_the_whole_fleet_starts_again_amid_a_release` |
 | Models and all deltas but one went by pull | 1000238, 1001352, 1002332, 1003102 and 700197 settled late or never | Guests | Three of those, and `a_backlog_of_a_model_and_three_deltas_rides_in_one_schedule` |
+
+## Two false alarms from the swarm
+
+In both, the boat kept to a stated exception, and the lab failed to see that it applied. The scenarios are in `crates/lab/tests/found`.
+
+| Bug | Harm | Fix | Test |
+|---|---|---|---|
+| The swarm guessed whether an `activate` was slow to confirm from the detector's state at the load and 15 s before. What counts is its state when the command began | 4001787 was said to break promise 4. The power went 2.3 s after the load, before the answer. The guess could also excuse a command that was not slow | The stand-in says so itself: `will_confirm_late` | `a-late-answer-outlasts-its-cause.toml`, `a_swap_is_undone_only_by_a_restart_that_comes_before_a_late_answer` |
+| The history called the factory version mended, though the lab had corrupted it again behind the repair's reads | 4001423 was said to break promise 2 with a sound fallback | That line is left out, if the lab struck after the boat found the damage and the model is not whole | `the-factory-version-rots-in-its-repair.toml` |
+| The docs promised a repair from parity within the 30 s on any disk | In 4001423 it took 60 s: two of the model's three blocks were corrupt, on a disk that reads 312 kB/s and writes half that. The detector was stopped after 20 s | [promises.md](../docs/promises.md) gives the condition. The repair is no quicker, and reads each corrupt block more than once | |
