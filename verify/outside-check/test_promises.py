@@ -125,15 +125,21 @@ class Audit(unittest.TestCase):
 
 
 class Kinds(unittest.TestCase):
+    TEXT = (Path(__file__).resolve().parents[1] / "vectors/messages.txt").read_text()
+    VECTORS = dict(line.split(" = ") for line in TEXT.splitlines() if " = " in line)
+
     def test_they_are_those_of_the_vectors(self):
         """A wrong number would blind the tap and disarm the thieves, and a run might still pass."""
-        text = (Path(__file__).resolve().parents[1] / "vectors/messages.txt").read_text()
-        vectors = dict(line.split(" = ") for line in text.splitlines() if " = " in line)
         renamed = {"bearing": "GRADIENT_ADVERT", "muster": "MISSING_LIST", "shout": "FLOODED_REPORT"}
         names = "hello, inventory, want record, piece, advert, ask, needs, reports, chain, voucher, installed"
-        for name in [*names.split(", "), *renamed]:
+        for name in [*names.split(", "), "guests", *renamed]:
             ours = getattr(wire, renamed.get(name, name.upper().replace(" ", "_")))
-            self.assertEqual(ours, wire.kind_of(bytes.fromhex(vectors[name])), name)
+            self.assertEqual(ours, wire.kind_of(bytes.fromhex(self.VECTORS[name])), name)
+
+    def test_a_thief_signs_its_talk_as_a_boat_does(self):
+        keys, key = wire.Keys.__new__(wire.Keys), wire.Ed25519PrivateKey.from_private_bytes(bytes([7] * 32))
+        keys.fleet = bytes([8] * 32)
+        self.assertEqual(keys.talk_signature([bytes.fromhex("0402020527")], key).hex(), self.VECTORS["signature"])
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ SHARE = 0.1
 TRICK_LASTS = 8
 # Every symbol that a thief makes up begins so.
 TAINT = b"a thief made this"
+REQUESTS = wire.WANT_RECORD, wire.ADVERT, wire.ASK, wire.GUESTS, wire.NEEDS
 
 
 class Thief:
@@ -39,9 +40,7 @@ class Thief:
             self.place = wire.place_of(body)
         messages = wire.messages_of(body)
         self.records += [record for record in wire.records_in(messages) if record not in self.records]
-        self.wishes += [
-            it for it in messages if wire.kind_of(it) in (wire.WANT_RECORD, wire.ADVERT, wire.ASK, wire.NEEDS)
-        ]
+        self.wishes += [it for it in messages if wire.kind_of(it) in REQUESTS]
 
     def rewrite(self, to, datagram):
         """What goes on the air in place of the puppet's datagram."""
@@ -128,7 +127,7 @@ class Thief:
 
     def beg(self):
         if self.wishes:
-            self.send(None, self.any_name(), wire.body_of(self.dice.choice(self.wishes)))
+            self.say(self.any_name(), wire.body_of(self.dice.choice(self.wishes)))
 
     def garble(self):
         name, body = self.dice.choice(self.recent)
@@ -137,7 +136,20 @@ class Thief:
             body[self.dice.randrange(min(len(body), 64))] = self.dice.choice(
                 [0, 1, 127, 255, *self.dice.randbytes(2)]
             )
-        self.send(None, self.dice.choice([name, self.any_name()]), bytes(body))
+        self.say(self.dice.choice([name, self.any_name()]), bytes(body))
+
+    def say(self, name, body):
+        """On a channel only signed talk is heeded. So it signs, and repeats under its own name what it says under another."""
+        try:
+            messages = [it for it in wire.messages_of(body) if it[0] != wire.TALK_SIGNATURE]
+        except (IndexError, StopIteration):
+            messages = []
+        talk = [it for it in messages if it[0] == wire.TRANSFER]
+        if talk and self.relay.air.radio == "channel":
+            body = wire.body_of(*messages, self.keys.talk_signature(talk, self.key))
+            if name != self.number:
+                self.send(None, self.number, body)
+        self.send(None, name, body)
 
     def any_name(self):
         """Its own, a neighbour's, or one that is made up."""

@@ -9,12 +9,12 @@ MAX_DATAGRAM, HEADER, TAG, SYMBOL_SIZE, SIGNATURE = 1472, 7, 16, 1436, 64
 FOUNDING_KEY = 1
 # Kinds of message.
 HELLO, INVENTORY, WANT_RECORD, PIECE, TRANSFER, GRADIENT_ADVERT, REPORTS = range(7)
-CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, INSTALLED = 8, 10, 12, 13, 14
+CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, INSTALLED, TALK_SIGNATURE = 8, 10, 12, 13, 14, 15
 # Kinds of Transfer message, each with its protocol.
-ADVERT, ASK, NEEDS = (1, 0), (1, 1), (3, 0)
+ADVERT, ASK, GUESTS, NEEDS = (1, 0), (1, 1), (2, 10), (3, 0)
 GOSSIP = {HELLO, INVENTORY, WANT_RECORD, PIECE, CHAIN, INSTALLED}
 # Kinds of signed statement.
-MANIFEST, STAGE, ROLLBACK, AMENDMENT, VOUCHING = 3, 4, 5, 16, 19
+MANIFEST, STAGE, ROLLBACK, AMENDMENT, VOUCHING, TALK = 3, 4, 5, 16, 19, 21
 
 
 def secret(path):
@@ -48,6 +48,11 @@ class Keys:
 
     def sign(self, statement, key):
         return statement + key.sign(self.name(statement))
+
+    def talk_signature(self, talk, key):
+        """The message without which nobody on a channel heeds these Transfer messages."""
+        statement = bytes([TALK]) + blake3(varint(len(talk)) + b"".join(talk)).digest()
+        return bytes([TALK_SIGNATURE]) + string(key.sign(self.name(statement)))
 
     def is_signed(self, record, key):
         try:
