@@ -550,3 +550,33 @@ After the fixes below, at `3c1002f`, it passed `by-hand` 7201 and 7204, `rollout
 | A lease under a cap lasted 12 rounds, where it lasts 28 without | A deep fleet split into schedules with different rests: 32% under 0.2 | Rests do not count towards it | `under_a_cap_a_lease_lasts_as_many_rounds_and_no_pace_is_quicker_than_the_nominal` |
 | After a power cut, each hop could begin its own schedule | 51% under 0.3 | A station first listens, for longer the further out it is | `a_cap_holds_when_the_whole_fleet_starts_again_amid_a_release` |
 | Models and all deltas but one went by pull | 1000238, 1001352, 1002332, 1003102 and 700197 settled late or never | Guests | Three of those, and `a_backlog_of_a_model_and_three_deltas_rides_in_one_schedule` |
+
+## An independent check of signed talk and guests
+
+The outside check ran 21 times on real daemons, 17 of them on a channel, on a busy machine. **Two runs failed**, and neither was run again. Both failed only in catching up. Under the cap of 0.3, the busiest radio was at 22.8%.
+
+| Code | Passed | Failed |
+|---|---|---|
+| `0bfcb4a` | `by-hand` 8308, `keys` 8306 and 7115, `forgetting` 8312, `capped` 8302, `capped-light` 8314, `captured` 8304 and 428, `captured-rollouts` 8310 | `capped` 304 |
+| `aff9983` | `rollouts` 8324, `keys` 8323 and 8326, `capped` 8320, 8321, 8330 and 8332, `captured` 8322 and 8325, `captured-rollouts` 8328 | `captured` 474 |
+
+| Bug | Harm | Fix |
+|---|---|---|
+| Under a cap, a schedule that begins too slow stays so (304). Its rounds took 4.5 s, against 1.8 and 2.4 in two other runs, and it used 13% of the air against 21%. That fits a frame time at its limit of twice the nominal, though the record does not show it. Its coordinator had had a probe fail, and after that a probe is believed however slow | Nine boats still ran version 1, 900 s after healing | **Open** |
+| A damaged model that never loaded on the boat can be kept, though only fallbacks are repaired (474). Most likely it was kept for a neighbour's search | `status` called it damaged for the last 440 s. The boat ran the right version, and removed that model when it was started again | **Open** |
+| `publish` does not notice that its base has been rolled back while it waits for that to be built (8302) | It waited 600 s, and failed. No check minds that, and the run had only ten releases | **Open** |
+| The check's thieves did not sign what they begged and garbled, and did not know of Guests | A channel would have ignored that talk | They sign, and a test holds that to the vectors. All the runs above had this |
+| `found/a-slow-answer-wastes-every-turn.toml` no longer meets its bug | With the bug put back, six seeds of six pass, in the same times | **Open.** Nothing else is known to test that rule |
+
+On three real boats, one whose `records.a` could not be written moved forward twice, reverted, and kept the rollback across a restart. With shore's log hanging, boats had reverted 3.3 s after the order.
+Shore was then killed, and afterwards audited that rollback as signed elsewhere. Its two seconds run from when the disk became busy, so a rollback can also leave unsaved amid any long spell of saving.
+
+**The tests that changed since `c3f805f`.**
+
+- Stricter: the rig's lag and `hosts_may_fail`, and the swarm's exceptions.
+- As strict: the second beacon vector, and the slowdown's test in place of the backoff's. The cached estimate has another workload and the same limit. The duty cycle's gain is easier to show over 24 seeds, but two copies are now a limit on all of them.
+- Looser, with cause: a dangling `current` after a wreck, whose five seconds begin again at each start, and not waiting for a rollback that every station lost. `busiest_share` leaves out captured boats, which tightens the swarm and loosens
+  `a_false_schedule_does_not_break_the_cap`. That story still passes by the old measure, at 23.1%.
+- Weaker: pull's check on progress is now shown only under `strategy = 'pull'`. And the test that a starved boat turns to pull went with its mechanism.
+
+**Promised, and not tried by the outside check:** the cap with wide sense or among captured boats; a disk that fails or hangs; false schedules and claims, two thieves side by side, and a thief that signs long bursts; that `publish` answers promptly.
