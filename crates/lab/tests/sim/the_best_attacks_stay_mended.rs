@@ -1,5 +1,5 @@
 //! Attacks that `driftnet-lab attack` has found, each in the place where it did most harm. The figure beside each is
-//! the harm that it did then. Above 3, the fleet had not finished.
+//! the harm that it did then. Above 3, the fleet had not finished. Talk is signed here, or another name would do.
 
 use driftnet_lab::{
     attack::{self, LIMIT, Place},
@@ -13,7 +13,8 @@ use crate::{common, simulated::event};
 
 #[track_caller]
 fn assert_mended(place: u64, schemes: &[&str]) {
-    let place = Place::draw(place, 60, Size(9_000_000), &[]).unwrap();
+    let signed = "transfer.tdma.signed_talk=true".parse().unwrap();
+    let place = Place::draw(place, 60, Size(9_000_000), &[signed]).unwrap();
     for scheme in schemes {
         let harm = place.harm(attack::parse(scheme).unwrap()).unwrap();
         assert!(harm <= LIMIT, "{place}: {scheme} does {harm:.2}");

@@ -8,10 +8,10 @@ tuning! {
     /// There are fewer if they would span more than this share of a round. Until a listener has heard some of the round,
     /// it cannot say what it will lack (journal 67).
     election_share: f64 = 0.8,
-    /// The length of the first of them, of each later one, and of a slot outside the election, in frame times (journal 68).
-    first_step_frames: f64 = 9.5,
-    step_frames: f64 = 2.1,
-    open_slot_frames: f64 = 1.1,
+    /// The length of the first of them, of each later one, and of a slot outside the election, in frame times (journal 14).
+    first_step_frames: f64 = 6.8,
+    step_frames: f64 = 1.5,
+    open_slot_frames: f64 = 0.8,
     /// Where rounds leave more than the first share of their listeners short, as fades do, boats hold different chunks and
     /// many have something to give. The steps are then the second figure times as long, to hold all that talk (journal 71).
     long_steps_above: f64 = 0.12,
@@ -118,6 +118,11 @@ tuning! {
 
     // The guard.
 
+    /// Whether messages are signed, so that a captured boat has only its own name to lie in, and the guard can be strict.
+    /// It is off for what it costs in peace: about 5% with 1,000 boats, and more behind lone relays (journal 68).
+    signed_talk: bool = false,
+    /// Control slots are then this many times as long, to hold the signatures (journal 68).
+    signed_slots: f64 = 1.4,
     /// Whether a boat that is sent chunks and gains none weighs less, and is then passed over (journal 27).
     progress_check: bool = true,
     /// It weighs less once it has wasted this many chunks, and is passed over after this many (journal 43).

@@ -1,6 +1,7 @@
-//! All distrust of beacons. They are signed, so a captured boat has only its own name, but it can say anything in that.
+//! All distrust of beacons. Any captured boat can send one, and under any name unless talk is signed.
 //!
-//! - A word that steers many boats counts only from two of them, or from one that has *proven* itself by sending
+//! - Unsigned, a schedule takes two beacons that agree on it, which stops altered and replayed ones.
+//! - Signed, a word that steers many boats counts only from two of them, or from one that has *proven* itself by sending
 //!   symbols faster than a liar can afford to. A lone relay does that in its first turn. A false schedule that gets
 //!   past this is bounded by the [limits](super::limits) and the lease.
 //! - So does a claim that comes at second hand. Until then it is a *rumour*, and matters only to its teller.
@@ -33,6 +34,8 @@ const JUDGED_EVERY: u32 = 64;
 /// Each chunk that a listener gains makes up for this many that it wasted. With much more, a liar could keep step with
 /// its neighbours and still have most of the rounds.
 const CREDIT: f64 = 1.25;
+/// An honest boat needs more while others can say in its name what it lacks.
+const CREDIT_IF_UNSIGNED: f64 = 3.0;
 /// A listener keeps up if it gains one chunk for this many that we do.
 const KEEPS_UP: f64 = 3.0;
 
@@ -63,6 +66,8 @@ type Description = (BoatId, Schedule, i64);
 /// Whose word counts, where it steers more than its speaker.
 #[derive(Default)]
 pub(super) struct Witnesses {
+    /// A liar could then use up what is allowed to an honest name, so every name counts as proven.
+    names_are_free: bool,
     /// Until when.
     proven: BoatMap<Time>,
     /// The latest from each boat.
@@ -71,8 +76,12 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
+    pub fn new(config: &Config) -> Self {
+        Self { names_are_free: !config.signed_talk, ..Self::default() }
+    }
+
     pub fn is_proven(&self, boat: BoatId) -> bool {
-        boat == BoatId::SHORE || self.proven.contains(boat)
+        self.names_are_free || boat == BoatId::SHORE || self.proven.contains(boat)
     }
 
     pub fn review(&mut self, now: Time) {
@@ -98,15 +107,20 @@ impl Witnesses {
         Some(Beacon { clock, schedule: Some(schedule), ..Beacon::default() })
     }
 
-    /// Whether the teller is proven, or another boat has agreed with it, on the schedule and on the time.
+    /// Whether the teller is proven, or another boat has agreed with it, on the schedule and on the time. Where names
+    /// are free, it takes any earlier beacon that agrees.
     pub fn confirm(&mut self, now: Time, from: BoatId, schedule: Schedule, beacon: &Beacon) -> bool {
         let offset = beacon.sent_at().wrapping_sub(now.0) as i64;
-        self.descriptions.retain(|it| it.0 != from);
+        self.descriptions.retain(|it| it.0 != from || self.names_are_free);
         let is_seconded = self.descriptions.iter().any(|&(_, other, then)| {
             other == schedule && then.abs_diff(offset) <= schedule.params.delay.into()
         });
         self.descriptions.push((from, schedule, offset));
-        is_seconded || self.is_proven(from)
+        if self.names_are_free {
+            is_seconded && beacon.tag == schedule.tag()
+        } else {
+            is_seconded || self.is_proven(from)
+        }
     }
 
     /// Whether to heed a complaint about our turn. Listeners take turns at that, so one that goes on alone is lying.
@@ -135,6 +149,8 @@ impl Rumours {
 pub(super) struct ProgressCheck {
     progress: Progress,
     pub has_spoken: bool,
+    /// The chunks that it last said it lacks. Unsigned, a figure counts once it has been said twice running.
+    said: Option<usize>,
     /// What we lacked when it last kept up with us. In a crowd the election would always find a sender that has yet to
     /// waste a round on it, so it is judged by that too.
     kept_up_at: f64,
@@ -150,7 +166,9 @@ impl ProgressCheck {
         if lacks == 0 {
             return;
         }
-        let (lacks, most_lacked) = (lacks as f64, self.most_lacked());
+        let before = self.said.replace(lacks);
+        let Some(before) = (if utility.config.signed_talk { Some(lacks) } else { before }) else { return };
+        let (lacks, most_lacked) = (before.max(lacks) as f64, self.most_lacked());
         let gained = self.progress.hear(utility.now, lacks, rule(utility));
         if self.most_lacked() > most_lacked {
             self.kept_up_at = utility.own_lack;
@@ -182,7 +200,8 @@ impl ProgressCheck {
 
 fn rule(utility: &Utility) -> ProgressRule {
     let round = Duration::from_micros(utility.params.frame_time.into()) * utility.params.frames.into();
-    ProgressRule { free: utility.config.greedy_after_chunks, credit: CREDIT, first_rest: round }
+    let credit = if utility.config.signed_talk { CREDIT } else { CREDIT_IF_UNSIGNED };
+    ProgressRule { free: utility.config.greedy_after_chunks, credit, first_rest: round }
 }
 
 /// Whether neighbours send in the rounds that they win.
@@ -273,6 +292,7 @@ mod tests {
     fn listener(lacks: &[usize]) -> ProgressCheck {
         let mut check = ProgressCheck::default();
         check.hear(lacks[0], &utility());
+        check.hear(lacks[0], &utility());
         for &lacks in &lacks[1..] {
             check.serve(1.0, &utility());
             check.hear(lacks, &utility());
@@ -295,7 +315,8 @@ mod tests {
     }
 
     #[test]
-    fn saying_that_it_lacks_nothing_is_no_progress() {
+    fn a_figure_that_is_said_once_or_that_is_zero_is_no_progress() {
+        assert!(listener(&[9, 9, 9, 5, 9, 9]).is_greedy(&utility()));
         assert!(listener(&[9, 9, 0, 0, 9, 9]).is_greedy(&utility()));
         assert!(listener(&[0]).has_spoken && !ProgressCheck::default().has_spoken);
     }

@@ -9,6 +9,8 @@ use super::{Message, limits::LONGEST_LATENCY};
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
 const PONGS: usize = 30;
 const MAX_PINGS: u32 = 300;
+/// An answer that a third boat has copied takes half as long again as the true one, and a usual trip less than this.
+const SLOWEST: f64 = 1.25;
 
 pub(super) struct Pings {
     to: BoatId,
@@ -59,7 +61,7 @@ impl Pings {
 
     /// The least time that a small frame takes, and the most.
     pub fn latency(&self) -> Option<(u32, u32)> {
-        let trips = &self.trips;
+        let trips = self.usual_trips()?;
         let &(out, back) = trips.first().filter(|_| trips.len() >= 4)?;
         let way = |pick: &dyn Fn(&(i32, i32)) -> i32| {
             let mut times: Vec<_> = trips.iter().map(|trip| i64::from(pick(trip))).collect();
@@ -74,6 +76,19 @@ impl Pings {
             - (jitter / trips.len() as i64).min(700);
         Some((u32::try_from(least.max(0)).ok()?, u32::try_from(least.max(0) + jitter).ok()?))
     }
+
+    /// Quickest first. One altered figure among them would pass for the least.
+    fn usual_trips(&self) -> Option<Vec<(i32, i32)>> {
+        let mut trips = self.trips.clone();
+        trips.sort_by_key(round_trip);
+        let longest = f64::from(round_trip(trips.get(trips.len() / 2)?)) * SLOWEST;
+        trips.retain(|trip| f64::from(round_trip(trip)) <= longest);
+        Some(trips)
+    }
+}
+
+fn round_trip(&(out, back): &(i32, i32)) -> i32 {
+    out.wrapping_add(back)
 }
 
 #[cfg(test)]
@@ -116,6 +131,14 @@ mod tests {
     fn answers_that_come_after_there_are_enough_do_not_count() {
         let ways = [[500_000; PONGS + 1], [520_000; PONGS + 1], [520_000; PONGS + 1]].concat();
         assert_eq!(answered_by(2, &ways).latency(), Some((500_000, 500_000)));
+    }
+
+    #[test]
+    fn a_slow_answer_with_an_altered_time_does_not_pass_for_the_quickest() {
+        let mut pings = answered_by(2, &[20_000; 9]);
+        pings.ping(Time(100_000));
+        pings.handle_pong(Time(160_000), BoatId(2), 100_000, 101_000);
+        assert_eq!(pings.latency(), Some((20_000, 20_000)));
     }
 
     #[test]

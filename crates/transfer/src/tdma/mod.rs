@@ -11,7 +11,7 @@
 //!   the worst place.
 //! - **Backlogs and caps.** Other streams ride in the same rounds as `guests`. Under a cap all keep the same `rests`, and each
 //!   turn has a `slow_start`.
-//! - **Distrust.** Talk is signed, but its signer may lie. `guard` stands in front of the election.
+//! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`] moves whatever no schedule does.
 
@@ -108,7 +108,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         probe_at: Time::default(),
         quiet_until: Time::default(),
         cached: CachedEstimate::default(),
-        witnesses: Witnesses::default(),
+        witnesses: Witnesses::new(&config.tdma),
         air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
@@ -149,6 +149,7 @@ impl Strategy for Tdma {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
                 if let Some((member, pull::Message::Adverts(adverts))) =
                     self.member.as_mut().zip(payload.decode())
+                    && self.config.signed_talk
                 {
                     member.hear_adverts(cx, &mut self.topology, from, adverts);
                 }
@@ -205,7 +206,7 @@ impl Strategy for Tdma {
     }
 
     fn signs_its_talk(&self) -> bool {
-        true
+        self.config.signed_talk
     }
 
     fn moves_one_stream_at_a_time(&self) -> bool {
@@ -306,6 +307,7 @@ impl Tdma {
             .map(|it| it.stream)
             .filter(|&it| !self.is_host(it) && cx.chunks.wanted().contains(&it));
         if let Some(stream) = stream
+            && self.config.signed_talk
             && self.topology.role.is_delegate
             && self.hailed.iter().all(|&(boat, at)| boat != teller || cx.now - at >= HAIL_EVERY)
         {

@@ -14,11 +14,15 @@ const OUT_OF_REACH: f64 = 0.1;
 const GONE_AFTER: u8 = 6;
 /// A relay has had a turn within this many rounds.
 const LEAF_AFTER: u8 = 8;
+/// A list of neighbours that drops more than this share of the last may have been altered.
+const MOST_DROPPED: f64 = 0.15;
 
 pub(super) struct Peer {
     pub id: BoatId,
     pub is_delegate: bool,
     pub hears: BitSet,
+    /// The length of a list of neighbours that was not believed.
+    doubted_list: Option<usize>,
     pub subtree: Subtree,
     /// At the end of this round: as it last said, less what it has been sent since.
     pub needs: Needs,
@@ -47,6 +51,7 @@ impl Peer {
             id,
             is_delegate: false,
             hears: BitSet::default(),
+            doubted_list: None,
             subtree: Subtree::LEAF,
             needs: Needs::default(),
             weight: 0.0,
@@ -65,6 +70,14 @@ impl Peer {
 
     pub fn hears(&self, boat: BoatId) -> bool {
         self.hears.contains(boat.0)
+    }
+
+    /// A doubtful list must come twice, unless it `is_signed`.
+    pub fn hear_list(&mut self, list: BitSet, is_signed: bool) {
+        let is_plausible = self.hears.without(&list).count() as f64 <= MOST_DROPPED * self.hears.len() as f64;
+        if is_signed || is_plausible || self.doubted_list.replace(list.len()) == Some(list.len()) {
+            (self.hears, self.doubted_list) = (list, None);
+        }
     }
 
     /// Symbols of the chunk that it lacks.

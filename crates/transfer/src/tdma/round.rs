@@ -73,6 +73,7 @@ impl Round {
         let (mut control, mut silent) = (Vec::<ControlSlot>::new(), 0);
         for (slots_before, frames) in open.chain(election) {
             let begins = start + u64::from(slots_before) * frame + silent;
+            let frames = frames * if config.signed_talk { config.signed_slots } else { 1.0 };
             let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
             let length = air as u64 + 2 * config.guard_us;
             silent += length;
@@ -170,7 +171,7 @@ mod tests {
     #[test]
     fn no_symbol_is_on_the_air_in_a_control_slot() {
         let round = round(20_000_000);
-        assert_eq!((round.slots, round.steps().count()), (PARAMS.frames.into(), Config::default().steps));
+        assert_eq!((round.slots, round.steps().count()), (PARAMS.frames.into(), 9));
         for slot in 0..round.slots {
             let (start, end) = (round.slot(slot).0, round.slot(slot).0 + u64::from(PARAMS.frame_time));
             assert!(round.control_slots().all(|control| end < control.start || control.end < start));

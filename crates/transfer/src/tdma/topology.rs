@@ -115,7 +115,7 @@ impl Topology {
         match (message, self.places.place(from)) {
             (Message::Neighbours(gaps), Some(at)) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
-                self.peers[at].hears = gaps.iter().scan(0, next).collect();
+                self.peers[at].hear_list(gaps.iter().scan(0, next).collect(), config.signed_talk);
             }
             (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
