@@ -141,7 +141,7 @@ fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
     let mean_frame_time = |setting| {
         let rest = format!("[transfer]\n{setting}\n[radio]\nkind = 'channel'\nsense = 2\n{releases}");
         let mut times = Vec::new();
-        for seed in 1..=3 {
+        for seed in 1..=9 {
             let head = format!(
                 "seed = {seed}\nwarm_up = '20s'\nlimit = '20m'\n[fleet]\npositions = ''\nmodel = '20MB'"
             );
