@@ -106,6 +106,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         started_at: None,
         probe: None,
         probe_at: Time::default(),
+        last_pace: None,
         quiet_until: Time::default(),
         cached: CachedEstimate::default(),
         witnesses: Witnesses::new(&config.tdma),
@@ -129,6 +130,8 @@ struct Tdma {
     started_at: Option<Time>,
     /// No probe of our own begins before this.
     probe_at: Time,
+    /// The frame time that our last probe found.
+    last_pace: Option<Duration>,
     /// Until when the air is left to a neighbour's probe.
     quiet_until: Time,
     cached: CachedEstimate,
@@ -171,14 +174,7 @@ impl Strategy for Tdma {
         self.started_at.get_or_insert(cx.now);
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
             let earlier = self.member.as_ref().map(|member| &member.timing).or(self.other.as_ref());
-            // Under a cap the probe's timing stands for good, so one that is far too slow is taken a second time.
-            let slowest = cx.radio.bare_airtime(MAX_DATAGRAM).mul_f64(FAR_TOO_SLOW).as_micros() as u32;
-            let is_doubted = |timing: &Timing| {
-                cx.radio.is_capped()
-                    && self.probe_at == Time::default()
-                    && timing.round.params.frame_time > slowest
-            };
-            match probe.finish(cx, self.config, earlier).filter(|timing| !is_doubted(timing)) {
+            match probe.finish(cx, self.config, earlier).filter(|timing| self.believes_pace(cx, timing)) {
                 Some(timing) => self.keep(cx, timing),
                 None => {
                     note!(cx, "schedule", "probe_failed");
@@ -220,6 +216,15 @@ impl Strategy for Tdma {
 }
 
 impl Tdma {
+    /// Under a cap a probe's timing stands for good. So one that is far too slow counts only if the last was as slow.
+    fn believes_pace(&mut self, cx: &Context, timing: &Timing) -> bool {
+        let frame_time = Duration::from_micros(timing.round.params.frame_time.into());
+        let earlier = self.last_pace.replace(frame_time);
+        !cx.radio.is_capped()
+            || frame_time <= cx.radio.bare_airtime(MAX_DATAGRAM).mul_f64(FAR_TOO_SLOW)
+            || earlier.is_some_and(|earlier| frame_time <= earlier.mul_f64(NEAR_THE_NOMINAL))
+    }
+
     fn shared(&self, cx: &Context) -> Shared {
         let now = cx.now;
         Shared {
