@@ -36,7 +36,7 @@ but that is much the same on every radio. The share of listeners that fall short
 
 ## What signing did to lone relays
 
-[Seconding](68-signed-talk-always.md) made one fleet of outposts take 1,475 s for 1,100. A lone relay is the only witness of the sender beyond it, and was believed only while boats upstream had lately heard it send. With three branches,
+[Seconding](68-signed-talk-again.md) made one fleet of outposts take 1,475 s for 1,100. A lone relay is the only witness of the sender beyond it, and was believed only while boats upstream had lately heard it send. With three branches,
 the rounds fell into a pattern in which they never could. So they sent to it while it was jammed, judged it slow, and starved it. Now a turn that a boat cannot hear keeps a proof alive, and anyone is believed when it says that it will
 be jammed, which costs only itself. That fleet takes 1,149 s. The price is that a relay which is captured can stay proven, by claiming the rounds that another neighbour wins.
 
@@ -63,6 +63,8 @@ sent blind. Even when boats are told the true sense, the schedule takes 2,100 to
 That fleets which miss their deadlines on the default radio do so for want of talk. In the model, all of 72 fleets meet theirs with 4% to spare, and real boats lose a round here and there that no one rule explains.
 
 ## Two tests that failed
+
+These, and the figures for long steps above, are with signed talk, which was then the only mode.
 
 Signing made `bad-weather` 3% slower, so that it was over its limit on a third of 24 seeds. Its rounds are short, and 7% of each was election. Such rounds now have nine steps for twelve. That is level on sixteen
 fleets of 400 with 6 MB (157 s for 156), and takes the strait from 163 s to 161. Six steps cost 8%.

@@ -487,7 +487,7 @@ Found by running the drawn fleets on links. [Journal 57](57-what-a-run-costs.md#
 ## The search for attacks
 
 [A search](63-a-search-for-attacks.md) found that one captured boat can stop a release on a channel. That entry lists each wrong rule, and the tests are in `the_best_attacks_stay_mended`.
-Signed talk mends them, and [is now always on](68-signed-talk-always.md). That entry has the attacks that later searches found, and the work turned up these too:
+Signed talk mends them, and [is now always on](68-signed-talk-again.md). That entry has the attacks that later searches found, and the work turned up these too:
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|

@@ -1,7 +1,7 @@
-# Signed talk, always
+# Signed talk, again
 
 **The problem.** By default one captured boat could stop a release. [Signed talk](63-a-search-for-attacks.md) cured most of that, but was off: it cost 3% in peace, and
-failed a test. Two modes also meant two sets of rules. It is now the only mode. All figures here are from before the changes to the cap and to the election that were made beside it.
+failed a test. Two modes also meant two sets of rules. So we made it the only mode, and [then took that back](#why-it-is-off-after-all). The figures before that section are from before the changes to the cap and to the election that were made beside it.
 
 ## Keys
 
@@ -67,3 +67,24 @@ seeds gave 1.03 to 1.42. On two of those, wrong symbols alone cost 10%, false cl
 
 **Tests that pass narrowly.** The last fix moved three tests just past their limits, on two earlier states of the code: the attack on subtrees (1.31), the worth of the cached estimate (1.09 for 1.1), and
 the forecast with only canaries staged (+21%). All pass as the code now stands, but through other changes, and not through a cure.
+
+## Why it is off after all
+
+We had judged its cost on fleets of 100 to 400 boats. Then we raced 1,000, with the other changes in, and stopped after 24 fresh fleets: **six missed their deadlines**, where one in forty had. Outposts took 937 to 1,046 s, two surveys 960,
+and a convoy 1,068. By kind, they were 1 to 9% slower than other fleets of that kind had been unsigned, and about 5% in the mean. The time of the main job comes before what a liar can do to it. So `signed_talk` is a choice again, and
+the rules against altered words are back for those who leave it off. Commit `069923c` has it as the only mode.
+
+Behind lone relays the whole fleet joins in 20 s unsigned, and in up to 110 s signed. Until it has joined, an island keeps no control slots, and its reports drown the relay.
+
+| Three tuning fleets of outposts | Mean seconds |
+|---|---|
+| Unsigned, before any of this | 987 |
+| Signed | 1,115 |
+| A boat keeps the control slots of a schedule that it doubts | 1,203 |
+| Reports slow down as soon as a large delta is heard of | 1,116 |
+| Both | 1,127 |
+| Joining on one word | 1,298 |
+| That, and believing every echo | 1,035 |
+| Unsigned, as it is now | 1,068 |
+
+These fleets are chaotic, and one run can be 30% out. None of the mends was kept. The last row means that not all of the loss was signing's, or that the first row was lucky. A schedule that shore signs would let every boat join at once. It is not built.
