@@ -87,4 +87,4 @@ Behind lone relays the whole fleet joins in 20 s unsigned, and in up to 110 s si
 | That, and believing every echo | 1,035 |
 | Unsigned, as it is now | 1,068 |
 
-These fleets are chaotic, and one run can be 30% out. None of the mends was kept. The last row means that not all of the loss was signing's, or that the first row was lucky. A schedule that shore signs would let every boat join at once. It is not built.
+These fleets are chaotic, and one run can be 30% out. None of the mends was kept. The first row was probably lucky: on six other hard fleets, the code from before and the unsigned code of now both average 941 s. A schedule that shore signs would let every boat join at once. It is not built.
