@@ -590,3 +590,6 @@ Shore was then killed, and afterwards audited that rollback as signed elsewhere.
 - Weaker: pull's check on progress is now shown only under `strategy = 'pull'`. And the test that a starved boat turns to pull went with its mechanism.
 
 **Promised, and not tried by the outside check:** the cap with wide sense or among captured boats; a disk that fails or hangs; false schedules and claims, two thieves side by side, and a thief that signs long bursts; that `publish` answers promptly.
+
+**After that check,** signed talk became a choice again, and a capped probe that is far too slow now counts only if the last one agreed. That mend has no test of its own, and its cause was inferred.
+The outside check then passed eight runs of eight: `capped` 304 and 8402, `captured` 428 and 8404, `keys` 8406, `rollouts` 8407, `by-hand` 8408 and `forgetting` 8410. `captured` 474 and the wait in `publish` are not mended.
