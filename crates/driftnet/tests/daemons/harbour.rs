@@ -166,7 +166,11 @@ impl Harbour {
     }
 
     pub fn run(&self, line: &str) -> Output {
-        Command::new(DRIFTNET)
+        self.run_with(Command::new(DRIFTNET), line)
+    }
+
+    pub fn run_with(&self, mut driftnet: Command, line: &str) -> Output {
+        driftnet
             .env("DRIFTNET_OPERATOR", "tester")
             .args(line.split_whitespace())
             .current_dir(&self.root)

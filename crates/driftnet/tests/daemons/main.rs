@@ -1,5 +1,6 @@
 //! Small fleets of real daemons, run through the shipped binary alone. One test program, so that it is linked once.
 
+mod faulty_disk;
 mod harbour;
 
 mod a_clone_starves_nobody;
