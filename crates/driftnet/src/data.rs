@@ -4,9 +4,9 @@ use std::{fs::File, path::Path, sync::Arc};
 
 use anyhow::{Context, Result};
 use driftnet_release::Direct;
-use driftnet_store::{Contents, RealDisk, Store};
+use driftnet_store::{Contents, RECORDS, RealDisk, Store};
 
-use crate::lock::Lock;
+use crate::{lock::Lock, owner};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 
@@ -23,6 +23,7 @@ impl Data {
         let opened =
             File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
         let lock = Lock::take(folder)?;
+        owner::take_back(&RECORDS.map(|copy| folder.join(copy)));
         let (store, contents) = Store::open(Arc::new(RealDisk::new(folder)), Arc::new(Direct))
             .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
         Ok(Self { folder: opened, lock, store, contents })

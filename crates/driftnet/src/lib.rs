@@ -17,6 +17,7 @@ mod process_group;
 mod bundle;
 mod lock;
 mod notify;
+mod owner;
 mod probe;
 mod secrets;
 mod status;

@@ -4,9 +4,9 @@
 //! that only the station's own user can open.
 
 use std::{
-    fs::{self, File, OpenOptions, Permissions, TryLockError},
+    fs::{File, OpenOptions, Permissions, TryLockError},
     io,
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::Path,
 };
 
@@ -26,11 +26,7 @@ pub struct Taken(String);
 impl Lock {
     /// Makes the file while there is sure to be room for it.
     pub fn provide(folder: &Path) -> io::Result<File> {
-        let file = OpenOptions::new().append(true).create(true).mode(SECRET).open(folder.join(FILE))?;
-        // If root runs a command here, the station's own user must still be able to open it.
-        let owner = fs::metadata(folder)?;
-        let _ = fchown(&file, Some(owner.uid()), None);
-        Ok(file)
+        OpenOptions::new().append(true).create(true).mode(SECRET).open(folder.join(FILE))
     }
 
     pub fn take(folder: &Path) -> Result<Self> {

@@ -29,7 +29,7 @@ use self::terminal::{Format, busy, say};
 use crate::{
     config::{self, Config},
     daemon::{self, Role},
-    secrets,
+    owner, secrets,
     supervisor::Supervise,
 };
 
@@ -96,9 +96,23 @@ enum Command {
     Supervise(Supervise),
 }
 
+impl Command {
+    /// The station whose folders it writes itself, and not through the daemon.
+    fn opens(&self) -> Option<&StationArgs> {
+        match self {
+            Self::Boat(station) | Self::Shore(station) | Self::Recover(station) => Some(station),
+            Self::Doctor(doctor) => Some(&doctor.station),
+            _ => None,
+        }
+    }
+}
+
 impl Cli {
     pub fn run(self) -> Result<ExitCode> {
         let Self { command, format } = self;
+        if let Some(station) = command.opens() {
+            owner::become_owner(&station.config)?;
+        }
         let result = match command {
             Command::NewFleet(command) => command.run(format),
             Command::Enrol(command) => command.run(format),

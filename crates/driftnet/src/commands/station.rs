@@ -112,7 +112,7 @@ pub struct Doctor {
     #[arg(long)]
     no_radio: bool,
     #[command(flatten)]
-    station: StationArgs,
+    pub(super) station: StationArgs,
 }
 
 impl Doctor {

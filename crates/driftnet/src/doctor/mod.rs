@@ -11,7 +11,11 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use driftnet_node::{Ledger, Radio};
 use driftnet_release::{BoatId, Direct, Generation, Index, role};
-use driftnet_store::{CURRENT, ModelFiles};
+use driftnet_store::{AUDIT, CHUNKS, CURRENT, ModelFiles, RECORDS, VERSIONS};
+use rustix::{
+    fs::{Access, access},
+    io::Errno,
+};
 use serde::Serialize;
 
 use crate::{
@@ -127,6 +131,9 @@ fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
 fn room(data: &Path, ledger: &Ledger) -> Result<String> {
     let written = tempfile::tempfile_in(data).and_then(|file| file.sync_all());
     written.with_context(|| format!("cannot write in {}; run this as the station's user", data.display()))?;
+    for name in [CHUNKS, VERSIONS, AUDIT].iter().chain(&RECORDS) {
+        can_write(&data.join(name))?;
+    }
     let disk = rustix::fs::statvfs(data)?;
     let model = ledger.newest_live().model.len;
     let (free, wanted) = (disk.f_bavail * disk.f_frsize, MODELS_OF_ROOM * model);
@@ -134,6 +141,16 @@ fn room(data: &Path, ledger: &Ledger) -> Result<String> {
     let [free, wanted] = [free, wanted].map(|bytes| ByteSize(bytes).display().si());
     ensure!(is_enough, "{free} is free, and the next releases need {wanted}; make room");
     Ok(format!("{free} free"))
+}
+
+/// What is missing will be made.
+fn can_write(path: &Path) -> Result<()> {
+    match access(path, Access::READ_OK | Access::WRITE_OK) {
+        Err(Errno::NOENT) => Ok(()),
+        result => result.with_context(|| {
+            format!("cannot write {}; `chown -R` the station's folder to the daemon's user", path.display())
+        }),
+    }
 }
 
 fn model(data: &Path, ledger: &Ledger) -> Result<String> {

@@ -22,6 +22,7 @@ mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;
 mod releases_travel_by_hand;
 mod rollouts_run_themselves;
+mod root_locks_no_daemon_out;
 mod shore_says_why_a_boat_is_stuck;
 mod someone_is_woken;
 mod stations_can_be_watched;

@@ -1,0 +1,93 @@
+//! The runbook has root run the commands, while the daemon is a user of its own.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::{
+        fs::{PermissionsExt, chown},
+        process::CommandExt,
+    },
+    process::Command,
+};
+
+use rustix::process::{Signal, geteuid};
+
+use crate::harbour::{DRIFTNET, Harbour};
+
+const USER: u32 = 65534;
+const AUK: &str = "--config auk/driftnet.toml";
+
+/// A boat whose folder is installed as the documents say. `None` unless this is root.
+fn installed() -> Option<Harbour> {
+    if !geteuid().is_root() {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs root");
+        eprintln!("passed over: this test needs root");
+        return None;
+    }
+    let harbour = Harbour::new(&["auk"]);
+    fs::set_permissions(harbour.path(""), Permissions::from_mode(0o755)).unwrap();
+    // The build's folder may be closed to that user. Another process copies it, so that no child of this one inherits
+    // it open for writing, which would keep it from being run.
+    harbour.copy(DRIFTNET, "driftnet");
+    let owner = format!("{USER}:{USER}");
+    assert!(Command::new("chown").args(["-R", &owner]).arg(harbour.path("auk")).status().unwrap().success());
+    Some(harbour)
+}
+
+fn start_as_user(harbour: &mut Harbour) {
+    let mut driftnet = Command::new(harbour.path("driftnet"));
+    driftnet.uid(USER).gid(USER);
+    harbour.start_with("auk", driftnet);
+}
+
+/// But for the log, which the test makes.
+fn files_of_root(harbour: &Harbour) -> String {
+    let find =
+        Command::new("find").arg(harbour.path("auk")).args(["-uid", "0", "!", "-name", "log"]).output();
+    String::from_utf8(find.unwrap().stdout).unwrap()
+}
+
+#[test]
+fn by_a_command_or_by_running_the_daemon_itself() {
+    let Some(mut harbour) = installed() else { return };
+    for command in ["doctor --no-radio", "recover"] {
+        harbour.ok(&format!("{command} {AUK}"));
+        assert_eq!(files_of_root(&harbour), "", "after `{command}`");
+        fs::remove_file(harbour.path("auk/data/records.a")).unwrap();
+    }
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("auk", Signal::TERM);
+    assert_eq!(files_of_root(&harbour), "");
+
+    start_as_user(&mut harbour);
+    harbour.release(3);
+    harbour.wait_running("auk", 3);
+}
+
+#[test]
+fn and_a_log_that_is_roots_already_is_taken_back() {
+    let Some(mut harbour) = installed() else { return };
+    harbour.ok(&format!("recover {AUK}"));
+    for copy in ["records.a", "records.b"] {
+        chown(harbour.path("auk/data").join(copy), Some(0), Some(0)).unwrap();
+    }
+    start_as_user(&mut harbour);
+    assert_eq!(files_of_root(&harbour), "");
+    harbour.start("shore");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn and_the_doctor_finds_what_the_daemon_cannot_write() {
+    let Some(mut harbour) = installed() else { return };
+    start_as_user(&mut harbour);
+    for name in ["auk/data/records.b", "auk/data/chunks"] {
+        chown(harbour.path(name), Some(0), Some(0)).unwrap();
+        let doctor = harbour.run(&format!("doctor --no-radio {AUK}"));
+        let said = String::from_utf8(doctor.stdout).unwrap();
+        assert!(!doctor.status.success() && said.contains(name) && said.contains("chown"), "{said}");
+        chown(harbour.path(name), Some(USER), Some(USER)).unwrap();
+    }
+}
