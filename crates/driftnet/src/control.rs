@@ -3,11 +3,9 @@
 //! Only the station's own user can connect. Even so, the station verifies all that it is handed.
 
 use std::{
-    fs::File,
     io::{self, BufWriter, Read, Write},
     net::Shutdown,
-    os::{fd::AsRawFd, unix::net::UnixStream},
-    path::{Path, PathBuf},
+    os::unix::net::UnixStream,
     time::Duration,
 };
 
@@ -18,7 +16,7 @@ use driftnet_release::Trust;
 use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Who, config::Config, status::StationStatus};
+use crate::{Who, config::Config, sockets::Sockets, status::StationStatus};
 
 /// Time to sync the largest delta on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -34,6 +32,7 @@ pub enum Request {
     Hold(Duration),
     /// Of the records, only [`Ledger::outline`].
     Outline,
+    Dashboard,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,6 +52,8 @@ pub enum Reply {
     /// The bundle or the hold is synced.
     Done,
     Refused(String),
+    /// Its address, with the token of this start.
+    Dashboard(String),
 }
 
 /// What has passed through the radio's socket since the daemon started.
@@ -66,11 +67,6 @@ pub struct Traffic {
     /// Of those received: damaged, or not from this fleet.
     pub rejected: u64,
     pub errors: u64,
-}
-
-/// A socket's path may have only 108 bytes, so it is named through the open data folder.
-pub fn socket_path(data: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/control.sock", data.as_raw_fd()).into()
 }
 
 /// The length goes first, so that a bundle can follow. The message is not copied: it may be all of a station's records.
@@ -99,17 +95,20 @@ pub fn ledger_from(reply: Reply) -> Result<Ledger> {
 }
 
 /// The command's end of the socket.
-pub struct Client<'a> {
-    data: &'a Path,
+#[derive(Clone)]
+pub struct Client {
+    sockets: Sockets,
+    patience: Duration,
 }
 
-impl<'a> Client<'a> {
-    pub fn new(config: &'a Config) -> Self {
-        Self::at(&config.data)
+impl Client {
+    pub fn new(config: &Config) -> Self {
+        Self { sockets: Sockets::of(config), patience: PATIENCE }
     }
 
-    pub fn at(data: &'a Path) -> Self {
-        Self { data }
+    /// One that gives up on a silent station after this long.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
     }
 
     pub fn status(&self) -> Result<StationStatus> {
@@ -137,6 +136,11 @@ impl<'a> Client<'a> {
         Ok(fleet)
     }
 
+    pub fn dashboard(&self) -> Result<String> {
+        let Reply::Dashboard(link) = self.ask(&Request::Dashboard)? else { bail!(MISMATCH) };
+        Ok(link)
+    }
+
     pub fn hold(&self, lease: Duration) -> Result<()> {
         let Reply::Done = self.ask(&Request::Hold(lease))? else { bail!(MISMATCH) };
         Ok(())
@@ -155,8 +159,8 @@ impl<'a> Client<'a> {
 
     fn ask_with(&self, request: &Request, mut attachment: impl Read) -> Result<Reply> {
         let mut stream = self.connect()?;
-        stream.set_read_timeout(Some(PATIENCE))?;
-        stream.set_write_timeout(Some(PATIENCE))?;
+        stream.set_read_timeout(Some(self.patience))?;
+        stream.set_write_timeout(Some(self.patience))?;
         let sent = send(&stream, request).and_then(|()| Ok(io::copy(&mut attachment, &mut stream)?));
         // A station that refuses a bundle stops reading it, and its reply says more than the broken pipe.
         let _ = stream.shutdown(Shutdown::Write);
@@ -169,15 +173,12 @@ impl<'a> Client<'a> {
     }
 
     fn connect(&self) -> Result<UnixStream> {
-        let data = self.data.display();
-        File::open(self.data).and_then(|data| UnixStream::connect(socket_path(&data))).map_err(|error| {
-            match error.kind() {
-                io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => anyhow!(
-                    "the station in {data} is not running; start it with `driftnet shore` or `driftnet boat`"
-                ),
-                _ => anyhow!(error)
-                    .context(format!("cannot reach the station in {data}; run this as its user")),
-            }
+        let data = self.sockets.data.display();
+        self.sockets.connect().map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => anyhow!(
+                "the station in {data} is not running; start it with `driftnet shore` or `driftnet boat`"
+            ),
+            _ => anyhow!(error).context(format!("cannot reach the station in {data}; run this as its user")),
         })
     }
 }

@@ -11,7 +11,6 @@ use crate::{lock::Lock, owner};
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 
 pub struct Data {
-    pub folder: File,
     /// Keep it for as long as the store is in use.
     pub lock: Lock,
     pub store: Store,
@@ -20,12 +19,11 @@ pub struct Data {
 
 impl Data {
     pub fn open(folder: &Path) -> Result<Self> {
-        let opened =
-            File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
+        File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
         let lock = Lock::take(folder)?;
         owner::take_back(&RECORDS.map(|copy| folder.join(copy)));
         let (store, contents) = Store::open(Arc::new(RealDisk::new(folder)), Arc::new(Direct))
             .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
-        Ok(Self { folder: opened, lock, store, contents })
+        Ok(Self { lock, store, contents })
     }
 }

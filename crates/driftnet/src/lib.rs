@@ -20,8 +20,10 @@ mod notify;
 mod owner;
 mod probe;
 mod secrets;
+mod sockets;
 mod status;
 mod supervisor;
+mod timed;
 mod web;
 mod who;
 

@@ -1,7 +1,6 @@
 //! Commands that work on any station.
 
 use std::{
-    fs,
     io::{self, IsTerminal, Write},
     thread,
     time::Duration,
@@ -21,7 +20,6 @@ use crate::{
     data::Data,
     doctor,
     status::{AuditLog, Boats, Counters},
-    web,
 };
 
 const WATCH_EVERY: Duration = Duration::from_secs(2);
@@ -125,11 +123,10 @@ impl Doctor {
 }
 
 pub fn dashboard(config: &Config, format: Format) -> Result<()> {
-    Client::new(config).status()?.fleet.context(NOT_SHORE)?;
-    let link = fs::read_to_string(config.data.join(web::LINK_FILE))
-        .ok()
-        .context("shore could not serve the dashboard; its log says why")?;
-    format.tell(json!({ "url": link.trim() }), link.trim())
+    let shore = Client::new(config);
+    shore.status()?.fleet.context(NOT_SHORE)?;
+    let link = shore.dashboard()?;
+    format.tell(json!({ "url": link }), &link)
 }
 
 pub fn recover(config: &Config, format: Format) -> Result<()> {

@@ -3,7 +3,13 @@
 //! It is timed on the kernel's boot clock, which nobody can set. A reboot ends it: the detector has been
 //! interrupted already, and no monotonic clock says for how long.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::mpsc,
+    thread,
+    time::Duration,
+};
 
 use anyhow::Result;
 use rustix::time::{ClockId, clock_gettime};
@@ -23,8 +29,33 @@ struct Lease {
     until: Duration,
 }
 
-pub fn save(data: &Path, length: Duration) -> Result<()> {
-    let lease = Lease { boot: fs::read_to_string(BOOT_ID)?, until: since_boot() + length };
+/// Notes leases on a thread of its own, since the disk may hang.
+pub struct Keeper(mpsc::Sender<(Duration, mpsc::Sender<Saved>)>);
+
+type Saved = Result<(), String>;
+
+impl Keeper {
+    pub fn start(data: PathBuf) -> io::Result<Self> {
+        let (keeper, leases) = mpsc::channel::<(_, mpsc::Sender<_>)>();
+        let keep = move || {
+            for (until, caller) in leases {
+                // Its command may have left.
+                let _ = caller.send(save(&data, until).map_err(|error| format!("{error:#}")));
+            }
+        };
+        thread::Builder::new().name("lease".into()).spawn(keep)?;
+        Ok(Self(keeper))
+    }
+
+    pub fn save(&self, length: Duration) -> mpsc::Receiver<Saved> {
+        let (caller, saved) = mpsc::channel();
+        self.0.send((since_boot() + length, caller)).expect("a panic ends the daemon");
+        saved
+    }
+}
+
+fn save(data: &Path, until: Duration) -> Result<()> {
+    let lease = Lease { boot: fs::read_to_string(BOOT_ID)?, until };
     files::replace(&data.join(FILE), &serde_json::to_vec(&lease)?)
 }
 

@@ -24,7 +24,7 @@ mod udp;
 mod watchdog;
 mod workers;
 
-use std::{fs::File, mem, panic, process, thread, time::UNIX_EPOCH};
+use std::{mem, panic, process, thread, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use driftnet_node::{Retention, Settings};
@@ -51,7 +51,8 @@ use crate::{
     identity::{self, Nameplate},
     notify,
     probe::{Listener, ProbeKey},
-    supervisor, web,
+    sockets::Sockets,
+    supervisor, timed, web,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,15 +66,17 @@ pub fn run(config: &Config, role: Role) -> Result<()> {
     let _log = log::start(&config.log)?;
     die_with_any_thread();
     supervisor::adopt_orphans();
-    let (station, inbox, folder) = starting::guard(config, role, |data| start(config, role, data))?;
+    let (station, inbox) = starting::guard(config, role, |data| start(config, role, data))?;
     let result = station.run(&inbox);
-    server::close(&folder);
+    let sockets = Sockets::of(config);
+    // One that is left does no harm.
+    let _ = timed::briefly(move || Ok(sockets.remove_from_disk()?));
     tracing::info!(event = "stopped");
     result
 }
 
-fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox, File)> {
-    let Data { folder, lock, store, contents } = data;
+fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
+    let Data { lock, store, contents } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
     mem::forget(lock);
     let (post, inbox) = inbox::open()?;
@@ -81,12 +84,8 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox, Fil
     let (name, settings, credentials) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = Udp::open(&config.radio)?;
-    match (server::open(&folder, &config.data, &post), role) {
-        // On a full disk, a boat must still hear a rollback.
-        (Err(error), Role::Boat) => tracing::warn!(%error, "running without a control socket"),
-        (result, _) => result.context("cannot make the control socket in the data folder")?,
-    }
-    serve_web(config, role);
+    let dashboard = serve_web(config, role);
+    server::open(&Sockets::of(config), dashboard, &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config)?;
@@ -113,7 +112,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox, Fil
         probes,
     };
     tracing::info!(event = "started", name, number = id.0);
-    Ok((station, inbox, folder))
+    Ok((station, inbox))
 }
 
 /// The station's name, and what its node is told, from the config and the identity folder.
@@ -141,14 +140,14 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
     Ok((name, settings, credentials))
 }
 
-/// A station that cannot be looked at must still do its work.
-fn serve_web(config: &Config, role: Role) {
+/// Returns the dashboard's address. A station that cannot be looked at must still do its work.
+fn serve_web(config: &Config, role: Role) -> Option<String> {
     let at_shore = role == Role::Shore;
-    if let Some(address) = config.web.listen.or(at_shore.then_some(config::DASHBOARD))
-        && let Err(error) = web::start(config, address, at_shore)
-    {
+    let address = config.web.listen.or(at_shore.then_some(config::DASHBOARD))?;
+    web::start(config, address, at_shore).unwrap_or_else(|error| {
         tracing::warn!(error = format!("{error:#}"), "running without metrics or a dashboard");
-    }
+        None
+    })
 }
 
 /// A daemon that had lost a worker would look alive and never finish a job.

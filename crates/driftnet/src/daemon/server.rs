@@ -1,22 +1,23 @@
 //! The station's end of the control socket. Reading and verifying a request happen here, off the protocol loop.
+//!
+//! Each command has a thread for as long as it stays connected, and no longer. So however many wait for a disk that
+//! hangs, or have given up on it, a rollback is read at once.
 
 use std::{
-    fs::{self, File, Permissions},
     io,
-    os::unix::{
-        fs::PermissionsExt,
-        net::{UnixListener, UnixStream},
+    os::unix::net::{UnixListener, UnixStream},
+    sync::{
+        Arc, Mutex,
+        mpsc::{self, Receiver, RecvTimeoutError},
     },
-    path::{Path, PathBuf},
-    sync::{Arc, Mutex, mpsc},
     thread,
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
 use driftnet_shore::Order;
-use socket2::{Domain, SockAddr, Socket, Type};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
     inbox::{Input, Post},
@@ -25,14 +26,14 @@ use super::{
 use crate::{
     BundleReader, Who,
     control::{self, Reply, Request},
-    files,
+    sockets::{self, Sockets},
+    timed,
 };
 
-/// Each serves one command at a time. More than one, so that a rollback need not wait behind a release.
-const THREADS: usize = 3;
 /// The largest is an order that names every boat.
 const MAX_REQUEST: u32 = 4 << 20;
-const BACKLOG: i32 = 128;
+/// How often a thread that waits for an answer looks whether its command is still there.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A command that stalls for this long is dropped.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Accepting fails when descriptors run out, which takes time to pass.
@@ -59,96 +60,117 @@ pub struct Caller(mpsc::SyncSender<Reply>);
 
 impl Caller {
     pub fn reply(self, reply: Reply) {
-        // Never blocks, since there is room for the one reply. The server's thread waits for it without a time limit.
+        // Never blocks, since there is room for the one reply.
         let _ = self.0.send(reply);
     }
 }
 
-/// The caller holds the lock on `data`, so a socket found there is a dead station's.
-pub fn open(data: &File, folder: &Path, post: &Post) -> io::Result<()> {
-    close(data);
-    let path = control::socket_path(data);
-    let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-    socket.bind(&SockAddr::unix(&path)?)?;
-    // Before it listens, or under a lax umask another user could connect in between.
-    fs::set_permissions(&path, Permissions::from_mode(files::SECRET))?;
-    socket.listen(BACKLOG)?;
-    let listener = UnixListener::from(socket);
-    let holds = Arc::new(Mutex::new(folder.to_owned()));
-    for _ in 0..THREADS {
-        let server = Server { listener: listener.try_clone()?, holds: holds.clone(), post: post.clone() };
-        thread::Builder::new().name("control".into()).spawn(move || server.run())?;
+/// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
+pub fn open(sockets: &Sockets, dashboard: Option<String>, post: &Post) -> io::Result<()> {
+    let leases = Mutex::new(lease::Keeper::start(sockets.data.clone())?);
+    let server = Arc::new(Server { leases, dashboard, post: post.clone() });
+    server.clone().listen(sockets.listen_without_disk()?)?;
+    let sockets = sockets.clone();
+    if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
+        tracing::warn!(%error, "running without a control socket in the data folder");
     }
     Ok(())
 }
 
-pub fn close(data: &File) {
-    // Usually there is none to remove at the start, and one left at the end does no harm.
-    let _ = fs::remove_file(control::socket_path(data));
-}
-
 struct Server {
-    listener: UnixListener,
-    /// The data folder. Locked, so that holds are noted there in the order that they took effect.
-    holds: Arc<Mutex<PathBuf>>,
+    /// Locked, so that holds are noted in the order that they took effect.
+    leases: Mutex<lease::Keeper>,
+    dashboard: Option<String>,
     post: Post,
 }
 
 impl Server {
-    fn run(&self) {
-        for stream in self.listener.incoming() {
-            let Ok(stream) = stream else {
-                thread::sleep(PAUSE_AFTER_ERROR);
-                continue;
-            };
+    fn listen(self: Arc<Self>, listener: UnixListener) -> io::Result<()> {
+        let accept = move || {
+            for stream in listener.incoming() {
+                if stream.and_then(|stream| self.clone().admit(stream)).is_err() {
+                    thread::sleep(PAUSE_AFTER_ERROR);
+                }
+            }
+        };
+        thread::Builder::new().name("control".into()).spawn(accept).map(drop)
+    }
+
+    fn admit(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
+        if !sockets::may_command(&stream) {
+            return Ok(());
+        }
+        let answer = move || {
             let reply = self.serve(&stream).unwrap_or_else(|error| Reply::Refused(format!("{error:#}")));
             if let Err(error) = control::send(&stream, &reply) {
                 tracing::debug!(%error, "a command left before its reply");
             }
-        }
+        };
+        thread::Builder::new().name("command".into()).spawn(answer).map(drop)
     }
 
     fn serve(&self, stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
         match control::receive(stream, MAX_REQUEST)? {
-            Request::Status => self.ask(VerifiedRequest::Status),
-            Request::Records => self.ask(VerifiedRequest::Records),
-            Request::Outline => self.ask(VerifiedRequest::Outline),
-            Request::Order(order, who) => self.ask(VerifiedRequest::Order(order, who)),
+            Request::Status => self.ask(stream, VerifiedRequest::Status),
+            Request::Records => self.ask(stream, VerifiedRequest::Records),
+            Request::Outline => self.ask(stream, VerifiedRequest::Outline),
+            Request::Order(order, who) => self.ask(stream, VerifiedRequest::Order(order, who)),
             Request::Submit(who) => self.submit(stream, &who),
-            Request::Hold(length) => self.hold(length),
+            Request::Hold(length) => self.hold(stream, length),
+            Request::Dashboard => {
+                let link = self.dashboard.clone();
+                link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")
+            }
         }
     }
 
     /// Each part of the bundle is synced before the next is read.
     fn submit(&self, stream: &UnixStream, who: &Who) -> Result<Reply> {
-        let trust = control::ledger_from(self.ask(VerifiedRequest::Amendments)?)?.trust().clone();
+        let trust = control::ledger_from(self.ask(stream, VerifiedRequest::Amendments)?)?.trust().clone();
         let mut bundle = BundleReader::new(stream, Some(trust))?;
         while let Some(part) = bundle.next_part()? {
-            self.ask(VerifiedRequest::Submit(part, who.clone()))?;
+            self.ask(stream, VerifiedRequest::Submit(part, who.clone()))?;
         }
         Ok(Reply::Done)
     }
 
-    fn hold(&self, length: Duration) -> Result<Reply> {
+    fn hold(&self, stream: &UnixStream, length: Duration) -> Result<Reply> {
         ensure!(length <= lease::LONGEST, "a hold lasts 12 hours at most; take a shorter one, and renew it");
-        let data = self.holds.lock().expect("a panic ends the daemon");
-        self.ask(VerifiedRequest::Hold(length))?;
-        lease::save(&data, length).context("it is in force, but a restart of the daemon would undo it")?;
+        let leases = self.leases.lock().expect("a panic ends the daemon");
+        self.ask(stream, VerifiedRequest::Hold(length))?;
+        let saved = leases.save(length);
+        drop(leases);
+        let saved = wait(stream, &saved)?.map_err(|error| anyhow!(error));
+        saved.context("it is in force, but a restart of the daemon would undo it")?;
         Ok(Reply::Done)
     }
 
-    fn ask(&self, request: VerifiedRequest) -> Result<Reply> {
+    fn ask(&self, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
         let (caller, reply) = mpsc::sync_channel(1);
         self.post.send(Input::Operator(Call { request, caller: Caller(caller) }));
-        match reply
-            .recv()
-            .ok()
-            .context("the station stopped before it could confirm; start it and try again")?
-        {
+        match wait(stream, &reply)? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),
         }
     }
+}
+
+fn wait<T>(command: &UnixStream, answer: &Receiver<T>) -> Result<T> {
+    loop {
+        match answer.recv_timeout(LOOK_EVERY) {
+            Ok(answer) => return Ok(answer),
+            Err(RecvTimeoutError::Timeout) => ensure!(!has_left(command), "the command has left"),
+            Err(RecvTimeoutError::Disconnected) => {
+                bail!("the station stopped before it could confirm; start it and try again")
+            }
+        }
+    }
+}
+
+/// A command that has only finished sending has not.
+fn has_left(command: &UnixStream) -> bool {
+    let mut fds = [PollFd::new(command, PollFlags::empty())];
+    poll(&mut fds, Some(&Timespec::default())).is_ok() && fds[0].revents().contains(PollFlags::HUP)
 }

@@ -64,8 +64,10 @@ struct Memory {
 
 pub fn start(config: &Config) -> io::Result<()> {
     for route in Route::all(config) {
-        let (data, started_s) = (config.data.clone(), unix_s());
-        thread::Builder::new().name("notify".into()).spawn(move || serve(&route, &data, started_s))?;
+        let (shore, data, started_s) = (Client::new(config), config.data.clone(), unix_s());
+        thread::Builder::new()
+            .name("notify".into())
+            .spawn(move || serve(&route, &shore, &data, started_s))?;
     }
     Ok(())
 }
@@ -74,13 +76,13 @@ pub fn unix_s() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
-fn serve(route: &Route, data: &Path, started_s: u64) {
+fn serve(route: &Route, shore: &Client, data: &Path, started_s: u64) {
     let file = data.join(format!("notify-{}.json", route.name));
     let mut saved = std::fs::read(&file).unwrap_or_default();
     let mut memory = serde_json::from_slice(&saved)
         .unwrap_or_else(|_| Memory { triggers: Triggers::since(started_s), queue: Queue::default() });
     loop {
-        if let Ok(StationStatus { status, fleet: Some(fleet), .. }) = Client::at(data).status() {
+        if let Ok(StationStatus { status, fleet: Some(fleet), .. }) = shore.status() {
             memory.queue.extend(memory.triggers.look(&fleet, &status.releases, Instant::now(), unix_s()));
         }
         // A full disk must not keep anyone from being woken, so this goes on whether or not it is saved.

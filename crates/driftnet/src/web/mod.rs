@@ -9,10 +9,7 @@ mod metrics;
 mod picture;
 
 use std::{
-    fs,
     net::{SocketAddr, TcpListener},
-    path::PathBuf,
-    sync::Arc,
     thread,
     time::Duration,
 };
@@ -32,12 +29,14 @@ use tokio::{sync::watch, task};
 
 pub use self::guard::Token;
 use self::picture::Picture;
-use crate::{Who, config::Config, control::Client, files};
+use crate::{Who, config::Config, control::Client, files, timed};
 
 /// In the data folder: the dashboard's address, with the token of this start.
 pub const LINK_FILE: &str = "dashboard.url";
 
 const REFRESH: Duration = Duration::from_secs(1);
+/// A station that takes longer to give its status does not answer.
+const STALE_AFTER: Duration = Duration::from_secs(5);
 const SCRIPT: &str = "text/javascript";
 const PAGE: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
@@ -64,23 +63,23 @@ struct Snapshot {
 
 #[derive(Clone)]
 struct Site {
-    data: Arc<PathBuf>,
+    station: Client,
     /// `None` while the station does not answer: old figures must not pass for new.
     latest: watch::Receiver<Option<Snapshot>>,
 }
 
-/// Serves on a thread of its own, for as long as the process lives.
-pub fn start(config: &Config, address: SocketAddr, dashboard: bool) -> Result<()> {
-    // An earlier start's token is void, whether or not this one succeeds.
-    let _ = fs::remove_file(config.data.join(LINK_FILE));
+/// Serves on a thread of its own, for as long as the process lives. Returns the dashboard's address, if it has one.
+pub fn start(config: &Config, address: SocketAddr, dashboard: bool) -> Result<Option<String>> {
     let listener = TcpListener::bind(address)
         .with_context(|| format!("cannot listen on {address}; change `listen` under [web]"))?;
     listener.set_nonblocking(true)?;
     let address = listener.local_addr()?;
     let (mut snapshots, token) = (Snapshots::new(config), dashboard.then(Token::random));
-    if let Some(token) = token {
-        let link = format!("http://{address}/#{token}\n");
-        files::replace_secret(&config.data.join(LINK_FILE), link.as_bytes())?;
+    let link = token.map(|token| format!("http://{address}/#{token}"));
+    if let Some(link) = link.clone() {
+        let file = config.data.join(LINK_FILE);
+        // `driftnet dashboard` does not need the file.
+        let _ = timed::briefly(move || files::replace_secret(&file, format!("{link}\n").as_bytes()));
     }
     let routes = snapshots.routes(token);
 
@@ -95,7 +94,7 @@ pub fn start(config: &Config, address: SocketAddr, dashboard: bool) -> Result<()
     let serve = move || runtime.block_on(connections::serve(listener, routes));
     thread::Builder::new().name("web".into()).spawn(serve)?;
     tracing::info!(event = "serving", address = %address);
-    Ok(())
+    Ok(link)
 }
 
 fn dashboard_routes() -> Router<Site> {
@@ -108,13 +107,13 @@ fn dashboard_routes() -> Router<Site> {
 
 /// What takes the snapshots, for the routes that serve them.
 pub struct Snapshots {
-    data: Arc<PathBuf>,
+    station: Client,
     latest: watch::Sender<Option<Snapshot>>,
 }
 
 impl Snapshots {
     pub fn new(config: &Config) -> Self {
-        Self { data: Arc::new(config.data.clone()), latest: watch::Sender::new(None) }
+        Self { station: Client::new(config), latest: watch::Sender::new(None) }
     }
 
     /// With no token there is no dashboard.
@@ -122,12 +121,12 @@ impl Snapshots {
         let routes =
             token.map(|_| dashboard_routes()).unwrap_or_default().route("/metrics", get(serve_metrics));
         let routes = routes.route_layer(middleware::from_fn_with_state(token, guard::guard));
-        routes.with_state(Site { data: self.data.clone(), latest: self.latest.subscribe() })
+        routes.with_state(Site { station: self.station.clone(), latest: self.latest.subscribe() })
     }
 
     pub fn refresh(&mut self) {
-        let Self { data, latest } = self;
-        latest.send_replace(Client::at(data).status().ok().map(|report| {
+        let Self { station, latest } = self;
+        latest.send_replace(station.with_patience(STALE_AFTER).status().ok().map(|report| {
             let picture = report.fleet.as_ref().map(|fleet| {
                 let picture = Picture::new(&report.status, fleet);
                 serde_json::to_vec(&picture).expect("a picture is plain data")
@@ -157,7 +156,7 @@ async fn serve_picture(State(site): State<Site>) -> impl IntoResponse {
 async fn obey(State(site): State<Site>, headers: HeaderMap, Json(order): Json<Order>) -> impl IntoResponse {
     let name = headers.get("driftnet-operator").map(|name| String::from_utf8_lossy(name.as_bytes()));
     let who = Who::on_the_dashboard(&name.unwrap_or_default());
-    let obeyed = task::spawn_blocking(move || Client::at(&site.data).order_as(order, who)).await;
+    let obeyed = task::spawn_blocking(move || site.station.order_as(order, who)).await;
     let obeyed = obeyed.expect("a panic ends the daemon");
     obeyed.map(|_| StatusCode::NO_CONTENT).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }

@@ -11,6 +11,7 @@ mod a_replay_diverts_no_frames;
 mod a_stuck_boat_tries_again;
 mod a_thief_cannot_block_recovery;
 mod bad_input_loses_nothing;
+mod commands_need_no_data_disk;
 mod detector_takes_part;
 mod doctor_finds_what_is_wrong;
 mod keys_are_never_published;
