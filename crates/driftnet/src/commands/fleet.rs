@@ -16,7 +16,7 @@ use driftnet_release::{
 use driftnet_store::{RealDisk, Store};
 use serde_json::json;
 
-use super::{Format, carry, terminal::busy};
+use super::{Format, carry, new_model::NewModel, terminal::busy};
 use crate::{
     BundleWriter, config,
     data::Data,
@@ -43,8 +43,8 @@ pub struct NewFleet {
 
 impl NewFleet {
     pub fn run(self, format: Format) -> Result<()> {
-        let model = super::open_new_model(&self.model)?;
-        let factory = busy("Reading the model", || Index::of(&model, &Direct))?.model();
+        let model = NewModel::open(&self.model)?;
+        let factory = busy("Reading the model", || Index::of(&model.files, &Direct))?.model();
         let [root, release, rollout, frame] = [(); 4].map(|()| random_seed());
         let (root, release, rollout) =
             (Secret::from_seed(root), Secret::from_seed(release), Secret::from_seed(rollout));
@@ -59,7 +59,8 @@ impl NewFleet {
 
         let folder = DraftFolder::new(&self.fleet)?;
         let disk = RealDisk::new(folder.path().join(FACTORY));
-        busy("Copying the model", || Store::provision(&disk, &trust, &model))?;
+        busy("Copying the model", || Store::provision(&disk, &trust, &model.files))?;
+        model.ensure_unchanged(factory)?;
         identity::write_key(folder.path(), &root)?;
         identity::write_key(folder.path(), &release)?;
         identity::write_key(folder.path(), &rollout)?;

@@ -5,6 +5,7 @@ mod backup;
 mod carry;
 mod enrol;
 mod fleet;
+mod new_model;
 mod notify;
 mod publish;
 mod retry;
@@ -21,15 +22,15 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use driftnet_store::ModelFiles;
 
-use self::terminal::{Format, busy, say};
+use self::terminal::{Format, say};
 use crate::{
     config::{self, Config},
     daemon::{self, Role},
-    owner, secrets,
+    owner,
     supervisor::Supervise,
 };
 
@@ -165,16 +166,6 @@ fn complete(shell: clap_complete::Shell) -> Result<()> {
 fn open_model(path: &Path) -> Result<ModelFiles> {
     ModelFiles::open(path)
         .with_context(|| format!("cannot read {}; name the model's file or folder", path.display()))
-}
-
-/// For a model that is to go to every boat.
-fn open_new_model(path: &Path) -> Result<ModelFiles> {
-    let model = open_model(path)?;
-    let found = busy("Looking for keys", || secrets::find(&model));
-    if let Some((file, secret)) = found.with_context(|| format!("cannot read {}", path.display()))? {
-        bail!("{file} holds {secret}, which every boat would get; take it out of {}", path.display());
-    }
-    Ok(model)
 }
 
 fn list(items: impl IntoIterator<Item = impl Display>) -> String {

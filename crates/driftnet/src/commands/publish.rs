@@ -11,7 +11,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use driftnet_node::Ledger;
-use driftnet_release::{Description, Manifest, Release, Version, pack};
+use driftnet_release::{
+    Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, Verified, Version, pack,
+};
 use driftnet_shore::Entry;
 use driftnet_store::{ModelFiles, version_folder};
 use serde::Serialize;
@@ -19,9 +21,10 @@ use serde::Serialize;
 use super::{
     Format, StationArgs,
     carry::{self, Destination},
-    open_model, open_new_model,
+    new_model::NewModel,
+    open_model,
     review::{self, Listing},
-    terminal::bar,
+    terminal::{bar, busy},
 };
 use crate::{BundleWriter, control::Client, forecast::Forecast, identity};
 
@@ -79,13 +82,13 @@ impl Publish {
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, self.base.map(Version))?;
-        let model = open_new_model(&self.model)?;
+        let model = NewModel::open(&self.model)?;
 
         let base_model = match &self.base_model {
             Some(path) => open_model(path)?,
             None => wait_for_build(&station, &config.data, base)?,
         };
-        let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model);
+        let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
         unparsed.iter().for_each(|file| eprintln!("Warning: {file}."));
         let radio = config.radio.nominal();
         let progress = bar("Packing", 0);
@@ -93,12 +96,15 @@ impl Publish {
             progress.set_length(total);
             progress.set_position(done);
         };
-        let packed = pack(base, &base_model, &model, &hints, |len| driftnet_node::cut(radio.kind, len), show)
-            .with_context(|| format!("cannot make a delta from version {}", base.version))?;
+        let packed =
+            pack(base, &base_model, &model.files, &hints, |len| driftnet_node::cut(radio.kind, len), show)
+                .with_context(|| format!("cannot make a delta from version {}", base.version))?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio, &audit);
         forecast.warn_if_slow();
-        let files = Listing::new(&base_model, &model).context("cannot compare the model with its base")?;
+        let files =
+            Listing::new(&base_model, &model.files).context("cannot compare the model with its base")?;
         let concerns = review::concerns(&ledger, version, packed.model, &files);
+        model.ensure_unchanged(packed.model)?;
         let preview = Preview { forecast, description: description.clone(), files };
         if key.is_some() {
             eprintln!("{preview}");
@@ -117,6 +123,15 @@ impl Publish {
             description,
         };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
+        let release = record.content.release().expect("a manifest was signed");
+        busy("Trying the delta", || try_out(release, &packed.chunks, base, &base_model)).with_context(
+            || {
+                format!(
+                    "version {} changed while it was being read, so nothing was published; try again",
+                    base.version
+                )
+            },
+        )?;
 
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
@@ -135,6 +150,23 @@ impl Publish {
             station.status()?.fleet.context("only shore can publish; name its config with --config")?;
         Ok((station.outline()?, fleet.audit))
     }
+}
+
+/// Builds the release as a boat will. Packing checks the base only the first time that it reads it.
+fn try_out(
+    release: &Release,
+    chunks: &[Verified<Chunk>],
+    base: &Release,
+    base_model: &ModelFiles,
+) -> Result<()> {
+    const UNSOUND: &str = "the delta does not give the model";
+    let index = Index::of(base_model, &Direct)?;
+    ensure!(index.model() == base.model, UNSOUND);
+    let fetch = |number| chunks.get(usize::from(number)).cloned();
+    let mut patch = Patch::open(release, &index, fetch, &Direct).context(UNSOUND)?;
+    (0..release.layout(Part::Model).chunks())
+        .try_for_each(|number| patch.block(number, |range| base_model.read(range).ok()).map(drop))
+        .context(UNSOUND)
 }
 
 fn wait_for_build(station: &Client, data: &Path, base: &Release) -> Result<ModelFiles> {

@@ -18,6 +18,7 @@ mod keys_are_never_published;
 mod keys_change_at_sea;
 mod last_words_are_kept;
 mod later_formats_are_ignored;
+mod only_a_model_that_kept_still_is_signed;
 mod publishing_tells_the_cost_first;
 mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;
