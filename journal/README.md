@@ -12,5 +12,5 @@ The earlier entries also use names that have since changed: [the old words](word
 | **Rollouts** | [the reports' way home](17-the-way-home.md) · [the verdict](18-the-verdict.md) · [shore alone](19-shore-alone.md) · [musters and shouts](34-musters-and-shouts.md) · [a quorum](44-a-quorum.md) · [silence, restarts and doubt](50-silence-restarts-and-doubt.md) · [alerts, and lies about reports](51-alerts-and-lies-about-reports.md) |
 | **Trouble** | [rare chunks and stale islands](25-starvation-and-islands.md) · [boats far behind](65-boats-far-behind.md) · [wrong symbols](26-wrong-symbols.md) · [liars](27-liars.md) · [fifty captured boats](41-noise.md) · [the floor under noise](42-the-floor-under-noise.md) · [what their words achieve](43-deceit.md) · [records under attack](52-records-under-attack.md) · [bounds on hearsay](53-bounds-on-hearsay.md) · [every bug, and how it was found](bugs.md) · [a search for attacks](63-a-search-for-attacks.md) · [signed talk again](68-signed-talk-again.md) |
 | **Shape** | [the reshaping](54-the-reshaping.md) · [one egress](55-one-egress.md) |
-| **Measuring** | [the simulator](07-the-simulator.md) · [what a run costs](57-what-a-run-costs.md) · [the rig](10-the-rig.md) · [real processes](15-real-processes.md) · [many machines](37-many-machines.md) · [what real processes lost](47-what-real-processes-lost.md) · [peers and sweeps](16-peers-and-sweeps.md) · [networks that we did not write](38-foreign-networks.md) · [the swarm](24-the-swarm.md) · [a wider swarm](64-a-wider-swarm.md) · [settled, strictly](33-strictly-settled.md) · [backlogs](45-backlogs.md) · [drawn fleets and the yardstick](56-fleets-and-the-yardstick.md) |
+| **Measuring** | [every run of the independent checks](checks.md) · [the simulator](07-the-simulator.md) · [what a run costs](57-what-a-run-costs.md) · [the rig](10-the-rig.md) · [real processes](15-real-processes.md) · [many machines](37-many-machines.md) · [what real processes lost](47-what-real-processes-lost.md) · [peers and sweeps](16-peers-and-sweeps.md) · [networks that we did not write](38-foreign-networks.md) · [the swarm](24-the-swarm.md) · [a wider swarm](64-a-wider-swarm.md) · [settled, strictly](33-strictly-settled.md) · [backlogs](45-backlogs.md) · [drawn fleets and the yardstick](56-fleets-and-the-yardstick.md) |
 | **Using it** | [the daemon](09-the-daemon.md) · [the dashboard](29-the-dashboard.md) · [the doctor](30-the-doctor.md) · [the cap](31-the-cap.md) · [the package](32-the-package.md) · [the drill](36-the-drill.md) · [running unattended](60-running-unattended.md) · [pipelines and forecasts](61-pipelines-and-forecasts.md) · [the fleet as a pipe](70-the-fleet-as-a-pipe.md) · [libraries](libraries.md) |

@@ -1,0 +1,308 @@
+"""What a command confirms or refuses, and what the audit log says of it."""
+
+import math
+
+from record import SECOND_UNWRITABLE, SLACK, UNSYNCED, UNWRITABLE
+
+from . import excuses
+from .registry import check
+
+
+def effect_is_shown(r, c, v):
+    """Whether this view has the effect of this command, or None if it cannot tell."""
+    release = v.releases.get(c.version)
+    if c.verb == "publish":
+        if v.via != "status" or not release:
+            return False if v.via == "status" else None
+        spoilt = any(f.file.startswith(f"chunks/{c.version}-") for f in r.faults(c.at, ["corrupt"], 0, v.end))
+        return (
+            spoilt
+            or release["rolled_back"]
+            or r.is_too_old(c.version, v.end)
+            or release["held_bytes"] == release["delta_bytes"]
+        )
+    if c.verb == "rollback":
+        return release["rolled_back"] if release else None
+    if c.verb == "stage":
+        return (
+            bool(release) and (release["rolled_back"] or release["staged_percent"] >= c.out["percent"] - 0.01)
+            if release or v.via == "status"
+            else None
+        )
+    if c.verb == "import" and hasattr(c, "carried") and not r.faults(c.source, ["down"], c.t - 60, c.t):
+        return all(v.releases[x]["rolled_back"] for x in c.carried if x in v.releases)
+    if c.verb == "pause" and v.fleet and (v.fleet["rollout"] or {}).get("version") == c.version:
+        undone = any(d.end > c.t and d.t < v.end for d in r.orders("resume", "begin", "promote"))
+        return None if undone else v.fleet["rollout"]["paused"]
+
+
+@check(6, 8, 57, 58, 71, 72)
+def what_a_command_confirmed_stays(r):
+    for c in [c for c in r.orders("publish", "rollback", "stage", "import", "pause") if c.rc == 0]:
+        misses = [v for v in r.views[c.at] if v.t > c.end and effect_is_shown(r, c, v) is False]
+        # It is honest to answer from an old disk while saying that it has not caught up.
+        misses = [(v, why_missing(r, c, v)) for v in misses if v.sure or r.on_disk(c.at, c.end, v.end)]
+        v, excuse = min(misses, key=lambda miss: bool(miss[1]), default=(None, None))
+        yield not v, v and f"{r.said(c)} exited 0, and its {v.via} lacked that at {r.when(v.t)}", excuse
+
+
+def why_missing(r, c, v):
+    if r.on_disk(c.at, c.end, v.end):
+        return None
+    if c.at == "shore":
+        return excuses.shore_forgot(r, c.end, v.end)
+    lacking = [
+        x for x in getattr(c, "carried", [c.version]) if x in v.releases and not v.releases[x]["rolled_back"]
+    ]
+    return excuses.forgot_rollback(r, c.at, lacking[0], [c.end], v.end)
+
+
+@check(57, 60, 66)
+def an_order_that_is_synced_nowhere_says_so_and_is_in_force(r):
+    for c in r.orders(
+        "publish", "rollback", "stage", "import", "pause", "resume", "begin", "promote", "retry"
+    ):
+        failing = lambda kinds: r.faults(c.at, kinds, c.t, c.end)
+        throughout = lambda kind: any(f.t < c.t - SLACK and f.end > c.end for f in failing([kind]))
+        if c.rc == UNSYNCED:
+            needless = not failing(UNWRITABLE) or c.verb == "rollback" and not failing(SECOND_UNWRITABLE)
+            yield (
+                not needless or r.died_under(c),
+                f"{r.said(c)} exited {c.rc}, though it could have been synced",
+            )
+            until = min([f.t for f in r.faults(c.at, ["down"], c.end, math.inf)], default=math.inf)
+            later = [v for v in r.views[c.at] if c.end < v.t and v.end < until]
+            lacking = [
+                v for v in later if c.verb in ("rollback", "pause") and effect_is_shown(r, c, v) is False
+            ]
+            yield not lacking, f"{r.said(c)} exited {c.rc}, and was not in force"
+        elif (
+            c.rc == 0 and c.verb == "rollback" and throughout("read_only") and throughout("second_read_only")
+        ):
+            known = any(t < c.t and r.survives(c.at, t, math.inf) for t in r.saw_rollbacks(c.at)[c.version])
+            yield known, f"{r.said(c)} exited 0, and neither place could be written"
+
+
+@check(6, 63, 77, 88)
+def a_restored_shore_holds_its_answers(r):
+    for swap in [swap for swap in r.all("disk", "shore") if swap.how == "restored"]:
+        cuts = [f.end for f in r.faults(None, ["cut"], swap.t, swap.t) if f.island == ["shore"]]
+        cuts = [
+            end
+            for end in cuts
+            if len({tuple(f.island) for f in r.faults(None, ["cut"], swap.t, end)} - {()}) == 1
+        ]
+        imports = [c.t for c in r.orders("import") if c.at == "shore" and c.end > swap.t]
+        alone = min([max(cuts, default=swap.t), *imports])
+        for c in r.orders("wait", "publish", "export"):
+            if c.at == "shore" and swap.t < c.t and c.end < alone:
+                # A rollback is final, so to tell of one is always true.
+                yield c.rc != 0, f"{r.said(c)} exited 0, before the restored shore had met a boat"
+        for a in [a for a in r.audited("staged") if a.by == "shore" and a.t > swap.t + SLACK]:
+            ordered = any(c.end > swap.t and c.t < a.t for c in r.orders("resume", "begin", "promote"))
+            yield (
+                ordered,
+                f"shore was restored at {r.when(swap.t)}, and staged {a.version} unbidden at {r.when(a.t)}",
+            )
+
+
+ACTIONS = dict(
+    publish="published",
+    stage="staged",
+    promote="staged",
+    rollback="rolled_back",
+    retry="retried",
+    begin="began",
+    pause="paused",
+    resume="resumed",
+)
+
+
+@check(8, 58, 80, 99)
+def every_confirmed_order_is_in_the_audit_log(r):
+    for c in [c for c in r.orders(*ACTIONS) if c.at == "shore" and c.rc in (0, 3, 4, 5)]:
+        entries = r.audited(ACTIONS[c.verb], c.version)
+        # An order that changed nothing need not be entered again.
+        keys = {a.key for a in entries if a.who == c.who} or {
+            a.key for a in entries if a.t < c.end + 2 * SLACK
+        }
+        later = [v for v in r.views["shore"] if v.via == "status" and v.t > c.end]
+        lacking = sorted(
+            [v for v in later if not keys & set(v.fleet["audit"]) and len(v.fleet["audit"]) < 500],
+            key=lambda v: not r.survives("shore", c.end, v.t),
+        )
+        v = lacking and lacking[0]
+        written = min([a.t for a in entries if a.key in keys] + [c.end])
+        yield (
+            not v,
+            v and f"{r.said(c)} exited {c.rc}, and the audit log lacked it at {r.when(v.t)}",
+            v and not r.on_disk("shore", written, v.t) and excuses.shore_forgot(r, written, v.t),
+        )
+
+
+@check(100)
+def the_audit_log_only_grows(r):
+    views = [v for v in r.views["shore"] if v.via == "status"]
+    for a, b in zip(views, views[1:]):
+        if a.end < b.t and r.on_disk("shore", a.t, b.end) and len(b.fleet["audit"]) < 500:
+            lost = [
+                r.entries[key] for key in a.fleet["audit"] if key not in b.fleet["audit"] and key in r.entries
+            ]
+            text = f"between {r.when(a.t)} and {r.when(b.t)} it lost {[(x.serial, x.action, x.version) for x in lost]}"
+            unsaved = lost and all(excuses.shore_forgot(r, x.t, b.t) for x in lost)
+            yield not lost, text, unsaved and excuses.SHORE_FORGOT
+
+
+@check(66, 99, 100)
+def the_audit_log_tells_who_did_it(r):
+    for a in r.audit:
+        if a.who:
+            c = r.by_name.get(a.who)
+            fits = (
+                c
+                and c.t < a.t + SLACK
+                and (
+                    c.verb == "import"
+                    or (c.version == a.version and a.action in (ACTIONS.get(c.verb), "ended", "promoted"))
+                )
+            )
+            yield (
+                bool(fits),
+                f"entry {a.serial} says that {a.who} {a.action} {a.version}, who gave {c and r.said(c)}",
+            )
+        elif a.by == "operator":
+            yield (
+                False,
+                f"entry {a.serial}, at {r.when(a.t)}, says that the operator {a.action} {a.version}, and has no name",
+            )
+        elif a.action == "rolled_back" and a.by == "elsewhere":
+            elsewhere = any(c.at != "shore" and c.t < a.t for c in r.orders("rollback", version=a.version))
+            yield (
+                elsewhere,
+                f"at {r.when(a.t)} shore said that another station had rolled back {a.version}, and none had",
+            )
+
+
+@check(97, 100)
+def a_stage_in_the_audit_log_was_made(r):
+    views = [v for v in r.views["shore"] if v.via == "status"]
+    for a in [a for a in r.audited("staged") if a.key]:
+        # The entry is saved just before the stage, and a rotation may drop a stage.
+        shown = [
+            v
+            for v in views
+            if a.key in v.fleet["audit"] and v.t > a.t + SLACK and not r.faults("shore", ["hung"], a.t, v.end)
+        ]
+        false = [
+            v
+            for v in shown[:3]
+            if a.version in v.releases
+            and not v.releases[a.version]["rolled_back"]
+            and v.releases[a.version]["staged_percent"] < a.detail["percent"]
+        ]
+        yield (
+            not false,
+            false
+            and f"at {r.when(false[0].t)} the audit log said that {a.version} was staged to {a.detail['percent']}%, and it was not",
+        )
+
+
+@check(1, 4, 97)
+def no_running_station_is_said_to_be_down(r):
+    for at in r.stations:
+        for start in r.all("start", at):
+            until = min(
+                [
+                    e.t
+                    for e in r.faults(at, ["down"], start.t + 1, math.inf) + r.all("exit", at)
+                    if e.t > start.t
+                ]
+                + [math.inf]
+            )
+            said = [
+                c
+                for c in r.all("command", at)
+                if c.rc == 1
+                and "is not running" in c.err[-200:]
+                and "--timeout" not in c.args
+                and c.end < until - SLACK
+            ]
+            said = [
+                c for c in said if c.t > start.t and r.time_without(at, ["paused", "hung"], start.t, c.t) > 3
+            ]
+            disk = [f.what for f in r.faults(at, UNWRITABLE, start.t, start.t)]
+            yield (
+                not said,
+                said
+                and f"{at} started at {r.when(start.t)} (disk: {disk}), and {r.said(said[0])} said that it was not running",
+            )
+
+
+def is_new_again(r, t):
+    """A shore with both places blank cannot tell that it is not a new fleet's, until it has met a boat."""
+    swaps = [swap for swap in r.all("disk", "shore") if swap.t < t][-1:]
+    met = any(v.sure and swaps[0].t < v.t and v.end < t for v in r.views["shore"] if swaps)
+    return swaps and swaps[0].how == "blank" and not met and excuses.shore_forgot(r, swaps[0].t - 20, t)
+
+
+@check(60, 63, 64, 67, 102)
+def refusals_are_real(r):
+    for c in r.commands:
+        if hasattr(c, "forbidden"):
+            yield c.rc != 0, f"{r.said(c)} was accepted: {c.forbidden}", c.rc == 0 and is_new_again(r, c.end)
+        if r.was_refused(c):
+            done = [a for a in r.audit if a.who == c.who]
+            yield (
+                not done,
+                done
+                and f"{r.said(c)} failed with {c.err.strip()!r}, yet it {done[0].action} at {r.when(done[0].t)}",
+            )
+
+
+@check(61, 62, 79)
+def commands_answer_in_time_and_in_form(r):
+    for c in r.all("command"):
+        allowed = 40 + int((r.option(c, "--timeout") or "0s")[:-1])
+        took = r.time_without(c.at, ["down", "paused", "hung"], c.t, c.end)
+        yield took < allowed, f"{r.said(c)} had no answer for {took:.0f} s: {c.err.strip()[-150:]!r}"
+        if c.rc >= 0:
+            formed = (
+                isinstance(c.out, dict) if c.rc in (0, 3, 4, 5) else c.rc in (1, UNSYNCED) and c.err.strip()
+            )
+            yield bool(formed), f"{r.said(c)} exited {c.rc} with {str(c.out)[:80]!r} and {c.err[-200:]!r}"
+        if c.args[0] == "restore":
+            yield c.rc == 0, f"{r.said(c)} could not restore a backup that was confirmed: {c.err}"
+
+
+@check(77, 78)
+def waiting_ends_with_the_true_exit_code(r):
+    for c in [c for c in r.orders("wait", "begin") if "--timeout" in c.args and c.rc >= 0]:
+        seen = [t for t in r.saw_rollbacks("shore").get(c.version, []) if t < c.t]
+        newer = any(
+            d.t < c.end and d is not c and (d.version != c.version or d.verb == "begin")
+            for d in r.orders("begin", "stage")
+            if d.version >= c.version
+        )
+        begun = [d for d in r.orders("begin", version=c.version) if d.rc == 0 and d.end < c.t] or [
+            a for a in r.audit if a.who == c.who
+        ]
+        true = {
+            0: any(a.detail == "complete" and a.t < c.end + SLACK for a in r.audited("ended", c.version))
+            and not seen
+            and c.version not in r.sick,
+            3: r.forbidden[c.version] < c.end,
+            4: c.end - c.t > int(r.option(c, "--timeout")[:-1]) - SLACK,
+            5: newer,
+            UNSYNCED: r.faults("shore", UNWRITABLE, c.t, c.end),
+            1: not begun
+            or bool(
+                r.faults("shore", ["down"], c.t - 3, c.t)
+                or [e for e in r.all("exit", "shore") if abs(e.t - c.t) < 3]
+            ),  # Once it is waiting, a restart must not end that.
+        }.get(c.rc)
+        ordered = min([d.t for d in r.orders("begin", version=c.version)] + [c.t])
+        yield (
+            bool(true),
+            f"{r.said(c)} exited {c.rc}: {(c.out['text'] if isinstance(c.out, dict) else c.err.strip()[-200:])!r}",
+            c.rc == 1 and excuses.shore_forgot(r, ordered, c.end),
+        )

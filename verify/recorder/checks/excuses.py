@@ -1,0 +1,43 @@
+"""The only causes that excuse a broken promise: those that no design can avoid. They are counted and shown all the same.
+
+Each function returns its excuse if that applies, and something false if not."""
+
+from record import UNWRITABLE
+
+BOAT_FORGOT = "a boat lost both places, or could write to neither, and was alone"
+SHORE_FORGOT = "shore lost both places, or could write to neither"
+NO_MODEL = "no sound model was left that the detector could be given"
+BY_AIR = "the model was gone from the disk, and had to come by air"
+
+
+def shore_forgot(r, written, t):
+    return not r.survives("shore", written, t) and SHORE_FORGOT
+
+
+def forgot_rollback(r, at, version, times, t, has_radio=True):
+    """`times` are those at which the station was seen to know of it."""
+    if any(r.survives(at, known, t) for known in times):
+        return None
+    if has_radio and r.could_have_been_told(at, version, t):
+        return None
+    return SHORE_FORGOT if at == "shore" else BOAT_FORGOT
+
+
+def no_model(r, boat, since, until):
+    """The detector refuses all, `current` cannot move and nothing else can name a model, or the disk has none."""
+    refuses = r.detector_faults(boat, ["activate"], since, until)
+    stuck = r.faults(boat, ["read_only", "hung"], since, until) and not r.has_activate_folder(boat)
+    return (refuses or stuck or r.is_empty(boat, until)) and NO_MODEL
+
+
+def by_air(r, boat, version, times, load):
+    """Why a boat stepped back from a version that it had activated at `times`. A corrupt model is no reason if the
+    disk can be written and still has all the deltas that it is made of."""
+    if not any(r.on_disk(boat, t, load.t) for t in times):
+        return BY_AIR
+    damage = [f.file for f in r.faults(boat, ["corrupt"], 0, load.t)]
+    stuck = r.faults(boat, UNWRITABLE, load.began - 25, load.t)
+    damaged = any(
+        file.startswith(f"versions/{version}-") and ("stray" not in file or stuck) for file in damage
+    )
+    return damaged and (stuck or not r.can_rebuild(boat, version, load.began)) and BY_AIR

@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""Shows that each check passes a sound record and fails a falsified one, and that the excuses reach no further than
+they should. The sample is a control run, with nine in ten of its polls left out."""
+
+import re
+import unittest
+from pathlib import Path
+
+from checks import CHECKS, excuses, running, violations
+from doctor import Forgery, breaches, is_caught
+from run import read
+
+HERE = Path(__file__).resolve().parent
+SAMPLE = read(HERE / "sample.jsonl.xz")
+
+
+class Checks(unittest.TestCase):
+    def test_a_sound_record_passes(self):
+        self.assertEqual([(name, broken) for name, _, _, broken in violations(SAMPLE) if broken], [])
+
+    def test_each_can_fail(self):
+        self.assertEqual([check.__name__ for check, _ in CHECKS if not is_caught(check, SAMPLE)], [])
+
+    def test_the_list_of_promises_names_each_beside_its_promises(self):
+        rows = dict(re.findall(r"^\| (\d+) \|(.*)$", (HERE.parent / "promises.md").read_text(), re.M))
+        for check, promises in CHECKS:
+            for number in promises:
+                self.assertIn(f"`{check.__name__}`", rows[str(number)], number)
+
+
+class ForgottenRollback(unittest.TestCase):
+    """A boat comes back with another disk, and loads a version whose rollback it had seen."""
+
+    def breaches(self, places, alone):
+        forgery = Forgery(SAMPLE)
+        load, end = forgery.loads(forgery.sick)[-1], forgery.end
+        forgery.add("fault", end + 1, what="cut", at=None, island=[load["at"]] * alone, end=end + 60)
+        for kind in places:
+            forgery.add(kind, end + 2, at=load["at"], taken=0, how="old")
+        forgery.add("start", end + 3, at=load["at"])
+        forgery.again(load, end + 25)
+        return breaches(running.a_rolled_back_version_never_runs_again, forgery.events)
+
+    def test_it_is_excused_if_it_lost_both_places_and_is_alone(self):
+        self.assertEqual(self.breaches(["disk", "second_disk"], alone=True), 0, excuses.BOAT_FORGOT)
+
+    def test_not_with_a_neighbour_in_range(self):
+        self.assertEqual(self.breaches(["disk", "second_disk"], alone=False), 1)
+
+    def test_nor_if_either_place_was_spared(self):
+        self.assertEqual(self.breaches(["disk"], alone=True), 1)
+        self.assertEqual(self.breaches(["second_disk"], alone=True), 1)
+
+
+if __name__ == "__main__":
+    unittest.main()
