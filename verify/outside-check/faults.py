@@ -25,6 +25,7 @@ class Faults:
     def __init__(self, fleet, seed):
         self.fleet = fleet
         self.dice, self.aim_dice = random.Random(f"{seed} faults"), random.Random(f"{seed} aims")
+        self.place_dice = random.Random(f"{seed} places")
         self.corrupted, self.recalled, self.wrecks = set(), set(), 0
         self.spared = set()
 
@@ -137,11 +138,14 @@ class Faults:
 
 
 class OldDiskFaults(Faults):
-    """The same, and boats get old disks. A boat's first is a blank one."""
+    """The same, and boats get old disks, in either place or both. A boat's first is a blank one."""
 
     def tamper(self, station, dice):
         if dice.random() < 0.3:
-            station.restore(dice.randrange(len(station.snapshots)))
+            places = self.place_dice.choice([["data"], ["data", "second"]])
+            station.restore(dice.randrange(len(station.snapshots)), places)
+        elif self.place_dice.random() < 0.2:
+            station.restore(self.place_dice.randrange(len(station.snapshots)), ["second"])
         super().tamper(station, dice)
         if dice.random() < 0.5:
             station.snapshot()

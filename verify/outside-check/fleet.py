@@ -64,6 +64,7 @@ class Station:
     def __init__(self, fleet, name, role, place, captured=False):
         self.fleet, self.name, self.role, self.place = fleet, name, role, place
         self.config, self.data = fleet.folder / name / "driftnet.toml", fleet.folder / name / "data"
+        self.second = self.data.with_name("second")
         self.process = self.reader = None
         # Held by whichever fault has this station.
         self.busy = threading.Lock()
@@ -152,9 +153,9 @@ class Station:
 
     def command(self, what, arguments, **meaning):
         """The same, on record: once before it can have any effect, and once with its answer."""
-        self.note("ask", command=what, arguments=list(map(str, arguments)), **meaning)
+        asked = self.note("ask", command=what, arguments=list(map(str, arguments)), **meaning)
         ok, answer = self.run(*arguments)
-        self.note("answer", command=what, ok=ok, answer=answer, **meaning)
+        self.note("answer", command=what, ok=ok, answer=answer, asked=asked["t"], **meaning)
         return ok
 
     def look(self, what="current"):
@@ -172,12 +173,18 @@ class Station:
 
     def snapshot(self):
         copy = self.data.with_name(f"snapshot-{len(self.snapshots)}")
-        subprocess.run(["cp", "-a", self.data, copy], check=True)
+        copy.mkdir()
+        subprocess.run(["cp", "-a", *filter(Path.exists, [self.data, self.second]), copy], check=True)
         self.note("snapshot", number=len(self.snapshots))
         self.snapshots.append(copy)
 
-    def restore(self, number):
+    def restore(self, number, places):
+        """The first snapshot has no second place."""
         with self.disk:
-            self.data.rename(self.data.with_name(f"discarded-{time.time()}"))
-            subprocess.run(["cp", "-a", self.snapshots[number], self.data], check=True)
-            self.note("restore", number=number)
+            for place in places:
+                folder, old = self.data.with_name(place), self.snapshots[number] / place
+                if folder.exists():
+                    folder.rename(folder.with_name(f"discarded-{place}-{time.time()}"))
+                if old.exists():
+                    subprocess.run(["cp", "-a", old, folder], check=True)
+            self.note("restore" if "data" in places else "restore_second", number=number, places=places)

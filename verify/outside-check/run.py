@@ -59,6 +59,7 @@ def play(options, folder):
     record.add("sea", "work", name=options.work, boats=options.boats, **settings)
     models = Models(folder, record, options.seed)
     fleet = Fleet(options.binary.resolve(), folder, record, relay, options, models.make(1))
+    record.add("sea", "grid", in_range=relay.in_range)
     tap = Tap(record, folder / "fleet")
     relay.taps = {station.name: tap for station in fleet.stations}
     for boat in fleet.captured:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import wire
 from promises import boats, shore
+from promises.story import Story
 
 
 def parse(story):
@@ -67,6 +68,81 @@ class WholeModel(unittest.TestCase):
         self.flags(f"{repaired}; 36 current", [36])
         self.flags(f"{repaired}; 30.1 called 1; 30.2 current", [30.2])
         self.flags(f"{repaired}; 30.1 kill; 40 current; 50 start; 51 current; 56 current", [56])
+
+
+def told(story, **more):
+    """A whole record. Each line is a boat's unless `more`, by its time, says otherwise."""
+    lines = parse(f"0 work; {story}")
+    lines = [{"station": "boat", "model": f"m{it['version']}", "file": "weights", **it} for it in lines]
+    lines = [{**it, **more.get(f"at{it['t']:.0f}", {})} for it in lines]
+    models = [
+        {"t": 0, "station": "shore", "what": "model", "version": it, "model": f"m{it}"} for it in (1, 2, 3)
+    ]
+    grid = {"t": 0, "station": "sea", "what": "grid", "in_range": {"boat": ["other"]}}
+    return Story([*lines, *models, grid])
+
+
+def flagged(check, story):
+    return sorted({line["t"] for lines in story.disks("boat") for line, _ in check(story, lines)})
+
+
+class ThirtySeconds(unittest.TestCase):
+    ROLLED_BACK = "0 start; 1 answered 3; 10 heard_rollback 3"
+
+    def flags(self, story, times):
+        self.assertEqual(flagged(boats.a_revert_takes_30_seconds_at_most, told(story)), times)
+
+    def test_they_do_not_begin_again_at_a_start(self):
+        self.flags(f"{self.ROLLED_BACK}; 35 kill; 36 start; 40 current 3; 42 current 3", [42])
+
+    def test_they_leave_out_the_time_that_the_boat_is_dead_or_paused(self):
+        self.flags(f"{self.ROLLED_BACK}; 20 kill; 90 start; 95 pause; 200 resume; 214 current 3", [])
+
+
+class Corruption(unittest.TestCase):
+    CORRUPT = "0 start; 1 activated 2; 2 activated 3; 9 kill; 10 rot 3; 11 start"
+
+    def test_it_excuses_a_step_back_only_until_the_repair(self):
+        story = told(f"{self.CORRUPT}; 12 called 2; 20 built 3; 21 activated 3; 510 called 2")
+        self.assertEqual(flagged(boats.a_boat_never_goes_below_its_last_known_good, story), [510])
+
+    def test_a_corrupt_model_stays_current_for_30_seconds_at_most(self):
+        corrupt = {"model": "corrupt", "folder": "3-x"}
+        story = told(f"{self.CORRUPT}; 40 current; 42 current", at40=corrupt, at42=corrupt)
+        self.assertEqual(flagged(boats.there_is_always_a_whole_model, story), [42])
+
+
+class OldDisks(unittest.TestCase):
+    STORY = "1 snapshot; 2 start; 10 heard_rollback 3; 20 kill; 21 restore; 22 start; 23 called 3"
+    BOTH = {"at1": {"number": 0}, "at21": {"number": 0, "places": ["data", "second"]}}
+    DATA = {"at1": {"number": 0}, "at21": {"number": 0, "places": ["data"]}}
+    OTHER = {"station": "other"}
+
+    def test_the_second_place_remembers(self):
+        check = boats.a_rolled_back_version_never_runs_again
+        self.assertEqual(flagged(check, told(self.STORY, **self.DATA)), [23])
+        self.assertEqual(flagged(check, told(self.STORY, **self.BOTH)), [])
+
+    def test_the_loss_of_both_places_excuses_only_a_boat_that_is_alone(self):
+        check = boats.a_boat_that_lost_both_places_asks_its_neighbours
+        story = f"{self.STORY}; 3 start; 11 heard_rollback 3"
+        more = {**self.BOTH, "at3": self.OTHER, "at11": self.OTHER}
+        self.assertEqual(flagged(check, told(story, **more)), [23])
+        self.assertEqual(flagged(check, told(f"{story}; 15 pause", **more, at15=self.OTHER)), [])
+        cut = {"station": "sea", "cut_off": ["boat"]}
+        self.assertEqual(flagged(check, told(f"{story}; 15 partition", **more, at15=cut)), [])
+
+
+class SoundCommands(unittest.TestCase):
+    def flags(self, story, answer, times):
+        story = told(story, at50={"command": "hold", "asked": 49, "answer": "", **answer})
+        self.assertEqual(flagged(shore.a_sound_command_is_carried_out_in_time, story), times)
+
+    def test_a_station_that_is_running_must_not_refuse_or_hang(self):
+        self.flags("1 start; 50 answer", {}, [])
+        self.flags("1 start; 50 answer", {"ok": False}, [50])
+        self.flags("1 start; 50 answer", {"asked": 5}, [50])
+        self.flags("1 start; 49 kill; 50 answer", {"ok": False}, [])
 
 
 class TryingAgain(unittest.TestCase):
@@ -139,7 +215,9 @@ class Kinds(unittest.TestCase):
     def test_a_thief_signs_its_talk_as_a_boat_does(self):
         keys, key = wire.Keys.__new__(wire.Keys), wire.Ed25519PrivateKey.from_private_bytes(bytes([7] * 32))
         keys.fleet = bytes([8] * 32)
-        self.assertEqual(keys.talk_signature([bytes.fromhex("0402020527")], key).hex(), self.VECTORS["signature"])
+        self.assertEqual(
+            keys.talk_signature([bytes.fromhex("0402020527")], key).hex(), self.VECTORS["signature"]
+        )
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import collections
 import math
 
-from .story import corrupts_model, is_hook, only, promise, sees_rollback, uptimes
+from .story import corruptions, is_hook, only, own_time, promise, sees_rollback, uptimes
 
 REVERT_LIMIT = 30
 # Removing a version takes a rename and a few syncs, so this is generous.
@@ -67,6 +67,30 @@ def a_rolled_back_version_never_runs_again(story, lines):
 
 
 @promise
+def a_boat_that_lost_both_places_asks_its_neighbours(story, lines):
+    """Its disk cannot tell it of a rollback that it once saw, so it is excused, but only if nobody else could."""
+    station, started = lines[0]["station"], None
+    in_range = next(only(story.of("sea"), "grid"))["in_range"][station]
+    for line in only(lines, "start", "called"):
+        if line["what"] == "start":
+            started = line["t"]
+            continue
+        knew = lambda name: [it["t"] for it in heard(story.of(name), line["version"]) if it["t"] < started]
+        for other in set(in_range) - story.thieves if knew(station) else []:
+            if knew(other) and could_tell(story, other, station, max(knew(other)), started, line["t"]):
+                yield line, f"it once saw the rollback, and {other}, which has it, was in range"
+                break
+
+
+def could_tell(story, other, station, known, started, until):
+    return story.was_up(other, known, until) and story.were_in_touch(station, other, started, until)
+
+
+def heard(lines, version):
+    return (line for line in lines if sees_rollback(line) and line["version"] == version)
+
+
+@promise
 def a_restart_forgets_no_rollback(story, lines):
     """A start says again what its disk holds, before it turns to the detector."""
     banned, said = set(), set()
@@ -88,24 +112,22 @@ def a_revert_takes_30_seconds_at_most(story, lines):
 
 @promise
 def an_island_reverts_within_30_seconds_of_contact(story, lines):
-    """Once the mesh is whole, that goes for a rollback that any station has. The threat model allows longer for one
-    that waits behind changes of keys, or behind a thief's lies."""
+    """Once the mesh is whole, that goes for a rollback that any station has, whatever else is on the air."""
     healed = next(only(story.of("sea"), "healed"))["t"]
-    if not story.thieves and not story.confirmed("amend"):
-        yield from slow_reverts(story, lines, {it: max(t, healed) for it, t in story.rollbacks.items()})
+    yield from slow_reverts(story, lines, {it: max(t, healed) for it, t in story.rollbacks.items()})
 
 
 def slow_reverts(story, lines, since):
-    """The clock starts again when the boat does: one that is dead or paused can do nothing."""
-    loaded = None
-    for line, up_since in uptimes(lines):
+    """The clock stops while the boat is dead or paused, and goes on from where it was."""
+    loaded, seconds = None, own_time(lines)
+    for line in lines:
         if is_hook(line, "answered", "activate") and line["ok"]:
             loaded = line["version"]
         elif line["what"] == "halted":
             loaded = None
         elif line["what"] == "current":
             for version in {loaded, story.versions.get(line["model"])} & since.keys():
-                if line["t"] > max(since[version], up_since) + REVERT_LIMIT:
+                if seconds(since[version], line["t"]) > REVERT_LIMIT:
                     yield line, f"version {version} is still loaded or current"
 
 
@@ -133,14 +155,16 @@ def swaps_under_way(lines):
 
 @promise
 def there_is_always_a_whole_model(story, lines):
-    corrupted = set()
-    for (line, wrecked), swapping in zip(wrecks(lines), swaps_under_way(lines)):
-        if corrupts_model(line):
-            corrupted.add(str(line["version"]))
-        elif line["what"] == "recovered" and line["model"] not in story.versions:
+    """A model that was corrupted while it was current has the 30 s of a revert to be repaired or left."""
+    seconds = own_time(lines)
+    for (line, wrecked), swapping, corrupt in zip(wrecks(lines), swaps_under_way(lines), corruptions(lines)):
+        if line["what"] == "recovered" and line["model"] not in story.versions:
             yield line, "`recover` chose no published model"
         elif line["what"] == "current" and line["model"] not in story.versions:
-            if not (line["folder"].split("-")[0] in corrupted if line["model"] else wrecked or swapping):
+            since = line["model"] and corrupt.get(int(line["folder"].split("-")[0]))
+            if not (
+                since and seconds(since, line["t"]) <= REVERT_LIMIT if line["model"] else wrecked or swapping
+            ):
                 yield line, "`current` holds no published model"
         elif line["what"] == "answer" and line["command"] == "recover" and not line["ok"] and not wrecked:
             yield line, "`recover` failed"
@@ -207,18 +231,17 @@ def unlogged_rollbacks(story, lines, at):
 
 @promise
 def a_boat_never_goes_below_its_last_known_good(story, lines):
-    """Whether it restarts, reverts, recovers or moves on. Only a rollback, or a model that was corrupted, excuses it."""
-    good, banned, corrupted = [], set(), set()
-    for at, line in enumerate(lines):
+    """Whether it restarts, reverts, recovers or moves on. Only a rollback excuses it, or a model that is corrupt and
+    not yet repaired."""
+    good, banned = [], set()
+    for at, (line, corrupt) in enumerate(zip(lines, corruptions(lines))):
         if sees_rollback(line):
             banned.add(line["version"])
-        elif corrupts_model(line):
-            corrupted.add(line["version"])
         elif line["what"] == "activated":
             good = sorted({*good, line["version"]} - banned)[-KEPT:]
         elif is_hook(line, "called", "activate") or line["what"] == "recovered":
             unlogged = unlogged_rollbacks(story, lines, at) if line["what"] == "recovered" else set()
-            floor = max(set(good) - banned - unlogged - corrupted, default=1)
+            floor = max(set(good) - banned - unlogged - corrupt.keys(), default=1)
             if story.versions.get(line["model"], floor) < floor:
                 yield line, f"version {floor} loaded here and is not rolled back"
 

@@ -2,7 +2,19 @@
 
 import math
 
-from .story import only, promise
+from .story import only, own_time, promise
+
+# A stage may wait 30 s for shore to compare records.
+ANSWER_LIMIT = 40
+# From a start until the control socket answers.
+START_LIMIT = 3
+# The only reasons why a sound command may be refused in these runs, and the commands that may be given each.
+REASONS = {
+    "rolled back": ("publish", "stage"),
+    "compared": ("stage",),
+    "no rollout": ("pause", "resume"),
+    "no version": ("rollback",),
+}
 
 
 @promise
@@ -18,6 +30,20 @@ def commands_answer_truly(story, lines):
             if not boats >= included.get(line["version"], set()):
                 yield line, "it leaves out boats of a smaller stage"
             included[line["version"]] = boats
+
+
+@promise
+def a_sound_command_is_carried_out_in_time(story, lines):
+    seconds = own_time(lines)
+    for line in only(lines, "answer"):
+        if seconds(line["asked"], line["t"]) > ANSWER_LIMIT:
+            yield line, "a station that was running kept it waiting"
+        if not line["ok"] and line["command"] not in ("bad", "recover"):
+            # A kill is noted just after it has struck.
+            was_up = story.was_up(line["station"], line["asked"] - START_LIMIT, line["t"] + 1)
+            has_reason = any(it in line["answer"] and line["command"] in them for it, them in REASONS.items())
+            if was_up and not has_reason:
+                yield line, "it was refused, by a station that was running"
 
 
 @promise

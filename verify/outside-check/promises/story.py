@@ -8,6 +8,8 @@ import collections
 import math
 
 PROMISES = []
+# The second place is written on a lane of its own, so a kill may come before it has what the log has said.
+SECOND_LAG = 1
 
 
 def promise(check):
@@ -48,16 +50,37 @@ class Story:
         return self.by_station[station]
 
     def disks(self, station):
-        """The lines of each disk that the station has had. One that is restored has its snapshot's past."""
-        lines, snapshots = [], {}
+        """The lines of each disk that the station has had. One that is restored has its snapshot's past, and the
+        rollbacks in its second place if that was spared."""
+        lines, snapshots, in_second, just_heard = [], {}, set(), []
         for line in self.of(station):
             lines.append(line)
-            if line["what"] == "snapshot":
+            if sees_rollback(line):
+                just_heard.append(line)
+            elif line["what"] == "kill":
+                in_second |= {it["version"] for it in just_heard if it["t"] < line["t"] - SECOND_LAG}
+                just_heard = []
+            elif line["what"] == "snapshot":
                 snapshots[line["number"]] = list(lines)
-            elif line["what"] == "restore":
+            if "second" in line.get("places", []):
+                in_second = set()
+            if line["what"] == "restore":
                 yield lines
-                lines = list(snapshots[line["number"]])
+                kept = [{**line, "what": "heard_rollback", "version": it} for it in sorted(in_second)]
+                lines = snapshots[line["number"]] + kept
         yield lines
+
+    def was_up(self, station, since, until):
+        """Whether it was neither dead nor paused at any time between."""
+        before = [up_since for line, up_since in uptimes(self.of(station)) if line["t"] <= until]
+        return bool(before) and before[-1] <= since
+
+    def were_in_touch(self, station, other, since, until):
+        changes = list(only(self.of("sea"), "partition", "healed"))
+        cuts = [it for it in changes if it["t"] <= since][-1:] + [
+            it for it in changes if since < it["t"] <= until
+        ]
+        return all((station in it.get("cut_off", [])) == (other in it.get("cut_off", [])) for it in cuts)
 
     def ingredients(self, version):
         base = self.bases.get(version)
@@ -117,6 +140,30 @@ def uptimes(lines):
         if line["what"] in ("start", "resume", "kill", "pause"):
             up_since = line["t"] if line["what"] in ("start", "resume") else math.inf
         yield line, up_since
+
+
+def own_time(lines):
+    """A function that gives the seconds between two moments in which the station was neither dead nor paused."""
+    spells = {}
+    for line, up_since in uptimes(lines):
+        if up_since < math.inf:
+            spells[up_since] = math.inf
+        elif spells and spells[last := max(spells)] == math.inf:
+            spells[last] = line["t"]
+    return lambda since, until: sum(
+        max(0, min(end, until) - max(begin, since)) for begin, end in spells.items()
+    )
+
+
+def corruptions(lines):
+    """For each line, the versions whose model is corrupt, and since when. One that is built or loaded is sound again."""
+    corrupt = {}
+    for line in lines:
+        if corrupts_model(line):
+            corrupt = {line["version"]: line["t"], **corrupt}
+        elif line["what"] in ("built", "activated"):
+            corrupt = {version: t for version, t in corrupt.items() if version != line["version"]}
+        yield corrupt
 
 
 def sees_rollback(line):
