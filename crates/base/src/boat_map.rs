@@ -45,6 +45,10 @@ impl<T> BoatMap<T> {
         &self.entries
     }
 
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.entries.iter_mut().map(|(_, value)| value)
+    }
+
     pub fn insert(&mut self, boat: BoatId, value: T) {
         if let Some(old) = self.get_mut(boat) {
             *old = value;

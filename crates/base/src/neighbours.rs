@@ -1,6 +1,7 @@
 //! The one table of boats in range, and the one count of hops to shore.
 //!
-//! A name enters the table with its first hello, and any control frame keeps it there. Nothing in it is signed.
+//! A name enters the table with its first hello, and any control frame keeps it there. Nothing in it is signed. A revoked
+//! boat can still make up names under the founding key, so few are kept that have not been heard under the newest.
 //!
 //! A boat is one hop further from shore than its nearest neighbour. When an island is cut off, its boats count each
 //! other up to [`UNREACHABLE`].
@@ -14,6 +15,8 @@ pub const UNREACHABLE: u8 = 64;
 
 /// More than any one radio cell can serve. It only bounds memory under a flood of false names.
 const MAX_NEIGHBOURS: usize = 1024;
+/// Neighbours that lack the newest key get it within seconds, so there are seldom many.
+const MAX_WITHOUT_KEY: usize = 8;
 /// A few hellos in a row, even in a crowd.
 const FORGET_AFTER: Duration = seconds(60);
 
@@ -33,6 +36,8 @@ pub struct Neighbour {
     pub digest: u64,
     /// Its hops to shore.
     pub hops: u8,
+    /// Whether it has been heard under the newest frame key.
+    has_key: bool,
 }
 
 impl Neighbours {
@@ -87,15 +92,37 @@ impl Neighbours {
         self.get(boat).is_some_and(|neighbour| neighbour.hops > self.hops)
     }
 
+    /// For a frame under the newest key.
     pub fn heard(&mut self, now: Time, boat: BoatId) {
         if let Some(neighbour) = self.table.get_mut(boat) {
-            neighbour.heard_at = now;
+            (neighbour.heard_at, neighbour.has_key) = (now, true);
         }
     }
 
+    /// For a hello under the newest key.
     pub fn greeted(&mut self, now: Time, boat: BoatId, digest: u64) {
+        self.enter(now, boat, digest, true);
+    }
+
+    /// For a hello under the founding key, once that has been replaced.
+    pub fn greeted_under_old_key(&mut self, now: Time, boat: BoatId, digest: u64) {
+        let has_key = self.get(boat).is_some_and(|neighbour| neighbour.has_key);
+        let others_without = self.iter().filter(|&(other, it)| other != boat && !it.has_key).count();
+        if has_key || others_without < MAX_WITHOUT_KEY {
+            self.enter(now, boat, digest, has_key);
+        } else if let Some(neighbour) = self.table.get_mut(boat) {
+            (neighbour.greeted_at, neighbour.digest) = (now, digest);
+        }
+    }
+
+    /// The frame key has been replaced, so each neighbour must show that it has the new one.
+    pub fn rekeyed(&mut self) {
+        self.table.values_mut().for_each(|neighbour| neighbour.has_key = false);
+    }
+
+    fn enter(&mut self, now: Time, boat: BoatId, digest: u64, has_key: bool) {
         let hops = self.get(boat).map_or(UNREACHABLE, |neighbour| neighbour.hops);
-        self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops });
+        self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops, has_key });
         if self.count() > MAX_NEIGHBOURS {
             let quietest = self.iter().min_by_key(|(_, neighbour)| neighbour.heard_at).map(|(boat, _)| boat);
             self.table.retain(|boat, _| Some(boat) != quietest);

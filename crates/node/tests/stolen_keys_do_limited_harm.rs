@@ -337,3 +337,21 @@ fn endless_data_is_cut_off_at_its_signed_length() {
     }
     assert!(!bench.run_job(Lane::Chunks));
 }
+
+#[test]
+fn a_revoked_boat_makes_up_no_crowd_and_keeps_none_that_it_made_up_before() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let greet = |bench: &mut Bench, generation, names: std::ops::Range<u16>| {
+        bench.generation = generation;
+        names.for_each(|name| bench.receive(BoatId(name), Body::Messages(vec![Message::Hello(Digest(7))])));
+    };
+    greet(&mut bench, Generation::FOUNDING, 100..600);
+    bench.hear(&office.revoke(2));
+    greet(&mut bench, Generation(1), 10..30);
+    for _ in 0..9 {
+        greet(&mut bench, Generation::FOUNDING, 10..30);
+        greet(&mut bench, Generation::FOUNDING, 100..1000);
+        bench.pass(10);
+    }
+    assert_eq!(bench.node.status().neighbours, 20 + 8);
+}

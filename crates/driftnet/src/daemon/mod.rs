@@ -8,6 +8,7 @@
 //!
 //! There is no shutdown to get right. The store is safe against a kill at any moment, so stopping is just leaving.
 
+mod addresses;
 mod detector;
 mod diagnosis;
 mod inbox;
@@ -37,6 +38,7 @@ use signal_hook::{
 
 pub use self::udp::bind;
 use self::{
+    addresses::Addresses,
     detector::Detector,
     diagnosis::Symptoms,
     inbox::{Inbox, Input, Post},
@@ -101,6 +103,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         id,
         clock,
         udp,
+        addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
         symptoms: match role {
             Role::Boat => Symptoms::start(&config.data, post.clone())?,

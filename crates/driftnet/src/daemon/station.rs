@@ -10,6 +10,7 @@ use driftnet_release::BoatId;
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
+    addresses::Addresses,
     detector::{Detector, Exit},
     diagnosis::{Symptom, Symptoms},
     inbox::{Inbox, Input},
@@ -26,6 +27,7 @@ pub struct Station {
     pub id: BoatId,
     pub clock: Clock,
     pub udp: Udp,
+    pub addresses: Addresses,
     pub workers: Workers,
     pub detector: Detector,
     /// For the `health` command, which must never stand in a revert's way.
@@ -78,7 +80,7 @@ impl Station {
         match Frame::open(self.node.keyring(), datagram) {
             Ok(frame) if frame.sender == self.id && self.udp.is_echo(datagram) => {}
             Ok(frame) => {
-                self.udp.learn(frame.sender, from);
+                self.addresses.learn(self.clock.now(), frame.sender, frame.generation, from, datagram);
                 self.node.handle_frame(self.clock.now(), &frame);
                 self.carry_out();
             }
@@ -107,7 +109,11 @@ impl Station {
                 self.symptoms.note(Symptom::DiskError(error.clone()));
             }
             match output {
-                Output::Send { to, datagram } => self.udp.send(to, &datagram.seal()),
+                Output::Send { to, datagram } => {
+                    let to =
+                        to.and_then(|boat| self.addresses.of(self.clock.now(), boat, datagram.generation()));
+                    self.udp.send(to, &datagram.seal());
+                }
                 Output::Job(job) => self.workers.run(job),
                 Output::Detector(call) => {
                     if let Some(ok) = self.detector.start(call.clone()) {

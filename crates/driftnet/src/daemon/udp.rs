@@ -2,7 +2,7 @@
 //! protocol, a frame that could not be sent is one more lost frame.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     io,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
     os::fd::{AsFd, BorrowedFd},
@@ -10,22 +10,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use driftnet_node::RadioKind;
-use driftnet_release::BoatId;
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use crate::{config, control::Traffic};
 
 /// About two seconds of a 2 Mbps radio, the kernel's bookkeeping included. The kernel may grant less.
 const RECEIVE_BUFFER: usize = 1 << 20;
-/// Far more than any boat has in range. A captured boat can send under every name, so there must be a bound.
-const MAX_ADDRESSES: usize = 1024;
 /// More than is ever sent between two readings of the socket.
 const MAX_ECHOES: usize = 256;
-/// Two hellos.
-const MOVES_AFTER: Duration = Duration::from_secs(10);
-/// Two listed neighbours that use one name get its frames in turns of this length. Several chunks fit in one.
-const TURN: Duration = Duration::from_secs(20);
 /// Soon enough for a rollback, and seldom enough for the log.
 const RECOVER_EVERY: Duration = Duration::from_secs(5);
 
@@ -35,17 +27,9 @@ pub struct Udp {
     radio: config::Radio,
     /// Where a frame for everyone goes.
     everyone: Vec<SocketAddr>,
-    addresses: BTreeMap<BoatId, Heard>,
     /// The ends of the last datagrams sent, oldest first. A frame ends in its tag.
     sent: VecDeque<[u8; 16]>,
     failed: Option<Instant>,
-}
-
-struct Heard {
-    from: SocketAddr,
-    at: Instant,
-    /// When the name moved to this address.
-    since: Instant,
 }
 
 impl Udp {
@@ -55,7 +39,6 @@ impl Udp {
             socket: bind(radio, radio.bind)?,
             radio: radio.clone(),
             everyone: radio.everyone(),
-            addresses: BTreeMap::new(),
             sent: VecDeque::new(),
             failed: None,
         })
@@ -81,35 +64,9 @@ impl Udp {
         place.and_then(|at| self.sent.remove(at)).is_some()
     }
 
-    /// Call this only for a frame that passed its MAC. Even that may be a replay, so a boat's address does not
-    /// move while it is still heard from, unless other names come from there too. A listed neighbour
-    /// gets its turn all the same, or a clone, or a replayer that came first, would starve it for good.
-    pub fn learn(&mut self, sender: BoatId, from: SocketAddr) {
-        let is_sole = |at| self.addresses.values().filter(|heard| heard.from == at).count() == 1;
-        let is_due = |old: &Heard| {
-            old.since.elapsed() >= TURN
-                && self.everyone.contains(&from)
-                && self.addresses.values().all(|heard| heard.from != from)
-        };
-        let stays = |old: &Heard| old.at.elapsed() < MOVES_AFTER && is_sole(old.from) && !is_due(old);
-        let at = Instant::now();
-        let since = match self.addresses.get(&sender) {
-            Some(old) if old.from == from => old.since,
-            Some(old) if stays(old) => return,
-            _ => at,
-        };
-        self.addresses.insert(sender, Heard { from, at, since });
-        if self.addresses.len() > MAX_ADDRESSES {
-            let stalest = self.addresses.iter().min_by_key(|(_, heard)| heard.at).map(|(&boat, _)| boat);
-            self.addresses.remove(&stalest.expect("the table is full"));
-        }
-    }
-
-    pub fn send(&mut self, to: Option<BoatId>, datagram: &[u8]) {
-        // On a channel every frame is a broadcast, so that others overhear it and the radio does not retry.
-        let heard =
-            to.filter(|_| self.radio.kind == RadioKind::Links).and_then(|boat| self.addresses.get(&boat));
-        let addresses = heard.map_or(&self.everyone[..], |heard| std::slice::from_ref(&heard.from));
+    /// To one address, or to everyone.
+    pub fn send(&mut self, to: Option<SocketAddr>, datagram: &[u8]) {
+        let addresses = to.as_ref().map_or(&self.everyone[..], std::slice::from_ref);
         let mut failure = None;
         for address in addresses {
             failure = self.socket.send_to(datagram, address).err().or(failure);

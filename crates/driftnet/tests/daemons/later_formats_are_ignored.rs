@@ -14,7 +14,7 @@ const ROLLBACK: u8 = 5;
 const UNKNOWN: u8 = 99;
 const NEW_FIELDS: &[u8] = b"new fields";
 
-fn secret(harbour: &Harbour, role: &str) -> [u8; 32] {
+pub fn secret(harbour: &Harbour, role: &str) -> [u8; 32] {
     let text = harbour.read(&format!("fleet/{role}.key"));
     hex::FromHex::from_hex(text.split_whitespace().last().unwrap()).unwrap()
 }

@@ -25,7 +25,7 @@ pub(crate) use self::{
     signer::Signer,
     turn::{Turn, Wait},
 };
-use crate::wire::{Keyring, Message, Sealer};
+use crate::wire::{Frame, Keyring, Message, Sealer};
 
 /// How often the neighbours that have fallen silent are looked for.
 const SWEEP: Duration = seconds(15);
@@ -81,8 +81,19 @@ impl Link {
         self.fix.filter(|&(at, _)| self.now < at + FIX_LASTS).map(|(_, position)| position)
     }
 
-    pub fn greeted(&mut self, boat: BoatId, digest: u64) {
-        self.neighbours.greeted(self.now, boat, digest);
+    /// Call for each frame of messages, before they are handled.
+    pub fn heard(&mut self, frame: &Frame, messages: &[Message]) {
+        let keyring = &self.egress.sealer.keyring;
+        let hello = keyring.heeded(frame, messages).find_map(|message| match message {
+            Message::Hello(digest) => Some(digest.0),
+            _ => None,
+        });
+        match (hello, keyring.is_newest(frame)) {
+            (Some(digest), true) => self.neighbours.greeted(self.now, frame.sender, digest),
+            (Some(digest), false) => self.neighbours.greeted_under_old_key(self.now, frame.sender, digest),
+            (None, true) => self.neighbours.heard(self.now, frame.sender),
+            (None, false) => {}
+        }
         self.egress.crowd = self.neighbours.crowd();
     }
 

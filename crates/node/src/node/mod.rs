@@ -164,7 +164,7 @@ impl Node {
                 self.tell_strategy(Input::Symbol { from, symbol, of });
             }
             Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
-                self.link.neighbours.heard(now, from);
+                self.link.heard(frame, messages);
                 let signer = self.link.egress.signer.as_mut();
                 let is_believed =
                     signer.is_none_or(|it| it.check(self.ledger.trust(), self.link.id, from, messages));

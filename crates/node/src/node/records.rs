@@ -96,7 +96,11 @@ impl Node {
     }
 
     pub(super) fn rekey(&mut self) {
+        let before = self.keyring().generation();
         self.link.egress.sealer.keyring.follow(self.ledger.trust(), self.link.id, &self.key);
+        if self.keyring().generation() != before {
+            self.link.neighbours.rekeyed();
+        }
     }
 
     pub(super) fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {

@@ -159,7 +159,7 @@ impl Gossip {
             link.egress.overheard(link.now, class, wire::size(std::slice::from_ref(message)));
         }
         match message {
-            Message::Hello(digest) => self.greeted(link, ledger, sender, *digest),
+            Message::Hello(digest) => self.greeted(link, ledger, *digest),
             Message::Inventory(tags) => {
                 if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledger.digest()) {
                     self.trickle.agree();
@@ -244,8 +244,7 @@ impl Gossip {
         self.begun.abandon(record);
     }
 
-    fn greeted(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, digest: Digest) {
-        link.greeted(sender, digest.0);
+    fn greeted(&mut self, link: &mut Link, ledger: &Ledger, digest: Digest) {
         if digest != ledger.digest() {
             self.reminders.heard_a_difference(link);
             if self.trickle.has_slowed() && link.answers(ANSWERERS) {

@@ -171,6 +171,11 @@ impl Unsealed {
         self.front.len() + self.symbol.len() + TAG_SIZE
     }
 
+    /// Of the key that it is to be sealed under.
+    pub fn generation(&self) -> Generation {
+        self.seal.generation
+    }
+
     /// The datagram.
     pub fn seal(&self) -> Bytes {
         let mut frame = [&self.front[..], &self.symbol, &[0; TAG_SIZE]].concat();
