@@ -1,8 +1,11 @@
 //! The protocol loop. It feeds the node datagrams, inputs and time, and carries out its outputs in order.
 //!
-//! It never waits for anything but the next of those. A frame costs it one `ppoll` and one `recvfrom`.
+//! It never waits for anything but the next of those. A frame costs it one `ppoll` and two `recvfrom`s at most.
 
-use std::time::{Duration, Instant};
+use std::{
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use driftnet_node::{Event, Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
@@ -21,6 +24,9 @@ use super::{
     workers::Workers,
 };
 use crate::probe::Listener;
+
+/// One turn of the loop reads at most this many, so that neither slow reviews nor a flood can shut out the other.
+const DATAGRAMS_A_TURN: usize = 64;
 
 pub struct Station {
     pub node: shore::Station,
@@ -47,7 +53,7 @@ impl Station {
             let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
             let ready = inbox.sleep(&self.udp, timeout)?;
             if ready.datagram {
-                self.receive();
+                self.receive_waiting();
             }
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
                 match input {
@@ -70,9 +76,15 @@ impl Station {
         }
     }
 
-    fn receive(&mut self) {
+    fn receive_waiting(&mut self) {
         let mut buffer = [0; MAX_DATAGRAM];
-        let Some((datagram, from)) = self.udp.receive(&mut buffer) else { return };
+        for _ in 0..DATAGRAMS_A_TURN {
+            let Some((datagram, from)) = self.udp.receive(&mut buffer) else { return };
+            self.receive(datagram, from);
+        }
+    }
+
+    fn receive(&mut self, datagram: &[u8], from: SocketAddr) {
         if let Some(probe) = self.probes.key.open(datagram) {
             let answer = self.probes.handle(self.clock.now(), probe);
             return answer.into_iter().for_each(|answer| self.udp.answer_probe(from, &answer));

@@ -7,6 +7,9 @@ use driftnet_release::Release;
 use super::{Installed, Stock, upgrade};
 use crate::ledger::Ledger;
 
+/// More older versions than a window of the usual length holds. A thief can stage thousands.
+const MOST_OLDER: usize = 128;
+
 #[derive(Default)]
 pub(crate) struct Goals {
     /// The version to move forward to, once it is built.
@@ -30,7 +33,7 @@ impl Goals {
         let target = targets.next();
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and
         // searches for the better ones.
-        let mut older: Vec<_> = targets.filter(|_| starving).collect();
+        let mut older: Vec<_> = targets.take(if starving { MOST_OLDER } else { 0 }).collect();
         let at_hand = older.iter().position(|release| upgrade::is_at_hand(release, ledger, installed, table));
         let stopgap = at_hand.and_then(|at| older.drain(at..).next());
         let found = search.worth_asking_for(now, target.into_iter().chain(older.iter().copied()));

@@ -17,9 +17,9 @@ impl<'a> RelaySet<'a> {
     pub fn of(installed: &Installed, stock: &Stock<'a>) -> Self {
         let Stock { ledger, in_demand, .. } = *stock;
         let mut due = Vec::new();
-        for staged in
-            ledger.live().filter(|live| !ledger.stages(live).is_empty() && !installed.is_given_up(live))
-        {
+        // The way to any other release has no delta that is in demand, and a thief can stage thousands.
+        let live = in_demand.iter().filter(|release| !ledger.is_rolled_back(release));
+        for staged in live.filter(|live| !ledger.stages(live).is_empty() && !installed.is_given_up(live)) {
             let upgrade = Upgrade::to(staged, installed, stock);
             due.extend(upgrade.chain.iter().map(|&(release, _)| release).filter(|_| !upgrade.by_blocks));
             if ledger.staged_percent(staged) == 100.0 {

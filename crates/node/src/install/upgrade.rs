@@ -31,10 +31,11 @@ impl<'a> Upgrade<'a> {
         if installed.has(goal) {
             return Self::default();
         }
-        let chain = chain(ledger, installed, goal);
-        let lacks = |&(release, _): &(&Release, &Release)| !table.lacking(release).is_empty();
-        let gone = chain.iter().rposition(|link| !in_demand.contains(&link.0) && lacks(link));
-        let gone = gone.or((!is_rooted(&chain, installed)).then_some(0));
+        let is_here = |release: &Release| table.lacking(release).is_empty();
+        let can_be_had = |release: &Release| in_demand.contains(&release) || is_here(release);
+        let chain = chain(ledger, installed, goal, can_be_had);
+        let lacks = |&(release, _): &(&Release, &Release)| !is_here(release);
+        let gone = (!is_rooted(&chain, installed) || !can_be_had(chain[0].0)).then_some(0);
         let gap = gone.or_else(|| chain.iter().position(lacks));
         if chain.is_empty() || installed.is_damaged(goal) && gap.is_some() {
             return Self { chain: Vec::new(), by_blocks: true, shortcuts: vec![goal] };
@@ -80,20 +81,25 @@ pub(crate) fn is_at_hand(
     installed: &Installed,
     table: &ChunkTable,
 ) -> bool {
-    let chain = chain(ledger, installed, release);
-    installed.has(release)
-        || is_rooted(&chain, installed) && chain.iter().all(|(link, _)| table.lacking(link).is_empty())
+    let is_here = |link: &Release| table.lacking(link).is_empty();
+    let chain = chain(ledger, installed, release, is_here);
+    installed.has(release) || is_rooted(&chain, installed) && is_here(chain[0].0)
 }
 
-/// Back to a version that is built, or as far as manifests are known.
+/// Back to a version that is built, or as far as manifests are known, or to the first delta that cannot be had. So it is
+/// at most one longer than the deltas that are kept, whatever has been signed.
 fn chain<'a>(
     ledger: &'a Ledger,
     installed: &Installed,
     goal: &'a Release,
+    can_be_had: impl Fn(&Release) -> bool,
 ) -> Vec<(&'a Release, &'a Release)> {
     let (mut chain, mut release) = (Vec::new(), goal);
     while let Some(base) = ledger.base_of(release).filter(|_| !installed.has(release)) {
         chain.push((release, base));
+        if !can_be_had(release) {
+            break;
+        }
         release = base;
     }
     chain.reverse();

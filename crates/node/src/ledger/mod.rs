@@ -8,6 +8,7 @@
 mod closing;
 mod past;
 mod publishing;
+mod quota;
 mod window;
 
 use std::{
@@ -16,19 +17,23 @@ use std::{
 };
 
 use driftnet_release::{
-    BoatId, Content, Record, RecordId, Release, ReleaseId, Rollback, Stage, Trust, Verified, Version,
+    BoatId, Content, Hash, Part, Record, RecordId, Release, ReleaseId, Rollback, Stage, Trust, Verified,
+    Version,
 };
 
-use self::window::Window;
 pub use self::{closing::Withdrawal, publishing::LedgerError};
-use crate::wire::{Digest, RecordTag};
+use self::{quota::Quota, window::Window};
+use crate::wire::{Digest, RecordTag, StreamId, stream_id};
 
 pub struct Ledger {
     trust: Trust,
     records: BTreeMap<RecordTag, Verified<Record>>,
     window: Window,
+    quota: Quota,
     digest: Digest,
     releases: BTreeMap<ReleaseId, Release>,
+    /// The same releases, oldest first.
+    by_version: BTreeMap<(Version, ReleaseId), Release>,
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
     /// For each version, that of the latest epoch, which forbids all that the others do.
     rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
@@ -41,7 +46,9 @@ impl Ledger {
             window: Window::new(trust.charter().history.into()),
             trust,
             records: BTreeMap::new(),
+            quota: Quota::default(),
             digest: Digest::default(),
+            by_version: BTreeMap::from([((factory.version, factory.id()), factory.clone())]),
             releases: BTreeMap::from([(factory.id(), factory)]),
             stages: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
@@ -77,7 +84,10 @@ impl Ledger {
             return false;
         }
         match &record.content {
-            Content::Release(release) => drop(self.releases.insert(release.id(), release.clone())),
+            Content::Release(release) => {
+                self.releases.insert(release.id(), release.clone());
+                self.by_version.insert((release.version, release.id()), release.clone());
+            }
             Content::Stage(stage) => self.stages.entry(stage.release).or_default().push(stage.clone()),
             Content::Rollback(rollback) => {
                 if self.rollbacks.get(&rollback.version).is_none_or(|(other, _)| other.epoch < rollback.epoch)
@@ -93,6 +103,7 @@ impl Ledger {
             }
         }
         self.window.note(&record.content);
+        self.quota.note(&record, self.trust.epoch());
         self.records.insert(tag, record);
         true
     }
@@ -132,14 +143,12 @@ impl Ledger {
 
     /// Every release, the factory version included, newest first.
     pub fn releases(&self) -> Vec<&Release> {
-        let mut releases: Vec<_> = self.releases.values().collect();
-        releases.sort_by_key(|release| std::cmp::Reverse((release.version, release.id())));
-        releases
+        self.by_version.values().rev().collect()
     }
 
     /// The releases that are not rolled back, newest first. The last is the factory version.
     pub fn live(&self) -> impl Iterator<Item = &Release> {
-        self.releases().into_iter().filter(|release| !self.is_rolled_back(release))
+        self.by_version.values().rev().filter(|release| !self.is_rolled_back(release))
     }
 
     pub fn newest_live(&self) -> &Release {
@@ -147,12 +156,24 @@ impl Ledger {
     }
 
     pub fn release(&self, version: Version) -> Option<&Release> {
-        self.releases().into_iter().find(|release| release.version == version)
+        let last = self.by_version.range(..=(version, ReleaseId(Hash([u8::MAX; 32])))).next_back();
+        last.map(|(_, release)| release).filter(|release| release.version == version)
     }
 
-    /// The release that this one's delta applies to, if its manifest is known.
+    /// The live release whose model has this stream. Should two clash, it is one of them.
+    pub(crate) fn live_model(&self, stream: StreamId) -> Option<&Release> {
+        let mut least = Hash([0; 32]);
+        least.0[..4].copy_from_slice(&(stream.0 & !3).to_be_bytes());
+        let from_there = self.releases.range(ReleaseId(least)..).map(|(_, release)| release);
+        from_there
+            .take_while(|release| stream_id(release.id(), Part::Model) == stream)
+            .find(|release| !self.is_rolled_back(release))
+    }
+
+    /// The release that this one's delta applies to, if its manifest is known. Only a thief names one that is not older,
+    /// to make a chain that no window bounds.
     pub fn base_of(&self, release: &Release) -> Option<&Release> {
-        self.releases.get(&release.base()?)
+        self.releases.get(&release.base()?).filter(|base| base.version < release.version)
     }
 
     /// By the rollout key, or by a rotation that did not keep it.
@@ -194,7 +215,7 @@ impl Ledger {
     /// `newest` releases of all. The newest live one is never left out.
     pub fn in_demand(&self, newest: usize) -> Vec<&Release> {
         let (mut ingredients, mut wanted) = (BTreeSet::new(), Vec::new());
-        for (place, release) in self.releases().into_iter().enumerate() {
+        for (place, release) in self.by_version.values().rev().enumerate() {
             if place >= newest && !wanted.is_empty() {
                 break;
             }

@@ -16,11 +16,14 @@ impl Ledger {
         self.window.has(version)
     }
 
-    /// Whether the record would be compared, if it were inserted.
+    /// Whether the record would be compared if it were inserted, and there is room for it. There always is for the
+    /// rollback of a release that is known.
     pub(crate) fn is_worth_having(&self, record: &Record) -> bool {
         let mut window = self.window.clone();
         window.note(&record.content);
-        window.covers(&record.content)
+        let forbids = matches!(&record.content, Content::Rollback(it) if self.release(it.version).is_some());
+        forbids
+            || window.covers(&record.content) && self.quota.has_room_for(&record.content, self.trust.epoch())
     }
 
     pub(crate) fn window_start(&self) -> Version {

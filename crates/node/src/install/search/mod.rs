@@ -36,6 +36,8 @@ const TURN: Duration = seconds(180);
 const MAX_PROXY_FETCHES: usize = 2;
 /// This many route adverts take under 1,000 bytes.
 const MAX_ADVERTS: usize = 64;
+/// Neighbours can make a station take part in this many searches, however many releases a thief has signed.
+const MAX_ROUTES: usize = 2 * MAX_ADVERTS;
 
 pub(crate) struct Search {
     routes: BTreeMap<(Version, StreamId), Route>,
@@ -106,8 +108,14 @@ impl Search {
     }
 
     pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, adverts: &[RouteAdvert]) {
-        for release in ledger.live() {
-            let Some(advert) = adverts.iter().find(|advert| advert.model == key(release).1) else { continue };
+        let named = adverts.iter().rev().filter_map(|it| Some((ledger.live_model(it.model)?, it)));
+        // Each model counts once, the newest first.
+        let named: BTreeMap<_, _> =
+            named.map(|(release, advert)| (key(release), (release, advert))).collect();
+        for (release, advert) in named.into_values().rev() {
+            if self.routes.len() >= MAX_ROUTES && !self.routes.contains_key(&key(release)) {
+                continue;
+            }
             // A second is taken off, for the time that the frame took.
             self.prolong(link, release, seconds(advert.lasts_s.saturating_sub(1).into()).min(LASTS));
             if self

@@ -1,0 +1,60 @@
+//! How much a station takes from the air under the keys in force, so that a thief's records cost bounded work and memory.
+//!
+//! No honest fleet's window comes near these. A station that is full refuses what comes next and drops nothing, so it never
+//! forgets a rollback. A rotation empties every quota, and needs none itself.
+
+use driftnet_release::{Content, Epoch, Record};
+
+/// More than a rotation can keep.
+const MOST_MANIFESTS: usize = 8192;
+/// Over two hundred for each recent release.
+const MOST_STAGES: usize = 16_384;
+const MOST_ROLLBACKS: usize = 8192;
+/// Of each kind. A window of the largest manifests takes 19 MB.
+const MOST_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub(super) struct Quota {
+    manifests: Held,
+    stages: Held,
+    rollbacks: Held,
+}
+
+#[derive(Default)]
+struct Held {
+    count: usize,
+    bytes: usize,
+}
+
+impl Quota {
+    pub fn note(&mut self, record: &Record, open: Epoch) {
+        let held = match &record.content {
+            Content::Release(release) if release.epoch == open => &mut self.manifests,
+            Content::Stage(stage) if stage.epoch == open => &mut self.stages,
+            Content::Rollback(rollback) if rollback.epoch == open => &mut self.rollbacks,
+            _ => return,
+        };
+        held.count += 1;
+        held.bytes += record.bytes.len();
+    }
+
+    /// The records of a closed epoch are bounded by its rotation.
+    pub fn has_room_for(&self, record: &Content, open: Epoch) -> bool {
+        let takes_rollbacks = self.rollbacks.is_under(MOST_ROLLBACKS);
+        match record {
+            // Its rollback may be one that was refused.
+            Content::Release(release) if release.epoch == open => {
+                takes_rollbacks && self.manifests.is_under(MOST_MANIFESTS)
+            }
+            Content::Stage(stage) if stage.epoch == open => self.stages.is_under(MOST_STAGES),
+            Content::Rollback(rollback) if rollback.epoch == open => takes_rollbacks,
+            _ => true,
+        }
+    }
+}
+
+impl Held {
+    fn is_under(&self, most: usize) -> bool {
+        self.count < most && self.bytes < MOST_BYTES
+    }
+}
