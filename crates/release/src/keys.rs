@@ -66,6 +66,11 @@ impl<R: Role> Secret<R> {
         Public(self.0.verifying_key().to_bytes(), PhantomData)
     }
 
+    /// A number that only the key's holder can work out, and that tells nothing of the key.
+    pub fn lottery(&self, subject: &[u8]) -> [u8; 32] {
+        blake3::derive_key("driftnet 2027-01 lottery", &[self.0.as_bytes(), subject].concat())
+    }
+
     pub(crate) fn sign(&self, message: &[u8]) -> [u8; 64] {
         self.0.sign(message).to_bytes()
     }

@@ -49,6 +49,13 @@ impl Boots {
         true
     }
 
+    /// Whether a report of boot `id`, which names that list, was written after all that was heard of the `other` boot.
+    /// Under one list, only a boot that is new to shore is taken for the later. Its poll corrects that if it is wrong.
+    pub fn is_later(&self, id: u16, named: u32, other: u16) -> bool {
+        let Some(other) = self.0.iter().find(|boot| boot.id == other && other != id) else { return true };
+        named > other.ran_until || named == other.ran_until && self.is_successor(id)
+    }
+
     /// Whether this boot has not been heard before, and some other has.
     pub fn is_successor(&self, id: u16) -> bool {
         !self.0.is_empty() && self.0.iter().all(|boot| boot.id != id)

@@ -2,11 +2,12 @@
 //!
 //! A cohort has exactly the share that was asked for, rounded up, and every boat of the earlier ones. The rest
 //! are drawn at even steps along a tour of the mesh, so each island gets its share. Each release draws its own
-//! tour, so the same boats are not always the canaries.
+//! tour, so the same boats are not always the canaries. A boat chooses its place on the tour by the neighbour that it
+//! names, so the lots come from a secret: no boat can know which places will be drawn.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftnet_release::{BitSet, BoatId, Hash, ReleaseId, Roster};
+use driftnet_release::{BitSet, BoatId, Hash, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::{FEWEST_CANARIES, Refusal, ReportTable, report_table::Heard};
@@ -24,7 +25,8 @@ pub struct Picks {
 }
 
 pub(crate) struct Draw<'a> {
-    pub release: ReleaseId,
+    /// Differs from release to release, and only shore can work it out.
+    pub secret: [u8; 32],
     pub roster: &'a Roster,
     pub reports: &'a ReportTable,
     pub now: Time,
@@ -96,6 +98,6 @@ impl Draw<'_> {
 
     /// A boat's place in this release's random order.
     fn lot(&self, boat: BoatId) -> u64 {
-        Hash::of(&[&self.release.0.0[..], &boat.0.to_le_bytes()].concat()).short()
+        Hash::of(&[&self.secret[..], &boat.0.to_le_bytes()].concat()).short()
     }
 }

@@ -72,9 +72,11 @@ impl ReportTable {
         let row = self.rows.entry(report.boat).or_insert_with(new);
         // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
         let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.missing_list;
-        // An old boot's report that comes late, or is replayed, names an old missing-report list.
-        let restarted = row.boots.is_successor(report.boot) && report.stamp >= row.report.stamp;
-        if !row.boots.enter(now, &report, if is_dated { report.stamp.number } else { 0 }, self.missing_list) {
+        let named = if is_dated { report.stamp.number } else { 0 };
+        let is_latest = row.boots.is_later(report.boot, named, row.report.boot);
+        let restarted = row.boots.is_successor(report.boot);
+        // An old boot's report that comes late, or is replayed, serves only the search for clones.
+        if !row.boots.enter(now, &report, named, self.missing_list) || !is_latest {
             return;
         }
         row.restarts.note(now, &report.state, &report.health, restarted);

@@ -47,7 +47,8 @@ impl Credentials {
         let earlier =
             ledger.stages(release).iter().chain(unsure.filter(|stage| stage.release == release.id()));
         let earlier = earlier.flat_map(|stage| &stage.boats).flat_map(|boats| boats.iter()).collect();
-        let draw = Draw { release: release.id(), roster: &self.roster(ledger), reports, now };
+        let secret = self.key(ledger)?.lottery(&release.id().0.0);
+        let draw = Draw { secret, roster: &self.roster(ledger), reports, now };
         let boats = (percent < 100.0).then(|| draw.cohort(percent, earlier, picks)).transpose()?;
         let stage = Stage {
             release: release.id(),

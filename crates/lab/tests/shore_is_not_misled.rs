@@ -1,0 +1,70 @@
+//! Neither the order in which reports arrive, nor what a boat says of its neighbours, decides what shore believes or does.
+
+mod shore_alone;
+
+use driftnet_release::*;
+use driftnet_shore::*;
+use shore_alone::{
+    fleet::{noise, one_file},
+    *,
+};
+
+fn shown(shore: &ShoreAlone, boat: u16) -> Option<Version> {
+    shore.view().boats[usize::from(boat) - 1].report.as_ref()?.state.running
+}
+
+fn written(shore: &mut ShoreAlone, boot: u16, running: Version) -> bytes::Bytes {
+    let mut report = Report { boot, ..shore.report(7) };
+    report.state.running = Some(running);
+    report.sign(&key(7), &FLEET.trust)
+}
+
+#[test]
+fn a_late_report_from_before_a_restart_does_not_replace_a_newer_one() {
+    for (was_heard, lists_apart) in [(true, false), (true, true), (false, true)] {
+        let mut shore = ShoreAlone::new();
+        shore.hear([7].into_iter().filter(|_| was_heard), |report| report.boot = 1);
+        let late = written(&mut shore, 1, NEW);
+        shore.wait(if lists_apart { 120 } else { 0 });
+        let newer = written(&mut shore, 2, Version::FACTORY);
+        shore.deliver(newer);
+        shore.deliver(late);
+        assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "{was_heard}, {lists_apart}");
+    }
+}
+
+#[test]
+fn two_boots_that_are_first_heard_in_the_wrong_order_are_put_right_by_the_poll() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([], |_| {});
+    let late = written(&mut shore, 1, NEW);
+    let newer = written(&mut shore, 2, Version::FACTORY);
+    shore.deliver(newer);
+    shore.deliver(late);
+    shore.wait(11);
+    assert_eq!(MissingList::claimed(&shore.signed_missing_list).unwrap().polled, [BoatId(7)]);
+    let answer = written(&mut shore, 2, Version::FACTORY);
+    shore.deliver(answer);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
+}
+
+/// The last boat takes the place on the tour that would be drawn, if the lots came from the manifest's name alone.
+#[test]
+fn a_captured_boat_cannot_make_itself_the_canary() {
+    let was_the_canary = |&seed: &u64| {
+        let mut shore = ShoreAlone::new();
+        let next = FLEET.publish(&RELEASE, one_file(&noise(seed, 2000)));
+        shore.publish(&next);
+        let lot = |boat: u16| Hash::of(&[&next.release.id().0.0[..], &boat.to_le_bytes()].concat()).short();
+        let mut tour = Vec::from_iter(1..BOATS);
+        tour.sort_by_key(|&boat| lot(boat));
+        let behind = tour[(lot(0) as usize % usize::from(BOATS)).saturating_sub(1)];
+        shore.hear(1..=BOATS, |report| {
+            report.neighbours = vec![BoatId(if report.boat.0 == BOATS { behind } else { 0 })];
+        });
+        let (version, watch, picks) = (next.release.version, Watch::default(), Picks::default());
+        assert_eq!(shore.order(Order::Stage(Staging { version, percent: 0.5, watch, picks })), Some(Ok(())));
+        shore.cohorts[0].1.contains(&BoatId(BOATS))
+    };
+    assert!((2..10).filter(was_the_canary).count() <= 1);
+}

@@ -1,0 +1,13 @@
+# B7: a late report from before a restart replaced a newer one
+
+**How it showed.** A relay held a boat's report while the boat reverted and restarted. When it arrived, shore said that the boat ran the rolled-back
+version, until its next routine report. The verdict reads the same row.
+
+**Cause.** Serials order the reports of one boot. Any report of another boot was taken for the latest.
+
+**Fix.** Another boot's report takes the row only if it names a later missing-report list, or the same one and its boot is new to shore. The rest only feed the search for clones.
+If two unknown boots are first heard in the wrong order under one list, the poll that follows every new boot puts it right with the next list.
+
+**Test.** `a_late_report_from_before_a_restart_does_not_replace_a_newer_one`.
+
+**Cost.** None. Not taken: always keeping the boot that was first heard last, since an old boot that shore had never heard would then hold the row for good.
