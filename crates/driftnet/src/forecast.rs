@@ -8,7 +8,7 @@ use driftnet_release::{Delta, Version};
 use driftnet_shore::{Entry, forecast};
 use serde::Serialize;
 
-use crate::status::words::span;
+use crate::{status::words::span, warn};
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);
@@ -42,10 +42,10 @@ impl Forecast {
 
     pub fn warn_if_slow(&self) {
         if self.delivery_s > PROMISED.as_secs() {
-            eprintln!(
+            warn(format_args!(
                 "Warning: this release will take over 15 minutes to arrive. To send less, tune fewer layers, \
                  keep the weights in 16 bits, or choose a closer --base."
-            );
+            ));
         }
     }
 }

@@ -3,6 +3,9 @@
 //! The protocol is in `driftnet-node` and the disk in `driftnet-store`. This crate gives them a clock, a socket,
 //! threads and a command line.
 
+// These panic if the reader has left. `say` and `warn` do not.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 mod commands;
 mod config;
 mod control;
@@ -28,7 +31,7 @@ mod web;
 mod who;
 
 pub use bundle::{BundleReader, BundleWriter};
-pub use commands::Cli;
+pub use commands::{Cli, warn};
 pub use config::Config;
 pub use control::{Reply, Request};
 pub use daemon::lease::remaining as hold_remaining;

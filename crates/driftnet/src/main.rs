@@ -6,7 +6,7 @@ fn main() -> ExitCode {
     match driftnet::Cli::parse().run() {
         Ok(code) => code,
         Err(error) => {
-            eprintln!("driftnet: {error:#}");
+            driftnet::warn(format_args!("driftnet: {error:#}"));
             ExitCode::FAILURE
         }
     }

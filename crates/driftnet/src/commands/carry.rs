@@ -17,7 +17,7 @@ use super::{
     Format, StationArgs, list,
     terminal::{bar, busy},
 };
-use crate::{BundleReader, BundleWriter, control::Client, files};
+use crate::{BundleReader, BundleWriter, control::Client, files, warn};
 
 #[derive(Args)]
 pub struct Export {
@@ -46,7 +46,10 @@ impl Export {
         })?;
 
         if !lacking.is_empty() {
-            eprintln!("Left out, because this station lacks some of the delta: {}.", versions(&lacking));
+            warn(format_args!(
+                "Left out, because this station lacks some of the delta: {}.",
+                versions(&lacking)
+            ));
         }
         let records = ledger.records().len();
         format.tell(
@@ -137,7 +140,7 @@ impl Destination {
             return station.submit(bar("Saving", bundle.len() as u64).wrap_read(bundle));
         };
         files::create(path, bundle, files::SECRET)?;
-        eprintln!("No station has this until `driftnet import {}`.", path.display());
+        warn(format_args!("No station has this until `driftnet import {}`.", path.display()));
         Ok(())
     }
 }

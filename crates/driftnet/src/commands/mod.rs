@@ -26,6 +26,7 @@ use anyhow::{Context, Result};
 use clap::{Args, CommandFactory, Parser, Subcommand};
 use driftnet_store::ModelFiles;
 
+pub use self::terminal::warn;
 use self::terminal::{Format, say};
 use crate::{
     config::{self, Config},

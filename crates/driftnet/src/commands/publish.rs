@@ -26,7 +26,7 @@ use super::{
     review::{self, Listing},
     terminal::{bar, busy},
 };
-use crate::{BundleWriter, control::Client, forecast::Forecast, identity};
+use crate::{BundleWriter, control::Client, forecast::Forecast, identity, warn};
 
 /// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
 const BUILD_PATIENCE: Duration = Duration::from_secs(600);
@@ -89,7 +89,7 @@ impl Publish {
             None => wait_for_build(&station, &config.data, base)?,
         };
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
-        unparsed.iter().for_each(|file| eprintln!("Warning: {file}."));
+        unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
         let radio = config.radio.nominal();
         let progress = bar("Packing", 0);
         let show = move |done, total| {
@@ -107,9 +107,9 @@ impl Publish {
         model.ensure_unchanged(packed.model)?;
         let preview = Preview { forecast, description: description.clone(), files };
         if key.is_some() {
-            eprintln!("{preview}");
+            warn(&preview);
         }
-        concerns.iter().for_each(|concern| eprintln!("Warning: {concern}"));
+        concerns.iter().for_each(|concern| warn(format_args!("Warning: {concern}")));
         let Some(key) = key else { return format.print(&preview) };
         if !concerns.is_empty() && !self.yes {
             review::confirm()?;
@@ -172,7 +172,7 @@ fn try_out(
 fn wait_for_build(station: &Client, data: &Path, base: &Release) -> Result<ModelFiles> {
     let (folder, version, start) = (data.join(version_folder(base)), base.version, Instant::now());
     if !folder.exists() {
-        eprintln!("Waiting for the station to build version {version}...");
+        warn(format_args!("Waiting for the station to build version {version}..."));
     }
     while !folder.exists() {
         ensure!(

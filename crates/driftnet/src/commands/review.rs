@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fmt,
-    io::{self, IsTerminal},
+    io::{self, IsTerminal, Write},
     ops::Range,
 };
 
@@ -125,7 +125,7 @@ pub fn confirm() -> Result<()> {
     if !io::stdin().is_terminal() {
         bail!("nothing was signed, because of the warning above; if it is intended, add --yes");
     }
-    eprint!("Publish it all the same? [y/N] ");
+    write!(io::stderr(), "Publish it all the same? [y/N] ")?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was signed");

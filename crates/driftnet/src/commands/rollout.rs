@@ -10,7 +10,7 @@ use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
 use super::{Format, StationArgs, station::NOT_SHORE, wait::wait};
-use crate::control::Client;
+use crate::{control::Client, warn};
 
 #[derive(Args)]
 pub struct Rollout {
@@ -121,29 +121,29 @@ impl Rollout {
 fn warn_of_another_soak(fleet: &FleetView, version: Version, watch: Watch) {
     if let Some(trial) = fleet.trial.as_ref().filter(|trial| trial.version == version && trial.watch != watch)
     {
-        eprintln!(
+        warn(format_args!(
             "Warning: the stage of {}% keeps its soak of {} and its drop of {}. The new ones apply from the next \
              stage, which `driftnet rollout {version} promote` signs now.",
             trial.percent,
             format_duration(trial.watch.soak()),
             trial.watch.drop
-        );
+        ));
     }
 }
 
 pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64) {
     let canaries = cohort_size(fleet.boats.len(), percent);
     if canaries < FEWEST_CANARIES && percent < 100.0 {
-        eprintln!(
+        warn(format_args!(
             "Warning: {percent}% is only {canaries} of the boats. Among fewer than {FEWEST_CANARIES} canaries, \
              faulty or captured ones can stop a good version or hide a bad one."
-        );
+        ));
     }
     let mut reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref()).peekable();
     if reports.peek().is_some() && reports.all(|report| report.health.score.is_none()) {
-        eprintln!(
+        warn(format_args!(
             "Warning: no boat has reported a score. Without a `health` command in their configs, no stage is \
              ever found healthy."
-        );
+        ));
     }
 }

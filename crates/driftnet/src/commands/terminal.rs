@@ -45,6 +45,11 @@ pub fn say(text: impl Display) -> Result<()> {
     }
 }
 
+/// A line on stderr. Unlike `eprintln!`, this does not mind if it cannot be written: the exit code must still be true.
+pub fn warn(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}
+
 /// It vanishes when it is dropped.
 pub fn bar(doing: &'static str, length: u64) -> ProgressBar {
     styled(ProgressBar::new(length), doing, "{msg:10} {bar:40.cyan/dim} {percent:>3}%, {eta} left")

@@ -18,6 +18,7 @@ use super::Format;
 use crate::{
     control::Client,
     status::{Recall, StationStatus, words},
+    warn,
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -124,7 +125,7 @@ struct Progress {
 impl Progress {
     fn show(&mut self, now: Duration, standing: String, detail: String) {
         if standing != self.shown.0 || detail != self.shown.1 && now >= self.at + REPEAT_AFTER {
-            eprintln!("{:>5} s  {standing}; {detail}.", now.as_secs());
+            warn(format_args!("{:>5} s  {standing}; {detail}.", now.as_secs()));
             *self = Self { shown: (standing, detail), at: now };
         }
     }

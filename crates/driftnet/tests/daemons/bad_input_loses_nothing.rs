@@ -1,8 +1,8 @@
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{fs, io, os::unix::fs::MetadataExt, process::Command};
 
 use rustix::process::Signal;
 
-use crate::harbour::Harbour;
+use crate::harbour::{DRIFTNET, Harbour};
 
 const SHORE: &str = "--config shore/driftnet.toml";
 
@@ -114,4 +114,26 @@ fn keys_are_private_and_never_overwritten() {
     harbour.ok("enrol --fleet fleet --out . brant");
     assert_eq!(keys.map(|key| harbour.read(key)), before);
     assert!(keys.iter().all(|key| fs::metadata(harbour.path(key)).unwrap().mode() & 0o777 == 0o600));
+}
+
+#[test]
+fn an_exit_code_is_true_though_nobody_reads_stderr() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.write_model(2);
+    let lines = [
+        ("publish model2 --version 2 --key fleet/release.key", 0),
+        ("rollout 2 --wait --timeout 1s", 4),
+        ("rollback 2 --out bundle", 0),
+        ("rollback 77", 1),
+    ];
+    for (line, code) in lines {
+        let (mut driftnet, (reader, writer)) = (Command::new(DRIFTNET), io::pipe().unwrap());
+        drop(reader);
+        driftnet.stderr(writer);
+        assert_eq!(
+            harbour.run_with(driftnet, &format!("{line} {SHORE}")).status.code(),
+            Some(code),
+            "`{line}`"
+        );
+    }
 }
