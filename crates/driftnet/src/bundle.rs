@@ -112,6 +112,8 @@ impl<R: Read> BundleReader<R> {
         while let Some(part) = self.next_part()? {
             part.records.into_iter().for_each(|record| _ = ledger.insert(record));
         }
+        // The end is five zeros, and so is the start of a tail that was never written.
+        ensure!(self.input.read(&mut [0]).context(CUT_SHORT)? == 0, CUT_SHORT);
         Ok(ledger)
     }
 

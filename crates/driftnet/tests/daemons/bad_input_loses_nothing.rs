@@ -1,5 +1,6 @@
 use std::{fs, io, os::unix::fs::MetadataExt, process::Command};
 
+use driftnet::BundleReader;
 use rustix::process::Signal;
 
 use crate::harbour::{DRIFTNET, Harbour};
@@ -135,5 +136,20 @@ fn an_exit_code_is_true_though_nobody_reads_stderr() {
             Some(code),
             "`{line}`"
         );
+    }
+}
+
+#[test]
+fn a_bundle_that_ends_in_zeros_is_refused_wherever_they_begin() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("rollback 2");
+    harbour.at_shore("export whole --records-only");
+    let whole = fs::read(harbour.path("whole")).unwrap();
+    let read = |bytes: &[u8]| BundleReader::new(bytes, None).and_then(|bundle| bundle.merge_into(None));
+    for sound in 0..=whole.len() {
+        let mut torn = whole.clone();
+        torn[sound..].fill(0);
+        assert_eq!(read(&torn).is_ok(), torn == whole, "zeros from byte {sound}");
     }
 }
