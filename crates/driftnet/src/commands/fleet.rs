@@ -4,10 +4,11 @@
 
 use std::{
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{
@@ -23,10 +24,13 @@ use crate::{
     files::{self, DraftFolder},
     identity::{self, random_seed},
     lock::Lock,
+    warn,
 };
 
 const FACTORY: &str = "factory";
 const AMENDMENTS: &str = "amendments";
+/// How many there are. Their file is carried about, and may be moved away or come back older.
+const AMENDED: &str = "amended";
 
 #[derive(Args)]
 pub struct NewFleet {
@@ -140,11 +144,9 @@ impl Fleet {
         let frame_key = identity::read_frame_key(&folder)
             .context("--fleet must name the folder that `new-fleet` made")?;
         let factory = Data::open(&folder.join(FACTORY))?;
-        let (mut ledger, path) = (Ledger::new(factory.contents.trust.clone()), folder.join(AMENDMENTS));
-        if path.exists() {
-            ledger = carry::read_records(&path, Some(ledger))
-                .with_context(|| format!("cannot use {}; restore it from a backup", path.display()))?;
-        }
+        let ledger = read_amendments(&folder, &factory.contents.trust).with_context(|| {
+            format!("cannot use {}; put the newest copy of it back", folder.join(AMENDMENTS).display())
+        })?;
         Ok(Self { folder, ledger, frame_key, factory })
     }
 
@@ -175,7 +177,16 @@ impl Fleet {
     /// The file that it is synced to is also the one that leaves the folder, so no amendment gets out unremembered.
     pub fn amend(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
         self.ledger.insert(change.sign(root, self.trust()).context("boats would refuse this amendment")?);
-        files::replace(&self.folder.join(AMENDMENTS), &BundleWriter::new(Vec::new(), &self.ledger)?.finish()?)
+        files::replace(
+            &self.folder.join(AMENDMENTS),
+            &BundleWriter::new(Vec::new(), &self.ledger)?.finish()?,
+        )?;
+        let count = format!("{}\n", self.ledger.amendments().len());
+        // The amendment is made all the same.
+        if let Err(error) = files::replace(&self.folder.join(AMENDED), count.as_bytes()) {
+            warn(format_args!("Warning: {error:#}."));
+        }
+        Ok(())
     }
 
     pub fn next_step(&self) -> String {
@@ -208,4 +219,21 @@ impl Fleet {
         files::create(&station.path().join(config::FILE_NAME), config::STARTER.as_bytes(), files::PUBLIC)?;
         Ok(station)
     }
+}
+
+/// Fails rather than miss one, since the next would then be signed for a place that is taken.
+fn read_amendments(folder: &Path, founded: &Trust) -> Result<Ledger> {
+    let (none, path) = (Ledger::new(founded.clone()), folder.join(AMENDMENTS));
+    let ledger = match fs::symlink_metadata(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => none,
+        _ => carry::read_records(&path, Some(none))?,
+    };
+    let made = match fs::read_to_string(folder.join(AMENDED)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(0),
+        count => count.map_err(anyhow::Error::from).and_then(|count| Ok(count.trim().parse()?)),
+    };
+    let made = made.with_context(|| format!("`{AMENDED}` does not say how many amendments there are"))?;
+    let found = ledger.amendments().len();
+    ensure!(found >= made, "{made} amendments have been made, and {found} are there");
+    Ok(ledger)
 }

@@ -30,3 +30,4 @@ mod someone_is_woken;
 mod stations_can_be_watched;
 mod stations_know_their_position;
 mod stations_survive;
+mod the_fleets_folder_loses_nothing;
