@@ -64,6 +64,7 @@ impl Enrol {
         let mut fleet = Fleet::open(&self.fleet.fleet)?;
         let (root, roster) = (fleet.root_key()?, fleet.roster()?);
         let recruits = self.recruits(&roster.ever_enrolled(fleet.trust()).collect::<Vec<_>>())?;
+        fleet.mend_factory()?;
         let folders = self.draft_folders(&fleet, &root, &recruits)?;
 
         let boats = recruits.iter().map(Recruit::member).collect();

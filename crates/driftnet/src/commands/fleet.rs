@@ -14,7 +14,7 @@ use driftnet_node::Ledger;
 use driftnet_release::{
     BoatId, Change, Charter, Direct, FrameKey, Index, Roster, Secret, Trust, Verified, role,
 };
-use driftnet_store::{RealDisk, Store};
+use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
 use super::{Format, carry, new_model::NewModel, terminal::busy};
@@ -99,6 +99,7 @@ impl NewShore {
         let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
         let roster = fs::read(identity::roster_path(&fleet.folder))?;
 
+        fleet.mend_factory()?;
         let station = fleet.draft_station(&self.out, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
             identity::write_station_key(
@@ -194,6 +195,20 @@ impl Fleet {
             "It takes effect with `driftnet import {}`, at any station.",
             self.folder.join(AMENDMENTS).display()
         )
+    }
+
+    /// Call before any station is drafted. A link shares the model without reading it.
+    pub fn mend_factory(&self) -> Result<()> {
+        let build = Job::Build { release: self.trust().factory().clone(), base: None };
+        let Done::Build(_, mended) = busy("Verifying", || self.factory.store.run(build)) else {
+            unreachable!("a job is answered in kind")
+        };
+        mended.with_context(|| {
+            format!(
+                "the factory model is damaged; restore {} from a backup",
+                self.folder.join(FACTORY).display()
+            )
+        })
     }
 
     /// Makes what every station has. `own` adds this station's own files to its `identity/`.

@@ -29,3 +29,25 @@ fn amendments_that_cannot_be_found_are_never_signed_over() {
     assert_eq!(fault.struck(), 1);
     assert!(fs::read(&chain).unwrap().starts_with(&newest[..newest.len() - 5]));
 }
+
+#[test]
+fn a_rotten_factory_model_is_repaired_or_refused() {
+    let harbour = Harbour::new(&["auk"]);
+    let file = harbour.path("fleet/factory/current/weights/backbone");
+    let rot = |places: &[usize]| {
+        let mut bytes = fs::read(&file).unwrap();
+        places.iter().for_each(|&place| bytes[place] ^= 1);
+        fs::remove_file(&file).unwrap();
+        fs::write(&file, bytes).unwrap();
+    };
+    for (boat, how) in [("brant", "--link"), ("coot", "")] {
+        rot(&[0]);
+        harbour.ok(&format!("enrol --fleet fleet --out . {boat} {how}"));
+        assert!(harbour.is_current(boat, 1));
+    }
+    rot(&[0, 1_400_000]);
+    fs::remove_file(harbour.path("fleet/factory/factory.parity")).unwrap();
+    for line in ["enrol --out . --link dunlin", "new-shore --out dunlin --link"] {
+        harbour.refused(&format!("{line} --fleet fleet"), &["factory model is damaged"]);
+    }
+}
