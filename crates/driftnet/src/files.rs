@@ -8,10 +8,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tempfile::{NamedTempFile, TempDir};
+use tempfile::{Builder, NamedTempFile, TempDir};
 
 pub const SECRET: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;
+pub const DRAFT: &str = "draft";
 
 pub fn create(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     create_with(path, mode, |mut file| Ok(file.write_all(bytes)?))
@@ -51,8 +52,7 @@ fn ensure_free(path: &Path) -> Result<()> {
 }
 
 fn draft(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Result<NamedTempFile> {
-    let file =
-        tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
+    let file = Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(parent(path))?;
     fill(file.as_file())?;
     file.as_file().sync_all()?;
     Ok(file)
@@ -66,8 +66,22 @@ pub struct DraftFolder {
 
 impl DraftFolder {
     pub fn new(target: &Path) -> Result<Self> {
+        Self::made_by(target, &Builder::new())
+    }
+
+    /// One that can be found again, as `TARGET.draft`. It takes the place of any such that was left.
+    pub fn findable(target: &Path) -> Result<Self> {
+        let name = target.file_name().context("a folder needs a name")?;
+        let left = PathBuf::from(format!("{}.{DRAFT}", target.display()));
+        if left.is_dir() {
+            fs::remove_dir_all(&left).with_context(|| format!("cannot remove {}", left.display()))?;
+        }
+        Self::made_by(target, Builder::new().prefix(name).suffix(&format!(".{DRAFT}")).rand_bytes(0))
+    }
+
+    fn made_by(target: &Path, builder: &Builder) -> Result<Self> {
         ensure_free(target)?;
-        let draft = create_folders(parent(target)).and_then(|()| tempfile::tempdir_in(parent(target)));
+        let draft = create_folders(parent(target)).and_then(|()| builder.tempdir_in(parent(target)));
         let draft = draft.with_context(|| format!("cannot make {}", target.display()))?;
         Ok(Self { draft, target: target.to_owned() })
     }
@@ -76,13 +90,25 @@ impl DraftFolder {
         self.draft.path()
     }
 
-    pub fn finish(self) -> Result<()> {
-        let draft = self.draft.keep();
-        let finish = fs::rename(&draft, &self.target).and_then(|()| sync_parent(&self.target));
-        finish.with_context(|| {
-            format!("cannot move {} to {}; do it by hand", draft.display(), self.target.display())
-        })
+    /// From now on it stays, even if it is never finished.
+    pub fn keep(&mut self) {
+        self.draft.disable_cleanup(true);
     }
+
+    pub fn finish(self) -> Result<()> {
+        finish_draft(&self.draft.keep(), &self.target)
+    }
+}
+
+pub fn finish_draft(draft: &Path, target: &Path) -> Result<()> {
+    let finish = fs::rename(draft, target).and_then(|()| sync_parent(target));
+    finish.with_context(|| format!("cannot move {} to {}; do it by hand", draft.display(), target.display()))
+}
+
+pub fn sync_folder(folder: &Path) -> Result<()> {
+    File::open(folder)
+        .and_then(|folder| folder.sync_all())
+        .with_context(|| format!("cannot sync {}", folder.display()))
 }
 
 /// Each new folder's name is synced too, or a power cut could take it with all that it holds.

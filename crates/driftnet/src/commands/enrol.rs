@@ -1,17 +1,19 @@
 //! Adding boats to the fleet.
 //!
 //! A boat's folder gets its name only after the roster or amendment that holds its number is synced. So an
-//! enrolment that fails or is cut short can never lead to two boats with one number.
+//! enrolment that fails or is cut short can never lead to two boats with one number. Its keys are synced before that, in
+//! `NAME.draft`, where the next enrolment finds them. So it cannot lead to a boat without a folder either.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs,
     path::PathBuf,
     thread,
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_release::{BoatId, Change, Envelopes, Member, Roster, Secret, role};
+use driftnet_release::{BoatId, Change, Envelopes, Licence, Member, Roster, Secret, role};
 use serde_json::json;
 
 use super::{
@@ -23,6 +25,7 @@ use crate::{
     config,
     files::{self, DraftFolder},
     identity::{self, Nameplate, random_seed},
+    warn,
 };
 
 /// The time goes on waiting for syncs, which a disk can serve together.
@@ -62,40 +65,82 @@ impl Recruit {
 impl Enrol {
     pub fn run(self, format: Format) -> Result<()> {
         let mut fleet = Fleet::open(&self.fleet.fleet)?;
-        let (root, roster) = (fleet.root_key()?, fleet.roster()?);
-        let recruits = self.recruits(&roster.ever_enrolled(fleet.trust()).collect::<Vec<_>>())?;
-        fleet.mend_factory()?;
-        let folders = self.draft_folders(&fleet, &root, &recruits)?;
+        let roster = fleet.roster()?;
+        let so_far: Vec<_> = roster.ever_enrolled(fleet.trust()).cloned().collect();
+        let mut enrolled = self.finish_earlier(&fleet, &so_far)?;
+        let is_taken = |name: &String| so_far.iter().any(|boat| boat.name == *name);
+        if enrolled.is_empty() || !self.names.iter().all(is_taken) {
+            let recruits = self.recruits(&so_far)?;
+            self.enrol(&mut fleet, &recruits)?;
+            enrolled.extend(recruits.into_iter().map(|new| (new.plate.name, new.plate.number)));
+        }
 
-        let boats = recruits.iter().map(Recruit::member).collect();
-        let next_step = if self.announce || fleet.trust().changes().next().is_some() {
-            announce(&mut fleet, boats, &root)?
+        let next_step = if fleet.trust().changes().next().is_some() {
+            fleet.next_step()
         } else {
             let path = identity::roster_path(&fleet.folder);
-            let roster = Roster { boats: [roster.boats.clone(), boats].concat() };
-            files::replace(&path, &roster.sign(&root, fleet.trust()))?;
             format!(
                 "If shore exists already, copy {} into its identity folder and restart it.",
                 path.display()
             )
         };
-        // Each is finished even if another cannot be: the fleet holds their keys now.
-        let finished: Vec<_> = folders.into_iter().map(DraftFolder::finish).collect();
-        finished.into_iter().collect::<Result<()>>()?;
-        let enrolled: BTreeMap<_, _> =
-            recruits.iter().map(|new| (&new.plate.name, new.plate.number)).collect();
         let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
         let text = format!(
             "Enrolled {} in {}; the fleet has {boats}. Give each boat its folder, and set its radio in {}.\n\
              {next_step}",
-            recruits.len(),
+            enrolled.len(),
             self.out.display(),
             config::FILE_NAME
         );
         format.tell(json!({ "enrolled": enrolled, "boats": boats }), text)
     }
 
-    fn recruits(&self, so_far: &[&Member]) -> Result<Vec<Recruit>> {
+    fn enrol(&self, fleet: &mut Fleet, recruits: &[Recruit]) -> Result<()> {
+        const AGAIN: &str = "the enrolment is not finished; run the same command again";
+        let (root, roster) = (fleet.root_key()?, fleet.roster()?);
+        fleet.mend_factory()?;
+        let mut folders = self.draft_folders(fleet, &root, recruits)?;
+        files::sync_folder(&self.out)?;
+        // Even a write that fails may put them in the fleet.
+        folders.iter_mut().for_each(DraftFolder::keep);
+        let boats = recruits.iter().map(Recruit::member).collect();
+        if self.announce || fleet.trust().changes().next().is_some() {
+            announce(fleet, boats, &root).context(AGAIN)?;
+        } else {
+            let roster = Roster { boats: [roster.boats.clone(), boats].concat() }.sign(&root, fleet.trust());
+            files::replace(&identity::roster_path(&fleet.folder), &roster).context(AGAIN)?;
+        }
+        folders.into_iter().try_for_each(DraftFolder::finish).context(AGAIN)
+    }
+
+    /// Names the folders of boats that an earlier enrolment put in the fleet, and returns those boats. It removes the
+    /// drafts that never got so far, whose licences are for numbers that other boats will have.
+    fn finish_earlier(&self, fleet: &Fleet, so_far: &[Member]) -> Result<BTreeMap<String, BoatId>> {
+        let mut finished = BTreeMap::new();
+        for entry in fs::read_dir(&self.out).into_iter().flatten() {
+            let draft = entry?.path();
+            let licence = || {
+                Licence::verify(&identity::read_licence(&draft.join(config::IDENTITY)).ok()?, fleet.trust())
+                    .ok()
+            };
+            let is_draft = draft.extension().is_some_and(|ending| ending == files::DRAFT);
+            let Some(Licence { key, .. }) = is_draft.then(licence).flatten() else { continue };
+            if let Some(boat) = so_far.iter().find(|boat| boat.key == key) {
+                // That may be the very step that failed.
+                files::sync_folder(&fleet.folder)?;
+                files::finish_draft(&draft, &self.out.join(&boat.name))?;
+                finished.insert(boat.name.clone(), boat.id);
+            } else {
+                fs::remove_dir_all(&draft).with_context(|| format!("cannot remove {}", draft.display()))?;
+            }
+        }
+        if !finished.is_empty() {
+            warn(format_args!("Finished {} folders of an enrolment that was cut short.", finished.len()));
+        }
+        Ok(finished)
+    }
+
+    fn recruits(&self, so_far: &[Member]) -> Result<Vec<Recruit>> {
         let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
         let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
         taken.insert(Nameplate::shore().name);
@@ -124,11 +169,15 @@ impl Enrol {
     ) -> Result<Vec<DraftFolder>> {
         let progress = bar("Enrolling", recruits.len() as u64);
         let draft = |Recruit { plate, key }: &Recruit| {
-            fleet.draft_station(&self.out.join(&plate.name), self.fleet.link, |folder| {
-                identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
-                progress.inc(1);
-                plate.write(folder)
-            })
+            fleet.draft_station(
+                DraftFolder::findable(&self.out.join(&plate.name))?,
+                self.fleet.link,
+                |folder| {
+                    identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
+                    progress.inc(1);
+                    plate.write(folder)
+                },
+            )
         };
         thread::scope(|scope| {
             let shares = recruits.chunks(recruits.len().div_ceil(THREADS));
@@ -140,13 +189,11 @@ impl Enrol {
     }
 }
 
-/// Returns what the operator should do next.
-fn announce(fleet: &mut Fleet, boats: Vec<Member>, root: &Secret<role::Root>) -> Result<String> {
+fn announce(fleet: &mut Fleet, boats: Vec<Member>, root: &Secret<role::Root>) -> Result<()> {
     let in_use = fleet.trust().frame_key(BoatId::SHORE, &fleet.shore_key()?);
     let stations = boats.iter().map(|boat| (boat.id, boat.key));
     let frame_key = in_use.map(|(_, key)| Envelopes::seal(&key, random_seed(), stations));
-    fleet.amend(Change::Enrol { boats, frame_key }, root)?;
-    Ok(fleet.next_step())
+    fleet.amend(Change::Enrol { boats, frame_key }, root)
 }
 
 fn is_name(name: &str) -> bool {

@@ -100,7 +100,7 @@ impl NewShore {
         let roster = fs::read(identity::roster_path(&fleet.folder))?;
 
         fleet.mend_factory()?;
-        let station = fleet.draft_station(&self.out, self.fleet.link, |folder| {
+        let station = fleet.draft_station(DraftFolder::new(&self.out)?, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
             identity::write_station_key(
                 folder,
@@ -214,11 +214,10 @@ impl Fleet {
     /// Makes what every station has. `own` adds this station's own files to its `identity/`.
     pub fn draft_station(
         &self,
-        target: &Path,
+        station: DraftFolder,
         link: bool,
         own: impl FnOnce(&Path) -> Result<()>,
     ) -> Result<DraftFolder> {
-        let station = DraftFolder::new(target)?;
         let disk = RealDisk::new(station.path().join(config::DATA));
         if link {
             Store::provision_linked(&disk, self.trust(), &self.folder.join(FACTORY))

@@ -3,7 +3,7 @@
 use std::fs;
 
 use crate::{
-    faulty_disk::{Calls, EIO, FaultyDisk},
+    faulty_disk::{Calls, EIO, Effect, FaultyDisk},
     harbour::Harbour,
 };
 
@@ -49,5 +49,34 @@ fn a_rotten_factory_model_is_repaired_or_refused() {
     fs::remove_file(harbour.path("fleet/factory/factory.parity")).unwrap();
     for line in ["enrol --out . --link dunlin", "new-shore --out dunlin --link"] {
         harbour.refused(&format!("{line} --fleet fleet"), &["factory model is damaged"]);
+    }
+}
+
+#[test]
+fn an_enrolment_that_is_cut_short_is_finished_by_the_next() {
+    let (harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.copy("fleet", "fleet.new");
+    let line = "enrol --fleet fleet --out boats --link brant coot";
+    let steps = [(Calls::SYNC, "fleet"), (Calls::NAME, "boats/coot")];
+    for (effect, (calls, path)) in [EIO, Effect::Kill].into_iter().flat_map(|it| steps.map(|step| (it, step)))
+    {
+        for nth in 1.. {
+            ["fleet", "boats"].iter().for_each(|folder| _ = fs::remove_dir_all(harbour.path(folder)));
+            harbour.copy("fleet.new", "fleet");
+            let fault = disk.fault_at(nth..=nth, calls, path, effect);
+            let is_done = harbour.run_with(disk.driftnet(), line).status.success();
+            if fault.struck() == 0 {
+                assert!(nth > 1 && is_done);
+                break;
+            }
+            if !is_done {
+                harbour.ok(line);
+            }
+            let mut names: Vec<_> =
+                fs::read_dir(harbour.path("boats")).unwrap().map(|it| it.unwrap().file_name()).collect();
+            names.sort();
+            assert_eq!(names, ["brant", "coot"], "{effect:?} at {calls:?} {nth}");
+            assert!(harbour.read("boats/coot/identity/boat.toml").contains("number = 3"));
+        }
     }
 }
