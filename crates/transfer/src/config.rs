@@ -5,6 +5,8 @@ use serde_json::Value;
 
 /// A tuned number may be this many times larger or smaller than its default. Anything beyond is a mistake.
 const WIDEST_FACTOR: f64 = 100.0;
+/// Keys that make no sense below a value of their own. A relay cannot have less of a say than a usual boat.
+const FLOORS: [(&str, &str, f64); 1] = [("tdma", "loudest_voice", 1.0)];
 
 /// Declares a strategy's `Config`, with each field's default beside it. Any field can then be set in the table
 /// `[transfer.NAME]`, in a boat's config or in a scenario.
@@ -64,7 +66,8 @@ pub(crate) fn check<C: Serialize + Default>(strategy: &str, config: &C) -> Resul
     };
     for (field, value) in given {
         let Some(default) = defaults[&field].as_f64().filter(|&default| default > 0.0) else { continue };
-        let (least, most) = (default / WIDEST_FACTOR, default * WIDEST_FACTOR);
+        let floor = FLOORS.iter().find(|&&(of, name, _)| (of, name) == (strategy, &field));
+        let (least, most) = (floor.map_or(default / WIDEST_FACTOR, |floor| floor.2), default * WIDEST_FACTOR);
         if !value.as_f64().is_some_and(|value| (least..=most).contains(&value)) {
             return Err(format!(
                 "transfer.{strategy}.{field} must be from {} to {}",
@@ -88,5 +91,7 @@ mod tests {
         assert_eq!(error(r#"{"strategy": "pull", "pull": {"margin": 1.5}}"#), None);
         assert!(error(r#"{"strategy": "push"}"#).unwrap().contains("only pull, tdma, unicast"));
         assert!(error(r#"{"pull": {"margin": 0}}"#).unwrap().starts_with("transfer.pull.margin must be"));
+        assert!(error(r#"{"tdma": {"loudest_voice": 0.5}}"#).unwrap().contains("must be from 1 to"));
+        assert_eq!(error(r#"{"tdma": {"loudest_voice": 1}}"#), None);
     }
 }
