@@ -33,6 +33,7 @@ pub enum Request {
     /// Of the records, only [`Ledger::outline`].
     Outline,
     Dashboard,
+    TestNotify,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +55,8 @@ pub enum Reply {
     Refused(String),
     /// Its address, with the token of this start.
     Dashboard(String),
+    /// The routes that took the test.
+    Notified(Vec<String>),
 }
 
 /// What has passed through the radio's socket since the daemon started.
@@ -139,6 +142,16 @@ impl Client {
     pub fn dashboard(&self) -> Result<String> {
         let Reply::Dashboard(link) = self.ask(&Request::Dashboard)? else { bail!(MISMATCH) };
         Ok(link)
+    }
+
+    pub fn test_notify(&self) -> Result<Vec<String>> {
+        let Reply::Notified(routes) = self.ask(&Request::TestNotify)? else { bail!(MISMATCH) };
+        Ok(routes)
+    }
+
+    /// Fails if the station is not running, and waits for no answer.
+    pub fn reach(&self) -> Result<()> {
+        self.connect().map(drop)
     }
 
     pub fn hold(&self, lease: Duration) -> Result<()> {

@@ -241,3 +241,14 @@ fn every_order_is_audited_under_the_name_of_whoever_gave_it() {
         assert_eq!(named.collect::<Vec<_>>(), [OPERATOR], "{order:?}");
     }
 }
+
+#[test]
+fn a_recall_alerts_below_a_version_that_was_rolled_back_by_hand() {
+    let (mut shore, third) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
+    assert_eq!(shore.publish(&third), Some(Ok(())));
+    assert_eq!(shore.order(Order::Abort(third.release.version)), Some(Ok(())));
+    let rollback = rollback(&FLEET.rollout_key, shore.node.ledger(), NEW).unwrap();
+    hear_record(&mut shore, &rollback);
+    shore.wait(2);
+    assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
+}

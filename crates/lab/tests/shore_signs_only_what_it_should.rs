@@ -588,3 +588,21 @@ fn after_the_last_soak_it_takes_most_of_the_canaries_or_of_the_earlier_stages() 
         assert_eq!(shore.is_rolled_back(), is_recalled, "{of_canaries} and {of_second}");
     }
 }
+
+#[test]
+fn a_promotion_is_signed_only_as_it_was_shown() {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, |_| {});
+    assert_eq!(shore.order(Order::Begin(NEW, Plan { gate: true, ..Plan::default() })), Some(Ok(())));
+    shore.wait(3);
+    let verdict = |shore: &ShoreAlone| Some(shore.view().trial.unwrap().finding.unwrap().verdict);
+    let soaking = Shown { version: NEW, percent: 25.0, verdict: verdict(&shore) };
+    shore.hear(1..=BOATS, |_| {});
+    let healthy = Shown { verdict: verdict(&shore), ..soaking };
+    for stale in [soaking, Shown { percent: 100.0, ..healthy }] {
+        assert!(shore.order(Order::PromoteAsShown(stale)).unwrap().is_err(), "{stale:?}");
+        assert_eq!(shore.percent(), 3.0);
+    }
+    assert_eq!(shore.order(Order::PromoteAsShown(healthy)), Some(Ok(())));
+    assert_eq!(shore.percent(), 25.0);
+}

@@ -26,12 +26,12 @@ impl Shore {
     pub(crate) fn alerts(&self, now: Time) -> Vec<Alert> {
         let ledger = self.node.ledger();
         let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
-        let rolled_back = ledger.releases().into_iter().find(|release| ledger.is_rolled_back(release));
+        let rolled_back = ledger.releases().into_iter().filter(|release| ledger.is_rolled_back(release));
         let is_recall =
             |&version: &Version| Some(version) > on_trial && self.writer.audit.was_recalled(version);
         let standing_by = self.second_shore.leads();
         let of_fleet = [
-            rolled_back.map(|release| release.version).filter(is_recall).map(Alert::Recalled),
+            rolled_back.map(|release| release.version).find(is_recall).map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];

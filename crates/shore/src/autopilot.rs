@@ -45,10 +45,12 @@ impl Shore {
         if is_saving {
             return;
         }
-        if self.orders.front().is_some_and(|&(.., until)| self.recovered || now >= until)
-            && let Some((ticket, staging, _)) = self.orders.pop_front()
+        if self.orders.front().is_some_and(|order| self.recovered || now >= order.until)
+            && let Some(order) = self.orders.pop_front()
         {
-            let result = self.stage(ticket, &staging, Author::Operator);
+            let ticket = order.ticket;
+            let result =
+                self.staging(order).and_then(|staging| self.stage(ticket, &staging, Author::Operator));
             return result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         }
         if self.watch_if_due() {

@@ -51,7 +51,7 @@ pub use self::{
     delivery::{Delivery, Point},
     event::Event,
     evidence::{Evidence, Group, Membership, Observation},
-    orders::{Order, Staging},
+    orders::{Order, Shown, Staging},
     pace::Timing,
     refusal::Refusal,
     report_table::{Heard, LATELY},

@@ -8,7 +8,7 @@ use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditAction, Author, Picks, Plan, Refusal, Rollout, Shore, Widening, a_few_more, cohort_size,
+    AuditAction, Author, Picks, Plan, Refusal, Rollout, Shore, Verdict, Widening, a_few_more, cohort_size,
     signing::{check_percent, published, stageable},
 };
 
@@ -29,6 +29,32 @@ pub enum Order {
     Abort(Version),
     /// Have the boats of these names try it once more.
     Retry(Version, Vec<String>),
+    /// Promote, if all is still as the operator was shown it.
+    PromoteAsShown(Shown),
+}
+
+/// What the operator was asked to confirm.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shown {
+    pub version: Version,
+    /// Of the rollout's next stage.
+    pub percent: f64,
+    /// On the stage before that.
+    pub verdict: Option<Verdict>,
+}
+
+/// An operator's stage that waits its turn.
+pub(crate) struct Queued {
+    pub ticket: Ticket,
+    pub until: Time,
+    wish: Wish,
+}
+
+enum Wish {
+    Stage(Staging),
+    /// The rollout's stage of this percent.
+    Promotion(Version, f64),
+    AsShown(Shown),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +74,7 @@ impl Order {
             | Self::Pause(version)
             | Self::Resume(version)
             | Self::Promote(version)
+            | Self::PromoteAsShown(Shown { version, .. })
             | Self::Retry(version, _) => Some(version),
             Self::Abort(_) => None,
         }
@@ -73,7 +100,7 @@ impl Shore {
         let under_way =
             |version| rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version));
         match order {
-            Order::Stage(staging) => self.orders.push_back((ticket, staging, self.now + ORDER_TIMEOUT)),
+            Order::Stage(staging) => self.queue(ticket, Wish::Stage(staging)),
             Order::Begin(version, plan) => {
                 check_plan(ledger, &self.credentials.roster(ledger), version, &plan)?;
                 self.audit(version, AuditAction::Began(plan), Some(ticket));
@@ -85,14 +112,43 @@ impl Shore {
                 self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
             }
             Order::Promote(version) => {
-                let staged = ledger.staged_percent(published(ledger, version)?);
-                let next = under_way(version)?.next(staged).ok_or(Refusal::LastStage(version))?;
-                self.orders.push_back((ticket, next, self.now + ORDER_TIMEOUT));
+                self.queue(ticket, Wish::Promotion(version, self.next_stage(version)?.percent))
             }
+            Order::PromoteAsShown(shown) => self.queue(ticket, Wish::AsShown(shown)),
             Order::Abort(version) => self.roll_back(ticket, version, Author::Operator)?,
             Order::Retry(version, boats) => self.retry(ticket, version, &boats)?,
         }
         Ok(())
+    }
+
+    fn queue(&mut self, ticket: Ticket, wish: Wish) {
+        self.orders.push_back(Queued { ticket, until: self.now + ORDER_TIMEOUT, wish });
+    }
+
+    /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
+    pub(crate) fn staging(&self, Queued { wish, .. }: Queued) -> Result<Staging, Refusal> {
+        let (version, percent) = match wish {
+            Wish::Stage(staging) => return Ok(staging),
+            Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {
+                return Err(Refusal::NotAsShown);
+            }
+            Wish::Promotion(version, percent) | Wish::AsShown(Shown { version, percent, .. }) => {
+                (version, percent)
+            }
+        };
+        let next = self.next_stage(version)?;
+        if next.percent == percent { Ok(next) } else { Err(Refusal::NotAsShown) }
+    }
+
+    fn verdict_shown(&self, version: Version) -> Option<Verdict> {
+        Some(self.view(self.now).trial.filter(|trial| trial.version == version)?.finding?.verdict)
+    }
+
+    fn next_stage(&self, version: Version) -> Result<Staging, Refusal> {
+        let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
+        let staged = ledger.staged_percent(published(ledger, version)?);
+        let rollout = rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version))?;
+        rollout.next(staged).ok_or(Refusal::LastStage(version))
     }
 }
 

@@ -43,6 +43,8 @@ pub enum Refusal {
     NoRollout(Version),
     #[error("the rollout of version {0} has no further stage; `driftnet stage` can widen it")]
     LastStage(Version),
+    #[error("the stage or the verdict has changed since this was asked for; look at it again")]
+    NotAsShown,
     #[error(
         "shore has not compared records with a boat since it started, and until then signs only rollbacks; \
          check its radio, and try again"

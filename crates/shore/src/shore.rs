@@ -7,8 +7,9 @@ use driftnet_release::{Report, Stage};
 use driftnet_store::Contents;
 
 use crate::{
-    Alert, Author, Credentials, Event, ReportTable, Staging, audit_writer::AuditWriter, delivery::Tracker,
-    missing_lists::MissingLists, scores::Scores, second_shore::SecondShore, trial::Trial, verdict::Since,
+    Alert, Author, Credentials, Event, ReportTable, audit_writer::AuditWriter, delivery::Tracker,
+    missing_lists::MissingLists, orders::Queued, scores::Scores, second_shore::SecondShore, trial::Trial,
+    verdict::Since,
 };
 
 pub struct Shore {
@@ -33,8 +34,7 @@ pub struct Shore {
     pub(crate) met: Since,
     /// Since when something has always been on its way to the disk.
     pub(crate) saving: Since,
-    /// The operator's stages that wait their turn, and until when.
-    pub(crate) orders: VecDeque<(Ticket, Staging, Time)>,
+    pub(crate) orders: VecDeque<Queued>,
     /// The last stage signed. If its save failed, part of it may yet be found on the disk.
     pub(crate) signed: Option<(Stage, Time)>,
     pub(crate) look_at: Time,

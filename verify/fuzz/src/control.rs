@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftnet::{Request, Who};
 use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, Version, Watch};
-use driftnet_shore::{Order, Picks, Plan, Staging};
+use driftnet_shore::{Order, Picks, Plan, Shown, Staging};
 
 use crate::{joined, parts, station::Station};
 
@@ -23,7 +23,7 @@ pub fn run(input: &[u8]) {
     }
 }
 
-pub(crate) fn orders() -> [Order; 7] {
+pub(crate) fn orders() -> [Order; 8] {
     let (version, picks) = (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()] });
     [
         Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks }),
@@ -31,6 +31,7 @@ pub(crate) fn orders() -> [Order; 7] {
         Order::Pause(version),
         Order::Resume(version),
         Order::Promote(version),
+        Order::PromoteAsShown(Shown { version, percent: 25.0, verdict: None }),
         Order::Retry(version, vec!["1".into()]),
         Order::Abort(version),
     ]

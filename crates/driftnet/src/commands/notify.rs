@@ -1,22 +1,26 @@
 //! Tries the routes by which shore wakes someone.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::Result;
 use serde_json::json;
 
 use super::{Format, list};
 use crate::{
     config::Config,
-    notify::{self, Kind, Notification, Route},
+    control::Client,
+    notify::{self, Route},
+    warn,
 };
 
+/// A shore that runs sends the test itself: its user, sandbox and environment are not this command's.
 pub fn test(config: &Config, format: Format) -> Result<()> {
-    let routes = Route::all(config);
-    ensure!(!routes.is_empty(), "nobody would be woken; set `command` or `webhook` under [notify]");
-    let text = "This is a test from Driftnet's shore station.".into();
-    let notification = Notification::new(Kind::Test, notify::unix_s(), text);
-    for route in &routes {
-        route.send(&notification).map_err(|reason| anyhow!("the {} failed: {reason}", route.name))?;
-    }
-    let names: Vec<_> = routes.iter().map(|route| route.name).collect();
+    let shore = Client::new(config);
+    let names = if shore.reach().is_ok() {
+        shore.test_notify()?
+    } else {
+        warn(
+            "Warning: shore is not running, so this does not show that shore can use the routes. Try again once it is.",
+        );
+        notify::test(&Route::all(config))?
+    };
     format.tell(json!({ "sent_by": names }), format_args!("Sent a test by: {}.", list(&names)))
 }

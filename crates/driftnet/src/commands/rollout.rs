@@ -2,14 +2,14 @@
 
 use std::{num::ParseFloatError, process::ExitCode, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_release::{Score, Version, Watch};
 use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
 use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
-use super::{Format, StationArgs, station::NOT_SHORE, wait::wait};
+use super::{Format, StationArgs, wait::wait};
 use crate::{control::Client, warn};
 
 #[derive(Args)]
@@ -87,6 +87,10 @@ impl Rollout {
         let waits = self.wait || matches!(self.action, Some(Action::Wait));
         ensure!(waits || timeout.is_none(), "--timeout goes with --wait");
         let shore = Client::new(&config);
+        if matches!(self.action, Some(Action::Wait)) {
+            shore.reach()?;
+            return wait(&shore, version, timeout, format);
+        }
         let (fleet, text) = self.order(&shore, version)?;
         if waits {
             return wait(&shore, version, timeout, format);
@@ -98,7 +102,7 @@ impl Rollout {
     /// Returns the fleet after the order, and what to tell the operator.
     fn order(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
         let (order, outcome) = match self.action {
-            Some(Action::Wait) => return Ok((shore.status()?.fleet.context(NOT_SHORE)?, String::new())),
+            Some(Action::Wait) => unreachable!("waiting orders nothing"),
             Some(Action::Pause) => (Order::Pause(version), "is paused"),
             Some(Action::Resume) => (Order::Resume(version), "goes on"),
             Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),

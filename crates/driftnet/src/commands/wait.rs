@@ -39,7 +39,8 @@ enum Outcome {
 pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format: Format) -> Result<ExitCode> {
     let (start, mut progress) = (Instant::now(), Progress::default());
     let (outcome, text) = loop {
-        match shore.status() {
+        let left = timeout.map(|timeout| timeout.saturating_sub(start.elapsed()).max(LOOK_EVERY));
+        match left.map_or_else(|| shore.clone(), |left| shore.with_patience(left)).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
                 if let Some(end) = ending(&station, fleet, version)? {
@@ -53,7 +54,7 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
         }
         if timeout.is_some_and(|timeout| start.elapsed() >= timeout) {
             let text =
-                format!("The rollout of version {version} has not ended in time. Shore goes on with it.");
+                format!("The rollout of version {version} has not ended in time. {}.", progress.shown.0);
             break (Outcome::TimedOut, text);
         }
         thread::sleep(LOOK_EVERY);
@@ -82,6 +83,10 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         ),
         Some(AuditAction::Began(_)) => {
             (Outcome::Replaced, format!("Another rollout has taken the place of version {version}'s."))
+        }
+        // A rotation withdrew it.
+        Some(AuditAction::Ended(Ending::RolledBack)) => {
+            (Outcome::Recalled, format!("Version {version} is recalled."))
         }
         Some(ended) => (Outcome::Replaced, format!("Version {version}: {}.", words::action(ended))),
         None => {

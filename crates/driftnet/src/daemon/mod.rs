@@ -87,7 +87,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = Udp::open(&config.radio)?;
     let dashboard = serve_web(config, role);
-    server::open(&Sockets::of(config), dashboard, &post).context("cannot make the control socket")?;
+    server::open(config, dashboard, &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config)?;

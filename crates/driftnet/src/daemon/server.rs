@@ -25,7 +25,9 @@ use super::{
 };
 use crate::{
     BundleReader, Who,
+    config::Config,
     control::{self, Reply, Request},
+    notify::{self, Route},
     sockets::{self, Sockets},
     timed,
 };
@@ -66,11 +68,11 @@ impl Caller {
 }
 
 /// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
-pub fn open(sockets: &Sockets, dashboard: Option<String>, post: &Post) -> io::Result<()> {
+pub fn open(config: &Config, dashboard: Option<String>, post: &Post) -> io::Result<()> {
+    let sockets = Sockets::of(config);
     let leases = Mutex::new(lease::Keeper::start(sockets.data.clone())?);
-    let server = Arc::new(Server { leases, dashboard, post: post.clone() });
+    let server = Arc::new(Server { leases, dashboard, routes: Route::all(config), post: post.clone() });
     server.clone().listen(sockets.listen_without_disk()?)?;
-    let sockets = sockets.clone();
     if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
         tracing::warn!(%error, "running without a control socket in the data folder");
     }
@@ -81,6 +83,7 @@ struct Server {
     /// Locked, so that holds are noted in the order that they took effect.
     leases: Mutex<lease::Keeper>,
     dashboard: Option<String>,
+    routes: Vec<Route>,
     post: Post,
 }
 
@@ -119,6 +122,7 @@ impl Server {
             Request::Order(order, who) => self.ask(stream, VerifiedRequest::Order(order, who)),
             Request::Submit(who) => self.submit(stream, &who),
             Request::Hold(length) => self.hold(stream, length),
+            Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::Dashboard => {
                 let link = self.dashboard.clone();
                 link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")

@@ -5,22 +5,22 @@
 //!
 //! A notification is sent at least once. One that was on its way when shore died is sent again, with the same `id`.
 
+mod memory;
 mod queue;
 mod route;
 mod triggers;
 
 use std::{
-    io,
-    path::Path,
-    thread,
+    io, thread,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
+use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
+use self::memory::Keeper;
 pub use self::route::{Route, Settings};
-use self::{queue::Queue, triggers::Triggers};
-use crate::{config::Config, control::Client, files, status::StationStatus};
+use crate::{config::Config, control::Client, status::StationStatus};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -55,41 +55,42 @@ impl Notification {
     }
 }
 
-/// What a route keeps in the data folder. It is one file, so that nothing is marked as seen without being queued.
-#[derive(Serialize, Deserialize)]
-struct Memory {
-    triggers: Triggers,
-    queue: Queue,
-}
-
 pub fn start(config: &Config) -> io::Result<()> {
     for route in Route::all(config) {
-        let (shore, data, started_s) = (Client::new(config), config.data.clone(), unix_s());
+        let file = config.data.join(format!("notify-{}.json", route.name));
+        let (shore, keeper, started_s) = (Client::new(config), Keeper::start(file)?, unix_s());
         thread::Builder::new()
             .name("notify".into())
-            .spawn(move || serve(&route, &shore, &data, started_s))?;
+            .spawn(move || serve(&route, &shore, &keeper, started_s))?;
     }
     Ok(())
+}
+
+/// Sends a test by each route, and returns their names.
+pub fn test(routes: &[Route]) -> Result<Vec<String>> {
+    ensure!(
+        !routes.is_empty(),
+        "nobody would be woken; set `command` or `webhook` under [notify], and restart shore"
+    );
+    let notification =
+        Notification::new(Kind::Test, unix_s(), "This is a test from Driftnet's shore station.".into());
+    for route in routes {
+        route.send(&notification).map_err(|reason| anyhow!("the {} failed: {reason}", route.name))?;
+    }
+    Ok(routes.iter().map(|route| route.name.into()).collect())
 }
 
 pub fn unix_s() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
-fn serve(route: &Route, shore: &Client, data: &Path, started_s: u64) {
-    let file = data.join(format!("notify-{}.json", route.name));
-    let mut saved = std::fs::read(&file).unwrap_or_default();
-    let mut memory = serde_json::from_slice(&saved)
-        .unwrap_or_else(|_| Memory { triggers: Triggers::since(started_s), queue: Queue::default() });
+fn serve(route: &Route, shore: &Client, keeper: &Keeper, started_s: u64) {
+    let mut memory = keeper.read(started_s);
     loop {
         if let Ok(StationStatus { status, fleet: Some(fleet), .. }) = shore.status() {
             memory.queue.extend(memory.triggers.look(&fleet, &status.releases, Instant::now(), unix_s()));
         }
-        // A full disk must not keep anyone from being woken, so this goes on whether or not it is saved.
-        let bytes = serde_json::to_vec(&memory).expect("it is plain data");
-        if bytes != saved && files::replace(&file, &bytes).is_ok() {
-            saved = bytes;
-        }
+        keeper.save(&memory);
         let tried = memory.queue.try_next(Instant::now(), |notification| {
             let (name, id, result) = (route.name, notification.id.as_str(), route.send(notification));
             match &result {

@@ -11,9 +11,10 @@ use crate::{
 };
 
 /// curl brings TLS, proxies and the system's certificates, and keeps them out of the process that holds the rollout key.
-/// The address goes in on stdin, since it often holds a secret. A redirect is a failure, as nothing was delivered.
-const POST: &str = r#"printf 'url = "%s"' "$DRIFTNET_WEBHOOK" | curl --config - --globoff --silent --show-error --fail \
-    --location --max-redirs 0 --output /dev/null --header 'Content-Type: application/json' --data-raw "$DRIFTNET_JSON""#;
+/// The address goes in on stdin, since it often holds a secret. Only a status of 2xx says that it was delivered.
+const POST: &str = r#"status=$(printf 'url = "%s"' "$DRIFTNET_WEBHOOK" | curl --config - --globoff --silent --show-error \
+    --output /dev/null --write-out '%{http_code}' --header 'Content-Type: application/json' --data-raw "$DRIFTNET_JSON") || exit
+    case $status in 2??) ;; *) echo "HTTP status $status" >&2; exit 1 ;; esac"#;
 
 /// The config's `[notify]`.
 #[derive(Debug, Deserialize)]
@@ -78,7 +79,7 @@ impl Route {
             .env("DRIFTNET_JSON", json.to_string())
             .envs(self.webhook.iter().map(|url| ("DRIFTNET_WEBHOOK", url)))
             .env_remove("NOTIFY_SOCKET");
-        let tag = format!("notify {} {}", self.name, process::id());
+        let tag = format!("notify {} {} {}", self.name, process::id(), notification.id);
         let mut supervisor = UnixStream::pair()
             .and_then(|(socket, far_end)| Supervisor::start(command, tag, socket, far_end))
             .map_err(|error| format!("cannot start its supervisor: {error}"))?;

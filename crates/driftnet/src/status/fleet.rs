@@ -6,6 +6,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
+use driftnet_node::ReleaseStatus;
 use driftnet_release::BoatId;
 use driftnet_shore::{Delivery, Entry, FleetView, Rollout, TrialView};
 use humantime::format_rfc3339_seconds;
@@ -23,15 +24,15 @@ const LAST_DATE_S: u64 = 253_402_300_799;
 const TROUBLES_SHOWN: usize = 10;
 
 /// The rollout, its verdict, and how many boats are in each state.
-pub struct Summary<'a>(pub &'a FleetView);
+pub struct Summary<'a>(pub &'a FleetView, pub &'a [ReleaseStatus]);
 pub struct Boats<'a>(pub &'a FleetView);
 pub struct AuditLog<'a>(pub &'a FleetView);
 
 impl Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self(fleet) = self;
+        let Self(fleet, releases) = self;
         fleet.alerts.iter().try_for_each(|alert| writeln!(f, "{}.", words::alert(alert)))?;
-        Recall::latest(fleet).iter().try_for_each(|recall| writeln!(f, "{recall}"))?;
+        Recall::latest(fleet, releases).iter().try_for_each(|recall| writeln!(f, "{recall}"))?;
         if !fleet.recovered {
             writeln!(f, "Until it has compared records with a boat, shore signs only rollbacks.")?;
         }

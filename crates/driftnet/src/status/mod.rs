@@ -65,7 +65,7 @@ impl fmt::Display for StationStatus {
                 write!(f, "\n{:9}{}", "", release.description)?;
             }
         }
-        fleet.iter().try_for_each(|fleet| write!(f, "\n\n{}", Summary(fleet)))
+        fleet.iter().try_for_each(|fleet| write!(f, "\n\n{}", Summary(fleet, &self.status.releases)))
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Display};
 
+use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, Version};
-use driftnet_shore::{AuditAction, Author, Entry, Finding, FleetView, Group, Sample, Verdict};
+use driftnet_shore::{Alert, AuditAction, Author, Entry, Finding, FleetView, Group, Sample, Verdict};
 use serde::Serialize;
 
 use super::words;
@@ -22,12 +23,15 @@ pub struct Recall<'a> {
 }
 
 impl<'a> Recall<'a> {
-    /// The latest rollback, until a newer version is staged or its rollout begun.
-    pub fn latest(fleet: &'a FleetView) -> Option<Self> {
+    /// The one that shore alerts of, or else the latest rollback, until a newer version is staged or its rollout begun.
+    pub fn latest(fleet: &'a FleetView, releases: &[ReleaseStatus]) -> Option<Self> {
         let under_way = fleet.rollout.as_ref().map(|rollout| rollout.version);
         let newest = under_way.max(fleet.trial.as_ref().map(|trial| trial.version));
-        let entry = fleet.audit.iter().rfind(|entry| is_rollback(entry) && Some(entry.version) >= newest)?;
-        Self::of(fleet, entry.version)
+        // A rotation can withdraw a release, and free its number for another.
+        let is_live = |version| releases.iter().any(|it| it.version == version && !it.rolled_back);
+        let versions = fleet.audit.iter().filter(|entry| is_rollback(entry)).map(|entry| entry.version);
+        let versions = versions.filter(|&version| Some(version) >= newest && !is_live(version));
+        Self::of(fleet, versions.max_by_key(|&version| fleet.alerts.contains(&Alert::Recalled(version)))?)
     }
 
     pub fn of(fleet: &'a FleetView, version: Version) -> Option<Self> {

@@ -75,7 +75,7 @@ impl<'a> Picture<'a> {
             rollout: &fleet.rollout,
             trial: &fleet.trial,
             verdict: fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(words::verdict),
-            recall: Recall::latest(fleet),
+            recall: Recall::latest(fleet, &status.releases),
             delivery,
             boats: fleet.boats.iter().map(|boat| Boat::new(boat, delivery)).collect(),
             audit: audit.collect(),

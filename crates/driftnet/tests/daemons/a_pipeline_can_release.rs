@@ -95,3 +95,36 @@ fn a_backup_of_a_running_shore_goes_on_with_its_rollout_and_its_audit_log() {
     ];
     assert!(orders.iter().all(|order| log.contains(&format!("{order} (tester)"))), "{log}");
 }
+
+#[test]
+fn a_timeout_holds_though_shore_is_frozen() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2");
+    harbour.signal("shore", Signal::STOP);
+    let start = std::time::Instant::now();
+    assert_eq!(
+        harbour.run("rollout 2 wait --timeout 2s --config shore/driftnet.toml").status.code(),
+        Some(4)
+    );
+    assert!(start.elapsed().as_secs() < 45);
+}
+
+#[test]
+fn a_withdrawn_version_counts_as_recalled_and_its_successor_does_not() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --gate");
+    harbour.publish(3);
+    harbour.at_shore("rollback 3");
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate --fleet fleet --records records release --withdraw 2 --withdraw 3");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    assert_eq!(harbour.run("rollout 2 wait --config shore/driftnet.toml").status.code(), Some(3));
+
+    let files = std::fs::read_dir(harbour.path("fleet")).unwrap().map(|file| file.unwrap().file_name());
+    let key = files.flat_map(|name| name.into_string()).find(|name| name.starts_with("release-")).unwrap();
+    harbour.at_shore(&format!("publish model2 --version 3 --key fleet/{key}"));
+    harbour.at_shore("stage 3 --percent 100");
+    assert!(!harbour.at_shore("status").contains("Version 3 is recalled"));
+}

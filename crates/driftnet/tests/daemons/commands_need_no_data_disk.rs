@@ -6,11 +6,17 @@ use std::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixListener, UnixStream},
     },
+    process::{Command, Stdio},
+    thread,
+    time::Duration,
 };
 
 use rustix::{net::sockopt::socket_peercred, process::Signal};
 
-use crate::harbour::Harbour;
+use crate::{
+    faulty_disk::{Calls, Effect, FaultyDisk},
+    harbour::{DRIFTNET, Harbour},
+};
 
 /// As on a read-only disk, what an earlier run left can be neither removed nor replaced.
 fn block(harbour: &Harbour, file: &str) {
@@ -53,4 +59,53 @@ fn and_someone_has_taken_the_name_of_the_other_socket() {
     harbour.start("auk");
     drop(squatter);
     assert_eq!(harbour.status("auk")["name"], "auk");
+}
+
+/// Some give up, and the rest stay.
+#[expect(clippy::zombie_processes, reason = "they end with the harbour")]
+fn leave_waiting(harbour: &Harbour, station: &str, line: &str) {
+    for gives_up in [true, false].repeat(5) {
+        let mut command = Command::new(DRIFTNET);
+        command.args(line.split(' ')).current_dir(harbour.path(station)).stderr(Stdio::null());
+        let mut command = harbour.group.spawn(command.stdout(Stdio::null())).unwrap();
+        thread::sleep(Duration::from_millis(200));
+        if gives_up {
+            command.kill().and_then(|()| command.wait()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn however_many_orders_wait_for_shores_disk() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("auk");
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour.wait_running("auk", 2);
+    let hang = disk.fault(Calls::SYNC, "shore/", Effect::Hang);
+    leave_waiting(&harbour, "shore", "rollout 2 pause");
+    leave_waiting(&harbour, "shore", "rollback 2");
+    harbour.wait_running("auk", 1);
+    assert!(hang.struck() > 0 && harbour.status("shore")["fleet"].is_object());
+}
+
+#[test]
+fn however_many_holds_wait_for_a_boats() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.configure(
+        "auk",
+        "[detector]\nactivate = 'rm -f off; echo $DRIFTNET_VERSION > loaded'\nstop = 'touch off'",
+    );
+    harbour.start("shore");
+    harbour.start_with("auk", disk.driftnet());
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("shore", Signal::KILL);
+    let hang = disk.fault(Calls::SYNC, "auk/", Effect::Hang);
+    leave_waiting(&harbour, "auk", "hold 40m");
+    leave_waiting(&harbour, "auk", "rollback 2 --key ../fleet/rollout.key");
+    harbour
+        .wait_until("it is off", || harbour.path("auk/off").exists() || harbour.read("auk/loaded") == "1\n");
+    assert!(hang.struck() > 0);
 }

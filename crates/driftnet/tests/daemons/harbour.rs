@@ -200,6 +200,10 @@ impl Harbour {
         daemon.wait().unwrap()
     }
 
+    pub fn signal(&self, station: &str, signal: Signal) {
+        kill_process(Pid::from_child(&self.daemons[station]), signal).unwrap();
+    }
+
     pub fn status(&self, station: &str) -> Value {
         serde_json::from_str(&self.ok(&format!("status --json --config {station}/driftnet.toml"))).unwrap()
     }

@@ -1,5 +1,6 @@
 //! Small fleets of real daemons, run through the shipped binary alone. One test program, so that it is linked once.
 
+mod browser;
 mod faulty_disk;
 mod harbour;
 
@@ -30,4 +31,5 @@ mod someone_is_woken;
 mod stations_can_be_watched;
 mod stations_know_their_position;
 mod stations_survive;
+mod the_dashboard_tells_the_truth;
 mod the_fleets_folder_loses_nothing;

@@ -2,12 +2,18 @@ use std::{
     fs,
     io::{BufRead, BufReader, Read, Write},
     net::TcpListener,
+    process::Command,
+    thread,
 };
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::{harbour::Harbour, stations_can_be_watched::http};
+use crate::{
+    faulty_disk::{Calls, EIO, Effect, FaultyDisk},
+    harbour::{DRIFTNET, Harbour},
+    stations_can_be_watched::http,
+};
 
 /// Notes each notification in `woken`, but only while the link is up.
 const COMMAND: &str = r#"command = 'test ! -e down && echo "$DRIFTNET_KIND $DRIFTNET_TEXT" >> woken'"#;
@@ -90,4 +96,69 @@ fn the_routes_can_be_tried_by_hand() {
     assert!(harbour.read("shore/woken").starts_with("test "));
     fs::write(harbour.path("shore/down"), "").unwrap();
     harbour.refused("test-notify --config shore/driftnet.toml", &["the command failed"]);
+}
+
+#[test]
+fn only_a_status_of_2xx_counts_as_delivered() {
+    let (harbour, listener) = (Harbour::new(&["auk"]), TcpListener::bind("127.0.0.1:0").unwrap());
+    harbour.configure("shore", &format!("[notify]\nwebhook = 'http://{}/'", listener.local_addr().unwrap()));
+    for status in ["300 Multiple Choices", "302 Found", "304 Not Modified", "204 No Content"] {
+        let is_delivered = thread::scope(|scope| {
+            scope.spawn(|| answer(&listener, status));
+            harbour.run("test-notify --config shore/driftnet.toml").status.success()
+        });
+        assert_eq!(is_delivered, status.starts_with('2'), "{status}");
+    }
+}
+
+#[test]
+fn a_test_fails_if_shore_itself_cannot_use_the_route() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", "[notify]\ncommand = 'test -z \"$SANDBOXED\"'");
+    let mut sandboxed = Command::new(DRIFTNET);
+    sandboxed.env("SANDBOXED", "yes");
+    harbour.start_with("shore", sandboxed);
+    harbour.refused("test-notify --config shore/driftnet.toml", &["the command failed"]);
+}
+
+/// Version 2 is rolled back at a boat, and shore's link to the outside is `down`.
+fn with_a_recall_to_tell(disk: &FaultyDisk) -> Harbour {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    fs::write(harbour.path("shore/down"), "").unwrap();
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("auk");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour
+}
+
+#[test]
+fn an_unsent_notification_outlasts_read_errors() {
+    for reads in [1..=1, 1..=u32::MAX] {
+        let disk = FaultyDisk::new();
+        let mut harbour = with_a_recall_to_tell(&disk);
+        harbour.wait_until("it is queued", || {
+            harbour.read("shore/data/notify-command.json").contains("recalled")
+        });
+        harbour.stop("shore", Signal::KILL);
+        // So that the recall is from an earlier second than the start.
+        thread::sleep(std::time::Duration::from_secs(2));
+        fs::remove_file(harbour.path("shore/down")).unwrap();
+        let fault = disk.fault_at(reads, Calls::READ, "notify-command.json", EIO);
+        harbour.start_with("shore", disk.driftnet());
+        wait_woken(&harbour, "recalled Version 2");
+        assert!(fault.struck() > 0);
+    }
+}
+
+#[test]
+fn a_queue_that_cannot_be_saved_is_still_sent() {
+    let disk = FaultyDisk::new();
+    let hang = disk.fault(Calls::SYNC, "shore/data/.tmp", Effect::Hang);
+    let harbour = with_a_recall_to_tell(&disk);
+    fs::remove_file(harbour.path("shore/down")).unwrap();
+    wait_woken(&harbour, "recalled Version 2");
+    assert!(hang.struck() > 0);
 }

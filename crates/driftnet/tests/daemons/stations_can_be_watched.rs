@@ -129,6 +129,7 @@ fn boats_and_shore_have_metrics() {
 #[test]
 fn a_browser_shows_the_fleet() {
     if Command::new("chromium").arg("--version").output().is_err() {
+        assert!(std::env::var_os("CI").is_none(), "the dashboard's page needs chromium");
         // Not `eprintln!`, which the test runner hides when a test passes.
         return io::stderr().write_all(b"skipped: the dashboard's page needs chromium\n").unwrap();
     }

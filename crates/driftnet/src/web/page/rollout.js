@@ -4,13 +4,16 @@ import { $, bar, boatCount, count, description, el, fill, score, sentence, span,
 
 const NAMES_SHOWN = 4;
 
-/** The release that the operator's mind is on: the one in a rollout, or else the newest. After a recall, it is
- * what the fleet has gone back to. */
+const needsOperator = (finding) => finding?.alert || finding?.verdict === "sick" || finding?.verdict.not_enough_evidence === "confirming";
+
+/** The release that the operator's mind is on: the one on trial if that is in trouble, or the one in a rollout, or else
+ * the newest. After a recall, it is what the fleet has gone back to. */
 export function subject(fleet) {
-  const newest = fleet.releases.find(({ version, rolled_back }) => !rolled_back || !fleet.recall);
-  const release = fleet.releases.find(({ version }) => version === fleet.rollout?.version) ?? newest;
-  const finding = fleet.trial?.version === release.version ? fleet.trial.finding : null;
-  return { release, finding };
+  const { releases, trial, rollout, recall } = fleet;
+  const isPassedOver = (it) => recall && (it.rolled_back || (it.version < recall.version && it.version > 1 && !it.staged_percent));
+  const version = needsOperator(trial?.finding) ? trial.version : rollout?.version;
+  const release = releases.find((it) => it.version === version) ?? releases.find((it) => !isPassedOver(it));
+  return { release, finding: trial?.version === release.version ? trial.finding : null };
 }
 
 /** Nothing soaks until a staged boat runs the release. */
@@ -32,7 +35,8 @@ function standing(fleet, { release, finding }) {
   if (doubt === "soaking" && beforeTheSoak(fleet, release)) return ["holding", ...beforeTheSoak(fleet, release)];
   if (doubt === "soaking") return ["holding", "Soaking", "No verdict until this stage's boats have reported a whole soak."];
   if (doubt) return ["warning", "In doubt", `${sentence(verdict)}.`];
-  if (!finding && !rollout) return ["holding", "Published", `No boat runs it until: driftnet rollout ${release.version}`];
+  if (!release.staged_percent && !rollout) return ["holding", "Published", `No boat runs it until: driftnet rollout ${release.version}`];
+  if (!finding && !rollout) return ["holding", "Staged", "This shore has no verdict on it."];
   if (!finding) return ["holding", "Starting", "Shore is about to weigh the first reports."];
   const waits = release.staged_percent < 100 && (!rollout || rollout.plan.gate);
   return ["newest", "Healthy", waits ? "The next stage waits for you." : "Shore keeps watching it."];
@@ -52,7 +56,11 @@ function stage(percent, fleet, { release, finding }) {
   return item(soaked / (newcomers || 1), "holding", `${count(soaked)} of ${count(newcomers)} soaked${soak}`);
 }
 
-export const isFallback = ({ recall }, { version }) => version < recall?.version;
+/** Whether boats have gone back to it from the recalled version. One in a rollout is on its way forward. */
+export function isFallback({ recall, releases, rollout }, { version }) {
+  const wasStaged = releases.some((it) => it.version === recall?.version && it.staged_percent > 0);
+  return wasStaged && version < recall.version && version !== rollout?.version;
+}
 
 export function showRollout(fleet) {
   const shown = subject(fleet);

@@ -1,0 +1,87 @@
+//! Shore's dashboard in a real browser, which is driven over its debugging pipe.
+
+use std::{
+    cell::RefCell,
+    env,
+    io::{self, BufRead, BufReader, Write},
+    process::{ChildStdin, ChildStdout, Command, Stdio},
+};
+
+use serde_json::{Value, json};
+
+use crate::harbour::Harbour;
+
+/// Chromium takes its orders on descriptor 3, and answers on 4.
+const START: &str = r#"exec chromium --headless --no-sandbox --no-proxy-server --no-first-run --disable-gpu \
+    --disable-background-networking --disable-component-update --disable-sync --disable-quic \
+    --remote-debugging-pipe --user-data-dir="$0" 3<&0 4>&1 </dev/null >/dev/null 2>&1"#;
+
+pub struct Browser<'a> {
+    harbour: &'a Harbour,
+    pipe: RefCell<(ChildStdin, BufReader<ChildStdout>)>,
+    tab: Option<Value>,
+}
+
+impl<'a> Browser<'a> {
+    /// `None` if there is no Chromium, which CI must have.
+    #[expect(clippy::zombie_processes, reason = "it ends with the harbour")]
+    pub fn open(harbour: &'a Harbour) -> Option<Self> {
+        if Command::new("chromium").arg("--version").output().is_err() {
+            assert!(env::var_os("CI").is_none(), "the dashboard's page needs chromium");
+            // Not `eprintln!`, which the test runner hides when a test passes.
+            io::stderr().write_all(b"skipped: the dashboard's page needs chromium\n").unwrap();
+            return None;
+        }
+        let mut chromium = Command::new("sh");
+        chromium
+            .args(["-c", START])
+            .arg(harbour.path("browser"))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped());
+        let mut chromium = harbour.group.spawn(&mut chromium).unwrap();
+        let pipe = (chromium.stdin.take().unwrap(), BufReader::new(chromium.stdout.take().unwrap()));
+        let mut browser = Self { harbour, pipe: pipe.into(), tab: None };
+        let page =
+            browser.call("Target.createTarget", json!({ "url": harbour.at_shore("dashboard").trim() }));
+        let tab =
+            browser.call("Target.attachToTarget", json!({ "targetId": page["targetId"], "flatten": true }));
+        browser.tab = Some(tab["sessionId"].clone());
+        browser.wait_for("#link", "Live");
+        Some(browser)
+    }
+
+    pub fn run(&self, script: &str) -> Value {
+        let answer = self.call("Runtime.evaluate", json!({ "expression": script, "returnByValue": true }));
+        assert!(answer["exceptionDetails"].is_null(), "{script}: {answer}");
+        answer["result"]["value"].clone()
+    }
+
+    /// Empty if it is not on show.
+    pub fn text(&self, selector: &str) -> String {
+        let shown =
+            format!("[...document.querySelectorAll({selector:?})].filter((it) => it.checkVisibility())");
+        self.run(&format!("{shown}.map((it) => it.innerText).join()")).as_str().unwrap_or_default().into()
+    }
+
+    pub fn wait_for(&self, selector: &str, text: &str) {
+        self.harbour.wait_until(&format!("{selector} says {text}"), || self.text(selector).contains(text));
+    }
+
+    /// Waits for a button of that name among those.
+    pub fn press(&self, buttons: &str, name: &str) {
+        let button =
+            format!("[...document.querySelectorAll({buttons:?})].find((it) => it.innerText === {name:?})");
+        let press = format!("((it) => (it?.click(), Boolean(it)))({button})");
+        self.harbour.wait_until(&format!("there is a button {name}"), || self.run(&press) == true);
+    }
+
+    fn call(&self, method: &str, params: Value) -> Value {
+        let (orders, answers) = &mut *self.pipe.borrow_mut();
+        let mut order = json!({ "id": 1, "method": method, "params": params });
+        self.tab.iter().for_each(|tab| order["sessionId"] = tab.clone());
+        write!(orders, "{order}\0").unwrap();
+        let mut messages =
+            answers.split(0).map(|bytes| serde_json::from_slice::<Value>(&bytes.unwrap()).unwrap());
+        messages.find(|message| message["id"] == 1).expect("the browser has ended")["result"].take()
+    }
+}

@@ -1,0 +1,104 @@
+//! What the page shows is so, and an order from it is for what it showed.
+
+use std::fs;
+
+use crate::{browser::Browser, harbour::Harbour};
+
+/// Each boat scores 0.5 once there is a file `bad`.
+fn scoring(boats: &[&str]) -> Harbour {
+    let mut harbour = Harbour::new(boats);
+    let health = "health = 'if test -e ../bad; then echo 0.5; else echo 0.9; fi'\nhealth_every = '1s'";
+    boats.iter().for_each(|boat| harbour.configure(boat, &format!("[detector]\n{health}")));
+    harbour.start_all();
+    harbour.publish(2);
+    harbour
+}
+
+/// The page goes on showing what it has, as if its next look were still to come.
+const FREEZE: &str =
+    "window.ask = fetch; window.fetch = (to, how) => to === 'order' ? ask(to, how) : new Promise(() => {})";
+
+fn staged_percent(harbour: &Harbour, version: u32) -> f64 {
+    let status = harbour.status("shore");
+    let release = status["releases"].as_array().unwrap().iter().find(|it| it["version"] == version);
+    release.unwrap()["staged_percent"].as_f64().unwrap()
+}
+
+#[test]
+fn a_question_is_taken_back_when_its_verdict_changes() {
+    let harbour = scoring(&["auk", "brant"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.at_shore("rollout 2 --stages 50,100 --soak 5s --gate --pin auk");
+    page.wait_for("#headline", "Healthy");
+    page.press("#orders button", "Promote to 100%");
+    assert!(page.text("dialog").contains("Just now that is: healthy"));
+    fs::write(harbour.path("bad"), "").unwrap();
+    page.wait_for("#outcomes", "Promote to 100%: Not sent");
+    assert_eq!(page.text("dialog"), "");
+}
+
+#[test]
+fn shore_refuses_a_promotion_whose_rollout_was_replaced() {
+    let harbour = scoring(&["auk", "brant"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.at_shore("rollout 2 --stages 50,100 --gate");
+    page.wait_for("#headline", "Soaking");
+    page.run(FREEZE);
+    page.press("#orders button", "Promote to 100%");
+    harbour.publish(3);
+    harbour.at_shore("rollout 3 --stages 50,100 --gate");
+    page.press("dialog button", "Promote to 100%");
+    harbour.wait_until("it is answered", || !page.text("#outcomes").contains("Waiting for shore"));
+    assert_eq!(staged_percent(&harbour, 2), 50.0, "{}", page.text("#outcomes"));
+}
+
+#[test]
+fn no_cancel_is_offered_once_an_order_is_sent() {
+    let harbour = scoring(&["auk", "brant"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.at_shore("rollout 2 --stages 50,100 --gate");
+    page.wait_for("#headline", "Soaking");
+    page.press("#orders button", "Promote to 100%");
+    let sent = "document.querySelector('#confirm').click(); document.querySelector('dialog').open";
+    assert_eq!(page.run(sent), false);
+    page.wait_for("#outcomes", "Promote to 100%: Done");
+    assert_eq!(staged_percent(&harbour, 2), 100.0);
+}
+
+#[test]
+fn a_rollout_keeps_its_button_when_an_unstaged_release_is_rolled_back() {
+    let harbour = scoring(&["auk", "brant"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.at_shore("rollout 2 --stages 50,100");
+    harbour.publish(3);
+    harbour.at_shore("rollback 3");
+    page.wait_for("#audit", "Rolled back");
+    assert!(page.text("#orders").contains("Roll back 2") && !page.text("#headline").contains("Back on"));
+}
+
+#[test]
+fn the_fleet_goes_back_to_a_version_that_it_ran() {
+    let harbour = Harbour::running(&["auk"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.release(2);
+    harbour.publish(3);
+    harbour.release(4);
+    harbour.at_shore("rollback 4");
+    page.wait_for("#headline", "Back on version");
+    assert!(page.text("#headline").contains("Back on version 2"), "{}", page.text("#headline"));
+}
+
+#[test]
+fn publishing_hides_no_alert() {
+    let harbour = scoring(&["auk", "brant"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    harbour.at_shore("rollout 2 --stages 100 --soak 10s --wait");
+    harbour.publish(3);
+    page.wait_for("#headline", "Version 3");
+    // As shore gives it when every boat has fallen. The verdict has tests of its own.
+    page.run(
+        "window.ask = fetch; window.fetch = async (to) => { const fleet = await (await ask(to)).json(); \
+         fleet.trial.finding.alert = true; fleet.verdict = 'ALERT'; return Response.json(fleet); }",
+    );
+    page.wait_for("#headline", "Needs you");
+}

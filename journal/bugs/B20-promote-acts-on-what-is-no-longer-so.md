@@ -1,0 +1,14 @@
+# B20: the Promote dialog acted on what was no longer so
+
+**How it showed.** The question went on saying "healthy" after every canary had fallen, and confirming it put that version on every boat. It also signed a version whose rollout
+had been replaced. Just after a start of shore, Cancel closed the dialog of an order that was already sent, and that took effect later.
+
+**Cause.** The dialog was filled once, and sent a plain `Stage`, which shore takes whatever its rollout and verdict are. A promotion was worked out when it was given, and not when it was signed.
+
+**Fix.** The page sends `PromoteAsShown`, with the stage and the verdict that it showed. Shore compares them with its own at the moment of signing, and refuses if they differ. `rollout promote`
+is checked against the rollout at that moment too. The page takes back a question as soon as it would ask a different one. Confirming closes the dialog, and each order's outcome
+has a line of its own. No promotion is offered until shore can sign one. That a wider stage keeps a pending recall is part of [the verdict's rules](../../docs/rollouts.md).
+
+**Tests.** `a_promotion_is_signed_only_as_it_was_shown` in virtual time, and the first three of `the_dashboard_tells_the_truth` in a real browser, which CI now installs.
+
+**Cost.** An operator whose verdict changes under them must press Promote again. One new kind of order on the control socket.
