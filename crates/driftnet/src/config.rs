@@ -16,6 +16,7 @@ use serde::Deserialize;
 pub const STARTER: &str = include_str!("starter.toml");
 pub const FILE_NAME: &str = "driftnet.toml";
 pub const DATA: &str = "data";
+pub const SECOND: &str = "second";
 pub const IDENTITY: &str = "identity";
 
 /// Any unprivileged port would do, as long as the whole fleet uses the same.
@@ -30,6 +31,8 @@ pub struct Config {
     pub folder: PathBuf,
     #[serde(default = "default_data")]
     pub data: PathBuf,
+    #[serde(default = "default_second")]
+    pub second: PathBuf,
     #[serde(default = "default_identity")]
     pub identity: PathBuf,
     pub radio: Radio,
@@ -53,6 +56,10 @@ fn default_data() -> PathBuf {
     DATA.into()
 }
 
+fn default_second() -> PathBuf {
+    SECOND.into()
+}
+
 fn default_identity() -> PathBuf {
     IDENTITY.into()
 }
@@ -66,6 +73,7 @@ impl Config {
         let path = std::path::absolute(path)?;
         config.folder = path.parent().expect("a file lies in a folder").canonicalize()?;
         config.data = config.folder.join(&config.data);
+        config.second = config.folder.join(&config.second);
         config.identity = config.folder.join(&config.identity);
         Ok(config)
     }

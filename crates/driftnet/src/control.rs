@@ -37,6 +37,7 @@ pub enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a command gets one reply")]
 pub enum Reply {
     Status {
         name: String,

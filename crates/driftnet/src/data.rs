@@ -1,12 +1,18 @@
 //! Opening a data folder. One process at a time, because opening clears away unfinished work.
 
-use std::{fs::File, path::Path, sync::Arc};
+use std::{
+    fs::File,
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use driftnet_release::Direct;
-use driftnet_store::{Contents, RECORDS, RealDisk, Store};
+use driftnet_store::{Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store};
 
-use crate::{lock::Lock, owner};
+use crate::{config::Config, lock::Lock, owner};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 
@@ -19,11 +25,51 @@ pub struct Data {
 
 impl Data {
     pub fn open(folder: &Path) -> Result<Self> {
+        Self::open_with(folder, None, Remembered::default())
+    }
+
+    /// A station's data folder, with what its second place can add within `patience`.
+    pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
+        let remembered = read_second(&config.second, patience).unwrap_or_default();
+        Self::open_with(&config.data, Some(Arc::new(RealDisk::new(&config.second))), remembered)
+    }
+
+    fn open_with(folder: &Path, second: Option<Arc<dyn Disk>>, remembered: Remembered) -> Result<Self> {
         File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
         let lock = Lock::take(folder)?;
         owner::take_back(&RECORDS.map(|copy| folder.join(copy)));
-        let (store, contents) = Store::open(Arc::new(RealDisk::new(folder)), Arc::new(Direct))
-            .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
+        let (store, contents) =
+            Store::open_with(Arc::new(RealDisk::new(folder)), Arc::new(Direct), second, remembered)
+                .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
         Ok(Self { lock, store, contents })
     }
+
+    /// Gives each place what only the other held. A daemon's node does this by itself.
+    pub fn merge_places(self, patience: Duration) -> Result<()> {
+        let Self { store, contents, .. } = self;
+        let records = contents.records.iter().filter_map(|record| Kept::of(record));
+        let add = records.chain(contents.notes.into_iter().map(Kept::Note)).collect();
+        if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
+            // If the data folder refuses them, the second place still has them.
+            store.run(Job::SaveRecords(records));
+        }
+        let save = move || match store.run(Job::SaveSecond(SecondChange { add, remove: Vec::new() })) {
+            Done::SaveSecond(_, result) => result,
+            _ => unreachable!("a job is answered in kind"),
+        };
+        within(patience, save).and_then(|saved| Ok(saved?)).context("the second place cannot be used")
+    }
+}
+
+/// Changes nothing there, and needs no lock.
+pub fn read_second(folder: &Path, patience: Duration) -> Result<Remembered> {
+    let disk = RealDisk::new(folder);
+    Ok(within(patience, move || Remembered::read(&disk))??)
+}
+
+/// For work on a disk that may hang. The work is left to go on if it does not end in time.
+pub fn within<T: Send + 'static>(patience: Duration, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    let (tell, ended) = mpsc::channel();
+    thread::Builder::new().name("second".into()).spawn(move || _ = tell.send(work()))?;
+    ended.recv_timeout(patience).ok().context("it does not answer")
 }

@@ -156,6 +156,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),
         Job::Swap(_) | Job::Encode(..) | Job::Verify(_) | Job::VerifyFactory | Job::Scrub(_) => true,
+        Job::SaveSecond(_) => unreachable!("it is not on this disk"),
     }
 }
 

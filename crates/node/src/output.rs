@@ -84,6 +84,11 @@ pub enum Notice {
     /// The ends of two jobs that only shore asks for.
     NoteSaved(Result<(), JobError>),
     Archived(Result<(), JobError>),
+    /// A save in the second place has ended: ask [`Node::is_synced_in_second`](crate::Node::is_synced_in_second).
+    SecondSaved {
+        /// Notes that it held, and that were not known at the start.
+        found: Vec<Bytes>,
+    },
     /// The node has acted on all that it knows. This comes at least once a second.
     Reviewed {
         has_neighbours: bool,
@@ -216,6 +221,10 @@ pub enum Event {
         seconds: u64,
     },
     DiskError {
+        error: String,
+    },
+    /// The second place cannot be used, so only the data folder remembers rollbacks. The station keeps trying.
+    SecondPlaceFailed {
         error: String,
     },
 }

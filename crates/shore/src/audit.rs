@@ -227,8 +227,8 @@ impl Audit {
         })
     }
 
-    pub fn drop_oldest(&mut self, count: usize) {
-        self.entries.drain(..count);
+    pub fn remove(&mut self, notes: &[Bytes]) {
+        self.entries.retain(|entry| !notes.contains(&entry.to_note()));
     }
 
     fn headings(&self) -> impl Iterator<Item = (usize, &Heading)> {

@@ -21,8 +21,8 @@ pub(crate) struct AuditWriter {
     started: (Time, u64),
     saving: VecDeque<(Entry, Option<Ticket>)>,
     volumes_kept: u32,
-    /// How many entries are on their way to a file.
-    archiving: Option<usize>,
+    /// The entries that are on their way to a file.
+    archiving: Option<Vec<Bytes>>,
     archive_at: Time,
 }
 
@@ -65,16 +65,36 @@ impl AuditWriter {
             && now >= self.archive_at
             && let Some(volume) = self.audit.to_archive()
         {
-            self.archiving = Some(volume.notes.len());
+            self.archiving = Some(volume.notes.clone());
             out.job(Job::Archive(volume));
         }
     }
 
-    pub fn handle_archived(&mut self, now: Time, out: &mut Outputs<Event>, result: Result<(), JobError>) {
-        let count = self.archiving.take().expect("it was sent from here");
-        match result.inspect_err(|error| out.disk_error(error)) {
-            Ok(()) => self.audit.drop_oldest(count),
-            Err(_) => self.archive_at = now + ARCHIVE_AGAIN,
+    /// Returns the notes that are now archived.
+    pub fn handle_archived(
+        &mut self,
+        now: Time,
+        out: &mut Outputs<Event>,
+        result: Result<(), JobError>,
+    ) -> Vec<Bytes> {
+        let notes = self.archiving.take().expect("it was sent from here");
+        if let Err(error) = result {
+            out.disk_error(&error);
+            self.archive_at = now + ARCHIVE_AGAIN;
+            return Vec::new();
+        }
+        self.audit.remove(&notes);
+        notes
+    }
+
+    /// For notes from a second place that was slow to answer. The next start copies them to the data folder.
+    pub fn take_in(&mut self, mut notes: Vec<Bytes>) {
+        if !notes.is_empty() {
+            notes.extend(self.audit.entries().map(Entry::to_note));
+            notes.sort();
+            notes.dedup();
+            self.audit = Audit::from_notes(&notes);
+            self.serial = self.serial.max(self.audit.last().map_or(0, |entry| entry.serial));
         }
     }
 

@@ -81,6 +81,9 @@ impl Shore {
         if let Output::Submitted { ticket, .. } = &output {
             self.callers.remove(ticket);
         }
+        if let Output::Event(Event::Audit { entry }) = &output {
+            self.node.keep_note(entry.to_note());
+        }
         Some(output)
     }
 
@@ -127,7 +130,11 @@ impl Shore {
                 self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
             }
             Notice::NoteSaved(result) => self.writer.handle_saved(&mut self.out, result),
-            Notice::Archived(result) => self.writer.handle_archived(self.now, &mut self.out, result),
+            Notice::Archived(result) => {
+                let archived = self.writer.handle_archived(self.now, &mut self.out, result);
+                self.node.drop_notes(archived);
+            }
+            Notice::SecondSaved { found } => self.writer.take_in(found),
             Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
         }
     }

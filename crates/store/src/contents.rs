@@ -27,6 +27,8 @@ pub struct Contents {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
+    /// Those of `records` that only the second place held. `None` if the store has no second place.
+    pub from_second: Option<Vec<Verified<Record>>>,
 }
 
 impl Contents {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified, XorSet};
 
-use crate::{Checkpoint, Mark, Past, Volume};
+use crate::{Checkpoint, Kept, Mark, Past, SecondChange, Volume};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -55,6 +55,8 @@ pub enum Job {
     /// Shortens the log. The marks and checkpoints of a release go with its manifest.
     Forget(Past),
     Scrub(Scrub),
+    /// Brings the second place up to date. Needs no new space, within a reserve.
+    SaveSecond(SecondChange),
 }
 
 /// Something to check for corruption.
@@ -75,10 +77,12 @@ pub enum Lane {
     Swaps,
     Chunks,
     Builds,
+    /// The only one that is not on the data folder's disk.
+    Second,
 }
 
 impl Lane {
-    pub const ALL: [Self; 4] = [Self::Records, Self::Swaps, Self::Chunks, Self::Builds];
+    pub const ALL: [Self; 5] = [Self::Records, Self::Swaps, Self::Chunks, Self::Builds, Self::Second];
 
     /// Whether its jobs wait, at their next read or write, while a revert has the disk.
     pub fn gives_way(self) -> bool {
@@ -104,6 +108,7 @@ impl Job {
                 Lane::Chunks
             }
             Self::Build { .. } | Self::Scrub(_) => Lane::Builds,
+            Self::SaveSecond(_) => Lane::Second,
         }
     }
 
@@ -132,6 +137,8 @@ pub enum Done {
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),
     Scrub(Scrub, Result<Repairs, JobError>),
+    /// With what the place holds that was never added by this process, nor told of before.
+    SaveSecond(Vec<Kept>, Result<(), JobError>),
 }
 
 /// What was put right in a version's folder on the way.

@@ -218,7 +218,7 @@ fn missing<'a>(entries: impl IntoIterator<Item = &'a Bytes>, from: &[Bytes]) -> 
     entries.into_iter().filter(|entry| !held.contains(entry)).cloned().collect()
 }
 
-fn frame(entry: &[u8]) -> Vec<u8> {
+pub(crate) fn frame(entry: &[u8]) -> Vec<u8> {
     let mut framed = [MAGIC, &(entry.len() as u32).to_le_bytes()[..], &checksum(entry), entry].concat();
     framed.resize(framed.len().next_multiple_of(SECTOR), 0);
     framed
@@ -235,7 +235,7 @@ fn checksum(entry: &[u8]) -> [u8; 8] {
 }
 
 /// The entries that are whole, and where the last of them ends.
-fn scan(bytes: &[u8]) -> (Vec<Bytes>, u64) {
+pub(crate) fn scan(bytes: &[u8]) -> (Vec<Bytes>, u64) {
     let (mut entries, mut at, mut end) = (Vec::new(), 0, 0);
     while at < bytes.len() {
         if let Some(entry) = unframe(&bytes[at..]) {

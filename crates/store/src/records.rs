@@ -10,7 +10,11 @@ use bytes::Bytes;
 use driftnet_release::{Record, Release, ReleaseId, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, Disk, Mark, durable::Drafts, log::Log};
+use crate::{
+    Checkpoint, Disk, Kept, Mark,
+    durable::{Drafts, or_later},
+    log::Log,
+};
 
 /// New kinds go at the end. An entry that this program does not know is kept, and otherwise ignored.
 #[derive(Serialize, Deserialize)]
@@ -50,11 +54,13 @@ pub(crate) struct Found {
     pub withdrawn: Vec<Release>,
     pub notes: Vec<Bytes>,
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
+    /// Those of `records` that only the second place held.
+    pub from_second: Vec<Verified<Record>>,
 }
 
 impl Records {
-    /// Brings `trust` up to date with the amendments in the log.
-    pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust) -> io::Result<(Self, Found)> {
+    /// Brings `trust` up to date with the amendments in the log, and among what the second place `remembered`.
+    pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust, remembered: Vec<Kept>) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
         let (mut checkpoints, mut offered) = (BTreeMap::new(), Offered::default());
@@ -75,11 +81,20 @@ impl Records {
                 }
             }
         }
+        let (only_there, lost_notes) = lacking(remembered, &signed, &notes);
+        signed.extend(only_there.iter().cloned());
         let mut unlisted: BTreeSet<_> = signed.iter().cloned().collect();
         let mut records = trust.replay(signed);
         records.retain(|record| unlisted.remove(&record.bytes));
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
-        Ok((Self { log, marks, offered }, Found { records, withdrawn, notes, checkpoints }))
+        let from_second =
+            records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
+        let mut log = Self { log, marks, offered };
+        if !lost_notes.is_empty() {
+            or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
+        }
+        notes.extend(lost_notes);
+        Ok((log, Found { records, withdrawn, notes, checkpoints, from_second }))
     }
 
     pub fn save(&mut self, records: &[Verified<Record>]) -> io::Result<()> {
@@ -187,6 +202,20 @@ impl Records {
     fn append(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
         self.log.append(&entries.map(encode).collect::<Vec<_>>())
     }
+}
+
+/// The records and the notes that the second place has, and the log has not.
+fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeSet<Bytes>, BTreeSet<Bytes>) {
+    let (mut other_records, mut other_notes) = (BTreeSet::new(), BTreeSet::new());
+    for entry in remembered {
+        match entry {
+            Kept::Record(bytes) => other_records.insert(bytes),
+            Kept::Note(note) => other_notes.insert(note),
+        };
+    }
+    records.iter().for_each(|bytes| _ = other_records.remove(bytes));
+    notes.iter().for_each(|note| _ = other_notes.remove(note));
+    (other_records, other_notes)
 }
 
 fn encode(entry: Entry) -> Bytes {

@@ -10,11 +10,12 @@ use bytes::Bytes;
 use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, Mark,
+    Contents, Disk, Done, Job, Mark, Remembered,
     chunks::numbers,
     durable::{Drafts, file_len, or_later, tidy},
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
     records::{Found, Records},
+    second::Second,
     watched::Watched,
 };
 
@@ -42,19 +43,32 @@ pub struct Store {
     records: Arc<Mutex<Records>>,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
     built: Arc<Mutex<Vec<Release>>>,
+    second: Option<Arc<Second>>,
 }
 
 impl Store {
     /// Clears up after any crash. Needs no new space, and works on a disk that cannot be written.
     pub fn open(disk: Arc<dyn Disk>, math: Arc<dyn Math>) -> Result<(Self, Contents), StoreError> {
+        Self::open_with(disk, math, None, Remembered::default())
+    }
+
+    /// The same, for a station with a `second` place. That is not touched here, since it may hang: `remembered` is
+    /// what the caller could read of it in time.
+    pub fn open_with(
+        disk: Arc<dyn Disk>,
+        math: Arc<dyn Math>,
+        second: Option<Arc<dyn Disk>>,
+        remembered: Remembered,
+    ) -> Result<(Self, Contents), StoreError> {
         let drafts = Arc::<Drafts>::default();
         let mut trust = open_charter(&*disk)?;
         let charter = trust.bytes().clone();
         or_later(repair_charter(&*disk, &drafts, &charter));
         tidy(&*disk, Path::new(""))?;
         let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
-        let (log, Found { records, withdrawn, notes, checkpoints }) =
-            Records::open(disk.clone(), &mut trust)?;
+        let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
+        let (log, Found { records, withdrawn, notes, checkpoints, from_second }) =
+            Records::open(disk.clone(), &mut trust, remembered)?;
 
         let factory = trust.factory().clone();
         let mut contents = Contents {
@@ -67,6 +81,7 @@ impl Store {
             checkpoints,
             records,
             notes,
+            from_second: second.is_some().then_some(from_second),
         };
         for release in releases(&contents.records, withdrawn) {
             let held = numbers(&chunks, &release, Part::Delta);
@@ -85,7 +100,8 @@ impl Store {
             contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
         }
         let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
-        Ok((Self { disk, math, factory, charter, drafts, records, built }, contents))
+        let second = second.map(|disk| Arc::new(Second::new(disk)));
+        Ok((Self { disk, math, factory, charter, drafts, records, built, second }, contents))
     }
 
     /// Blocks until the job has ended.
@@ -117,6 +133,7 @@ impl Store {
             drafts: self.drafts.clone(),
             records: self.records.clone(),
             built: self.built.clone(),
+            second: self.second.clone(),
         }
     }
 
@@ -153,6 +170,11 @@ impl Store {
             }
             Job::Forget(past) => Done::Forget(self.forget(&past).map_err(Into::into)),
             Job::Scrub(scrub) => Done::Scrub(scrub.clone(), self.scrub(&scrub)),
+            Job::SaveSecond(change) => {
+                let (second, mut found) = (self.second.as_ref().expect("the store has one"), Vec::new());
+                let result = second.save(&self.charter, &change, &mut found);
+                Done::SaveSecond(found, result.map_err(Into::into))
+            }
         }
     }
 

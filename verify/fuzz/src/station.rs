@@ -61,6 +61,7 @@ impl Station {
             unfinished: Vec::new(),
             checkpoints: Default::default(),
             notes: Vec::new(),
+            from_second: None,
         };
         Self::start(id, kind, share, contents)
     }

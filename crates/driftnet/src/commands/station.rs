@@ -132,13 +132,17 @@ pub fn dashboard(config: &Config, format: Format) -> Result<()> {
 pub fn recover(config: &Config, format: Format) -> Result<()> {
     /// How often a version that cannot be read is tried again, a second apart. The detector is waiting.
     const TRIES: u32 = 10;
-    let data = Data::open(&config.data)?;
+    const SECOND_PLACE: Duration = Duration::from_secs(2);
+    let data = Data::open_both(config, SECOND_PLACE)?;
     let mut tries = 0..TRIES;
     let try_again =
         || tries.next().inspect(|_| std::thread::sleep(std::time::Duration::from_secs(1))).is_some();
     let release = busy("Verifying", || data.store.recover(&data.contents, try_again)).context(
         "no version on this disk can be made current; start `driftnet boat`, which repairs models from its neighbours",
     )?;
+    if let Err(error) = data.merge_places(SECOND_PLACE) {
+        let _ = writeln!(io::stderr(), "warning: {error:#}");
+    }
     format.tell(
         json!({ "current": release.version }),
         format_args!("`current` is version {}, verified.", release.version),

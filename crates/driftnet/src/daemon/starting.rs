@@ -19,11 +19,13 @@ use crate::{config::Config, data::Data, identity::Nameplate, lock::Taken};
 
 /// Starting reads only names and records, and takes well under a second on any disk that works.
 const LIMIT: Duration = Duration::from_secs(20);
+/// What a slower second place holds is taken in once the station runs.
+const SECOND_PLACE: Duration = Duration::from_millis(500);
 
 /// Opens the data folder, and hands it to `start`, which must do all else that can fail or hang.
 pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<T>) -> Result<T> {
     if role == Role::Shore {
-        return start(Data::open(&config.data)?);
+        return start(Data::open_both(config, SECOND_PLACE)?);
     }
     let boat = Nameplate::read(&config.identity).map(|plate| plate.name).unwrap_or_default();
     let is_safe = &AtomicBool::new(false);
@@ -39,7 +41,7 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
                 );
             }
         });
-        let data = Data::open(&config.data);
+        let data = Data::open_both(config, SECOND_PLACE);
         is_safe.store(needs_no_stop(&data), Ordering::SeqCst);
         let result = data.and_then(start);
         // Nobody listens if the limit has passed.

@@ -158,7 +158,10 @@ fn needs_operator(event: &shore::Event) -> bool {
             AuditAction::Judged { finding, .. } => finding.alert || finding.verdict == Verdict::Sick,
             action => matches!(action, AuditAction::Alerted(_)),
         },
-        shore::Event::Node(event) => matches!(event, Event::NothingToRun { .. } | Event::StopFailed { .. }),
+        shore::Event::Node(event) => matches!(
+            event,
+            Event::NothingToRun { .. } | Event::StopFailed { .. } | Event::SecondPlaceFailed { .. }
+        ),
         event => matches!(event, shore::Event::CannotSign { .. }),
     }
 }

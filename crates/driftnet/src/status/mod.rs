@@ -52,6 +52,9 @@ impl fmt::Display for StationStatus {
         if status.held_for_s > 0 {
             writeln!(f, "Activation is held for another {} s.", status.held_for_s)?;
         }
+        if let Some(error) = &status.second_place_error {
+            writeln!(f, "Its second place cannot be used: {error}.")?;
+        }
         if !status.awake {
             writeln!(f, "It has just started, and is comparing records with its neighbours.")?;
         }

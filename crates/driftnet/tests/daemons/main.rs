@@ -24,6 +24,7 @@ mod publishing_tells_the_cost_first;
 mod real_broadcast_crosses_hops;
 mod releases_spread_and_roll_back;
 mod releases_travel_by_hand;
+mod rollbacks_outlive_the_data_folder;
 mod rollouts_run_themselves;
 mod root_locks_no_daemon_out;
 mod shore_says_why_a_boat_is_stuck;

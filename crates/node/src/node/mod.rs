@@ -3,6 +3,7 @@
 mod corruption;
 mod for_shore;
 mod records;
+mod second;
 mod status;
 
 use std::time::Duration;
@@ -13,8 +14,8 @@ use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Release, Secre
 use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
-use self::records::announce;
 pub use self::status::{ReleaseStatus, Status};
+use self::{records::announce, second::Second};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     install::{
@@ -88,6 +89,7 @@ pub struct Node {
     disk_retry_at: Time,
     /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
     lapsed: Vec<Verified<Record>>,
+    second: Second,
     review_at: Time,
 }
 
@@ -102,6 +104,7 @@ impl Node {
         let reporter = (!at_shore)
             .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
         let installed = Installed::new(&contents, settings.retention.versions);
+        let second = Second::new(&contents);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
@@ -129,10 +132,11 @@ impl Node {
             reporter,
             boot,
             first_saves: Vec::new(),
-            unsaved: Vec::new(),
+            unsaved: contents.from_second.unwrap_or_default(),
             unremoved: Vec::new(),
             disk_retry_at: now,
             lapsed: Vec::new(),
+            second,
             review_at: now,
             key: settings.key,
             link,
@@ -242,6 +246,7 @@ impl Node {
                 }
             }
             Done::SaveRecords(records, result) => self.handle_saved(records, result),
+            Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
             Done::SaveNote(result) => out.notice(Notice::NoteSaved(result)),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(out, release, result),
@@ -347,6 +352,7 @@ impl Node {
     fn review(&mut self) {
         self.review_at = self.link.now + REVIEW;
         self.try_the_disk_again();
+        self.tend_second();
         self.gossip.try_to_wake(&self.link);
         self.activator.command(self.link.now, &mut self.out, &self.ledger);
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));

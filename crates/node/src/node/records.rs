@@ -73,10 +73,13 @@ impl Node {
     fn admit(&mut self, record: &Verified<Record>) -> bool {
         let may_close =
             matches!(&record.content, Content::Amendment(next) if next.change.rotation().is_some());
-        let before: Vec<_> = if may_close { self.ledger.records().cloned().collect() } else { Vec::new() };
+        let mut before: Vec<_> =
+            if may_close { self.ledger.records().cloned().collect() } else { Vec::new() };
         let new = self.ledger.insert(record.clone());
         if new {
-            self.lapsed.extend(before.into_iter().filter(|old| self.ledger.record(old.id.into()).is_none()));
+            before.retain(|old| self.ledger.record(old.id.into()).is_none());
+            self.keep_in_second(record, &before);
+            self.lapsed.extend(before);
             self.rekey();
             self.note_order(record);
             self.gossip.learnt(&mut self.link, &self.ledger, record);

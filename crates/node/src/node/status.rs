@@ -18,6 +18,9 @@ pub struct Status {
     pub stop: Option<Stop>,
     /// False after a start, until records have been compared with the neighbours.
     pub awake: bool,
+    /// Why the second place cannot be used, while it cannot.
+    #[serde(default)]
+    pub second_place_error: Option<String>,
     pub neighbours: u32,
     /// `None` without a recent fix.
     pub position: Option<Coordinates>,
@@ -84,6 +87,7 @@ impl Node {
             running: self.activator.running().map(|release| release.version),
             stop: self.activator.stop(),
             awake: self.gossip.awake(),
+            second_place_error: self.second.trouble.clone(),
             neighbours: self.link.neighbours.count() as u32,
             position: self.link.position().map(|position| position.coordinates()),
             records: self.ledger.records().len(),

@@ -73,7 +73,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,
         Done::SaveDelta(_, result) | Done::Build(_, result) => result,
-        Done::Archive(result) | Done::Forget(result) => result,
+        Done::Archive(result) | Done::Forget(result) | Done::SaveSecond(_, result) => result,
         Done::Verify(_, result) | Done::VerifyFactory(result) | Done::Scrub(_, result) => result.map(drop),
         Done::Swap(_, result) | Done::RemoveVersion(_, result) | Done::RemoveDelta(_, result) => result,
     }

@@ -1,0 +1,97 @@
+//! The second place: what a station still knows when its data folder comes back old.
+
+use std::fs;
+
+use driftnet_store::{Kept, RealDisk, Remembered};
+use rustix::process::Signal;
+
+use crate::harbour::Harbour;
+
+fn remembered(harbour: &Harbour, station: &str) -> Vec<Kept> {
+    Remembered::read(&RealDisk::new(harbour.path(station).join("second"))).unwrap().entries
+}
+
+fn wait_for_a_record_in_second(harbour: &Harbour, station: &str) {
+    harbour.wait_until("the second place has the rollback", || {
+        remembered(harbour, station).iter().any(|entry| matches!(entry, Kept::Record(_)))
+    });
+}
+
+fn set_aside(harbour: &mut Harbour, station: &str) {
+    harbour.stop(station, Signal::TERM);
+    harbour.copy(&format!("{station}/data"), &format!("{station}/old"));
+    harbour.start(station);
+}
+
+fn bring_back(harbour: &Harbour, station: &str) {
+    fs::remove_dir_all(harbour.path(station).join("data")).unwrap();
+    harbour.copy(&format!("{station}/old"), &format!("{station}/data"));
+}
+
+/// Nothing runs. Boat `a` has reverted from version 2, and its folder `old` is from before that.
+fn after_a_rollback() -> Harbour {
+    let mut harbour = Harbour::running(&["a"]);
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    set_aside(&mut harbour, "a");
+    harbour.at_shore("rollback 2");
+    harbour.wait_running("a", 1);
+    wait_for_a_record_in_second(&harbour, "a");
+    harbour.stop("shore", Signal::KILL);
+    harbour.stop("a", Signal::KILL);
+    harbour
+}
+
+#[test]
+fn an_old_data_folder_does_not_bring_a_rolled_back_version_back() {
+    let mut harbour = after_a_rollback();
+    bring_back(&harbour, "a");
+    harbour.start("a");
+    assert_eq!(harbour.status("a")["releases"][0]["rolled_back"], true);
+    harbour.wait_running("a", 1);
+    assert_eq!(harbour.count("a", "activated", 2), 0);
+}
+
+#[test]
+fn recover_merges_the_two_places_both_ways() {
+    let harbour = after_a_rollback();
+    bring_back(&harbour, "a");
+    harbour.ok("recover --config a/driftnet.toml");
+    assert!(harbour.is_current("a", 1));
+
+    fs::remove_dir_all(harbour.path("a/second")).unwrap();
+    harbour.ok("recover --config a/driftnet.toml");
+    assert!(harbour.is_current("a", 1));
+    assert_eq!(remembered(&harbour, "a").len(), 1);
+}
+
+#[test]
+fn shore_loses_no_order_with_an_old_data_folder() {
+    let mut harbour = Harbour::running(&["a"]);
+    harbour.release(2);
+    set_aside(&mut harbour, "shore");
+    harbour.stop("a", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    wait_for_a_record_in_second(&harbour, "shore");
+    let audit = |harbour: &Harbour| harbour.status("shore")["fleet"]["audit"].as_array().unwrap().clone();
+    let before = audit(&harbour);
+    harbour.wait_until("it has the entries too", || remembered(&harbour, "shore").len() > before.len());
+    harbour.stop("shore", Signal::KILL);
+
+    bring_back(&harbour, "shore");
+    harbour.start("shore");
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true);
+    assert_eq!(audit(&harbour)[..before.len()], before);
+}
+
+#[test]
+fn another_fleets_second_place_is_left_alone_with_an_alert() {
+    let (other, mut harbour) = (after_a_rollback(), Harbour::new(&["a"]));
+    harbour.copy(other.path("a/second/.").to_str().unwrap(), "a/second");
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    assert_eq!(harbour.events("a", "second_place_failed").len(), 1);
+    assert!(harbour.ok("status --config a/driftnet.toml").contains("another fleet"));
+    assert_eq!(remembered(&harbour, "a"), remembered(&other, "a"));
+}

@@ -1,0 +1,143 @@
+//! Keeps the second place in step with the ledger, both ways. Nothing else ever waits for it.
+//!
+//! One job is under way at a time, so a place that hangs costs no more memory than what it should hold.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use bytes::Bytes;
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Record, Verified, VerifyError};
+use driftnet_store::{Contents, Job, JobError, Kept, SecondChange};
+
+use super::Node;
+use crate::output::{Event, Notice};
+
+/// How long to wait after a failure, and between two looks at a place that works. It may be emptied at any time.
+const TRY_AGAIN: Duration = seconds(5);
+const LOOK_AGAIN: Duration = seconds(60);
+/// A save that takes this long is told of as a failure, though it may yet end.
+const HUNG_AFTER: Duration = seconds(30);
+
+#[derive(Default)]
+pub(super) struct Second {
+    /// False if the driver gave this station none.
+    exists: bool,
+    waiting: SecondChange,
+    /// What the job under way adds, and when it began.
+    saving: Option<(Vec<Kept>, Time)>,
+    /// Added by jobs that failed. The store remembers them.
+    unsynced: Vec<Kept>,
+    synced: BTreeSet<Kept>,
+    look_at: Time,
+    pub trouble: Option<String>,
+}
+
+impl Second {
+    pub fn new(contents: &Contents) -> Self {
+        let mut second = Self { exists: contents.from_second.is_some(), ..Self::default() };
+        contents.records.iter().for_each(|record| second.add_record(record));
+        contents.notes.iter().for_each(|note| second.add(Kept::Note(note.clone())));
+        second
+    }
+
+    fn add_record(&mut self, record: &Record) {
+        Kept::of(record).into_iter().for_each(|entry| self.add(entry));
+    }
+
+    fn add(&mut self, entry: Kept) {
+        if self.exists && !self.synced.contains(&entry) {
+            self.waiting.add.push(entry);
+        }
+    }
+
+    fn remove(&mut self, entries: impl IntoIterator<Item = Kept>) {
+        if self.exists {
+            self.waiting.remove.extend(entries.into_iter().inspect(|entry| _ = self.synced.remove(entry)));
+        }
+    }
+}
+
+impl Node {
+    /// Has an entry of shore's audit log saved in the second place. [`Notice::SecondSaved`] follows.
+    pub fn keep_note(&mut self, note: Bytes) {
+        self.second.add(Kept::Note(note));
+        self.tend_second();
+    }
+
+    /// For notes that are archived.
+    pub fn drop_notes(&mut self, notes: Vec<Bytes>) {
+        self.second.remove(notes.into_iter().map(Kept::Note));
+    }
+
+    pub fn is_synced_in_second(&self, entry: &Kept) -> bool {
+        self.second.synced.contains(entry)
+    }
+
+    /// Whether a [`Notice::SecondSaved`] is still to come, unless the place hangs.
+    pub fn is_saving_second(&self) -> bool {
+        self.second.saving.is_some()
+    }
+
+    /// Call when a record has entered the ledger. `lapsed` are those that it has put out.
+    pub(super) fn keep_in_second(&mut self, record: &Record, lapsed: &[Verified<Record>]) {
+        self.second.add_record(record);
+        self.second.remove(lapsed.iter().filter_map(|record| Kept::of(record)));
+        self.tend_second();
+    }
+
+    pub(super) fn tend_second(&mut self) {
+        let (now, second) = (self.link.now, &mut self.second);
+        let has_news = !second.waiting.add.is_empty() || !second.waiting.remove.is_empty();
+        match &second.saving {
+            Some((_, since)) if now - *since >= HUNG_AFTER => self.note_trouble("it does not answer".into()),
+            None if second.exists && (has_news || now >= second.look_at) => {
+                let change = mem::take(&mut second.waiting);
+                second.saving = Some((change.add.clone(), now));
+                self.out.job(Job::SaveSecond(change));
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_second_saved(&mut self, found: Vec<Kept>, result: Result<(), JobError>) {
+        // While these are admitted the job still counts as under way, so the next one takes them all.
+        let notes = self.merge(found);
+        let second = &mut self.second;
+        second.unsynced.extend(second.saving.take().expect("it was sent from here").0);
+        second.look_at = self.link.now + if result.is_ok() { LOOK_AGAIN } else { TRY_AGAIN };
+        match result {
+            Ok(()) => {
+                second.synced.extend(second.unsynced.drain(..));
+                second.trouble = None;
+            }
+            Err(error) => self.note_trouble(error.to_string()),
+        }
+        self.tend_second();
+        self.out.notice(Notice::SecondSaved { found: notes });
+    }
+
+    /// Takes in the records that stand, has those that a rotation put out removed, and returns the notes.
+    fn merge(&mut self, found: Vec<Kept>) -> Vec<Bytes> {
+        let (mut records, mut notes) = (Vec::new(), Vec::new());
+        for entry in found {
+            match entry {
+                Kept::Record(bytes) => records.push(bytes),
+                Kept::Note(note) => notes.push(note),
+            }
+        }
+        for record in self.ledger.trust().clone().replay(records.clone()) {
+            self.hear(record);
+        }
+        records
+            .retain(|bytes| matches!(self.ledger.trust().verify(bytes.clone()), Err(VerifyError::Outdated)));
+        self.second.remove(records.into_iter().map(Kept::Record));
+        notes
+    }
+
+    /// Says so once, and not at every try.
+    fn note_trouble(&mut self, error: String) {
+        if self.second.trouble.replace(error.clone()).is_none() {
+            self.out.event(Event::SecondPlaceFailed { error });
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The second place: the little that a station must still know if its data folder is lost, old or read-only.
+//!
+//! Invariants:
+//! - It has a disk and a lane of its own, so it and the data folder never wait for each other.
+//! - Every save reads it again first, so it may be emptied, replaced or mounted at any time.
+//! - An entry counts as synced only if this process wrote and synced it. A read may come from the page cache.
+//! - Another fleet's is never written to.
+
+use std::{
+    collections::BTreeSet,
+    io::{self, ErrorKind},
+    path::Path,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use driftnet_release::{Content, Record, Trust};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Disk,
+    durable::{Drafts, file_len, or_later, tidy},
+    log::{frame, scan},
+    watched::is_shortage,
+};
+
+pub const SECOND_CHARTER: &str = "charter";
+pub const SECOND_RECORDS: &str = "records";
+
+/// Zeros kept ahead of the last entry, so that some sixty rollbacks need no new space.
+const RESERVE: u64 = 32 << 10;
+/// After this many saves in a row could not read the records, the fault is taken for a bad sector.
+const MOST_FAILED_READS: u32 = 3;
+const PAGE: u64 = 4096;
+
+/// An entry of the second place. New kinds go at the end; one that this program does not know is kept.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kept {
+    /// An amendment or a rollback. It is not verified.
+    Record(Bytes),
+    /// An entry of shore's audit log.
+    Note(Bytes),
+}
+
+impl Kept {
+    /// Only what takes a version away is kept. If a manifest or a stage is lost, a boat merely stays where it is.
+    pub fn of(record: &Record) -> Option<Self> {
+        matches!(record.content, Content::Rollback(_) | Content::Amendment(_))
+            .then(|| Self::Record(record.bytes.clone()))
+    }
+}
+
+/// What [`Job::SaveSecond`](crate::Job::SaveSecond) changes. Even with neither, it restores what the place has lost.
+#[derive(Clone, Debug, Default)]
+pub struct SecondChange {
+    pub add: Vec<Kept>,
+    pub remove: Vec<Kept>,
+}
+
+/// What a second place held when it was read.
+#[derive(Clone, Debug, Default)]
+pub struct Remembered {
+    /// `None` if it is missing or corrupt.
+    pub charter: Option<Trust>,
+    pub entries: Vec<Kept>,
+}
+
+impl Remembered {
+    /// Writes nothing. A place that does not exist is empty.
+    pub fn read(disk: &dyn Disk) -> io::Result<Self> {
+        let bytes = read_all(disk, SECOND_RECORDS).or_else(|_| salvage(disk))?;
+        let entries = scan(&bytes).0.iter().filter_map(|entry| postcard::from_bytes(entry).ok()).collect();
+        Ok(Self { charter: read_charter(disk).unwrap_or(None), entries })
+    }
+
+    pub fn is_foreign(&self, trust: &Trust) -> bool {
+        self.charter.as_ref().is_some_and(|charter| charter.bytes() != trust.bytes())
+    }
+}
+
+pub(crate) struct Second {
+    disk: Arc<dyn Disk>,
+    drafts: Drafts,
+    state: Mutex<State>,
+}
+
+/// Entries are held as they are on the disk.
+#[derive(Default)]
+struct State {
+    wanted: BTreeSet<Bytes>,
+    spent: BTreeSet<Bytes>,
+    synced: BTreeSet<Bytes>,
+    failed_reads: u32,
+}
+
+impl Second {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, drafts: Drafts::default(), state: Mutex::default() }
+    }
+
+    /// Puts in `found` what the place holds and this process has not met, even if it then cannot be written. `Ok`
+    /// means that all that was ever added is synced.
+    pub fn save(&self, charter: &Bytes, change: &SecondChange, found: &mut Vec<Kept>) -> io::Result<()> {
+        let state = &mut *self.state.lock().expect("no job panics");
+        state.wanted.extend(change.add.iter().map(encode));
+        state.spent.extend(change.remove.iter().map(encode));
+        let theirs = read_charter(&*self.disk);
+        if let Ok(Some(theirs)) = &theirs
+            && theirs.bytes() != charter
+        {
+            return Err(io::Error::other("it belongs to another fleet, and is ignored; empty it"));
+        }
+        let file = self.read(state)?;
+        let (held, end) = scan(&file);
+        let held: BTreeSet<_> = held.into_iter().collect();
+        let new = held.iter().filter(|entry| state.wanted.insert((*entry).clone()));
+        found.extend(new.filter_map(|entry| postcard::from_bytes(entry).ok()));
+        state.wanted.retain(|entry| !state.spent.contains(entry));
+        state.synced.retain(|entry| held.contains(entry));
+
+        if !matches!(theirs, Ok(Some(_))) {
+            self.found(charter)?;
+        }
+        let is_sound = state.failed_reads == 0 && !file.is_empty();
+        if is_sound && held.iter().all(|entry| state.synced.contains(entry) && state.wanted.contains(entry)) {
+            return self.append(state, &held, end, file.len() as u64);
+        }
+        // On a full disk, the reserve still takes what is new.
+        self.rewrite(state).inspect_err(|_| {
+            if is_sound {
+                or_later(self.append(state, &held, end, file.len() as u64));
+            }
+        })
+    }
+
+    fn read(&self, state: &mut State) -> io::Result<Bytes> {
+        let read = read_all(&*self.disk, SECOND_RECORDS);
+        state.failed_reads = if read.is_ok() { 0 } else { state.failed_reads.saturating_add(1) };
+        read.or_else(
+            |error| if state.failed_reads < MOST_FAILED_READS { Err(error) } else { salvage(&*self.disk) },
+        )
+    }
+
+    /// Makes the folder if need be, and puts the charter in it.
+    fn found(&self, charter: &Bytes) -> io::Result<()> {
+        let folder = Path::new("");
+        if self.disk.kind(folder).is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+            self.disk.create_folder(folder)?;
+            self.disk.sync(Path::new(".."))?;
+        }
+        tidy(&*self.disk, folder)?;
+        self.drafts.save(&*self.disk, Path::new(SECOND_CHARTER), charter)
+    }
+
+    fn append(&self, state: &mut State, held: &BTreeSet<Bytes>, end: u64, len: u64) -> io::Result<()> {
+        let (disk, path) = (&*self.disk, Path::new(SECOND_RECORDS));
+        let lacking: Vec<_> = state.wanted.difference(held).cloned().collect();
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        let framed: Bytes = lacking.iter().flat_map(|entry| frame(entry)).collect();
+        disk.write(path, end, &framed)?;
+        disk.sync(path)?;
+        state.synced.extend(lacking);
+        let end = end + framed.len() as u64;
+        if len < end + RESERVE {
+            or_later(disk.write(path, len.max(end), &zeros(RESERVE)).and_then(|()| disk.sync(path)));
+        }
+        Ok(())
+    }
+
+    fn rewrite(&self, state: &mut State) -> io::Result<()> {
+        let (disk, path) = (&*self.disk, Path::new(SECOND_RECORDS));
+        let framed = state.wanted.iter().flat_map(|entry| frame(entry));
+        let bytes: Bytes = framed.chain(zeros(2 * RESERVE)).collect();
+        tidy(disk, Path::new(""))?;
+        self.drafts.with(disk, path, |draft| {
+            disk.create(draft)?;
+            disk.write(draft, 0, &bytes)?;
+            disk.sync(draft)?;
+            disk.rename(draft, path)
+        })?;
+        // Until the folder is synced, a power cut may bring the old file back.
+        state.synced.clear();
+        disk.sync(Path::new(""))?;
+        (state.synced, state.spent) = (state.wanted.clone(), BTreeSet::new());
+        Ok(())
+    }
+}
+
+fn encode(entry: &Kept) -> Bytes {
+    postcard::to_stdvec(entry).expect("a Vec always has room").into()
+}
+
+fn zeros(len: u64) -> Bytes {
+    vec![0; len as usize].into()
+}
+
+fn read_charter(disk: &dyn Disk) -> io::Result<Option<Trust>> {
+    Ok(Trust::from_bytes(read_all(disk, SECOND_CHARTER)?).ok())
+}
+
+/// A file that does not exist is empty.
+fn read_all(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
+    let path = Path::new(name);
+    file_len(disk, path)?.map_or(Ok(Bytes::new()), |len| disk.read(path, 0..len))
+}
+
+/// The records, with zeros for the pages that cannot be read. If none can, the disk is not answering.
+fn salvage(disk: &dyn Disk) -> io::Result<Bytes> {
+    let path = Path::new(SECOND_RECORDS);
+    let len = file_len(disk, path)?.unwrap_or(0);
+    let (mut bytes, mut failures) = (Vec::new(), Vec::new());
+    for page in (0..len).step_by(PAGE as usize).map(|start| start..len.min(start + PAGE)) {
+        match disk.read(path, page.clone()) {
+            Ok(read) => bytes.extend(read),
+            Err(error) if is_shortage(&error) => return Err(error),
+            Err(error) => {
+                bytes.resize(page.end as usize, 0);
+                failures.push(error);
+            }
+        }
+    }
+    let is_dead = failures.len() as u64 == len.div_ceil(PAGE);
+    failures.pop().filter(|_| is_dead).map_or(Ok(bytes.into()), Err)
+}
