@@ -77,8 +77,10 @@ fn a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert() {
     harbour.at_shore("rollback 2");
     wait_woken(&harbour, "could_not_revert Could not revert, and may still run a rolled-back version: auk.");
 
-    let shown = http(&harbour, "shore", "GET /fleet", "", "");
-    assert!(shown.contains(r#""not_reverted":[1]"#), "{shown}");
+    // The page is a snapshot, up to a second old.
+    harbour.wait_until("the dashboard shows it", || {
+        http(&harbour, "shore", "GET /fleet", "", "").contains(r#""not_reverted":[1]"#)
+    });
 
     let first = answer(&listener, "503 Service Unavailable");
     assert_eq!(first["kind"], "could_not_revert");

@@ -5,6 +5,8 @@ use std::{
     io,
     path::Path,
     process::{Child, Command},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -36,8 +38,6 @@ struct Live {
     child: Child,
     listening: bool,
     paused: bool,
-    /// The newest stand-in detector that it started, which may have ended since.
-    stand_in: Option<i32>,
 }
 
 impl Daemon {
@@ -48,24 +48,29 @@ impl Daemon {
 
     pub fn start(&mut self, operator: &Operator) -> Result<()> {
         let child = operator.start(self.station, self.log.writer()?)?;
-        self.live = Some(Live { child, listening: false, paused: false, stand_in: None });
+        self.live = Some(Live { child, listening: false, paused: false });
         Ok(())
     }
 
-    /// Returns once the process is gone, and its folder and port are free.
+    /// Returns once the process and its commands are gone, and its folder and port are free.
     pub fn kill(&mut self) {
         if let Some(mut live) = self.live.take() {
             // A figure that the kernel does not keep, or a process that has just ended, adds nothing.
             let _ = self.usage.add(live.pid());
-            live.signal(Signal::SIGKILL);
+            // Stopped first, so that none of them starts another, or leaves its children to init.
+            let family = signal_family(live.pid(), Signal::SIGSTOP);
+            family.iter().for_each(|member| _ = kill(Pid::from_raw(member.pid), Signal::SIGKILL));
             let _ = live.child.wait();
+            while family.iter().any(|member| member.stat().is_ok_and(|stat| stat.state != 'Z')) {
+                thread::sleep(Duration::from_millis(1));
+            }
         }
     }
 
     pub fn set_paused(&mut self, paused: bool) {
         if let Some(live) = &mut self.live {
             live.paused = paused;
-            live.signal(if paused { Signal::SIGSTOP } else { Signal::SIGCONT });
+            signal_family(live.pid(), if paused { Signal::SIGSTOP } else { Signal::SIGCONT });
         }
     }
 
@@ -116,12 +121,6 @@ impl Daemon {
                 self.held.insert(version.0, f64::from(held) / f64::from(chunks));
             }
             (Some(live), Some(Said::Started)) => live.listening = true,
-            (Some(live), Some(&Said::Loading { pid, .. })) => {
-                live.stand_in = Some(pid);
-                if live.paused {
-                    live.signal(Signal::SIGSTOP);
-                }
-            }
             _ => {}
         }
         Ok(entry)
@@ -150,15 +149,15 @@ impl Live {
     fn pid(&self) -> i32 {
         self.child.id() as i32
     }
+}
 
-    /// Signals the daemon and its detector command. The daemon is not reaped yet, so its number is still its
-    /// own. The command's may have passed to a stranger, whose parent would be another.
-    fn signal(&self, signal: Signal) {
-        let parent = |pid| Process::new(pid).and_then(|process| process.stat()).map(|stat| stat.ppid);
-        let stand_in = self.stand_in.filter(|&pid| parent(pid).is_ok_and(|parent| parent == self.pid()));
-        for pid in [self.pid()].into_iter().chain(stand_in) {
-            // This fails only if it has ended.
-            let _ = kill(Pid::from_raw(pid), signal);
-        }
-    }
+/// Signals a process and then all that it has started: for a daemon, its supervisors and their commands. Returns them.
+fn signal_family(pid: i32, signal: Signal) -> Vec<Process> {
+    // These fail only if it has ended.
+    let Ok(process) = Process::new(pid) else { return Vec::new() };
+    let _ = kill(Pid::from_raw(pid), signal);
+    let threads = process.tasks().into_iter().flatten().flatten();
+    let children: Vec<_> = threads.flat_map(|thread| thread.children().unwrap_or_default()).collect();
+    let descendants = children.into_iter().flat_map(|child| signal_family(child as i32, signal));
+    descendants.chain([process]).collect()
 }

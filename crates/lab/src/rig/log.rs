@@ -38,8 +38,6 @@ impl Entry {
 pub enum Said {
     /// The daemon's sockets are listening.
     Started,
-    /// The stand-in detector has begun to read a model.
-    Loading { version: Version, pid: i32 },
     /// It has read the whole model.
     Running { version: Version, hash: String },
     /// One of many hosts saw this itself, and keeps it here until the hub has it.
@@ -53,7 +51,7 @@ pub enum Said {
 impl Said {
     pub fn happening(self, chart: &Chart) -> Option<Happening> {
         match self {
-            Self::Started | Self::Loading { .. } => None,
+            Self::Started => None,
             Self::Running { version, hash } => Some(Happening::Running { version, hash }),
             Self::Seen { what } => Some(what),
             Self::Stopped => Some(Happening::Stopped),

@@ -9,7 +9,7 @@ use std::{
     io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::{self, Command},
+    process::Command,
     thread,
     time::Duration,
 };
@@ -71,7 +71,6 @@ impl StandIn {
             again.args(env::args_os().skip(1)).arg("--escaped").process_group(0);
             return Ok(again.status()?.success());
         }
-        say(Said::Loading { version, pid: process::id() as i32 })?;
         if misbehaviour == Misbehaviour::Hangs {
             thread::sleep(Duration::MAX);
         }
