@@ -30,11 +30,11 @@ fn play(seed: u64, radio: &str, delta: &str, tactic: &str, more: &str) -> Report
 }
 
 /// Each seed tells different lies. The release is long enough for any lasting harm to add up.
-fn recovers(radio: &str, tactic: &str, seeds: u64) {
+fn recovers(radio: &str, tactic: &str, seeds: impl IntoIterator<Item = u64>) {
     let last_s = |seed, tactic| play(seed, radio, "20MB", tactic, "").releases[0].last_s;
     // A flatterer says nothing until there is a stage.
     let peace = last_s(1, "flatter").unwrap();
-    for seed in 1..=seeds {
+    for seed in seeds {
         let took = last_s(seed, tactic).unwrap_or(f64::INFINITY);
         assert!(took < peace + LIES_FOR_S + RECOVERY_S, "{radio}, seed {seed}: {took} s, not {peace}");
     }
@@ -42,12 +42,19 @@ fn recovers(radio: &str, tactic: &str, seeds: u64) {
 
 #[test]
 fn a_false_schedule_ends() {
-    recovers(RADIOS[0], "usurp", 16);
+    recovers(RADIOS[0], "usurp", 1..=16);
+}
+
+/// The first of these liars slows the pace by nearly half, and the next schedule used to take that over. The others
+/// quicken it so that every turn is late, and boats used to blame interferers for good.
+#[test]
+fn the_next_schedule_learns_nothing_from_a_false_one() {
+    recovers(RADIOS[0], "usurp", [382, 270, 188, 362]);
 }
 
 #[test]
 fn edge_values_in_any_field_are_forgotten() {
-    RADIOS.iter().for_each(|radio| recovers(radio, "edges", 6));
+    RADIOS.iter().for_each(|radio| recovers(radio, "edges", 1..=6));
 }
 
 #[test]

@@ -37,6 +37,10 @@ const FRAME_TIME_TOLERANCE: f64 = 0.025;
 const TOLERANCE: f64 = 0.1;
 /// True timings are scarce, so fewer recent ones than this may be a liar's.
 const FEWEST_TIMINGS: usize = 3;
+/// One turn that shared the air unawares may outvote a short probe. So it takes two to slow the pace by this much.
+const FAR_SLOWER: f64 = 1.1;
+/// A pace that is assumed counts as this many timings, so that a few fresh ones can put it right.
+const ASSUMED_TIMINGS: u32 = 8;
 /// Of the timings that were taken before the schedule began.
 const PROBE_TIMINGS_KEPT: usize = 16;
 /// The worst delivery ratio is smoothed over about this many rounds.
@@ -96,6 +100,15 @@ impl Coordinator {
         );
     }
 
+    /// Goes by an earlier schedule's frame time, in place of all timings. It has its slack already, and would creep if
+    /// it were given more. It may be false, and a schedule that is too quick cannot find that out.
+    pub fn assume(&mut self, frame_time: Duration) {
+        let timing = frame_time.as_secs_f64() / slack(f64::from(ASSUMED_TIMINGS + 1));
+        let timing = timing.max(self.limits.nominal.as_secs_f64()) * 1e6;
+        self.frame_times = Samples::default();
+        (0..ASSUMED_TIMINGS).for_each(|_| self.frame_times.add(self.round, None, timing));
+    }
+
     /// A listener's figure for this round so far. It replaces its earlier one.
     pub fn hear_delivery(&mut self, listener: BoatId, delivery: Fraction) {
         self.deliveries.add(self.round, Some(listener), delivery.midpoint());
@@ -134,7 +147,7 @@ impl Coordinator {
         let quick = quantile(times().filter(|&time| time >= least), 0.25).unwrap_or(median);
         let clean = times().filter(|&time| (time / quick - 1.0).abs() < 4.0 * TIMING_ERROR);
         let (sum, count) = clean.fold((quick, 1.0), |(sum, count), time| (sum + time, count + 1.0));
-        Duration::from_secs_f64(sum / count * (1.0 + SLACK + TIMING_ERROR / f64::sqrt(count)) / 1e6)
+        Duration::from_secs_f64(sum / count * slack(count) / 1e6)
     }
 
     fn frames_for_a_chunk(&self) -> u16 {
@@ -179,6 +192,14 @@ impl Coordinator {
         let frames_step = if is_far { FAR_FRAMES_STEP } else { FRAMES_STEP * self.margin() };
         let new = self.params(from, delay.map_or(old.delay, |delay| delay as u32))?;
         let new = Params { has_long_steps: self.needs_long_steps(old.has_long_steps), ..new };
+        let far_slower = f64::from(old.frame_time) * FAR_SLOWER;
+        let is_in_doubt =
+            f64::from(new.frame_time) > far_slower && !self.frame_times.were_twice_over(far_slower);
+        let new = if is_in_doubt {
+            Params { frame_time: old.frame_time, overhead: old.overhead, ..new }
+        } else {
+            new
+        };
         Some(new).filter(|new| {
             new.has_long_steps != old.has_long_steps
                 || differs(new.delay.into(), old.delay.into(), DELAY_STEP)
@@ -224,6 +245,11 @@ impl Coordinator {
     }
 }
 
+/// How much slower frames are paced than the mean of so many timings.
+fn slack(timings: f64) -> f64 {
+    1.0 + SLACK + TIMING_ERROR / timings.sqrt()
+}
+
 #[cfg(test)]
 mod tests {
     use driftnet_base::seconds;
@@ -252,6 +278,19 @@ mod tests {
     fn air_that_others_take_from_the_coordinator_does_not_slow_it() {
         assert_eq!(pace(0.2, &[7400, 7900, 7950]), 6300);
         assert_eq!(pace(0.0, &[7900, 7910, 7920]), 7900);
+    }
+
+    #[test]
+    fn it_takes_two_slow_turns_to_slow_the_pace() {
+        let mut coordinator = coordinator();
+        coordinator.hear_timing(None, 6250);
+        let old = coordinator.params(0, 30_000).unwrap();
+        let is_slowed = [1, 2].map(|turn| {
+            coordinator.begin_round(Time(0) + seconds(turn));
+            (0..4).for_each(|_| coordinator.hear_timing(None, 8700));
+            coordinator.revise(&old, 0).is_some_and(|new| new.frame_time > 8000)
+        });
+        assert_eq!(is_slowed, [false, true]);
     }
 
     #[test]

@@ -27,6 +27,8 @@ const FEWEST_FINDERS: f64 = 0.3;
 const FEWEST_FIGURES: usize = 4;
 /// A little above the median, since a limit is found from below.
 const BELIEVED: f64 = 0.6;
+/// A pace that was this much too quick may have made turns late with no interferer at all.
+const TOO_QUICK: f64 = 1.3;
 
 /// A sender out of our range that our radio may yet defer to.
 #[derive(Clone, Copy)]
@@ -46,9 +48,20 @@ pub(super) struct Interferers {
     figures: Recent<(BoatId, u16), FIGURES_KEPT>,
     metres: f64,
     slowed_us: Recent<Option<BoatId>, TURNS_KEPT>,
+    /// The shortest frame time at which any of this was learnt.
+    quickest: Option<u32>,
 }
 
 impl Interferers {
+    /// Call in each round. Forgets what was learnt at a pace that the radio could not keep, as in a false schedule.
+    /// No later trial would undo that, since senders that avoid each other are never tried together.
+    pub fn set_pace(&mut self, frame_time: u32) {
+        if self.quickest.is_some_and(|quickest| f64::from(frame_time) > f64::from(quickest) * TOO_QUICK) {
+            *self = Self::default();
+        }
+        self.quickest = Some(self.quickest.map_or(frame_time, |quickest| quickest.min(frame_time)));
+    }
+
     /// Whether to leave the round to this sender, if it is stronger.
     pub fn contains(&self, boat: BoatId, gap: Gap) -> bool {
         self.is_too_near(gap) || self.slowed_us.contains(&Some(boat))
@@ -149,6 +162,18 @@ mod tests {
         assert_eq!(limit(1000, &[1500, 1500, 1500, 0]), 1500);
         assert_eq!(limit(4000, &[0, 0, 0, 0]), 0);
         assert_eq!([limit(1000, &[u16::MAX]), limit(1000, &[u16::MAX, 1200, 1200])], [1200; 2]);
+    }
+
+    #[test]
+    fn what_was_learnt_at_too_quick_a_pace_is_forgotten() {
+        let (mut interferers, gap) = (Interferers::default(), Gap { width: 2000, is_in_metres: true });
+        interferers.set_pace(3450);
+        interferers.learn(gap, true);
+        let is_avoided = [3600, 6250].map(|frame_time| {
+            interferers.set_pace(frame_time);
+            interferers.is_too_near(gap)
+        });
+        assert_eq!(is_avoided, [true, false]);
     }
 
     #[test]

@@ -58,7 +58,7 @@ use self::{
     guard::Witnesses,
     limits::Limits,
     member::Member,
-    probe::{CachedEstimate, Probe},
+    probe::{CachedEstimate, NEAR_THE_NOMINAL, Probe},
     timing::Timing,
     topology::Topology,
 };
@@ -86,7 +86,6 @@ const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
 const LISTEN_FOR: u32 = 400;
 const MOST_HOPS_LISTENED: u8 = 8;
 /// A frame time, as a multiple of the nominal.
-const NEAR_THE_NOMINAL: f64 = 1.1;
 const FAR_TOO_SLOW: f64 = 1.3;
 /// How often a delegate answers one teller of a schedule that it cannot join yet. All do, since only one may hear it. If
 /// they did so much more often, they would drown the relay that they are waiting for.

@@ -4,7 +4,9 @@
 //! them is the radio's own. Near its end, [`Pings`] to the boat that asked give the latency.
 //!
 //! With several releases on their way the air is never quiet, and batches find the radio half as fast as it is. So
-//! soon after another schedule, a probe starts from that one's parameters and measures only latency.
+//! soon after another schedule, a probe starts from that one's parameters and measures only latency. But that schedule
+//! may have been a lie, and a coordinator that never sends is never put right. So a pace that is far from the nominal
+//! is measured again, and the quicker of the two counts.
 
 use std::time::Duration;
 
@@ -34,8 +36,8 @@ const ANSWER_EVERY: Duration = millis(50);
 pub(super) const ANSWERS_SAVED: Duration = seconds(60);
 /// A guess. After this long without a schedule the air is quiet enough to time batches.
 const CACHED_FOR: Duration = seconds(600);
-/// A cached estimate counts as this many timings, so that a few fresh ones can put it right.
-const CACHED_TIMINGS: usize = 8;
+/// A frame time, as a multiple of the nominal.
+pub(super) const NEAR_THE_NOMINAL: f64 = 1.1;
 
 /// A neighbour's side of a probe.
 pub(super) fn assist(
@@ -97,6 +99,8 @@ pub(super) struct Probe {
     /// How many boats have not answered them.
     unanswered: u8,
     only_pings: bool,
+    /// The cached frame time. Noise only ever adds to what the batches find.
+    slowest: Option<Duration>,
     /// When the first batch went, and how many symbols have.
     began: Time,
     sent: u16,
@@ -114,12 +118,12 @@ impl Probe {
         let host = if cx.chunks.stream(chunk.stream)?.is_delta { chunk.stream } else { StreamId::NONE };
         let mut coordinator = Coordinator::new(cx.now, config, Limits::of_stream(cx, &config, host)?);
         let nominal = coordinator.limits.nominal;
-        let only_pings =
-            cached.is_some() || cx.radio.is_capped() && nominal * BATCH.into() > LONGEST_CAPPED_BATCH;
+        let slowest = cached.map(|params| Duration::from_micros(params.frame_time.into()));
+        let is_too_slow_to_time = cx.radio.is_capped() && nominal * BATCH.into() > LONGEST_CAPPED_BATCH;
+        let believed = slowest.filter(|&it| it <= nominal.mul_f64(NEAR_THE_NOMINAL));
+        let only_pings = believed.is_some() || is_too_slow_to_time;
         if only_pings {
-            // The estimate may be false, and a schedule that is too quick cannot find that out.
-            let frame_time = cached.map_or(0, |params| params.frame_time).max(nominal.as_micros() as u32);
-            (0..CACHED_TIMINGS).for_each(|_| coordinator.hear_timing(None, frame_time));
+            coordinator.assume(believed.unwrap_or(nominal));
             cached.iter().for_each(|params| coordinator.hear_delivery(cx.id, params.delivery));
         }
         let (code, pings) = (cx.chunks.code(chunk)?, Pings::new(asker));
@@ -134,6 +138,7 @@ impl Probe {
             pings,
             unanswered: 0,
             only_pings,
+            slowest: slowest.filter(|_| !only_pings),
             began,
             sent: 0,
             wake_at: began,
@@ -187,6 +192,10 @@ impl Probe {
 
     /// The schedule to start, if the neighbours answered, and promptly.
     pub fn finish(mut self, cx: &Context, config: Config, earlier: Option<&Timing>) -> Option<Timing> {
+        let is_quicker = |it: &Duration| !self.coordinator.is_timed() || *it < self.coordinator.frame_time();
+        if let Some(cached) = self.slowest.filter(is_quicker) {
+            self.coordinator.assume(cached);
+        }
         self.coordinator.end_probe(cx.now);
         let (latency, delay) = self.pings.latency()?;
         let (stream, params) = (self.host, self.coordinator.params(0, delay)?);

@@ -36,6 +36,12 @@ impl Samples {
         self.0.iter().map(|sample| sample.value)
     }
 
+    /// Whether samples over this value were taken in more than one round.
+    pub fn were_twice_over(&self, value: f64) -> bool {
+        let mut rounds = self.0.iter().filter(|sample| sample.value > value).map(|sample| sample.round);
+        rounds.next().is_some_and(|first| rounds.any(|round| round != first))
+    }
+
     pub fn keep_newest(&mut self, count: usize) {
         self.0.keep_newest(count);
     }

@@ -304,6 +304,7 @@ impl Member {
     }
 
     fn learn_interferers(&mut self, interferers: &mut Interferers, arrivals: &Arrivals) {
+        interferers.set_pace(self.timing.round.params.frame_time);
         let slow_sender = self.slow_sender.take();
         if let Some((sender, gap)) = self.trial.take().filter(|_| self.config.learn_interferers)
             && (slow_sender == Some(sender) || guard::showed(arrivals, sender))
