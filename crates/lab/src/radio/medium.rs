@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     scenario::{Point, RadioKind, RadioSettings, SHORE, Scenario, Station},
-    seed::{Dice, dice},
+    seed::{Dice, dice, shifted_dice},
     units::Micros,
 };
 
@@ -67,7 +67,7 @@ impl Medium {
             occupancy: scenario.radio.share.map(|_| Occupancy::new(stations)),
             stale_at: 0,
             now: 0,
-            dice: dice(scenario.seed, "radio", 0),
+            dice: shifted_dice(scenario.seed, "radio", 0),
             intact: Vec::new(),
             corrupted: Vec::new(),
         };

@@ -32,7 +32,7 @@ use crate::{
     history::{Happening, Life},
     hostile::{Attacker, Charge, Tactic, Tariff},
     scenario::{Rot, SHORE, Scenario, Station},
-    seed::{Dice, dice},
+    seed::{Dice, dice, shifted_dice},
     sickness,
     signer::{StationRole, key},
     units::Micros,
@@ -117,7 +117,7 @@ impl Boat {
             errands: VecDeque::new(),
             loaded_at: BTreeMap::new(),
             noise: dice(scenario.seed, "health", station as u64),
-            seeds: dice(scenario.seed, "node", station as u64),
+            seeds: shifted_dice(scenario.seed, "node", station as u64),
         }
     }
 

@@ -284,7 +284,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
             ..Retention::SHORE
         },
-        seed: now.as_secs(),
+        seed: now.as_secs() + 1000 * driftnet_lab::seed::shift(),
     };
     (Station::new(settings, Some(SHORE.clone()), contents, Time(0) + now, 0), store)
 }

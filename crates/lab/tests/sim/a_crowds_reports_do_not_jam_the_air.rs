@@ -4,12 +4,17 @@
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::wire::{Body, Message};
 
-use crate::common;
+use crate::{common, seeds::Figures};
 
 const CROWD: usize = 300;
 
 #[test]
 fn when_every_boat_behind_a_relay_falls_sick_at_once() {
+    let batches = Figures::over_seeds(5, batches_sent);
+    assert!(batches.mean() < 15.0 * CROWD as f64, "{batches:?}");
+}
+
+fn batches_sent(seed: u64) -> f64 {
     let crowd = (0..CROWD).map(|boat| [1.4 + boat as f64 / 2000.0, 0.0]);
     let boats = Vec::from_iter([[0.7, 0.0]].into_iter().chain(crowd));
     let text = "warm_up = '20s'
@@ -20,12 +25,13 @@ fn when_every_boat_behind_a_relay_falls_sick_at_once() {
             { at = '0s', do = 'publish', version = 2, delta = '10kB', health = 0.5 },
             { at = '20s', do = 'stage', version = 2, percent = 100 },
         ]";
-    let scenario = Scenario::parse(text, common::chart(&boats)).unwrap();
+    let scenario = Scenario { seed, ..Scenario::parse(text, common::chart(&boats)).unwrap() };
     let mut batches = 0;
     let outcome = sim::run_tapped(&scenario, Default::default(), |frame| {
         let Body::Messages(messages) = &frame.body else { return };
         batches += messages.iter().filter(|message| matches!(message, Message::Reports(_))).count();
     });
     let report = outcome.unwrap().report;
-    assert!(report.passed() && batches < 15 * CROWD, "{batches} batches: {report}");
+    assert!(report.passed(), "seed {seed}: {report}");
+    batches as f64
 }

@@ -2,6 +2,7 @@
 
 use driftnet_lab::{director::Outcome, history::Happening, scenario::Scenario, sim};
 
+use crate::seeds::Figures;
 use crate::simulated::{RADIOS, Run, event, release};
 
 #[test]
@@ -161,16 +162,17 @@ fn the_bytes_of_a_rolled_back_version_stop_at_the_first_contact() {
             event("after = '6s'", "heal", ""),
             event("after = '0s'", "wipe", "boats = ['boat4', 'boat5', 'boat6']"),
         ];
-        let run = Run::passing(radio, &events, "running = 1\nsettled_within = '30s'");
-        let sent = run.times(None, |event| *event == Happening::SentRolledBack { version: 2 });
-        assert!(sent.iter().any(|&at| at < 906.0), "{radio}: no bytes were moving");
-        for boat in (1..=12).map(|number| format!("boat{number}")) {
-            let heard = run.times(Some(&boat), |event| *event == Happening::HeardRollback { version: 2 });
-            let sent = run.times(Some(&boat), |event| *event == Happening::SentRolledBack { version: 2 });
-            assert!(
-                sent.last() < heard.last() && sent.last() < Some(&916.0),
-                "{radio}, {boat}: {sent:?}, {heard:?}"
-            );
-        }
+        let last_sent = Figures::over_seeds(9, |seed| {
+            let run = Run::passing_on(seed, radio, &events, "running = 1\nsettled_within = '30s'");
+            let sent = |boat| run.times(boat, |event| *event == Happening::SentRolledBack { version: 2 });
+            assert!(sent(None).iter().any(|&at| at < 906.0), "{radio}, seed {seed}: no bytes were moving");
+            let boats: Vec<_> = (1..=12).map(|number| format!("boat{number}")).collect();
+            for boat in &boats {
+                let heard = run.times(Some(boat), |event| *event == Happening::HeardRollback { version: 2 });
+                assert!(sent(Some(boat)).last() < heard.last(), "{radio}, seed {seed}, {boat}: {heard:?}");
+            }
+            sent(None).into_iter().fold(0.0, f64::max)
+        });
+        assert!(last_sent.mean() < 916.0, "{radio}: {last_sent:?}");
     }
 }

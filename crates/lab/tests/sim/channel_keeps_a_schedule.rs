@@ -7,7 +7,7 @@ use driftnet_lab::{
     sim::{self, Options},
 };
 
-use crate::common;
+use crate::{common, seeds::Figures};
 
 /// Three times the air that the delta below takes at 2 Mbps and 20% loss: a relay hears, sends and keeps quiet.
 const FLOOR_S: f64 = 98.0;
@@ -20,9 +20,13 @@ fn strait() -> Vec<Point> {
 }
 
 fn play(radio: &str, events: &str) -> Outcome {
+    play_seed(1, radio, events)
+}
+
+fn play_seed(seed: u64, radio: &str, events: &str) -> Outcome {
     let fleet = "[fleet]\npositions = ''\nmodel = '8MB'";
     let text = format!("limit = '20m'\n{fleet}\n[radio]\nkind = 'channel'\n{radio}\n{PUBLISH}{events}");
-    let scenario = Scenario::parse(&text, common::chart(&strait())).unwrap();
+    let scenario = Scenario { seed, ..Scenario::parse(&text, common::chart(&strait())).unwrap() };
     let outcome = sim::run(&scenario, Options::default()).unwrap();
     assert!(outcome.report.passed() && outcome.report.settled_s.is_some(), "{:#?}", outcome.report);
     outcome
@@ -57,10 +61,23 @@ fn a_nearly_deaf_boat_does_not_hold_up_the_rest() {
     assert!(last(&deaf, "boat3") < 1.5, "{}", last(&deaf, "boat3"));
 }
 
+/// In floors, when a third of the frames are lost in the east.
+const IN_BAD_WEATHER: f64 = 1.4 * 0.8 / 0.67;
+
+fn in_bad_weather(seed: u64) -> f64 {
+    last(&play_seed(seed, "", "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.33\nboats = 'group:east'\n"), "")
+}
+
 #[test]
 fn bad_weather_far_from_the_coordinator_costs_little_more_than_its_loss() {
-    let took = last(&play("", "[[event]]\nat = '0s'\ndo = 'radio'\nloss = 0.33\nboats = 'group:east'\n"), "");
-    assert!(took < 1.4 * 0.8 / 0.67, "{took}");
+    assert!(Figures::over_seeds(15, in_bad_weather).median() < IN_BAD_WEATHER);
+}
+
+/// An open bug, on about one seed in twenty: see journal/bugs/F1-the-dice.md.
+#[test]
+#[should_panic(expected = "bad weather cost too much")]
+fn bad_weather_far_from_the_coordinator_never_costs_more() {
+    (1..=400).for_each(|seed| assert!(in_bad_weather(seed) < IN_BAD_WEATHER, "bad weather cost too much"));
 }
 
 #[test]

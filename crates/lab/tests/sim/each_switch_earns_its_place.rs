@@ -11,6 +11,7 @@ use driftnet_node::{transfer::tdma, wire::Body};
 
 use crate::{
     common,
+    seeds::Figures,
     simulated::{event, release},
 };
 
@@ -138,10 +139,11 @@ fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
     // Smaller ones would all ride in the first schedule.
     let releases =
         String::from_iter((2..=4).map(|version| release("after = '5s'", version, "").replace("2MB", "8MB")));
+    // About half of the runs have a probe that goes badly wrong, so the worst of many counts.
     let mean_frame_time = |setting| {
         let rest = format!("[transfer]\n{setting}\n[radio]\nkind = 'channel'\nsense = 2\n{releases}");
-        let mut times = Vec::new();
-        for seed in 1..=9 {
+        let runs = Figures::over_seeds(12, |seed| {
+            let mut times = Vec::new();
             let head = format!(
                 "seed = {seed}\nwarm_up = '20s'\nlimit = '20m'\n[fleet]\npositions = ''\nmodel = '20MB'"
             );
@@ -154,8 +156,9 @@ fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
                 }
             });
             assert!(outcome.unwrap().report.passed());
-        }
-        times.iter().sum::<f64>() / times.len() as f64
+            times.iter().sum::<f64>() / times.len() as f64
+        });
+        runs.worst()
     };
     assert_costs(1.1, mean_frame_time("tdma.cached_estimate = false") / mean_frame_time(""));
 }

@@ -3,19 +3,23 @@
 use driftnet_lab::{
     director::Outcome,
     history::Happening,
-    scenario::Point,
+    scenario::{Point, Scenario},
     sim::{self, Options},
 };
 
-use crate::common;
+use crate::{common, seeds::Figures};
 
 /// The air that the delta below takes on one link at 2 Mbps and 20% loss.
 const FLOOR_S: f64 = 15.9;
 const PUBLISH: &str = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 2\ndelta = '3MB'\n";
 
 fn play(boats: &[Point], radio: &str, events: &str) -> Outcome {
+    play_seed(1, boats, radio, events)
+}
+
+fn play_seed(seed: u64, boats: &[Point], radio: &str, events: &str) -> Outcome {
     let scenario = common::scenario(boats, &format!("[radio]\nkind = 'links'\n{radio}\n{events}"));
-    let outcome = sim::run(&scenario, Options::default()).unwrap();
+    let outcome = sim::run(&Scenario { seed, ..scenario }, Options::default()).unwrap();
     assert!(outcome.report.passed(), "{:#?}", outcome.report);
     outcome
 }
@@ -36,18 +40,23 @@ fn harbour() -> Vec<Point> {
     (0..20).map(|n| [0.1 + f64::from(n % 5) / 10.0, f64::from(n / 5) / 10.0]).collect()
 }
 
+/// The mean time of one boat beside shore, in floors.
+fn lone_link(seeds: u64, radio: &str) -> f64 {
+    Figures::over_seeds(seeds, |seed| last(&play_seed(seed, &[[0.5, 0.0]], radio, PUBLISH))).mean()
+}
+
 #[test]
 fn a_lone_link_does_not_idle_between_chunks() {
     for (radio, floors) in [("", 1.25), ("latency = '1ms'\njitter = '0s'", 1.25), ("latency = '100ms'", 1.45)]
     {
-        let took = last(&play(&[[0.5, 0.0]], radio, PUBLISH));
+        let took = lone_link(32, radio);
         assert!(took < floors, "{radio}: {took}");
     }
 }
 
 #[test]
 fn a_radio_that_is_faster_than_it_says_is_used() {
-    let took = last(&play(&[[0.5, 0.0]], "rate = '2.6Mbps'\nnominal_rate = '2Mbps'", PUBLISH));
+    let took = lone_link(16, "rate = '2.6Mbps'\nnominal_rate = '2Mbps'");
     assert!(took < 1.0, "{took}");
 }
 

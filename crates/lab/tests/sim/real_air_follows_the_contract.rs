@@ -5,6 +5,7 @@ use driftnet_lab::{
     scenario::Scenario,
     sim::{self, Options},
 };
+use driftnet_node::wire::{Body, Message};
 
 use crate::{
     common,
@@ -50,18 +51,27 @@ fn decoding_and_encoding_take_their_time_for_each_megabyte() {
 
 #[test]
 fn a_boat_that_is_charged_its_airtime_uses_its_whole_tenth() {
-    let share = |charge: &str| {
+    let share = |seed, charge: &str| {
         let hostile = event("at = '0s'", "hostile", &format!("boats = 'boat1'\ntactic = 'greedy'\n{charge}"));
         let events = [release("at = '0s'", 2, ""), hostile, event("at = '10m'", "heal", "")];
-        let scenario = common::scenario(&PAIR, &events.concat());
+        let scenario = Scenario { seed, ..common::scenario(&PAIR, &events.concat()) };
         let mut airtime = 0;
         let outcome = sim::run_tapped(&scenario, Options::default(), |frame| {
-            airtime += u64::from(frame.sender.0 == 1) * scenario.radio.airtime(frame.body.datagram_size());
+            airtime += u64::from(frame.sender.0 == 1) * scenario.radio.airtime(true_size(&frame.body));
         });
         airtime as f64 / 1e6 / outcome.unwrap().report.seconds
     };
-    let (by_frame, by_airtime) = (share(""), share("charge = 'airtime'"));
-    assert!(by_frame < 0.02 && (0.097..0.101).contains(&by_airtime), "{by_frame} {by_airtime}");
+    for seed in 1..=3 {
+        let (by_frame, by_airtime) = (share(seed, ""), share(seed, "charge = 'airtime'"));
+        assert!(by_frame < 0.02 && (0.097..0.101).contains(&by_airtime), "{by_frame} {by_airtime}");
+    }
+}
+
+/// `datagram_size` allows two bytes for each message's length, and a short message takes one.
+fn true_size(body: &Body) -> usize {
+    let Body::Messages(messages) = body else { return body.datagram_size() };
+    let size = |messages: &[Message]| Body::Messages(messages.to_vec()).datagram_size();
+    body.datagram_size() - messages.chunks(1).filter(|&one| size(one) - size(&[]) < 2 + 128).count()
 }
 
 #[test]

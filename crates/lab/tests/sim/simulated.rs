@@ -34,8 +34,13 @@ impl Run {
     /// Plays the scenario, which must break no promise, meet its expectations and settle.
     #[track_caller]
     pub fn passing(radio: &str, events: &[String], expect: &str) -> Self {
-        let Outcome { report, history } =
-            sim::run(&scenario(radio, events, expect), sim::Options::default()).unwrap();
+        Self::passing_on(1, radio, events, expect)
+    }
+
+    #[track_caller]
+    pub fn passing_on(seed: u64, radio: &str, events: &[String], expect: &str) -> Self {
+        let scenario = Scenario { seed, ..scenario(radio, events, expect) };
+        let Outcome { report, history } = sim::run(&scenario, sim::Options::default()).unwrap();
         assert!(report.passed() && report.settled_s.is_some(), "{radio}\n{}{report:#?}", events.concat());
         Self { report, history }
     }

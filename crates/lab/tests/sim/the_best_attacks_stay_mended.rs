@@ -11,10 +11,11 @@ use driftnet_lab::{
 
 use crate::{common, simulated::event};
 
+const SIGNED: &str = "transfer.tdma.signed_talk=true";
+
 #[track_caller]
 fn assert_mended(place: u64, schemes: &[&str]) {
-    let signed = "transfer.tdma.signed_talk=true".parse().unwrap();
-    let place = Place::draw(place, 60, Size(9_000_000), &[signed]).unwrap();
+    let place = Place::draw(place, 60, Size(9_000_000), &[SIGNED.parse().unwrap()]).unwrap();
     for scheme in schemes {
         let harm = place.harm(attack::parse(scheme).unwrap()).unwrap();
         assert!(harm <= LIMIT, "{place}: {scheme} does {harm:.2}");
@@ -96,9 +97,23 @@ fn one_listener_does_not_outvote_the_others_timings() {
 
 #[test]
 fn one_boat_does_not_push_the_clock_out_of_the_next_hops_reach() {
-    // 1.5.
-    let lies = "clock = 5, echo = 5, records = 1, withdraw = 2";
+    // 1.5, with the false records below.
+    let lies = "clock = 5, echo = 5, withdraw = 2";
     assert_mended(11002, &[&format!("{{ moment = 'early-steps', lies = {{ {lies} }} }}")]);
+}
+
+/// An open bug, on about one seed in eight. The liar's neighbours answer its false records, and their talk jams the lone
+/// relay that they are waiting for: see journal/bugs/F1-the-dice.md.
+#[test]
+#[should_panic(expected = "false records slowed the fleet")]
+fn false_records_do_not_make_honest_boats_jam_their_relay() {
+    let scheme = "{ moment = 'early-steps', lies = { clock = 5, echo = 5, records = 1, withdraw = 2 } }";
+    for seed in 1..=80 {
+        let changes = [SIGNED.into(), format!("seed={seed}")].map(|change| change.parse().unwrap());
+        let place = Place::draw(11002, 60, Size(9_000_000), &changes).unwrap();
+        let harm = place.harm(attack::parse(scheme).unwrap()).unwrap();
+        assert!(harm <= LIMIT, "false records slowed the fleet by {harm:.2} on seed {seed}");
+    }
 }
 
 #[test]

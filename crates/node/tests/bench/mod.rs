@@ -95,7 +95,7 @@ impl Bench {
                 strategy: transfer::Config::default().build(radio.kind).unwrap(),
                 sample_every,
                 retention: Retention::BOAT,
-                seed: 1,
+                seed: 1 + shift(),
             },
             contents,
             now,
@@ -291,4 +291,9 @@ impl Bench {
             }
         }
     }
+}
+
+/// `DRIFTNET_SHIFT` gives the node other dice, as it does in the lab.
+fn shift() -> u64 {
+    std::env::var("DRIFTNET_SHIFT").map_or(0, |it| it.parse().unwrap())
 }

@@ -1,0 +1,33 @@
+# F1: the `sim` suite passed only on its own dice
+
+**Seen.** With other dice for the radio and the nodes, it failed 13 times in 14. So any change to the protocol would have failed it.
+`DRIFTNET_SHIFT` now does that on purpose: see [developing](../../docs/developing.md#no-test-may-pass-by-luck).
+
+## Tests that were wrong
+
+Each keeps its limit.
+
+| Test | What was wrong | Now |
+|---|---|---|
+| A lone link; a radio that is faster than it says; a crowd's reports; the bytes of a rolled-back version | One seed, of a figure whose spread crosses the limit | The mean of 5 to 32 seeds |
+| A boat that is charged its airtime | It counted a byte too many for each message, which came to nearly all of its tolerance | The true size, on three seeds |
+| A corrupt fallback, both | Now and then the stage was lost, and there was nothing to revert | Three seeds on which the boat ran the version |
+| Schedules start from the last estimate | With the cache the pace is within 1% of the truth on every seed. Without it, it is 1 to 35% out, and the mean of that is about the limit | The worst of 12 seeds, on each side |
+
+## Mended in the system
+
+- **A false schedule ends.** See [D11](D11-E10-false-pace.md).
+- **Slow beacons along a line,** on 2 seeds of 100. With one listener, a probe has a timing or two. One turn of the coordinator's that shared the air,
+  too mildly to draw a complaint, outvoted them, and slowed the whole fleet by over a third. It now takes two turns to slow the pace by over a tenth.
+  A pace that is truly too quick is put right one turn later. The test is `it_takes_two_slow_turns_to_slow_the_pace`.
+
+## Still open
+
+Each has a test that plays seeds until one is over the old limit, and is marked `should_panic`. Another beside it holds what is true.
+
+| Bug | How often | Cause |
+|---|---|---|
+| The forecast for a release of under a minute is out by over a fifth | 1 seed in 6 | It is a tenth too late on average, and one round is 3% of the whole. On 1 seed of 60 it is far too early: shore's probe failed, the next measured 80 ms of latency for 20 amid pulls, and the release took 167 s for 48 |
+| The forecast for a nearly deaf last boat is over a tenth too early | 1 in 8 | It moves only in steps, when a report from that boat gets through |
+| Bad weather far from the coordinator costs up to 2% more than its limit | 1 in 20 | The spread of the election: see [71](../71-elections-in-fades-and-wide-sense.md#two-tests-that-failed), where several cures were tried |
+| One liar slows a fleet by 45%, even with signed talk | 1 in 8 | Not its false clock, as was thought, but its false records. Each neighbour answers them with nine frames a second. They have not joined the schedule, so they keep no slots, and jam the lone relay that they are waiting for |
