@@ -10,6 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use rustix::fs::{Advice, fadvise};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -48,6 +49,9 @@ pub trait Disk: Send + Sync {
     fn entries(&self, folder: &Path) -> io::Result<Vec<(OsString, Entry)>>;
     /// Exactly these bytes, or [`ErrorKind::UnexpectedEof`].
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes>;
+    /// Sees to it that the next read of this file is of what the disk holds. Linux keeps the bytes of a write that failed
+    /// in its cache, and a later sync succeeds without writing them.
+    fn drop_cached(&self, _file: &Path) {}
 
     /// A new, empty file. It is an error if the name is taken.
     fn create(&self, file: &Path) -> io::Result<()>;
@@ -91,6 +95,11 @@ impl RealDisk {
             io::Error::new(kind, format!("{}: {error}", path.display()))
         })
     }
+}
+
+/// Opening a pipe that has taken a file's place would otherwise wait for ever.
+fn open_to_read(file: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).custom_flags(libc::O_NONBLOCK).open(file)
 }
 
 fn entry_at(path: &Path) -> io::Result<Entry> {
@@ -146,10 +155,16 @@ impl Disk for RealDisk {
 
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        // Opening a pipe that has taken a file's place would otherwise wait for ever.
-        let open = |file: &Path| OpenOptions::new().read(true).custom_flags(libc::O_NONBLOCK).open(file);
-        self.at(file, |file| open(file)?.read_exact_at(&mut bytes, range.start))?;
+        self.at(file, |file| open_to_read(file)?.read_exact_at(&mut bytes, range.start))?;
         Ok(bytes.into())
+    }
+
+    fn drop_cached(&self, file: &Path) {
+        // A file that cannot be opened cannot be read either.
+        let Ok(file) = open_to_read(&self.root.join(file)) else { return };
+        // Only clean pages are dropped. A sync leaves them all clean, whether or not it could write them.
+        let _ = file.sync_data();
+        let _ = fadvise(&file, 0, None, Advice::DontNeed);
     }
 
     fn create(&self, file: &Path) -> io::Result<()> {

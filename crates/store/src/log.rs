@@ -4,7 +4,8 @@
 //! - An append never touches a sector that holds an earlier entry, and one copy is synced before the other
 //!   is touched. So a torn append loses nothing that was confirmed.
 //! - Each entry has its own checksum and starts a sector, so corruption costs only the entries that it hits.
-//! - Each copy is sent whatever it lacks, whether from corruption or a failed write.
+//! - Each copy is sent whatever it lacks, whether from corruption or a failed write, and nothing twice.
+//! - A copy is read from the disk itself. After a failed write, the page cache holds bytes that the disk never will.
 //! - Entries are dropped only by renaming a whole new copy into place, one copy after the other. If that is cut
 //!   short, the other copy brings them back.
 //! - Zeros are written ahead of the last entry, so an append needs no new space.
@@ -15,7 +16,7 @@ use bytes::Bytes;
 use driftnet_release::Hash;
 
 use crate::{
-    Disk,
+    Disk, Entry,
     durable::{Drafts, file_len, or_later, parent},
     paths::RECORDS,
     watched::is_shortage,
@@ -35,6 +36,8 @@ const RESERVE: u64 = 512 << 10;
 /// sectors, but a disk that is not answering.
 const PAGE: u64 = 4096;
 const MOST_BAD_PAGES: usize = 8;
+/// A copy that this many scrubs in a row cannot read is written anew. They are at least a minute apart.
+const LASTING: u32 = 3;
 
 pub(crate) struct Log {
     disk: Arc<dyn Disk>,
@@ -52,6 +55,8 @@ struct LogFile {
     lacks: Vec<Bytes>,
     /// It could not be read at the start, so it may hold entries that nothing else does.
     unread: bool,
+    /// How many scrubs in a row could not read all of it.
+    bad_scrubs: u32,
     /// A new copy has taken the name, and the folder is not yet synced.
     renamed: bool,
 }
@@ -61,23 +66,23 @@ impl Log {
     /// take a log that it could not read for an empty one.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<(Self, Vec<Bytes>)> {
         let paths = RECORDS.map(Path::new);
-        let measured = paths.map(|path| file_len(&*disk, path).or_else(|_| file_len(&*disk, path)));
+        let measured = paths.map(|path| measure(&*disk, path).or_else(|_| measure(&*disk, path)));
         let lens = measured.each_ref().map(|len| *len.as_ref().unwrap_or(&None));
         let read = [0, 1].map(|at| lens[at].map(|len| read_copy(&*disk, paths[at], len)));
-        // A copy that cannot be measured is made again from the other, which must then be whole. One that cannot be
-        // read is left as it is, and any reading of the other will do.
+        // A copy that cannot be measured or read is left as it is. The other must then be whole, or at least readable.
         let readings = || read.iter().flatten().flatten();
         let unmeasured = measured.iter().filter_map(|len| len.as_ref().err());
         let unread = read.iter().flatten().filter_map(|read| read.as_ref().err());
-        let fatal = (unmeasured.filter(|error| is_shortage(error) || !readings().any(|read| read.whole)))
-            .chain(unread.filter(|error| is_shortage(error) || readings().next().is_none()))
-            .next();
+        let fatal = (unmeasured
+            .filter(|error| is_shortage(error) || !readings().any(|read| read.error.is_none())))
+        .chain(unread.filter(|error| is_shortage(error) || readings().next().is_none()))
+        .next();
         if let Some(error) = fatal {
             return Err(io::Error::new(error.kind(), error.to_string()));
         }
         let [first, second] = read;
-        let (mut first, in_first) = LogFile::open(paths[0], lens[0], first);
-        let (mut second, in_second) = LogFile::open(paths[1], lens[1], second);
+        let (mut first, in_first) = LogFile::open(paths[0], &measured[0], first);
+        let (mut second, in_second) = LogFile::open(paths[1], &measured[1], second);
         first.lacks = missing(&in_second, &in_first);
         second.lacks = missing(&in_first, &in_second);
         let entries = [in_first, first.lacks.clone()].concat();
@@ -94,9 +99,9 @@ impl Log {
 
     /// Each copy is tried even if the other fails.
     pub fn append_to_each(&mut self, entries: &[Bytes]) -> [io::Result<()>; 2] {
-        self.entries.extend(entries.iter().cloned());
+        let new: Vec<_> = entries.iter().filter(|&entry| self.entries.insert(entry.clone())).collect();
         self.copies.each_mut().map(|copy| {
-            copy.lacks.extend(missing(entries, &copy.lacks));
+            copy.lacks.extend(new.iter().copied().cloned());
             copy.catch_up(&*self.disk)?;
             or_later(copy.reserve(&*self.disk));
             Ok(())
@@ -111,35 +116,90 @@ impl Log {
         first.and(second)
     }
 
-    /// Reads both copies back, and appends to each whatever it has lost.
-    pub fn scrub(&mut self) -> io::Result<()> {
-        let [first, second] = self.copies.each_mut().map(|copy| -> io::Result<()> {
-            copy.lacks = missing(&self.entries, &copy.read_back(&*self.disk)?);
-            if copy.lacks.is_empty() { Ok(()) } else { copy.catch_up(&*self.disk) }
+    /// Reads both copies back, and appends to each whatever it has lost. One that stays unreadable is written anew.
+    pub fn scrub(&mut self, drafts: &Drafts) -> io::Result<()> {
+        let read = self.copies.each_mut().map(|copy| copy.read_back(&*self.disk));
+        // With nothing read of either, it is the disk that fails, and that says nothing against a file.
+        let disk_answers = read.iter().any(Result::is_ok);
+        let [first, second] = read;
+        let [first, second] = [(0, first), (1, second)].map(|(at, read)| {
+            let copy = &mut self.copies[at];
+            if let Ok(reading) = &read {
+                let found = scan(&reading.bytes).0;
+                if copy.unread {
+                    self.entries.extend(found.iter().cloned());
+                }
+                copy.lacks = missing(&self.entries, &found);
+            }
+            match read.and_then(|reading| reading.error.map_or(Ok(()), Err)) {
+                Ok(()) => {
+                    (copy.unread, copy.bad_scrubs) = (false, 0);
+                    if !copy.lacks.is_empty() {
+                        copy.catch_up(&*self.disk)?;
+                    }
+                    or_later(copy.reserve(&*self.disk));
+                    Ok(())
+                }
+                Err(error) if is_shortage(&error) || !disk_answers => Err(error),
+                Err(error) if copy.bad_scrubs + 1 < LASTING => {
+                    copy.bad_scrubs += 1;
+                    Err(error)
+                }
+                Err(_) => {
+                    copy.unread = false;
+                    copy.rewrite(&*self.disk, drafts, &self.entries)
+                }
+            }
         });
         first.and(second)
     }
 }
 
 impl LogFile {
-    fn open(path: &'static Path, len: Option<u64>, read: Option<io::Result<Reading>>) -> (Self, Vec<Bytes>) {
-        let unread = read.as_ref().is_some_and(|read| !read.as_ref().is_ok_and(|read| read.whole));
-        let (entries, end) = read.and_then(Result::ok).map(|read| scan(&read.bytes)).unwrap_or_default();
-        // A copy that cannot be read today may be readable tomorrow, so new entries go after all of it.
-        let end = if unread { len.unwrap_or(0).next_multiple_of(SECTOR as u64) } else { end };
-        (Self { path, len, end, lacks: Vec::new(), unread, renamed: false }, entries)
+    fn open(
+        path: &'static Path,
+        measured: &io::Result<Option<u64>>,
+        read: Option<io::Result<Reading>>,
+    ) -> (Self, Vec<Bytes>) {
+        let len = *measured.as_ref().unwrap_or(&None);
+        // What cannot be read today may be readable tomorrow, so new entries go after it.
+        let (entries, end, unread) = match read {
+            None => (Vec::new(), 0, measured.is_err()),
+            Some(Err(_)) => (Vec::new(), len.unwrap_or(0), true),
+            Some(Ok(reading)) => {
+                let (entries, end) = scan(&reading.bytes);
+                (entries, end.max(reading.bad_until), reading.error.is_some())
+            }
+        };
+        let end = end.next_multiple_of(SECTOR as u64);
+        (Self { path, len, end, lacks: Vec::new(), unread, bad_scrubs: 0, renamed: false }, entries)
     }
 
     /// The file may have been cut short or removed.
-    fn read_back(&mut self, disk: &dyn Disk) -> io::Result<Vec<Bytes>> {
-        self.len = self.len.and(file_len(disk, self.path)?);
+    fn read_back(&mut self, disk: &dyn Disk) -> io::Result<Reading> {
+        let found = measure(disk, self.path)?;
+        if self.is_unmeasured() {
+            (self.len, self.end) = (found, u64::MAX);
+        }
+        self.len = self.len.and(found);
         self.end = self.end.min(self.len.unwrap_or(0).next_multiple_of(SECTOR as u64));
-        let Some(len) = self.len else { return Ok(Vec::new()) };
-        Ok(scan(&disk.read(self.path, 0..self.end.min(len))?).0)
+        let Some(len) = self.len else { return Ok(Reading::default()) };
+        read_copy(disk, self.path, if self.unread { len } else { self.end.min(len) })
+    }
+
+    /// There may be a file, and nothing is known of it.
+    fn is_unmeasured(&self) -> bool {
+        self.unread && self.len.is_none()
+    }
+
+    fn refuse_if(&self, is_unread: bool) -> io::Result<()> {
+        let error = || io::Error::other(format!("{} could not be read at the start", self.path.display()));
+        if is_unread { Err(error()) } else { Ok(()) }
     }
 
     /// Syncs even with nothing to write: a killed process may have left entries unsynced.
     fn catch_up(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        self.refuse_if(self.is_unmeasured())?;
         if self.len.is_none() {
             disk.remove(self.path)?;
             disk.create(self.path)?;
@@ -159,9 +219,7 @@ impl LogFile {
     }
 
     fn rewrite(&mut self, disk: &dyn Disk, drafts: &Drafts, entries: &BTreeSet<Bytes>) -> io::Result<()> {
-        if self.unread {
-            return Err(io::Error::other(format!("{} could not be read at the start", self.path.display())));
-        }
+        self.refuse_if(self.unread)?;
         let framed: Bytes = entries.iter().flat_map(|entry| frame(entry)).collect();
         let end = framed.len() as u64;
         drafts.with(disk, self.path, |draft| {
@@ -171,7 +229,8 @@ impl LogFile {
             disk.sync(draft)?;
             disk.rename(draft, self.path)
         })?;
-        *self = Self { len: Some(end + 2 * RESERVE), end, lacks: Vec::new(), renamed: true, ..*self };
+        let len = Some(end + 2 * RESERVE);
+        *self = Self { len, end, lacks: Vec::new(), bad_scrubs: 0, renamed: true, ..*self };
         self.catch_up(disk)
     }
 
@@ -187,16 +246,30 @@ impl LogFile {
     }
 }
 
+#[derive(Default)]
 struct Reading {
     /// With zeros for the pages that could not be read.
     bytes: Bytes,
-    whole: bool,
+    /// Why there are such pages, and where the last of them ends.
+    error: Option<io::Error>,
+    bad_until: u64,
+}
+
+/// `None` if there is no such file. Whatever else has taken the name holds no entries, and is replaced.
+fn measure(disk: &dyn Disk, path: &Path) -> io::Result<Option<u64>> {
+    let is_no_file = |(name, entry): &(_, Entry)| path == name && !matches!(entry, Entry::File { .. });
+    file_len(disk, path).or_else(|error| match disk.entries(parent(path)) {
+        Ok(entries) if entries.iter().any(is_no_file) => Ok(None),
+        _ => Err(error),
+    })
 }
 
 fn read_copy(disk: &dyn Disk, path: &Path, len: u64) -> io::Result<Reading> {
-    if let Ok(bytes) = disk.read(path, 0..len) {
-        return Ok(Reading { bytes, whole: true });
-    }
+    disk.drop_cached(path);
+    let error = match disk.read(path, 0..len) {
+        Ok(bytes) => return Ok(Reading { bytes, ..Reading::default() }),
+        Err(error) => error,
+    };
     let mut bytes = vec![0; len as usize];
     let mut unread: Vec<_> =
         (0..len).step_by(PAGE as usize).map(|start| start..len.min(start + PAGE)).collect();
@@ -210,7 +283,8 @@ fn read_copy(disk: &dyn Disk, path: &Path, len: u64) -> io::Result<Reading> {
             }
         }
     }
-    Ok(Reading { bytes: bytes.into(), whole: unread.is_empty() })
+    let bad_until = unread.last().map_or(0, |page| page.end);
+    Ok(Reading { bytes: bytes.into(), error: (!unread.is_empty()).then_some(error), bad_until })
 }
 
 fn missing<'a>(entries: impl IntoIterator<Item = &'a Bytes>, from: &[Bytes]) -> Vec<Bytes> {

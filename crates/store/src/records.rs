@@ -137,8 +137,8 @@ impl Records {
         Ok(())
     }
 
-    pub fn scrub(&mut self) -> io::Result<()> {
-        self.log.scrub()
+    pub fn scrub(&mut self, drafts: &Drafts) -> io::Result<()> {
+        self.log.scrub(drafts)
     }
 
     pub fn mark(&self, release: ReleaseId) -> Option<Mark> {

@@ -17,7 +17,7 @@ impl Store {
             }
             Scrub::Chunks(release, _, blocks) => Ok(self.verify_blocks(release, blocks)?.1),
             Scrub::Records => {
-                let records = self.records().scrub();
+                let records = self.records().scrub(&self.drafts);
                 records.and(repair_charter(&*self.disk, &self.drafts, &self.charter))?;
                 Ok(Repairs::default())
             }

@@ -98,6 +98,10 @@ impl<P: Fn() -> io::Result<()> + Send + Sync> Disk for Watched<P> {
         (self.pace)().and_then(|()| self.disk.write(file, offset, bytes))
     }
 
+    fn drop_cached(&self, file: &Path) {
+        self.disk.drop_cached(file);
+    }
+
     pass_on! {
         create(file: &Path);
         create_folder(folder: &Path);

@@ -1,0 +1,176 @@
+//! The log of records on a disk that loses writes, refuses them, or has a bad sector.
+
+#[path = "../../store/tests/common/mod.rs"]
+mod common;
+
+use std::{
+    ffi::OsString,
+    fs::{self, File},
+    io,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use common::*;
+use driftnet_lab::rig::{Volume, isolate};
+use driftnet_release::{Direct, Record, Verified};
+use driftnet_store::*;
+
+fn open(disk: impl Disk + 'static) -> (Store, Contents) {
+    Store::open(Arc::new(disk), Arc::new(Direct)).unwrap()
+}
+
+fn save(record: &Verified<Record>) -> Job {
+    Job::SaveRecords(vec![record.clone()])
+}
+
+/// Linux is left like this by a write that failed: the cache has the bytes, takes them for written, and the disk has zeros.
+fn lose_under_the_cache(image: &Path, record: &Record) {
+    let (held, image) = (fs::read(image).unwrap(), File::options().write(true).open(image).unwrap());
+    let is_entry = |sector: &[u8]| {
+        sector.starts_with(b"DNL1") && sector.windows(record.bytes.len()).any(|bytes| bytes == record.bytes)
+    };
+    let places: Vec<_> = (0..).step_by(512).zip(held.chunks(512)).filter(|(_, it)| is_entry(it)).collect();
+    assert_eq!(places.len(), 2);
+    places.into_iter().for_each(|(at, _)| image.write_all_at(&[0; 512], at).unwrap());
+}
+
+#[test]
+fn nothing_is_taken_for_saved_that_is_only_in_the_page_cache() {
+    if let Err(error) = isolate() {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "it needs root: {error:#}");
+        return eprintln!("skipped, since it needs root: {error:#}");
+    }
+    for restarts in [true, false] {
+        let scratch = tempfile::tempdir().unwrap();
+        let (folder, rollback) = (scratch.path().join("data"), FLEET.rollback(&SECOND.release));
+        let (volume, disk) = (Volume::new(&folder, 32 << 20).unwrap(), || RealDisk::new(&folder));
+        Store::provision(&disk(), &FLEET.trust, &FLEET.factory.model).unwrap();
+        let (store, _) = open(disk());
+        run_all(&store, [save(&rollback)]);
+        lose_under_the_cache(&folder.with_extension("ext4"), &rollback);
+        if restarts {
+            // A station does not write again what its log has.
+            let (store, contents) = open(disk());
+            run_all(&store, contents.records.is_empty().then(|| save(&rollback)));
+        } else {
+            run_all(&store, [Job::Scrub(Scrub::Records)]);
+        }
+        volume.cut_power().unwrap();
+        assert_eq!(open(disk()).1.records, [rollback], "restarts: {restarts}");
+    }
+}
+
+#[test]
+fn while_one_copy_fails_the_other_gets_each_record_once() {
+    let boat = Boat::new();
+    fs::remove_file(boat.path(RECORDS[0])).unwrap();
+    (0..5).for_each(|_| assert!(boat.run(save(&SECOND.records[0])).is_err()));
+    let log = fs::read(boat.path(RECORDS[1])).unwrap();
+    assert_eq!(log.chunks(512).filter(|sector| sector.starts_with(b"DNL1")).count(), 1);
+}
+
+/// A real folder, in which the file that is now `records.a` has a fault. A new file of that name has none.
+#[derive(Clone)]
+struct Worn {
+    folder: PathBuf,
+    /// Held open, so that no other file gets its number.
+    file: Arc<File>,
+    fault: Arc<Mutex<Option<Fault>>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    PageAt(u64),
+    Unmeasurable,
+}
+
+impl Worn {
+    fn new(boat: &Boat, fault: Fault) -> Self {
+        let file = File::open(boat.path(RECORDS[0])).unwrap().into();
+        Self { folder: boat.path(""), file, fault: Mutex::new(Some(fault)).into() }
+    }
+
+    fn real(&self) -> RealDisk {
+        RealDisk::new(&self.folder)
+    }
+
+    fn fail_if(&self, path: &Path, strikes: impl Fn(Fault) -> bool) -> io::Result<()> {
+        let number = self.file.metadata()?.ino();
+        let is_worn = fs::metadata(self.folder.join(path)).is_ok_and(|about| about.ino() == number);
+        let fails = is_worn && self.fault.lock().unwrap().is_some_and(strikes);
+        if fails { Err(io::Error::other("input/output error")) } else { Ok(()) }
+    }
+}
+
+macro_rules! forward {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $answer:ty;)*) => {$(
+        fn $name(&self, $($argument: $kind),*) -> io::Result<$answer> {
+            self.real().$name($($argument),*)
+        }
+    )*};
+}
+
+impl Disk for Worn {
+    fn kind(&self, path: &Path) -> io::Result<Kind> {
+        self.fail_if(path, |fault| fault == Fault::Unmeasurable)?;
+        self.real().kind(path)
+    }
+
+    fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        self.fail_if(file, |fault| matches!(fault, Fault::PageAt(at) if range.contains(&at)))?;
+        self.real().read(file, range)
+    }
+
+    forward! {
+        list(folder: &Path) -> Vec<String>;
+        entries(folder: &Path) -> Vec<(OsString, Entry)>;
+        create(file: &Path) -> ();
+        create_folder(folder: &Path) -> ();
+        write(file: &Path, offset: u64, bytes: &Bytes) -> ();
+        seal(file: &Path, executable: bool) -> ();
+        overwrite(file: &Path, offset: u64, bytes: &Bytes) -> ();
+        sync(path: &Path) -> ();
+        symlink(target: &Path, link: &Path) -> ();
+        hard_link(original: &Path, link: &Path) -> ();
+        rename(from: &Path, to: &Path) -> ();
+        remove(path: &Path) -> ();
+    }
+}
+
+#[test]
+fn a_bad_sector_costs_no_room_at_each_start_and_is_left_behind_once_it_has_lasted() {
+    for page in [0, 409_600] {
+        let boat = Boat::new();
+        boat.run_all([save(&SECOND.records[0])]);
+        let (disk, len) =
+            (Worn::new(&boat, Fault::PageAt(page)), || boat.path(RECORDS[0]).metadata().unwrap().len());
+        let before = len();
+        (0..4).for_each(|_| drop(open(disk.clone())));
+        let (store, _) = open(disk.clone());
+        assert_eq!(len(), before);
+        let scrubs = [(); 4].map(|()| outcome(store.run(Job::Scrub(Scrub::Records))).is_ok());
+        assert_eq!(scrubs, [false, false, true, true]);
+        fs::remove_file(boat.path(RECORDS[1])).unwrap();
+        assert_eq!(open(disk).1.records, SECOND.records[..1]);
+    }
+}
+
+#[test]
+fn what_only_an_unreadable_copy_holds_is_kept_until_it_can_be_read() {
+    for fault in [Fault::Unmeasurable, Fault::PageAt(0)] {
+        let (mut boat, rollback) = (Boat::new(), FLEET.rollback(&SECOND.release));
+        let behind = fs::read(boat.path(RECORDS[1])).unwrap();
+        boat.run_all([save(&rollback)]);
+        fs::write(boat.path(RECORDS[1]), behind).unwrap();
+        let disk = Worn::new(&boat, fault);
+        let (store, _) = open(disk.clone());
+        *disk.fault.lock().unwrap() = None;
+        let past = Past { records: Vec::new(), before: FLEET.factory.release.version, kept: Vec::new() };
+        run_all(&store, [Job::Scrub(Scrub::Records), Job::Forget(past)]);
+        assert_eq!(boat.restart().records, [rollback]);
+    }
+}
