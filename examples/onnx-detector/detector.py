@@ -1,12 +1,13 @@
 """A boat's detector: finds text in pictures, with ONNX Runtime.
 
-`detector.py check` tries the model in $DRIFTNET_MODEL. `detector.py serve` starts on the one in data/current, and
-answers ask.py on a socket. It reloads from the folder that it is told, so it can revert even if `current` cannot move.
+`detector.py check` tries the model in $DRIFTNET_MODEL. `detector.py serve` answers ask.py on a socket. It starts
+with no model, and loads only the folder that it is told, so it never runs a `current` that is stuck on a bad one.
 """
 
 import os
 import socketserver
 import sys
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -34,11 +35,16 @@ class Model:
         options = onnxruntime.SessionOptions()
         options.intra_op_num_threads = 1
         self.session = onnxruntime.InferenceSession(Path(folder, "detector.onnx"), options)
+        self.run_options = onnxruntime.RunOptions()
+
+    def end(self):
+        """Breaks off whatever it is working on. A model may be bad by being slow."""
+        self.run_options.terminate = True
 
     def score(self):
         """The share of the test card's words found, less the share of its background taken for text."""
         picture, boxes = test_card()
-        found = self.session.run(None, {"x": picture})[0][0, 0] > THRESHOLD
+        found = self.session.run(None, {"x": picture}, self.run_options)[0][0, 0] > THRESHOLD
         background = np.ones_like(found)
         for box in boxes:
             background[box] = False
@@ -48,22 +54,54 @@ class Model:
 
 class Question(socketserver.StreamRequestHandler):
     def handle(self):
-        """An exception leaves the old model in place and the question unanswered, which ask.py reports."""
+        """An exception leaves the question unanswered, which ask.py reports."""
         word, _, folder = self.rfile.readline().decode().strip().partition(" ")
-        if word == "stop":
-            self.server.model = None
-            self.wfile.write(b"stopped\n")
-            return
-        if word == "activate":
-            self.server.model = Model(folder)
-        self.wfile.write(f"{self.server.model.score():.3f}\n".encode())
+        answer = {"activate": self.server.activate, "stop": self.server.stop, "health": self.server.health}[word]
+        self.wfile.write(f"{answer(folder)}\n".encode())
+
+
+class Detector(socketserver.ThreadingUnixStreamServer):
+    """Each question has a thread, so that `activate` and `stop` never wait for a picture or for each other."""
+
+    daemon_threads = True
+
+    def __init__(self, path):
+        super().__init__(path, Question)
+        self.model, self.latest_order = None, None
+        self.ordering, self.scoring = threading.Lock(), threading.Lock()
+
+    def activate(self, folder):
+        """If the model does not load, the old one stays."""
+        order = self.latest_order = object()
+        model = Model(folder)
+        self.install(order, model)
+        return f"{model.score():.3f}"
+
+    def stop(self, _):
+        order = self.latest_order = object()
+        self.install(order, None)
+        return "stopped"
+
+    def install(self, order, model):
+        with self.ordering:
+            if order is not self.latest_order:
+                raise RuntimeError("a later order has overtaken this one")
+            old, self.model = self.model, model
+        if old:
+            old.end()
+
+    def health(self, _):
+        if not self.scoring.acquire(blocking=False):
+            raise RuntimeError("the last picture is not finished")
+        try:
+            return f"{self.model.score():.3f}"
+        finally:
+            self.scoring.release()
 
 
 def serve():
     Path("detector.sock").unlink(missing_ok=True)
-    model = Model("data/current")
-    with socketserver.UnixStreamServer("detector.sock", Question) as server:
-        server.model = model
+    with Detector("detector.sock") as server:
         server.serve_forever()
 
 

@@ -155,8 +155,13 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),
-        Job::Swap(_) | Job::Encode(..) | Job::Verify(_) | Job::VerifyFactory | Job::Scrub(_) => true,
         Job::SaveSecond(_) => unreachable!("it is not on this disk"),
+        Job::Swap(_)
+        | Job::Unlink(_)
+        | Job::Encode(..)
+        | Job::Verify(_)
+        | Job::VerifyFactory
+        | Job::Scrub(_) => true,
     }
 }
 

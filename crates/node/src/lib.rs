@@ -34,7 +34,7 @@ pub use driftnet_transfer as transfer;
 pub use install::Stop;
 pub use ledger::{Ledger, LedgerError, Withdrawal};
 pub use node::{Node, ReleaseStatus, Settings, Status};
-pub use output::{DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket};
+pub use output::{Answer, DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket};
 pub use reports::{Cusum, HEARTBEAT, MOST_CANARIES};
 pub use retention::Retention;
 pub use submissions::BundlePart;

@@ -144,6 +144,28 @@ pub struct DetectorCall {
     pub folder: PathBuf,
 }
 
+/// How one of the detector's commands ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Passed,
+    /// It ran, and said no or overran its limit.
+    Failed,
+    /// It is not set, could not be started, or was cut off from outside. That says nothing of the version.
+    DidNotRun,
+}
+
+impl Answer {
+    /// Of a command that ran.
+    pub fn of(passed: bool) -> Self {
+        if passed { Self::Passed } else { Self::Failed }
+    }
+
+    /// Of a command that is not set.
+    pub fn unset(hook: Hook) -> Self {
+        if hook.passes_unset() { Self::Passed } else { Self::DidNotRun }
+    }
+}
+
 /// Something that is worth a line in the log. A record is "heard" once it is verified and its save has ended, or
 /// shore has given up waiting for that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -203,7 +225,7 @@ pub enum Event {
     Tampered {
         version: Version,
     },
-    /// This version is rolled back, and no fallback was confirmed in time. The detector's `stop` has succeeded.
+    /// This version is rolled back or corrupt, and no sound one was confirmed in time. The detector's `stop` has succeeded.
     NothingToRun {
         version: Version,
     },

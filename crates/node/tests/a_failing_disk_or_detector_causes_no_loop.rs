@@ -7,7 +7,7 @@ use std::fs;
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook, RadioKind, wire::*};
 use driftnet_release::{BoatId, Part, Report};
-use driftnet_store::{CURRENT, Lane, version_folder};
+use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 use driftnet_transfer::pull;
 
 fn on_third() -> (Bench, Published, Published) {
@@ -41,7 +41,8 @@ fn a_disk_that_will_not_swap_does_not_restart_the_detector_again_and_again() {
     fs::remove_file(bench.path(CURRENT)).unwrap();
     fs::create_dir_all(bench.path("current/in the way")).unwrap();
     bench.hear(&FLEET.rollback(&third.release));
-    assert_eq!(pass_loading(&mut bench, 1000, |_| true), [2]);
+    // The second comes once `current` is known not to lead to the rolled-back version.
+    assert_eq!(pass_loading(&mut bench, 1000, |_| true), [2, 2]);
     assert!(bench.events.iter().filter(|event| matches!(event, Event::DiskError { .. })).count() < 15);
     fs::remove_dir_all(bench.path(CURRENT)).unwrap();
     bench.pass(121);
@@ -129,7 +130,8 @@ fn going_back_from_a_model_that_did_not_load_never_loads_corruption() {
     let model = bench.path(version_folder(&third.release).join("model.bin"));
     fs::remove_file(&model).unwrap();
     fs::write(&model, b"rot").unwrap();
-    assert_eq!(pass_loading(&mut bench, 1, |version| version != 4)[..2], [4, second.release.version.0]);
+    fs::remove_file(bench.path(chunk_file(&third.release, Part::Delta, 0))).unwrap();
+    assert_eq!(pass_loading(&mut bench, 2, |version| version != 4), [4, second.release.version.0]);
 }
 
 #[test]

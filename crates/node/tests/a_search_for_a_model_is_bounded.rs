@@ -274,3 +274,22 @@ fn a_wait_for_a_next_hop_adds_up_though_the_asking_pauses() {
     }
     assert_eq!(last_asked(&mut bench, &second), Some((2, honest)));
 }
+
+#[test]
+fn a_damaged_model_that_nobody_asks_for_is_cleared_away() {
+    let (mut bench, second) = bystander();
+    let model = bench.path(version_folder(&second.release).join("model.bin"));
+    bench.hear_part(&second, Part::Delta);
+    tell(&mut bench, SEEKER, vec![ask(&second)]);
+    bench.pass(2);
+    std::fs::remove_file(&model).unwrap();
+    std::fs::write(&model, b"rot").unwrap();
+    let mut damaged_for = 0;
+    for _ in 0..120 {
+        tell(&mut bench, SEEKER, vec![route_advert(&second)]);
+        bench.pass(1);
+        damaged_for += u32::from(bench.node.status().releases[0].damaged);
+    }
+    assert!(bench.events.contains(&driftnet_node::Event::Damaged { version: second.release.version }));
+    assert!(damaged_for <= 2, "{damaged_for} s");
+}

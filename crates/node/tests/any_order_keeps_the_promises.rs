@@ -146,8 +146,9 @@ impl Voyage {
             let late = self.versions.iter().any(lingers);
             // A restart cannot tell how much of a revert's time is left.
             let cut_short = self.first_call && bench.path(&call.folder).exists();
+            let was_corrupt = bench.events.contains(&Event::Damaged { version: call.version });
             return assert!(
-                (self.rots || late || cut_short) && rolled_back,
+                (self.rots || late || cut_short) && rolled_back || self.rots && was_corrupt,
                 "seed {seed}: {call:?} has no cause"
             );
         }

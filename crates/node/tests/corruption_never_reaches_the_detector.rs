@@ -7,7 +7,7 @@ use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook};
 use driftnet_release::{Part, Version};
-use driftnet_store::{CURRENT, Lane, version_folder};
+use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 
 fn corrupt(bench: &Bench, version: &Published) {
     let file = bench.path(version_folder(&version.release)).join("model.bin");
@@ -56,9 +56,10 @@ fn a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it() {
     // A short hold abandons the first try, whose mark and reading are still queued when the second begins.
     bench.node.hold(bench.now, Duration::from_secs(1)).unwrap();
     bench.wait(1.0);
-    for _try in 0..2 {
+    // Between them is the mark that takes the first try back.
+    for jobs in [3, 2] {
         bench.report_jobs();
-        assert!(bench.run_job(Lane::Swaps) && bench.run_job(Lane::Swaps));
+        assert!((0..jobs).all(|_| bench.run_job(Lane::Swaps)));
     }
     corrupt(&bench, &second);
     if bench.call.is_none() {
@@ -152,15 +153,22 @@ fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
     assert!(bench.run_job(Lane::Swaps), "the checkpoint is saved all the same");
 }
 
-/// Time passes with a detector whose `activate` alters this version. Returns how often it was given it.
+/// Time passes with a detector whose `activate` alters this version, and with it the delta that would repair it. So the
+/// blocks must come by air, which takes five seconds. Returns how often the detector was given the version.
 fn pass_altering(bench: &mut Bench, seconds: u64, version: &Published) -> usize {
-    let mut loads = 0;
+    let (mut loads, mut damaged_for) = (0, 0);
     for _ in 0..seconds {
+        let is_damaged = bench.node.status().releases.iter().any(|release| release.damaged);
+        damaged_for = if is_damaged { damaged_for + 1 } else { 0 };
+        if damaged_for >= 5 {
+            bench.hear_part(version, Part::Model);
+        }
         bench.work(&Lane::ALL);
         while let Some(call) = hook(bench) {
             if call == (Hook::Activate, version.release.version.0) {
                 assert!(bench.holds(CURRENT, version));
                 corrupt(bench, version);
+                let _ = fs::remove_file(bench.path(chunk_file(&version.release, Part::Delta, 0)));
                 loads += 1;
             }
             bench.answer(true);
@@ -184,7 +192,10 @@ fn a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_give
     // After an hour in good health it has no past.
     bench.pass(3600);
     corrupt(&bench, &second);
-    bench.pass(70);
+    bench.pass(65);
+    assert!(bench.runs(&FLEET.factory));
+    bench.hear_part(&second, Part::Model);
+    bench.pass(5);
     assert!(bench.runs(&second));
 }
 
@@ -204,7 +215,8 @@ fn the_return_to_a_repaired_version_waits_for_a_hold() {
 fn a_newer_version_does_not_wait_for_one_that_keeps_being_altered() {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
     bench.deliver(&second);
-    pass_altering(&mut bench, 1200, &second);
+    pass_altering(&mut bench, 1300, &second);
+    assert!(bench.runs(&FLEET.factory));
     let third = publish(3, &second);
     bench.deliver(&third);
     assert_eq!(pass_altering(&mut bench, 30, &second), 0);

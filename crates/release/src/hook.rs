@@ -13,7 +13,7 @@ pub enum Hook {
     ActivateFolder,
     /// How well is it doing?
     Health,
-    /// Run nothing: this version is rolled back, and you have confirmed no other in time.
+    /// Run nothing: this version is rolled back or corrupt, and you have confirmed no other in time.
     Stop,
 }
 

@@ -38,10 +38,11 @@ impl Contents {
         self.records.iter().any(forbids) || !self.trust.upholds_release(release)
     }
 
-    /// The built versions that have loaded on this boat and are not rolled back, newest first.
+    /// The built versions that have loaded on this boat and are not rolled back, newest first. One that was passed
+    /// over counts only once a newer one has loaded.
     pub fn fallbacks(&self) -> impl Iterator<Item = &Release> {
-        let loaded =
-            self.marks.iter().rev().filter(|(_, mark)| *mark == Mark::Loaded).map(|(release, _)| release);
+        let marks = self.marks.iter().rev().skip_while(|(_, mark)| *mark != Mark::Loaded);
+        let loaded = marks.filter(|(_, mark)| mark.has_loaded()).map(|(release, _)| release);
         loaded.filter(|release| self.built.contains(release) && !self.is_rolled_back(release))
     }
 }
@@ -56,6 +57,15 @@ pub enum Mark {
     Tried(u8),
     /// The same as `Failed`, but since this order to try again, so only a later order counts.
     FailedAfter(RetryOrder),
+    /// It has loaded, but the boat has since fallen past it, so a restart does not begin with it. The number is as
+    /// for `Tried`.
+    PassedOver(u8),
+}
+
+impl Mark {
+    pub fn has_loaded(self) -> bool {
+        matches!(self, Self::Loaded | Self::PassedOver(_))
+    }
 }
 
 /// What a boat has measured of a staged version, and could not measure again after a restart.

@@ -44,6 +44,8 @@ pub enum Job {
     VerifyFactory,
     /// Points `current` at the version. Needs no new space.
     Swap(Release),
+    /// Removes `current` if it leads to this version, which must not run.
+    Unlink(Release),
     /// Needs no new space.
     Mark(Release, Mark),
     /// Needs no new space. It shares a lane with `Swap`, so it is saved before the version runs.
@@ -101,6 +103,7 @@ impl Job {
             Self::Verify(_)
             | Self::VerifyFactory
             | Self::Swap(_)
+            | Self::Unlink(_)
             | Self::Mark(..)
             | Self::SaveCheckpoint(..)
             | Self::RemoveVersion(_) => Lane::Swaps,
@@ -131,6 +134,7 @@ pub enum Done {
     Verify(Release, Result<Repairs, JobError>),
     VerifyFactory(Result<Repairs, JobError>),
     Swap(Release, Result<(), JobError>),
+    Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
     SaveCheckpoint(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),

@@ -145,18 +145,22 @@ impl Records {
         self.marks.get(&release)?.1
     }
 
+    fn has_loaded(&self, release: ReleaseId) -> bool {
+        self.mark(release).is_some_and(Mark::has_loaded)
+    }
+
     /// Whether the detector may have this version.
     pub fn is_offered(&self, release: ReleaseId) -> bool {
-        self.mark(release) == Some(Mark::Loaded) || self.offered.releases.contains(&release)
+        self.has_loaded(release) || self.offered.releases.contains(&release)
     }
 
     /// Call before `current` points at it. A fallback needs no write.
     pub fn offer(&mut self, release: ReleaseId) -> io::Result<()> {
-        if self.mark(release) == Some(Mark::Loaded) { Ok(()) } else { self.add_offered(release) }
+        if self.has_loaded(release) { Ok(()) } else { self.add_offered(release) }
     }
 
     pub fn save_mark(&mut self, release: ReleaseId, mark: Mark) -> io::Result<()> {
-        if mark != Mark::Loaded && self.mark(release) == Some(Mark::Loaded) {
+        if !mark.has_loaded() && self.has_loaded(release) {
             self.add_offered(release)?;
         }
         self.set_mark(release, Some(mark))?;
@@ -166,8 +170,7 @@ impl Records {
 
     /// Call when the version is removed.
     pub fn take_back(&mut self, release: ReleaseId) -> io::Result<()> {
-        let loaded = self.mark(release) == Some(Mark::Loaded);
-        let unmarked = if loaded { self.set_mark(release, None) } else { Ok(()) };
+        let unmarked = if self.has_loaded(release) { self.set_mark(release, None) } else { Ok(()) };
         unmarked.and(self.keep_offered(|&other| other != release))
     }
 

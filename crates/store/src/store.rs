@@ -154,6 +154,7 @@ impl Store {
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
             Job::VerifyFactory => Done::VerifyFactory(self.repair(&self.factory, None)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),
+            Job::Unlink(release) => Done::Unlink(release.clone(), self.unlink(&release)),
             Job::Mark(release, mark) => {
                 let result = self.records().save_mark(release.id(), mark);
                 Done::Mark(release, mark, result.map_err(Into::into))

@@ -21,8 +21,8 @@ impl Store {
         Ok(self.files(release, &self.index_or_rescan(release)?))
     }
 
-    /// Points `current` at the newest version that loaded here, is not rolled back and still verifies.
-    /// If it comes to the factory version, that is repaired first.
+    /// Points `current` at the newest version that loaded here, is not rolled back, and verifies or can be repaired
+    /// from this disk. If that fails, `current` is removed, since the detector is about to load it.
     ///
     /// A version that cannot be read is tried again for as long as `try_again` says, and passed over only then.
     pub fn recover(
@@ -30,18 +30,32 @@ impl Store {
         contents: &Contents,
         mut try_again: impl FnMut() -> bool,
     ) -> Result<Release, JobError> {
-        let mut is_sound = |release: &Release| loop {
+        let mut make_sound = |release: &Release| loop {
             match self.run(Job::Verify(release.clone())) {
+                Done::Verify(_, Ok(_)) => break Ok(()),
                 Done::Verify(_, Err(JobError::Disk(_) | JobError::Unreadable { .. })) if try_again() => {}
-                done => break matches!(done, Done::Verify(_, Ok(_))),
+                _ => {
+                    let base = contents.built.iter().find(|base| release.base() == Some(base.id()));
+                    break self.build(release, base);
+                }
             }
         };
-        let chosen = match contents.fallbacks().find(|release| is_sound(release)) {
-            Some(release) => release,
-            None => self.build(&self.factory, None).map(|()| &self.factory)?,
+        let mut newer = contents.fallbacks().filter(|&release| *release != self.factory);
+        let sound = match newer.find(|release| make_sound(release).is_ok()) {
+            Some(release) => Ok(release),
+            None => make_sound(&self.factory).map(|()| &self.factory),
         };
-        self.swap(chosen)?;
-        Ok(chosen.clone())
+        let kept = sound.as_ref().ok().copied();
+        sound.and_then(|release| self.swap(release).map(|()| release.clone())).inspect_err(|_| {
+            let others = contents.built.iter().filter(|&other| Some(other) != kept);
+            others.for_each(|other| _ = self.unlink(other));
+        })
+    }
+
+    /// The version that `current` leads to, if that is not rolled back and still verifies.
+    pub fn verify_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
+        let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false))?;
+        (!contents.is_rolled_back(current) && self.verify(current).is_ok()).then_some(current)
     }
 
     /// The shape is looked at last, so that nothing can be added to the folder during the long reading.
@@ -92,8 +106,7 @@ impl Store {
             self.records().offer(release.id())?;
         }
         // A boat that starts on a disk which cannot be written must still be able to load what `current` has.
-        let in_place = (CURRENT.into(), Entry::Symlink(folder.clone()));
-        if disk.entries(parent(current)).is_ok_and(|entries| entries.contains(&in_place)) {
+        if self.is_current(release).unwrap_or(false) {
             return match disk.sync(parent(current)) {
                 Err(error) if error.kind() != io::ErrorKind::ReadOnlyFilesystem => Err(error.into()),
                 _ => Ok(()),
@@ -108,6 +121,19 @@ impl Store {
             disk.remove(draft)
         })?;
         Ok(disk.sync(parent(current))?)
+    }
+
+    pub(crate) fn unlink(&self, release: &Release) -> Result<(), JobError> {
+        if self.is_current(release)? {
+            self.disk.remove(Path::new(CURRENT))?;
+            self.disk.sync(parent(Path::new(CURRENT)))?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn is_current(&self, release: &Release) -> io::Result<bool> {
+        let link = (CURRENT.into(), Entry::Symlink(version_folder(release)));
+        Ok(self.disk.entries(parent(Path::new(CURRENT)))?.contains(&link))
     }
 
     /// Whether the spare symlink is there, and still leads to the version's folder.

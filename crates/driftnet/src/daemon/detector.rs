@@ -10,7 +10,7 @@ use std::{
     io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process, sync::mpsc, thread, time::Duration,
 };
 
-use driftnet_node::{DetectorCall, Hook};
+use driftnet_node::{Answer, DetectorCall, Hook};
 use driftnet_release::Version;
 use driftnet_store::CURRENT;
 
@@ -62,7 +62,7 @@ impl Detector {
     }
 
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes by post.
-    pub fn start(&mut self, call: DetectorCall) -> Option<bool> {
+    pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
         let (line, limit) = match call.hook {
             Hook::Check => (&self.commands.check, self.commands.check_limit),
@@ -71,7 +71,7 @@ impl Detector {
             Hook::Health => (&self.commands.health, self.commands.health_limit),
             Hook::Stop => (&self.commands.stop, self.commands.activate_limit),
         };
-        let Some(line) = line.clone() else { return Some(call.hook.passes_unset()) };
+        let Some(line) = line.clone() else { return Some(Answer::unset(call.hook)) };
         match UnixStream::pair().and_then(|sockets| Ok((sockets.0.try_clone()?, sockets))) {
             Ok((socket, sockets)) => {
                 let (alive, ended) = mpsc::channel();
@@ -82,7 +82,7 @@ impl Detector {
             }
             Err(error) => {
                 complain(&call, &error.to_string());
-                Some(false)
+                Some(Answer::DidNotRun)
             }
         }
     }
@@ -97,9 +97,11 @@ impl Detector {
     }
 
     /// The answer for the node, unless the command was aborted.
-    pub fn finish(&mut self, exit: &Exit) -> Option<bool> {
+    pub fn finish(&mut self, exit: &Exit) -> Option<Answer> {
         self.running.take_if(|_| exit.serial == self.serial)?;
-        Some(exit.result.as_ref().inspect_err(|reason| complain(&exit.call, &reason.to_string())).is_ok())
+        let Err(failure) = &exit.result else { return Some(Answer::Passed) };
+        complain(&exit.call, &failure.to_string());
+        Some(if failure.ran { Answer::Failed } else { Answer::DidNotRun })
     }
 
     /// The last word that `health` printed, if it succeeded and that is a score.

@@ -96,7 +96,7 @@ fn after(last: Option<HookFailure>, call: &DetectorCall, failed: Option<Failure>
     if hook == Hook::Health && last.as_ref().is_some_and(|last| last.hook != Hook::Health) {
         return last;
     }
-    let Some(Failure { exit_status, line }) = failed else {
+    let Some(Failure { exit_status, line, .. }) = failed else {
         // Going back to an older version does not repair what was wrong with the newer.
         let is_over = |last: &HookFailure| match last.hook {
             Hook::Health | Hook::Stop => hook == last.hook || hook.loads(),

@@ -6,7 +6,7 @@
 //!   log ← └───────────────┘ → server (the operator)   ┘
 //! ```
 //!
-//! There is no shutdown to get right. The store is safe against a kill at any moment, so stopping is just leaving.
+//! The store is safe against a kill at any moment. A signal to end waits only for a revert, or its `stop`.
 
 mod addresses;
 mod detector;

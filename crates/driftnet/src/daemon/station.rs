@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_node::{Event, Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{Answer, Event, Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
@@ -44,11 +44,11 @@ pub struct Station {
 }
 
 impl Station {
-    /// Returns when a signal asks it to.
+    /// Returns when a signal has asked it to, and the node has nothing left that it must finish.
     pub fn run(mut self, inbox: &Inbox) -> Result<()> {
         let mut watchdog = Watchdog::ready();
         self.carry_out();
-        loop {
+        while !self.node.may_end() {
             watchdog.feed();
             let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
             let ready = inbox.sleep(&self.udp, timeout)?;
@@ -64,7 +64,7 @@ impl Station {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
                     Input::Position(fix) => self.node.handle_position(self.clock.now(), Some(fix)),
-                    Input::Stop => return Ok(()),
+                    Input::Stop => self.node.end(self.clock.now()),
                 }
                 self.carry_out();
             }
@@ -74,6 +74,7 @@ impl Station {
                 self.carry_out();
             }
         }
+        Ok(())
     }
 
     fn receive_waiting(&mut self) {
@@ -107,8 +108,8 @@ impl Station {
         let (hook, now) = (exit.call.hook, self.clock.now());
         if hook == Hook::Health {
             self.node.handle_sample(now, self.sampler.score(&exit));
-        } else if let Some(ok) = self.detector.finish(&exit) {
-            self.node.handle_detector(now, hook, ok);
+        } else if let Some(answer) = self.detector.finish(&exit) {
+            self.node.handle_detector(now, hook, answer);
         } else {
             return;
         }
@@ -128,10 +129,10 @@ impl Station {
                 }
                 Output::Job(job) => self.workers.run(job),
                 Output::Detector(call) => {
-                    if let Some(ok) = self.detector.start(call.clone()) {
-                        self.node.handle_detector(self.clock.now(), call.hook, ok);
-                        let failure =
-                            (!ok).then(|| "it is not set, or could not be started".to_owned().into());
+                    if let Some(answer) = self.detector.start(call.clone()) {
+                        self.node.handle_detector(self.clock.now(), call.hook, answer);
+                        let failure = (answer != Answer::Passed)
+                            .then(|| "it is not set, or could not be started".to_owned().into());
                         self.symptoms.note(Symptom::Ended(call, failure));
                     }
                 }

@@ -145,8 +145,13 @@ pub fn state(boat: &BoatView) -> String {
 pub fn unconfirmed(stop: Option<Stop>) -> &'static str {
     match stop {
         None => "what it runs is not known",
-        Some(Stop::Confirmed) => "stopped after a rollback, and no fallback has loaded yet",
-        Some(Stop::Failed) => "ALERT: it may still run a rolled-back version, since `stop` failed",
+        Some(Stop::Confirmed) => "stopped after a rollback or corruption, and no fallback has loaded yet",
+        Some(Stop::Repeated) => {
+            "ALERT: stopped again and again, since `current` is stuck on a forbidden model"
+        }
+        Some(Stop::Failed) => {
+            "ALERT: it may still run a rolled-back version or a corrupt one, since `stop` failed or did not last"
+        }
     }
 }
 

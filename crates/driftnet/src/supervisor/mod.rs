@@ -51,11 +51,13 @@ pub struct Failure {
     pub exit_status: Option<u8>,
     /// The last that it printed, or else why it has no exit status.
     pub line: String,
+    /// Whether the failure is the command's own: it ran, and exited or overran its limit.
+    pub ran: bool,
 }
 
 impl From<String> for Failure {
     fn from(line: String) -> Self {
-        Self { exit_status: None, line }
+        Self { exit_status: None, line, ran: false }
     }
 }
 
@@ -104,14 +106,16 @@ impl Supervisor {
         let mut line = String::new();
         let read = self.socket.set_read_timeout(Some(limit.max(Duration::from_millis(1))));
         let failure = match read.and_then(|()| BufReader::new(&self.socket).read_line(&mut line)) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => "it ran past its time limit".to_owned(),
-            Err(error) => error.to_string(),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                Failure { ran: true, .."it ran past its time limit".to_owned().into() }
+            }
+            Err(error) => error.to_string().into(),
             Ok(_) => match serde_json::from_str(&line) {
                 Ok(outcome) => return outcome,
-                Err(_) => "its supervisor was killed".to_owned(),
+                Err(_) => "its supervisor was killed".to_owned().into(),
             },
         };
-        Outcome { result: Err(failure.into()), left_running: true }
+        Outcome { result: Err(failure), left_running: true }
     }
 
     /// Kills all that is left of the command. Returns whether that is done.

@@ -83,7 +83,7 @@ impl Supervise {
                 if status.success() {
                     Ok(printed)
                 } else {
-                    Err(Failure { exit_status, line: last_line.wait() })
+                    Err(Failure { exit_status, line: last_line.wait(), ran: true })
                 }
             }
             Err(error) => Err(format!("cannot run {}: {error}", self.program.display()).into()),

@@ -56,7 +56,11 @@ fn station(out: &mut Metrics, status: &Status) {
         "1 if a rollback stopped the detector, and nothing has loaded",
         stop(Stop::Confirmed),
     );
-    out.gauge("stop_failed", "1 if a rolled-back version may still run", stop(Stop::Failed));
+    out.gauge(
+        "stop_failed",
+        "1 if a rolled-back version may still run",
+        stop(Stop::Failed) || stop(Stop::Repeated),
+    );
     out.gauge("neighbours", "Stations in direct range", status.neighbours);
     out.gauge("records", "Signed records held", status.records as u64);
     out.gauge("shut_out", "1 if this station lacks the fleet's newest frame key", status.shut_out);

@@ -74,11 +74,28 @@ fn a_model_that_does_not_load_is_tried_once_even_across_a_restart() {
 }
 
 #[test]
-fn a_command_that_cannot_be_run_has_failed() {
-    let harbour = boat_with("check = ['./no-such-program']");
+fn a_command_that_cannot_be_run_neither_passes_a_version_nor_blames_it() {
+    let harbour = boat_with("check = ['./no-such-program']\nactivate = 'true'");
     harbour.release(2);
-    harbour.wait_for("auk", "load_failed", 2);
-    assert!(harbour.read("auk/log").contains("cannot run ./no-such-program"));
+    harbour.wait_until("it is tried", || harbour.read("auk/log").contains("cannot run ./no-such-program"));
+    assert!(harbour.is_current("auk", 1));
+    std::os::unix::fs::symlink("/bin/true", harbour.path("auk/no-such-program")).unwrap();
+    harbour.wait_running("auk", 2);
+    assert_eq!(harbour.count("auk", "load_failed", 2), 0);
+}
+
+#[test]
+fn a_daemon_that_is_told_to_end_finishes_its_revert_first() {
+    let mut harbour = boat_with(
+        "activate = '[ ! -f slow ] || { echo $$ > hung; sleep 2; }; echo $DRIFTNET_VERSION > loaded'",
+    );
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    fs::write(harbour.path("auk/slow"), "").unwrap();
+    harbour.at_shore("rollback 2");
+    wait_for_hang(&harbour);
+    assert!(harbour.stop("auk", Signal::TERM).success());
+    assert_eq!(harbour.read("auk/loaded"), "1\n");
 }
 
 #[test]

@@ -57,7 +57,7 @@ fn a_signal_stops_a_daemon_cleanly_and_it_restarts_into_the_same_version() {
 }
 
 #[test]
-fn recover_passes_over_a_corrupt_model_and_restores_a_lost_link() {
+fn recover_repairs_or_passes_over_a_corrupt_model_and_restores_a_lost_link() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.release(2);
     harbour.wait_running("auk", 2);
@@ -68,6 +68,11 @@ fn recover_passes_over_a_corrupt_model_and_restores_a_lost_link() {
     assert!(harbour.is_current("auk", 2));
 
     fs::remove_file(harbour.path("auk/data/current/weights/head")).unwrap();
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 2));
+
+    fs::remove_file(harbour.path("auk/data/current/weights/head")).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data/chunks")).unwrap();
     harbour.ok("recover --config auk/driftnet.toml");
     assert!(harbour.is_current("auk", 1));
 }

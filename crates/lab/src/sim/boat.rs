@@ -340,8 +340,8 @@ impl Boat {
                     }
                     self.note([line]);
                 }
-                Some(Work::Answer { hook, ok }) => {
-                    daemon.node.handle_detector(self.time(), hook, ok);
+                Some(Work::Answer { hook, answer }) => {
+                    daemon.node.handle_detector(self.time(), hook, answer);
                     self.doubt_status(daemon);
                 }
                 // A job has paused.

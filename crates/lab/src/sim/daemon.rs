@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use driftnet_node::{Hook, Settings, Ticket, Time};
+use driftnet_node::{Answer, Hook, Settings, Ticket, Time};
 use driftnet_shore::{Credentials, Station};
 use driftnet_store::{Done, Store, StoreError};
 
@@ -27,7 +27,7 @@ pub(super) enum Work {
     /// Its command ends.
     Answer {
         hook: Hook,
-        ok: bool,
+        answer: Answer,
     },
 }
 

@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use driftnet_node::{DetectorCall, Hook};
+use driftnet_node::{Answer, DetectorCall, Hook};
 use driftnet_store::CURRENT;
 
 use super::{daemon::Work, disk::MemoryDisk, world::World};
@@ -31,14 +31,16 @@ impl StandIn {
     /// What comes of a command, each thing with its delay. To load a model, it hashes what it finds.
     pub fn call(&self, call: DetectorCall, disk: &Arc<MemoryDisk>, world: &World) -> Vec<(Micros, Work)> {
         let (DetectorCall { hook, version, folder }, load) = (call, world.load_time);
-        let answer = |after, ok| (after, Work::Answer { hook, ok });
+        let answer = |after, ok| (after, Work::Answer { hook, answer: Answer::of(ok) });
         let (loads_after, answers_after) = match (hook, self.misbehaviour.unwrap_or_default()) {
             (Hook::Stop, _) => return vec![(0, Work::Seen(Happening::Stopped)), answer(0, true)],
             (Hook::Check, Misbehaviour::Spoils) => {
                 return vec![answer(0, disk.flip(&folder.join(MODEL_FILE), 0).is_ok())];
             }
             (Hook::Check | Hook::Health, _) => return vec![answer(0, true)],
-            (Hook::ActivateFolder, Misbehaviour::OnlyCurrent) => return vec![answer(0, false)],
+            (Hook::ActivateFolder, Misbehaviour::OnlyCurrent) => {
+                return vec![(0, Work::Answer { hook, answer: Answer::unset(hook) })];
+            }
             (_, Misbehaviour::Refuses) => return vec![answer(load, false)],
             (_, Misbehaviour::Hangs) => return vec![answer(ACTIVATE_LIMIT, false)],
             (_, Misbehaviour::ConfirmsLate) => (load, load.max(SLOWNESS)),

@@ -1,8 +1,6 @@
 //! The exceptions that the documents state, and that a run reports all the same. Each needs the lab's own fault, at
 //! that place and time. Times are on the clock that stands still while a boat is down or paused.
 
-use std::collections::BTreeSet;
-
 use crate::{
     checker::{self, Entry, Log, Logs, SAYS_WITHIN, Violation},
     history::{Happening, Line},
@@ -34,8 +32,6 @@ pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str
         Some("a slow swap was cut short")
     } else if passed.is_some_and(|passed| hung_on_into_a_revert(before, passed)) {
         Some("an `activate` hung on into a revert")
-    } else if what.starts_with("had no verified") && fallback_failed_its_last_try(before) {
-        Some("a fallback failed its one more try")
     } else {
         None
     }
@@ -106,34 +102,6 @@ fn hung_on_into_a_revert(log: &[Entry], passed: Version) -> bool {
             && (began - REVERT_LIMIT..=failed + SAYS_WITHIN).contains(&entry.awake)
     };
     misbehaviour_at(log, began) == Misbehaviour::Hangs && log.iter().any(is_news)
-}
-
-/// A version that a revert fell past is offered once more. If the detector fails it again, it is no fallback. The log
-/// ends with the finding, and every version that the boat then lacked must be such a one.
-fn fallback_failed_its_last_try(log: &[Entry]) -> bool {
-    let (mut activated, mut given_up, mut is_excused) = (Vec::new(), BTreeSet::new(), false);
-    for entry in log {
-        // A command behaves as the detector did when it began.
-        let is_unfair = |ago| misbehaviour_at(log, entry.awake - f64::from(ago)).fails_sound_versions();
-        match *entry.event {
-            Happening::Activated { version } => {
-                given_up.remove(&version);
-                activated.push(version);
-            }
-            Happening::LoadFailed { version }
-                if activated.contains(&version)
-                    && activated.last() < Some(&version)
-                    && (0..=ACTIVATE_LIMIT as u8 + 1).any(is_unfair) =>
-            {
-                given_up.insert(version);
-            }
-            Happening::NoFallback { ref lacks } => {
-                is_excused = !lacks.is_empty() && lacks.iter().all(|version| given_up.contains(version));
-            }
-            _ => {}
-        }
-    }
-    is_excused
 }
 
 /// A corrupt model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
@@ -228,10 +196,10 @@ mod tests {
     }
 
     #[test]
-    fn a_fallback_that_failed_its_last_try_excuses_the_loss_of_no_other() {
+    fn a_fallback_that_failed_its_last_try_must_still_be_kept() {
         let fell = "1 running 2; 1 activated 2; 2 running 3; 2 activated 3; 5 detector refuses; 9 rollback 3; \
                     10 heard_rollback 3; 11 load_failed 2; 12 running 1; 12 activated 1";
-        assert!(is_excused(&format!("{fell}; 13 load_failed 2; 14 no_fallback 2")));
+        assert!(!is_excused(&format!("{fell}; 13 load_failed 2; 14 no_fallback 2")));
         assert!(!is_excused(&format!("{fell}; 13 load_failed 2; 14 no_fallback 1")));
         assert!(!is_excused(&format!("{fell}; 13 detector none; 99 load_failed 2; 100 no_fallback 2")));
     }

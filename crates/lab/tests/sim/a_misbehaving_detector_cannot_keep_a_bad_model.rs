@@ -72,13 +72,17 @@ fn restarts_do_not_put_off_the_stop() {
 
 #[test]
 fn on_a_read_only_disk_it_is_given_the_fallbacks_own_folder() {
-    assert_eq!(loads(&play(&[READ_ONLY, ROLL_BACK])), [1]);
+    let loads = loads(&play(&[READ_ONLY, ROLL_BACK, "at = '5m', do = 'writable', boats = 'all'"]));
+    // Again and again, since a detector that restarted would load `current`.
+    assert!((8..20).contains(&loads.len()) && loads.iter().all(|&version| version == 1), "{loads:?}");
 }
 
 #[test]
 fn one_that_can_load_only_current_is_stopped_until_that_can_move() {
     let writable = "at = '5m', do = 'writable', boats = 'all'";
-    assert_eq!(loads(&play(&[&detector("60s", "only-current"), READ_ONLY, ROLL_BACK, writable])), [0, 1]);
+    let loads = loads(&play(&[&detector("60s", "only-current"), READ_ONLY, ROLL_BACK, writable]));
+    let (last, stops) = loads.split_last().unwrap();
+    assert!(*last == 1 && (8..20).contains(&stops.len()) && stops.iter().all(|&it| it == 0), "{loads:?}");
 }
 
 #[test]

@@ -86,7 +86,7 @@ fn corruption_found_at_a_start_is_repaired() {
 }
 
 #[test]
-fn the_scrub_finds_a_corrupt_model_and_the_boat_falls_back_repairs_it_and_returns() {
+fn the_scrub_finds_a_corrupt_model_and_the_boat_repairs_it_and_loads_it_again() {
     for radio in RADIOS {
         let rot = event("at = '3m'", "rot", "boats = 'boat12'\nwhat = 'running'");
         let run =
@@ -97,7 +97,8 @@ fn the_scrub_finds_a_corrupt_model_and_the_boat_falls_back_repairs_it_and_return
                 |event| matches!(*event, Happening::Running { version, .. } if version == wanted),
             )
         };
-        assert!(180.0 < ran(1)[1] && ran(1)[1] < ran(2)[1]);
+        let found = run.times(Some("boat12"), |event| *event == Happening::Damaged { version: 2 })[0];
+        assert!(ran(1).len() == 1 && 180.0 < found && (found..found + 30.0).contains(&ran(2)[1]));
     }
 }
 

@@ -112,8 +112,13 @@ impl Builder {
             self.starving = true;
         }
         let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
-        let last_resort: Vec<_> =
-            goals.to_build.iter().filter_map(|goal| self.pursue(installed, stock, goal, &mut plan)).collect();
+        let mut last_resort = Vec::new();
+        for goal in &goals.to_build {
+            last_resort.extend(self.pursue(installed, stock, goal, &mut plan));
+            if self.building.is_none() && !installed.is_clearing() {
+                installed.note_stalled(goal);
+            }
+        }
         let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
         let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
         self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
@@ -162,7 +167,7 @@ impl Builder {
         let model = model.filter(|_| upgrade.by_blocks || self.starving)?;
         plan.sought.extend(upgrade.shortcuts.iter().copied().cloned());
         // A version that the detector refused has most of the blocks of the one before.
-        plan.ingredients.extend(installed.sound().find(|built| installed.has_failed(built)).cloned());
+        plan.ingredients.extend(installed.sound().find(|built| installed.did_not_load(built)).cloned());
         let mut blocks = self.fetch_blocks(stock.now, installed, model);
         plan.wants.extend(blocks.take_if(|_| upgrade.by_blocks));
         blocks
@@ -171,7 +176,10 @@ impl Builder {
     /// Fetches the models that neighbours ask for, one at a time. What has come of another is kept meanwhile, since its
     /// neighbour may have nearly all of it.
     fn fetch_by_proxy(&mut self, installed: &mut Installed, stock: &Stock, plan: &mut Plan) {
-        plan.ingredients.extend(stock.search.kept(stock.now).cloned());
+        // Nothing repairs a model that nobody asks for any more.
+        let is_asked_for = |model: &Release| stock.search.proxy_fetches(stock.now).any(|it| it == model);
+        let kept = stock.search.kept(stock.now);
+        plan.ingredients.extend(kept.filter(|it| !installed.is_damaged(it) || is_asked_for(it)).cloned());
         let Some(model) = stock.search.proxy_fetches(stock.now).find(|model| !installed.has(model)) else {
             return;
         };

@@ -1,51 +1,49 @@
-//! What the detector is known to have, and the deadline that ends in `stop`.
+//! What the detector may have, and the `stop` that follows if some of that is forbidden: rolled back, or corrupt.
 //!
 //! - It runs a version only once a command has confirmed that. A command that failed, hung or was aborted may have
 //!   loaded its version, or kept the one before.
-//! - If it may have a version that is rolled back, it confirms another in time or it is stopped. Nothing here waits
-//!   for the disk.
+//! - It may restart at any moment, so it may always have whatever `current` leads to.
+//! - If it may have a forbidden model, it confirms another in time or it is stopped. While `current` leads to one, that
+//!   is done over and over. Nothing here waits for the disk.
 
 use std::time::Duration;
 
-use driftnet_base::{Time, backoff, seconds};
+use driftnet_base::Time;
 use driftnet_release::{Release, Version};
 use driftnet_store::version_folder;
 use serde::{Deserialize, Serialize};
 
+use super::{Installed, deadline::Deadline, holdings::Holdings};
 use crate::{
     ledger::Ledger,
     output::{DetectorCall, Event, Hook, Output, Outputs},
 };
 
-/// The time from a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready
-/// late.
-const STOP_AFTER: Duration = seconds(20);
-/// A fallback that is loading by then has this much longer, which leaves `stop` four seconds.
-const LAST_CHANCE: Duration = seconds(6);
-/// After a rollback: the times by which a `stop` that has failed is run again, whatever else is running.
-const RETRY_BY: [Duration; 2] = [seconds(26), seconds(28)];
-/// How long to wait after `stop` fails. The wait doubles while that lasts.
-const RETRY: Duration = seconds(5);
-const LONGEST_RETRY: Duration = seconds(60);
-
-/// How the `stop` command ended, in a revert that found no fallback in time.
+/// How the `stop` command ended, when no sound model could be loaded in time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stop {
-    /// The rolled-back version is off.
+    /// The forbidden model is off.
     Confirmed,
-    /// The rolled-back version may still run.
+    /// The forbidden model may still run.
     Failed,
+    /// It succeeds, but `current` cannot be moved off the forbidden model, so a detector that restarts may run that
+    /// until the next.
+    Repeated,
 }
 
 #[derive(Default)]
 pub(super) struct Detector {
     confirmed: Option<Release>,
-    /// Every version that it has been offered since it last confirmed one, and that one.
-    may_have: Vec<Release>,
-    /// The command that is running.
+    /// What `current` may lead to. It is one version, except at a start and after a swap that has not succeeded.
+    current: Holdings,
+    may_have: Holdings,
+    /// What it may have even if the running command succeeds.
+    despite_call: Holdings,
+    /// The command that is running, and when it is given up if it is `stop`.
     call: Option<DetectorCall>,
-    /// Set while some version in `may_have` is rolled back.
+    call_ends_at: Time,
+    /// Set while something in `may_have` is forbidden.
     deadline: Option<Deadline>,
     /// How the last `stop` ended, until a version is confirmed.
     stop: Option<Stop>,
@@ -53,47 +51,45 @@ pub(super) struct Detector {
     reverts_from: Option<Version>,
 }
 
-struct Deadline {
-    /// The version whose rollback set it.
-    release: Release,
-    since: Time,
-    /// When `stop` runs if the detector is idle, and when it breaks into another command.
-    stop_at: Time,
-    abort_at: Time,
-    failed_stops: u32,
-}
-
 impl Detector {
     /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
-    pub fn new(now: Time, ledger: &Ledger, may_have: Vec<Release>) -> Self {
-        let mut detector = Self { may_have, ..Self::default() };
+    pub fn new(now: Time, ledger: &Ledger, installed: &Installed, may_have: Vec<Release>) -> Self {
+        let may_have = Holdings::of(may_have);
+        let mut detector = Self { current: may_have.clone(), may_have, ..Self::default() };
         // A rolled-back version stays installed until the detector is rid of it. So if there is one, a revert was
         // cut short, and nobody knows how much of its time is left.
-        detector.notice_rollbacks(now, ledger);
+        detector.notice(now, ledger, installed);
         detector.stop_now(now);
         detector
     }
 
-    pub fn may_have(&self) -> &[Release] {
+    pub fn may_have(&self) -> &Holdings {
         &self.may_have
     }
 
-    pub fn confirmed(&self) -> Option<&Release> {
-        self.confirmed.as_ref()
+    pub fn current(&self) -> &Holdings {
+        &self.current
     }
 
-    /// Whether it has confirmed this version, and can have nothing that is rolled back.
+    /// What it has confirmed, unless it may have something forbidden in its place.
+    pub fn confirmed(&self) -> Option<&Release> {
+        self.confirmed.as_ref().filter(|&confirmed| {
+            !self.may_have.is_corrupt(confirmed) && self.may_have.forbidden().all(|it| it == confirmed)
+        })
+    }
+
+    /// Whether it has confirmed this version, and can have nothing that is forbidden.
     pub fn surely_runs(&self, release: &Release) -> bool {
         self.confirmed() == Some(release) && self.deadline.is_none()
     }
 
-    /// The rolled-back versions that it may have.
-    pub fn forbidden<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
-        self.may_have.iter().filter(|release| ledger.is_rolled_back(release))
-    }
-
     pub fn stop(&self) -> Option<Stop> {
-        self.stop
+        match (self.stop?, self.current.forbidden().next()) {
+            // `current` is about to be moved or removed.
+            (Stop::Confirmed, Some(_)) => None,
+            (Stop::Repeated, None) => Some(Stop::Confirmed),
+            (stop, _) => Some(stop),
+        }
     }
 
     /// From a rollback until a version is confirmed, even if the detector is stopped in between.
@@ -106,63 +102,104 @@ impl Detector {
         Some(release.version) <= self.reverts_from
     }
 
-    /// How much of a revert's time has gone, until the first `stop` has ended.
+    /// How long it has been known to have, perhaps, a forbidden model. `None` once a `stop` has ended.
     pub fn time_gone(&self, now: Time) -> Option<Duration> {
-        self.first_deadline().map(|deadline| now - deadline.since)
+        let first = self.deadline.as_ref().filter(|it| !it.is_repeat && it.failed_stops == 0);
+        first.map(|deadline| now - deadline.since)
+    }
+
+    /// Whether a forbidden model has yet to be replaced or stopped for the first time.
+    pub fn is_owed_a_stop(&self) -> bool {
+        self.deadline.as_ref().is_some_and(|deadline| !deadline.is_repeat)
+    }
+
+    /// Whether it has been rid of a forbidden model, and may take it again.
+    pub fn may_relapse(&self) -> bool {
+        self.deadline.as_ref().is_some_and(|deadline| deadline.is_repeat)
+    }
+
+    pub fn is_stop_due(&self, now: Time) -> bool {
+        self.deadline.as_ref().is_some_and(|deadline| now >= deadline.stop_at)
     }
 
     /// The next moment at which [`stop_if_due`](Self::stop_if_due) may have something to do.
     pub fn wake_at(&self, now: Time) -> Time {
-        let times = self.deadline.iter().flat_map(|deadline| [deadline.stop_at, deadline.abort_at]);
+        let times = self.deadline.iter().flat_map(|it| [it.stop_at, it.abort_at, self.call_ends_at]);
         times.filter(|&at| at > now).min().unwrap_or(Time::NEVER)
     }
 
-    /// Returns whether a revert has just begun.
-    pub fn notice_rollbacks(&mut self, now: Time, ledger: &Ledger) -> bool {
-        self.reverts_from = self.reverts_from.max(self.forbidden(ledger).map(|it| it.version).max());
-        let Some(release) = self.forbidden(ledger).last().filter(|_| self.deadline.is_none()).cloned() else {
+    /// Returns whether something that it may have has just been found to be forbidden.
+    pub fn notice(&mut self, now: Time, ledger: &Ledger, installed: &Installed) -> bool {
+        self.current.follow(ledger, installed);
+        self.despite_call.notice(ledger, installed);
+        if !self.may_have.notice(ledger, installed) {
             return false;
-        };
-        let (stop_at, abort_at) = (now + STOP_AFTER, now + STOP_AFTER + LAST_CHANCE);
-        self.deadline = Some(Deadline { release, since: now, stop_at, abort_at, failed_stops: 0 });
-        self.stop = None;
+        }
+        self.reverts_from = self.reverts_from.max(self.may_have.rolled_back().map(|it| it.version).max());
+        self.stop = self.stop.filter(|_| self.deadline.is_some());
+        self.deadline.get_or_insert(Deadline::new(now, false)).is_repeat = false;
         true
     }
 
-    /// There is no fallback left to wait for.
+    /// There is no fallback left to wait for. A `stop` that is only being repeated keeps its pace.
     pub fn stop_now(&mut self, now: Time) {
-        if let Some(deadline) = self.deadline.as_mut().filter(|deadline| deadline.failed_stops == 0) {
-            deadline.stop_at = deadline.stop_at.min(now);
-            deadline.abort_at = deadline.stop_at + LAST_CHANCE;
+        if let Some(deadline) = self.deadline.as_mut().filter(|it| !it.is_repeat || self.stop.is_none()) {
+            deadline.bring_forward(now);
         }
     }
 
-    /// `stop` breaks into another command only while it can keep the promise. Later, a slow `activate` is the best hope.
+    /// Nothing will be repeated after this, so the next time counts as the first.
+    pub fn prepare_to_end(&mut self, now: Time) {
+        self.deadline.iter_mut().for_each(|deadline| deadline.is_repeat = false);
+        if self.stop.is_some() {
+            self.stop_now(now);
+        }
+    }
+
     pub fn stop_if_due(&mut self, now: Time, out: &mut Outputs) {
-        if self.deadline.as_ref().is_some_and(|deadline| now >= deadline.abort_at) {
+        if now >= self.call_ends_at && self.call.as_ref().is_some_and(|call| call.hook == Hook::Stop) {
+            out.push(Output::AbortDetector);
+            self.handle_stopped(now, out, false);
+        }
+        let Some(deadline) = self.deadline.as_ref().filter(|deadline| now >= deadline.stop_at) else {
+            return;
+        };
+        let ends_at = now + deadline.stop_limit();
+        if now >= deadline.abort_at {
             self.abort(out);
         }
-        if let Some(deadline) = self.deadline.as_ref().filter(|deadline| now >= deadline.stop_at) {
-            self.call_if_idle(out, Hook::Stop, &deadline.release.clone());
+        if self.call.is_none() {
+            let release = self.may_have.forbidden().last().expect("a deadline has a cause").clone();
+            self.call_ends_at = ends_at;
+            self.call_if_idle(out, Hook::Stop, &release);
         }
     }
 
-    /// A detector that restarts by itself loads `current`, so a version is offered as soon as that may point at it.
+    /// Call before `current` may point at it.
     pub fn offer(&mut self, release: &Release) {
-        if !self.may_have.contains(release) {
-            self.may_have.push(release.clone());
-        }
+        [&mut self.current, &mut self.may_have, &mut self.despite_call]
+            .into_iter()
+            .for_each(|it| it.add(release));
+    }
+
+    pub fn handle_swapped(&mut self, release: &Release) {
+        self.current.retain(|other| other == release);
+    }
+
+    pub fn handle_unlinked(&mut self, release: &Release) {
+        self.current.retain(|other| other != release);
     }
 
     pub fn call_if_idle(&mut self, out: &mut Outputs, hook: Hook, release: &Release) {
         if self.call.is_some() {
             return;
         }
-        if hook.loads() {
-            self.offer(release);
-        }
         if hook != Hook::Check {
-            self.confirmed = None;
+            (self.confirmed, self.despite_call) = (None, self.current.clone());
+        }
+        if hook.loads() {
+            self.may_have.add(release);
+            self.despite_call.add(release);
         }
         let call = DetectorCall { hook, version: release.version, folder: version_folder(release) };
         out.push(Output::Detector(self.call.insert(call).clone()));
@@ -180,9 +217,9 @@ impl Detector {
         self.call = None;
     }
 
-    pub fn handle_loaded(&mut self, release: &Release) {
-        (self.confirmed, self.may_have) = (Some(release.clone()), vec![release.clone()]);
-        (self.call, self.deadline, self.stop, self.reverts_from) = (None, None, None, None);
+    pub fn handle_loaded(&mut self, now: Time, release: &Release) {
+        (self.confirmed, self.stop, self.reverts_from) = (Some(release.clone()), None, None);
+        self.start_afresh(now);
     }
 
     pub fn handle_stopped(&mut self, now: Time, out: &mut Outputs, ok: bool) {
@@ -190,21 +227,24 @@ impl Detector {
         else {
             panic!("`stop` answered, and nobody had called it");
         };
-        if ok {
-            out.event(Event::NothingToRun { version });
-            (self.may_have, self.deadline, self.stop) = (Vec::new(), None, Some(Stop::Confirmed));
-        } else {
+        if !ok {
             out.event(Event::StopFailed { version });
-            let mut times = RETRY_BY.into_iter().map(|after| deadline.since + after);
-            deadline.abort_at = times.find(|&at| at > now).unwrap_or(Time::NEVER);
-            deadline.stop_at =
-                deadline.abort_at.min(now + backoff(RETRY, deadline.failed_stops, LONGEST_RETRY));
-            deadline.failed_stops += 1;
+            deadline.note_failed_stop(now);
             self.stop = Some(Stop::Failed);
+            return;
         }
+        if matches!(self.stop, Some(Stop::Confirmed | Stop::Repeated)) {
+            self.stop = Some(Stop::Repeated);
+        } else {
+            out.event(Event::NothingToRun { version });
+            self.stop = Some(Stop::Confirmed);
+        }
+        self.start_afresh(now);
     }
 
-    fn first_deadline(&self) -> Option<&Deadline> {
-        self.deadline.as_ref().filter(|deadline| deadline.failed_stops == 0)
+    /// A command has rid it of all that it had when that command began.
+    fn start_afresh(&mut self, now: Time) {
+        (self.call, self.may_have) = (None, self.despite_call.clone());
+        self.deadline = self.may_have.forbidden().next().map(|_| Deadline::new(now, true));
     }
 }

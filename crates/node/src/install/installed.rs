@@ -37,6 +37,8 @@ pub(crate) struct Installed {
     waiting: Option<Release>,
     /// Removals that have not ended.
     removing: usize,
+    /// Marks that are not yet saved.
+    marking: usize,
 }
 
 #[derive(Default)]
@@ -45,13 +47,17 @@ struct Failed {
     after: Option<RetryOrder>,
     /// The detector was down at the time, so the version may be tried again.
     excused: bool,
+    /// The fault is known to be the version's. Only then is it saved, and told to shore.
+    blamed: bool,
 }
 
 struct Built {
     release: Release,
     loaded: bool,
     damaged: bool,
-    /// It would not load again in a revert. It stays a fallback, but the boat does not wait for it.
+    /// It is damaged, and this disk has had its try at a repair.
+    needs_help: bool,
+    /// The boat has fallen past it. It stays a fallback, but going back to it is a move forward.
     passed_over: bool,
     /// When a build last read or wrote all of it.
     made_at: Option<Time>,
@@ -59,7 +65,8 @@ struct Built {
 
 impl Built {
     fn new(release: &Release, made_at: Option<Time>) -> Self {
-        Self { release: release.clone(), loaded: false, damaged: false, passed_over: false, made_at }
+        let release = release.clone();
+        Self { release, loaded: false, damaged: false, needs_help: false, passed_over: false, made_at }
     }
 }
 
@@ -80,8 +87,13 @@ impl Installed {
         self.built.get(&key(release)).is_some_and(|built| built.damaged)
     }
 
-    /// Its last try failed. It may yet have another.
+    /// Its last try failed, and it is to blame. It may yet have another.
     pub fn has_failed(&self, release: &Release) -> bool {
+        self.failed.get(&release.id()).is_some_and(|failed| failed.blamed)
+    }
+
+    /// Its last try failed, whoever is to blame.
+    pub fn did_not_load(&self, release: &Release) -> bool {
         self.failed.contains_key(&release.id())
     }
 
@@ -90,11 +102,45 @@ impl Installed {
         self.failed.get(&release.id()).is_some_and(|failed| !failed.excused && failed.after >= order)
     }
 
-    pub fn give_up(&mut self, out: &mut Outputs, release: Release) {
-        let mark = self.orders.get(&release.id()).map_or(Mark::Failed, |&order| Mark::FailedAfter(order));
-        self.mark(&release, mark);
-        out.job(Job::Mark(release.clone(), mark));
+    /// It is not tried again in this run of the daemon, unless it is excused or there is an order.
+    pub fn give_up(&mut self, release: Release) {
+        let (after, blamed) = (self.orders.get(&release.id()).copied(), self.has_failed(&release));
+        self.failed.insert(release.id(), Failed { after, excused: false, blamed });
         self.latest_failure = Some(release);
+    }
+
+    /// Makes that last. A version that has loaded here is never to blame, and stays a fallback.
+    pub fn blame(&mut self, out: &mut Outputs, release: &Release) {
+        let has_loaded = self.has_loaded(release);
+        if let Some(failed) = self.failed.get_mut(&release.id()).filter(|_| !has_loaded) {
+            failed.blamed = true;
+            let mark = failed.after.map_or(Mark::Failed, Mark::FailedAfter);
+            self.save(out, release, mark);
+        }
+    }
+
+    /// Saves how many runs of the daemon will have ended while the detector had this version, if this one ends now.
+    pub fn save_tries(&mut self, out: &mut Outputs, release: &Release, is_trying: bool) {
+        let tries = self.times_tried(release).saturating_add(is_trying.into());
+        match self.built.get(&key(release)) {
+            Some(built) if built.passed_over => self.save(out, release, Mark::PassedOver(tries)),
+            Some(built) if built.loaded => {}
+            _ => self.save(out, release, Mark::Tried(tries)),
+        }
+    }
+
+    fn save(&mut self, out: &mut Outputs, release: &Release, mark: Mark) {
+        self.marking += 1;
+        out.job(Job::Mark(release.clone(), mark));
+    }
+
+    /// For any mark but `Loaded`, which is the activator's.
+    pub fn handle_marked(&mut self) {
+        self.marking -= 1;
+    }
+
+    pub fn is_marking(&self) -> bool {
+        self.marking > 0
     }
 
     pub fn take_latest_failure(&mut self) -> Option<Release> {
@@ -110,6 +156,13 @@ impl Installed {
         if let Some(order) = stage.retry_order().filter(|_| stage.includes(boat)) {
             let latest = self.orders.entry(stage.release).or_insert(order);
             *latest = order.max(*latest);
+        }
+    }
+
+    /// An order that has just come is to be carried out now, whatever put the version off.
+    pub fn forgive_tries(&mut self, stage: &Stage, boat: BoatId) {
+        if stage.retry_order().is_some() && stage.includes(boat) {
+            self.tried.remove(&stage.release);
         }
     }
 
@@ -202,30 +255,54 @@ impl Installed {
 
     pub fn add(&mut self, release: &Release, now: Time) {
         self.unfinished.retain(|other| other != release);
-        let loaded = self.has_loaded(release);
-        self.built.insert(key(release), Built { loaded, ..Built::new(release, Some(now)) });
+        let built = self.built.entry(key(release)).or_insert_with(|| Built::new(release, None));
+        (built.damaged, built.needs_help, built.made_at) = (false, false, Some(now));
     }
 
     pub fn mark(&mut self, release: &Release, mark: Mark) {
+        let failed = |after| Failed { after, excused: false, blamed: true };
         match mark {
-            Mark::Failed => _ = self.failed.insert(release.id(), Failed::default()),
-            Mark::FailedAfter(order) => {
-                _ = self.failed.insert(release.id(), Failed { after: Some(order), excused: false })
-            }
-            Mark::Tried(times) => _ = self.tried.insert(release.id(), times),
+            Mark::Failed => _ = self.failed.insert(release.id(), failed(None)),
+            Mark::FailedAfter(order) => _ = self.failed.insert(release.id(), failed(Some(order))),
+            Mark::Tried(times) | Mark::PassedOver(times) => _ = self.tried.insert(release.id(), times),
             // The detector works, so any version up to this one that it refused is worth falling back to again.
             Mark::Loaded => {
                 self.failed.remove(&release.id());
+                self.tried.remove(&release.id());
                 self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = false)
             }
         }
         if let Some(built) = self.built.get_mut(&key(release)) {
-            built.loaded = mark == Mark::Loaded;
+            (built.loaded, built.passed_over) = (mark.has_loaded(), matches!(mark, Mark::PassedOver(_)));
         }
     }
 
-    pub fn pass_over(&mut self, release: &Release) {
+    pub fn pass_over(&mut self, out: &mut Outputs, release: &Release) {
         self.built.entry(key(release)).and_modify(|built| built.passed_over = true);
+        self.save_tries(out, release, false);
+    }
+
+    /// The detector has loaded this version, so the boat has fallen past any newer one that is damaged.
+    pub fn pass_over_newer(&mut self, out: &mut Outputs, ledger: &Ledger, loaded: &Release) {
+        let newer = self.fallbacks(ledger).take_while(|built| built.release.version > loaded.version);
+        let newer: Vec<_> = newer.filter(|built| !built.passed_over).map(|it| it.release.clone()).collect();
+        newer.iter().for_each(|release| self.pass_over(out, release));
+    }
+
+    /// The newest version that the boat has fallen past, and may return to.
+    pub fn passed_over<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> Option<&'a Release> {
+        self.targets(ledger, boat).find(|release| self.has_loaded(release) && self.has(release))
+    }
+
+    /// Whether the version that would be the last-known-good is damaged, and this disk may yet repair it.
+    pub fn awaits_repair(&self, ledger: &Ledger) -> bool {
+        let mut hopeful = self.fallbacks(ledger).filter(|built| !built.passed_over && !built.needs_help);
+        hopeful.next().is_some_and(|built| built.damaged)
+    }
+
+    /// No build can be begun for it with what this disk has.
+    pub fn note_stalled(&mut self, release: &Release) {
+        self.built.entry(key(release)).and_modify(|built| built.needs_help = built.damaged);
     }
 
     pub fn found_damaged(&mut self, out: &mut Outputs, release: &Release) {

@@ -2,8 +2,10 @@
 
 mod activator;
 mod builder;
+mod deadline;
 mod detector;
 mod goals;
+mod holdings;
 mod installed;
 mod read_errors;
 mod relay_set;

@@ -24,7 +24,7 @@ use crate::{
     },
     ledger::Ledger,
     link::{Link, Signer},
-    output::{Hook, Notice, Output, Outputs},
+    output::{Answer, Hook, Notice, Output, Outputs},
     reports::{self, Reporter},
     retention::Retention,
     routing::Router,
@@ -117,7 +117,7 @@ impl Node {
             table.add(&mut out, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(link.now, &ledger, contents.detector_may_have),
+            activator: Activator::new(link.now, link.id, &ledger, &installed, contents.detector_may_have),
             gossip: Gossip::new(&mut link, &ledger),
             transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
             installed,
@@ -260,7 +260,8 @@ impl Node {
             },
             Done::Verify(release, result) => self.handle_verified(&release, result),
             Done::VerifyFactory(result) => self.handle_factory_verified(result),
-            Done::Swap(_, result) => activator.handle_swapped(link.now, out, result),
+            Done::Swap(_, result) => activator.handle_swapped(link.now, out, installed, result),
+            Done::Unlink(release, result) => activator.handle_unlinked(link.now, out, &release, result),
             Done::Mark(_, Mark::Loaded, result) => {
                 activator.handle_marked_loaded(link.now, out, installed, result)
             }
@@ -270,19 +271,28 @@ impl Node {
             }
             Done::RemoveDelta(release, result) => self.handle_removed(release, Part::Delta, result),
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
-            Done::Mark(_, Mark::Failed | Mark::FailedAfter(_) | Mark::Tried(_), result)
-            | Done::SaveCheckpoint(result)
-            | Done::Forget(result) => {
+            Done::Mark(.., result) => {
+                installed.handle_marked();
+                result.unwrap_or_else(|error| out.disk_error(&error));
+            }
+            Done::SaveCheckpoint(result) | Done::Forget(result) => {
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
         }
         self.review();
     }
 
-    /// A detector command has ended. With none configured, answer [`Hook::passes_unset`] at once.
-    pub fn handle_detector(&mut self, now: Time, hook: Hook, ok: bool) {
+    /// A detector command has ended. With none configured, give [`Answer::unset`] at once.
+    pub fn handle_detector(&mut self, now: Time, hook: Hook, answer: Answer) {
         self.link.now = now;
-        self.activator.handle_detector(self.link.now, &mut self.out, &mut self.installed, hook, ok);
+        self.activator.handle_detector(
+            self.link.now,
+            &mut self.out,
+            &self.ledger,
+            &mut self.installed,
+            hook,
+            answer,
+        );
         self.review();
     }
 
@@ -316,7 +326,21 @@ impl Node {
     /// It is too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {
         self.link.now = now;
-        self.activator.hold(self.link.now, &mut self.out, lease)
+        self.activator.hold(self.link.now, &mut self.out, &mut self.installed, lease)
+    }
+
+    /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
+    pub fn end(&mut self, now: Time) {
+        self.link.now = now;
+        self.activator.end(now);
+        self.review();
+    }
+
+    /// Whether no forbidden model is left running and nothing is left to save, or the time for that is up.
+    pub fn may_end(&self) -> bool {
+        let is_writing =
+            self.installed.is_marking() || self.installed.is_clearing() || !self.first_saves.is_empty();
+        self.activator.may_end(self.link.now, is_writing)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -354,7 +378,7 @@ impl Node {
         self.try_the_disk_again();
         self.tend_second();
         self.gossip.try_to_wake(&self.link);
-        self.activator.command(self.link.now, &mut self.out, &self.ledger);
+        self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.link.id == BoatId::SHORE && !self.submissions.is_idle();

@@ -82,8 +82,11 @@ impl Node {
             self.lapsed.extend(before);
             self.rekey();
             self.note_order(record);
+            if let Content::Stage(stage) = &record.content {
+                self.installed.forgive_tries(stage, self.link.id);
+            }
             self.gossip.learnt(&mut self.link, &self.ledger, record);
-            self.activator.command(self.link.now, &mut self.out, &self.ledger);
+            self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
             self.first_saves.push(record.clone());
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);

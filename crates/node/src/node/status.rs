@@ -14,6 +14,9 @@ pub struct Status {
     pub id: BoatId,
     /// What the detector has confirmed. `None` at shore, and on a boat whenever that is not known.
     pub running: Option<Version>,
+    /// What `current` leads to, once this run of the daemon has verified that, and while it is not forbidden.
+    #[serde(default)]
+    pub current: Option<Version>,
     /// Set from the end of the detector's `stop` until it confirms a version.
     pub stop: Option<Stop>,
     /// False after a start, until records have been compared with the neighbours.
@@ -76,7 +79,7 @@ impl Node {
                 rolled_back: self.ledger.is_rolled_back(release),
                 built: self.installed.has(release),
                 damaged: self.installed.is_damaged(release),
-                failed: self.installed.has_failed(release),
+                failed: self.installed.did_not_load(release),
             }
         };
         let counter = |(&(event, reason), &count): (&(&str, &str), &u64)| {
@@ -85,6 +88,7 @@ impl Node {
         Status {
             id: self.link.id,
             running: self.activator.running().map(|release| release.version),
+            current: self.activator.current().map(|release| release.version),
             stop: self.activator.stop(),
             awake: self.gossip.awake(),
             second_place_error: self.second.trouble.clone(),

@@ -24,7 +24,7 @@ pub(crate) fn state(
     let waiting = match () {
         () if running == Some(newest.version) => None,
         () if activator.stop() == Some(Stop::Confirmed) => Some(Waiting::Stopped),
-        () if activator.stop() == Some(Stop::Failed) => Some(Waiting::StopFailed),
+        () if activator.stop().is_some() => Some(Waiting::StopFailed),
         () if is_refused(newest) => Some(Waiting::LoadFailed),
         () if installed.is_damaged(newest) => Some(Waiting::Repairing),
         () if held_percent < 100 => Some(Waiting::Downloading),

@@ -195,6 +195,25 @@ impl Bench {
         next.is_some()
     }
 
+    /// Fails every job that is waiting to change `current`, as a read-only disk would.
+    pub fn fail_swaps(&mut self) {
+        let refused = || Err(JobError::Disk(std::io::ErrorKind::ReadOnlyFilesystem.into()));
+        for job in std::mem::take(&mut self.waiting) {
+            match job {
+                Job::Swap(release) => self.ended.push(Done::Swap(release, refused())),
+                Job::Unlink(release) => self.ended.push(Done::Unlink(release, refused())),
+                other => self.waiting.push(other),
+            }
+        }
+    }
+
+    /// What `driftnet recover` would choose.
+    pub fn recover(&self) -> Result<Version, JobError> {
+        let (store, contents) =
+            Store::open(Arc::new(RealDisk::new(self.folder.path())), Arc::new(Direct)).unwrap();
+        store.recover(&contents, || false).map(|release| release.version)
+    }
+
     pub fn report_jobs(&mut self) {
         for done in std::mem::take(&mut self.ended) {
             self.node.handle_done(self.now, done);
@@ -211,8 +230,12 @@ impl Bench {
     }
 
     pub fn answer(&mut self, ok: bool) {
+        self.answer_with(Answer::of(ok));
+    }
+
+    pub fn answer_with(&mut self, answer: Answer) {
         let call = self.call.take().expect("the detector is running a command");
-        self.node.handle_detector(self.now, call.hook, ok);
+        self.node.handle_detector(self.now, call.hook, answer);
         self.carry_out();
     }
 

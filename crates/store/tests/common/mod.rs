@@ -75,7 +75,10 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::SaveDelta(_, result) | Done::Build(_, result) => result,
         Done::Archive(result) | Done::Forget(result) | Done::SaveSecond(_, result) => result,
         Done::Verify(_, result) | Done::VerifyFactory(result) | Done::Scrub(_, result) => result.map(drop),
-        Done::Swap(_, result) | Done::RemoveVersion(_, result) | Done::RemoveDelta(_, result) => result,
+        Done::Swap(_, result)
+        | Done::Unlink(_, result)
+        | Done::RemoveVersion(_, result)
+        | Done::RemoveDelta(_, result) => result,
     }
 }
 

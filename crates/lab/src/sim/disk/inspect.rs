@@ -7,7 +7,7 @@ use std::{
 };
 
 use driftnet_release::{Hash, Index, Math, Part, Release};
-use driftnet_store::{Disk, Mark, ModelFiles, RECORDS, Store, chunk_file, version_folder};
+use driftnet_store::{Disk, ModelFiles, RECORDS, Store, chunk_file, version_folder};
 
 use super::MemoryDisk;
 use crate::model::MODEL_FILE;
@@ -57,7 +57,7 @@ impl MemoryDisk {
         let Ok((_, contents)) = Store::open(synced.clone(), self.math.clone()) else { return Vec::new() };
         let whole =
             |release: &Release| synced.model_hash(&version_folder(release)) == Some(release.model.index);
-        let loaded = contents.marks.into_iter().filter(|(_, mark)| *mark == Mark::Loaded);
+        let loaded = contents.marks.into_iter().filter(|(_, mark)| mark.has_loaded());
         let standing =
             loaded.map(|(release, _)| release).filter(|release| contents.trust.upholds_release(release));
         standing.filter(whole).collect()

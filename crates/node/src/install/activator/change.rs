@@ -7,8 +7,6 @@
 //!
 //! - The detector is only ever given a version that has just been verified and is not rolled back. `check` may take
 //!   minutes, so a version is verified again after it, and only then is the answer believed.
-//! - Only in a revert from a newer version does the boat fall past one that no longer loads. At any other time that would
-//!   be an unsigned step back, so it keeps trying.
 //! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
 //!
 //! `stop` is no step of a change. [`Detector`](super::Detector) runs it when a revert is late, whatever step the change
@@ -26,9 +24,6 @@ use crate::{
     output::{Event, Hook, Outputs},
 };
 
-/// Once the running version is rolled back, how long the loading of its successor may go on. On the slowest disk that
-/// keeps the promise, the revert needs the rest of its 30 seconds.
-const GRACE: Duration = seconds(3);
 /// How long to wait after the disk fails a verification.
 const VERIFY_AGAIN: Duration = seconds(1);
 
@@ -36,6 +31,7 @@ pub(super) struct Change {
     pub release: Release,
     pub forward: bool,
     pub step: Step,
+    pub began: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,9 +46,7 @@ pub(super) enum Step {
     Activate {
         swapped: bool,
     },
-    Mark {
-        swapped: bool,
-    },
+    Mark,
 }
 
 impl Step {
@@ -61,12 +55,12 @@ impl Step {
     }
 
     /// A swap or a mark that is queued will happen whatever is decided later.
-    fn can_be_abandoned(self) -> bool {
-        !matches!(self, Self::Swap | Self::Mark { .. })
+    pub fn can_be_abandoned(self) -> bool {
+        !matches!(self, Self::Swap | Self::Mark)
     }
 
     /// The detector's command for this step. The other steps are the disk's.
-    fn hook(self) -> Option<Hook> {
+    pub fn hook(self) -> Option<Hook> {
         match self {
             Self::Check => Some(Hook::Check),
             Self::Activate { swapped: true } => Some(Hook::Activate),
@@ -86,11 +80,11 @@ impl Activator {
         forward: bool,
         step: Step,
     ) {
-        self.go_on(now, out, Change { release: release.clone(), forward, step }, step);
+        self.go_on(now, out, Change { release: release.clone(), forward, step, began: now }, step);
     }
 
     /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
-    fn go_on(&mut self, now: Time, out: &mut Outputs, change: Change, step: Step) {
+    pub(super) fn go_on(&mut self, now: Time, out: &mut Outputs, change: Change, step: Step) {
         let release = change.release.clone();
         match step {
             Step::Verify | Step::VerifyAgain { .. } => {
@@ -109,21 +103,25 @@ impl Activator {
                 self.detector.offer(&release);
                 out.job(Job::Swap(release));
             }
-            Step::Mark { .. } => out.job(Job::Mark(release, Mark::Loaded)),
+            Step::Mark => out.job(Job::Mark(release, Mark::Loaded)),
             Step::Check | Step::Activate { .. } => {}
         }
         self.change = Some(Change { step, ..change });
     }
 
     /// Starts and aborts the detector's commands. It needs nothing of the disk, so call it whatever that is doing.
-    pub fn command(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger) {
-        if self.detector.notice_rollbacks(now, ledger) {
+    pub fn command(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &mut Installed) {
+        if self.detector.notice(now, ledger, installed) {
             self.waits.fall_back_at = now;
         }
-        let unwanted =
-            |change: &Change| change.step.can_be_abandoned() && self.gives_way(now, ledger, change);
+        if self.detector.is_owed_a_stop() {
+            self.owed_at = now;
+        }
+        let unwanted = |change: &Change| {
+            change.step.can_be_abandoned() && self.gives_way(now, ledger, installed, change)
+        };
         if self.change.as_ref().is_some_and(unwanted) {
-            self.abandon(out);
+            self.abandon(out, installed);
         }
         self.detector.stop_if_due(now, out);
         // A command that `stop` broke into, or came before, has its turn afterwards.
@@ -134,16 +132,35 @@ impl Activator {
         }
     }
 
-    /// Whether a rollback has made the change wrong, or the change stands in a revert's way.
-    fn gives_way(&self, now: Time, ledger: &Ledger, change: &Change) -> bool {
-        let grace = if matches!(change.step, Step::Activate { .. }) { GRACE } else { Duration::ZERO };
-        ledger.is_rolled_back(&change.release)
-            || change.forward && self.detector.time_gone(now).is_some_and(|gone| gone >= grace)
+    /// Whether the change has become wrong, or stands in the way of getting a forbidden model off.
+    fn gives_way(&self, now: Time, ledger: &Ledger, installed: &Installed, change: &Change) -> bool {
+        let is_loading = matches!(change.step, Step::Activate { .. });
+        if ledger.is_rolled_back(&change.release) || is_loading && installed.is_damaged(&change.release) {
+            return true;
+        }
+        let is_in_the_way = if is_loading {
+            self.ending.is_some()
+                || self.detector.time_gone(now).is_some_and(|gone| gone >= self.waits.grace())
+        } else {
+            !self.may_move_forward(now, ledger, installed)
+        };
+        // A rotation of keys can void a stage.
+        change.forward && (is_in_the_way || !ledger.allows(&change.release, self.boat))
     }
 
-    pub(super) fn abandon(&mut self, out: &mut Outputs) {
+    pub(super) fn abandon(&mut self, out: &mut Outputs, installed: &mut Installed) {
         self.detector.abort(out);
-        self.change = None;
+        if let Some(change) = self.change.take() {
+            self.take_back_try(out, installed, &change);
+        }
+    }
+
+    /// A try that the daemon has outlived was no crash.
+    fn take_back_try(&self, out: &mut Outputs, installed: &mut Installed, change: &Change) {
+        // A revert needs the disk.
+        if change.forward && !self.detector.is_reverting() {
+            installed.save_tries(out, &change.release, false);
+        }
     }
 
     pub(super) fn verify_again_if_due(&mut self, now: Time, out: &mut Outputs) {
@@ -187,7 +204,9 @@ impl Activator {
         }
         match change.step {
             Step::VerifyAgain { passed: false } => self.refuse(now, out, installed, change, Hook::Check),
-            _ if self.gives_way(now, ledger, &change) => {}
+            _ if self.gives_way(now, ledger, installed, &change) => {
+                self.take_back_try(out, installed, &change)
+            }
             Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
             _ => self.go_on(now, out, change, Step::Swap),
         }
@@ -196,77 +215,37 @@ impl Activator {
     fn handle_damaged(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: Change) {
         if let Step::VerifyAgain { .. } = change.step {
             if self.relapses.note_damaged_after_check(&change.release) {
-                self.refuse(now, out, installed, change, Hook::Check);
+                return self.refuse(now, out, installed, change, Hook::Check);
             }
         } else if change.release.version == Version::FACTORY && self.detector.time_gone(now).is_some() {
             self.detector.stop_now(now);
             self.waits.fall_back_at = self.waits.after_failure(now);
         }
+        self.take_back_try(out, installed, &change);
     }
 
-    pub fn handle_swapped(&mut self, now: Time, out: &mut Outputs, result: Result<(), JobError>) {
+    pub fn handle_swapped(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        result: Result<(), JobError>,
+    ) {
         let change = self.change.take().expect("a swap is never abandoned");
         let swapped = result.inspect_err(|error| out.disk_error(error)).is_ok();
+        if swapped {
+            self.detector.handle_swapped(&change.release);
+            self.swapped = Some(change.release.clone());
+        }
         let is_loaded = self.standing != Standing::Unloaded && self.detector.surely_runs(&change.release);
         match (swapped, is_loaded) {
-            (false, _) if change.forward => self.waits.advance_at = self.waits.after_failure(now),
+            (false, _) if change.forward => {
+                self.waits.advance_at = self.waits.after_failure(now);
+                self.take_back_try(out, installed, &change);
+            }
             (false, true) => self.waits.fall_back_at = self.waits.after_failure(now),
-            (true, true) => self.go_on(now, out, change, Step::Mark { swapped }),
+            (true, true) => self.go_on(now, out, change, Step::Mark),
             (_, false) => self.go_on(now, out, change, Step::Activate { swapped }),
-        }
-    }
-
-    pub fn handle_detector(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        hook: Hook,
-        ok: bool,
-    ) {
-        if hook == Hook::Stop {
-            return self.detector.handle_stopped(now, out, ok);
-        }
-        let Some(change) = self.change.take_if(|change| change.step.hook() == Some(hook)) else { return };
-        match change.step {
-            Step::Activate { swapped } if ok => {
-                self.detector.handle_loaded(&change.release);
-                (self.refuses, self.waits.failures) = (None, 0);
-                self.go_on(now, out, change, Step::Mark { swapped });
-            }
-            Step::Activate { .. } => {
-                self.detector.handle_ended();
-                self.refuse(now, out, installed, change, hook);
-            }
-            _ => {
-                self.detector.handle_ended();
-                self.go_on(now, out, change, Step::VerifyAgain { passed: ok });
-            }
-        }
-    }
-
-    /// The next [`poll`](Self::poll) goes back to the last-known-good.
-    fn refuse(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        change: Change,
-        hook: Hook,
-    ) {
-        let Change { release, forward, .. } = change;
-        out.event(Event::LoadFailed { version: release.version, hook });
-        if forward && self.refuses.is_some() {
-            self.waits.advance_at = self.waits.after_failure(now);
-        } else if forward {
-            installed.give_up(out, release);
-        } else if self.detector.has_fallen_back_to(&release) && release.version != Version::FACTORY {
-            self.refuses = Some(release.version);
-            installed.pass_over(&release);
-        } else {
-            self.refuses = Some(release.version);
-            self.detector.stop_now(now);
-            self.finish(now, out, release, Standing::Unloaded);
         }
     }
 
@@ -281,14 +260,13 @@ impl Activator {
         // Stepping back because the disk failed would break promise 4, so the detector keeps what it loaded.
         installed.mark(&change.release, Mark::Loaded);
         let standing = match result.inspect_err(|error| out.disk_error(error)) {
-            _ if change.step == (Step::Mark { swapped: false }) => Standing::Unswapped,
             Err(_) => Standing::Unmarked,
             Ok(()) => Standing::Settled,
         };
         self.finish(now, out, change.release, standing);
     }
 
-    fn finish(&mut self, now: Time, out: &mut Outputs, release: Release, standing: Standing) {
+    pub(super) fn finish(&mut self, now: Time, out: &mut Outputs, release: Release, standing: Standing) {
         if standing == Standing::Settled {
             out.event(Event::Activated { version: release.version });
             self.relapses.note_loaded(now);

@@ -1,19 +1,23 @@
 //! Decides what the detector runs, one change at a time.
 //!
 //! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
+//! - A damaged version is left for an older one only once this disk has failed to repair it.
 //! - A hold stops it moving forward, and nothing else.
 //!
-//! This file chooses the next change, `waits` and `relapses` say when that may begin, and `change` carries it through.
+//! This file chooses the next change, `waits` and `relapses` say when that may begin, `change` carries it through,
+//! and `answers` says what follows from each of the detector's commands.
 
+mod answers;
 mod change;
+mod ending;
 mod relapses;
 mod waits;
 
 use std::{collections::VecDeque, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{Release, ReleaseId, Version};
-use driftnet_store::{Job, Mark};
+use driftnet_release::{BoatId, Release, ReleaseId, Version};
+use driftnet_store::{Job, JobError};
 
 pub(crate) use self::waits::SUSPICIOUS_TRIES;
 use self::{
@@ -24,31 +28,42 @@ use self::{
 use super::{Installed, Stop, detector::Detector};
 use crate::{ledger::Ledger, output::Outputs};
 
+/// How long to wait after the disk would not remove `current`.
+const UNLINK_AGAIN: Duration = seconds(20);
 /// A build verifies every block, so a version that has not had to wait since goes straight to `check`.
 const FRESH: Duration = seconds(1);
 
-#[derive(Default)]
 pub(crate) struct Activator {
+    boat: BoatId,
     detector: Detector,
     /// The version that the last change ended on. The detector may have refused it.
     chosen: Option<Release>,
     standing: Standing,
     change: Option<Change>,
+    /// The version of the last swap that succeeded.
+    swapped: Option<Release>,
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
     verify_again_at: Time,
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Such a detector is
     /// broken, so its refusal of a new version does not count against that version.
     refuses: Option<Version>,
+    /// A revert has fallen past some version. It is not over until that has had its one more try.
+    owes_a_try: bool,
+    /// When `current` may next be removed, if it is forbidden. Never, while that is under way.
+    unlink_at: Time,
+    /// Since when the daemon has been waiting to end.
+    ending: Option<Time>,
+    /// When the detector was last seen to be owed a `stop`.
+    owed_at: Time,
     relapses: Relapses,
     waits: Waits,
 }
 
 /// How far `chosen` has taken hold, from the least to the most.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     /// The detector must load it.
-    #[default]
     Unloaded,
     /// The detector has it, but `current` may point at another.
     Unswapped,
@@ -58,13 +73,41 @@ enum Standing {
 }
 
 impl Activator {
-    pub fn new(now: Time, ledger: &Ledger, may_have: Vec<Release>) -> Self {
-        Self { detector: Detector::new(now, ledger, may_have), waits: Waits::new(now), ..Self::default() }
+    pub fn new(
+        now: Time,
+        boat: BoatId,
+        ledger: &Ledger,
+        installed: &Installed,
+        may_have: Vec<Release>,
+    ) -> Self {
+        Self {
+            boat,
+            detector: Detector::new(now, ledger, installed, may_have),
+            chosen: None,
+            standing: Standing::Unloaded,
+            change: None,
+            swapped: None,
+            verifying: VecDeque::new(),
+            verify_again_at: now,
+            refuses: None,
+            owes_a_try: false,
+            unlink_at: now,
+            ending: None,
+            owed_at: now,
+            relapses: Relapses::default(),
+            waits: Waits::new(now),
+        }
     }
 
     /// What the detector has confirmed, from the end of the change that brought it.
     pub fn running(&self) -> Option<&Release> {
         self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
+    }
+
+    /// What `current` leads to, if this run of the daemon verified it and put it there, and it is not forbidden.
+    pub fn current(&self) -> Option<&Release> {
+        let current = self.detector.current();
+        self.swapped.as_ref().filter(|&it| current.all().eq([it]) && current.forbidden().next().is_none())
     }
 
     pub fn stop(&self) -> Option<Stop> {
@@ -84,13 +127,13 @@ impl Activator {
     /// how the next run of the daemon would know that it is not.
     pub fn in_use<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
         let chosen = self.chosen.iter().filter(|chosen| !ledger.is_rolled_back(chosen));
-        chosen.chain(self.detector.forbidden(ledger))
+        chosen.chain(self.detector.may_have().rolled_back())
     }
 
     /// The versions that the detector may have, though they never loaded. They should stay installed while there is
     /// room, in case one is rolled back after a restart.
     pub fn unconfirmed<'a>(&'a self, installed: &'a Installed) -> impl Iterator<Item = Release> {
-        self.detector.may_have().iter().rev().filter(|release| !installed.has_loaded(release)).cloned()
+        self.detector.may_have().all().rev().filter(|release| !installed.has_loaded(release)).cloned()
     }
 
     /// Whether a fallback is on its way to replace a version that is rolled back.
@@ -123,12 +166,19 @@ impl Activator {
     }
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course.
-    pub fn hold(&mut self, now: Time, out: &mut Outputs, lease: Duration) -> Result<(), Version> {
-        if let Some(change) = self.change.as_ref().filter(|change| change.forward && !lease.is_zero()) {
+    pub fn hold(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        lease: Duration,
+    ) -> Result<(), Version> {
+        let is_held = |change: &&Change| change.forward && !lease.is_zero();
+        if let Some(change) = self.change.as_ref().filter(is_held) {
             if !change.step.verifies() && change.step != Step::Check {
                 return Err(change.release.version);
             }
-            self.abandon(out);
+            self.abandon(out, installed);
         }
         self.waits.held_until = now + lease;
         Ok(())
@@ -146,67 +196,120 @@ impl Activator {
         in_doubt: bool,
     ) {
         self.verify_again_if_due(now, out);
-        if self.change.is_some() {
+        if self.change.is_some() || self.ending.is_some() && !self.detector.is_owed_a_stop() {
             return;
         }
         if let Some(chosen) = self.chosen.as_ref().filter(|chosen| installed.is_damaged(chosen)) {
             self.relapses.note_damaged_while_running(now, chosen);
         }
-        // If a damaged version has nothing to fall back to, the detector must at least load it again once it is
-        // repaired.
-        let is_sure = |chosen| self.detector.surely_runs(chosen) && !installed.is_damaged(chosen);
-        if !self.chosen.as_ref().is_some_and(is_sure) {
+        if !self.chosen.as_ref().is_some_and(|chosen| self.detector.surely_runs(chosen)) {
             self.standing = Standing::Unloaded;
         }
-        let is_urgent = self.detector.time_gone(now).is_some();
-        // The return to a repaired version waits only while the detector has a sound one in its place.
-        let is_held = |good: &Release| {
-            now < self.waits.held_until
-                && self.chosen.as_ref().is_some_and(|chosen| chosen.version < good.version)
-        };
-        let must_wait = |good| {
-            self.standing == Standing::Settled && (is_held(good) || self.relapses.must_wait(now, good))
-        };
+        // A revert has no time to wait for a build.
+        if self.detector.is_reverting() || !installed.awaits_repair(ledger) {
+            self.fall_back(now, out, ledger, installed);
+        }
+        // While a fallback waits to be tried again, the detector may as well be offered the new version.
+        if self.change.is_none() && self.may_move_forward(now, ledger, installed) {
+            let target = self.target(now, ledger, installed, next);
+            self.advance(now, out, installed, target, in_doubt);
+        }
+        self.unlink_if_due(now, out);
+        self.command(now, out, ledger, installed);
+    }
+
+    fn fall_back(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &Installed) {
+        let is_due = now >= self.waits.fall_back_at;
         match installed.last_known_good(ledger) {
-            Some(good) if must_wait(good) => self.advance(now, out, installed, next, in_doubt),
             Some(good) if self.chosen.as_ref() != Some(good) => {
                 self.begin(now, out, good, false, Step::Verify)
             }
-            Some(good) if self.standing != Standing::Settled && now >= self.waits.fall_back_at => {
-                let marks = self.standing == Standing::Unmarked;
-                let step = if marks { Step::Mark { swapped: true } } else { Step::Verify };
+            Some(good) if self.standing != Standing::Settled && is_due => {
+                let step = if self.standing == Standing::Unmarked { Step::Mark } else { Step::Verify };
                 self.begin(now, out, good, false, step);
             }
             // Verifying the factory version may repair it, long before a build would have its turn.
-            None if is_urgent && now >= self.waits.fall_back_at => {
+            None if self.detector.time_gone(now).is_some() && is_due => {
                 self.begin(now, out, ledger.trust().factory(), false, Step::Verify);
             }
-            // While a fallback waits to be tried again, the detector may as well be offered the new version.
-            _ if !is_urgent => self.advance(now, out, installed, next, in_doubt),
             _ => {}
         }
-        self.command(now, out, ledger);
+    }
+
+    /// Not while there is a quicker way to get a forbidden model off, since a `check` may take minutes.
+    fn may_move_forward(&self, now: Time, ledger: &Ledger, installed: &Installed) -> bool {
+        let is_fallback_due = self.detector.is_owed_a_stop()
+            && now >= self.waits.fall_back_at
+            && installed.last_known_good(ledger).is_some();
+        let is_urgent = self.detector.time_gone(now).is_some() || self.detector.is_stop_due(now);
+        self.ending.is_none() && !is_urgent && !is_fallback_due
+    }
+
+    /// A hold does not keep a boat from a version that it ran before, if that ends a revert or it has no model at all.
+    fn target<'a>(
+        &mut self,
+        now: Time,
+        ledger: &'a Ledger,
+        installed: &Installed,
+        next: Option<&'a Release>,
+    ) -> Option<&'a Release> {
+        let passed_over = installed.passed_over(ledger, self.boat);
+        self.owes_a_try &= passed_over.is_some() || self.detector.is_reverting();
+        let has_no_model = self.stop().is_some();
+        let next = next.filter(|next| has_no_model || !self.relapses.must_wait(now, next));
+        next.filter(|_| now >= self.waits.held_until)
+            .or(passed_over.filter(|_| self.owes_a_try || has_no_model))
     }
 
     fn advance(
         &mut self,
         now: Time,
         out: &mut Outputs,
-        installed: &Installed,
+        installed: &mut Installed,
         target: Option<&Release>,
         in_doubt: bool,
     ) {
-        let Some(target) = target.filter(|_| now >= self.waits.held_until) else {
+        let Some(target) = target else {
             self.waits.ready_since = None;
             return;
         };
-        let tries = installed.times_tried(target);
-        if self.waits.may_advance(now, tries, in_doubt) {
-            if !installed.has_loaded(target) {
-                out.job(Job::Mark(target.clone(), Mark::Tried(tries.saturating_add(1))));
-            }
+        if self.waits.may_advance(now, installed.times_tried(target), in_doubt) {
+            installed.save_tries(out, target, true);
             let fresh = installed.made_at(target).is_some_and(|at| now - at < FRESH);
             self.begin(now, out, target, true, if fresh { Step::Check } else { Step::Verify });
+        }
+    }
+
+    /// With no model to point `current` at, it is better gone than left for a detector that restarts.
+    fn unlink_if_due(&mut self, now: Time, out: &mut Outputs) {
+        if self.change.is_none()
+            && self.detector.may_relapse()
+            && now >= self.unlink_at
+            && let Some(release) = self.detector.current().forbidden().next()
+        {
+            self.unlink_at = Time::NEVER;
+            out.job(Job::Unlink(release.clone()));
+        }
+    }
+
+    pub fn handle_unlinked(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        release: &Release,
+        result: Result<(), JobError>,
+    ) {
+        self.unlink_at = now;
+        match result {
+            // A swap that is queued behind it may lead there again.
+            Ok(())
+                if self.change.as_ref().is_some_and(|it| it.step == Step::Swap && it.release == *release) => {
+            }
+            Ok(()) => self.detector.handle_unlinked(release),
+            Err(error) => {
+                out.disk_error(&error);
+                self.unlink_at = now + UNLINK_AGAIN;
+            }
         }
     }
 }

@@ -1,8 +1,8 @@
 //! A version that is found damaged again and again may be damaged by the detector's own commands.
 //!
 //! - If that is after its `check`, the version has failed.
-//! - If it is soon after it loads, the boat would fall back, repair it and return once in every round of the scrub. So
-//!   the return is put off. The version is never given up: the cause may as well be a bad disk.
+//! - If it is soon after it loads, and only neighbours can repair it, the boat would fall back, fetch blocks and return
+//!   once in every round of the scrub. So the return is put off. The version is never given up: the cause may as well be a bad disk.
 
 use std::time::Duration;
 

@@ -16,6 +16,12 @@ const LONGEST_RETRY: Duration = seconds(120);
 pub(crate) const SUSPICIOUS_TRIES: u8 = 3;
 const PUT_OFF: Duration = seconds(30);
 const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
+/// A little short of the promised 30 seconds.
+const FALL_BACK_BY: Duration = seconds(27);
+/// The least is what the slowest disk that keeps the promise can spare. The most leaves room for a disk that is slower
+/// than it was, as when the model has left the page cache.
+const LEAST_GRACE: Duration = seconds(3);
+const MOST_GRACE: Duration = seconds(15);
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -28,6 +34,10 @@ pub(super) struct Waits {
     pub ready_since: Option<Time>,
     /// Tries that have failed since the detector last loaded a version.
     pub failures: u32,
+    /// Moves forward in a row whose command did not run.
+    pub unanswered: u32,
+    /// How long the last fallback took, from its verification until it had loaded.
+    pub fallback_takes: Duration,
 }
 
 impl Waits {
@@ -39,6 +49,18 @@ impl Waits {
     pub fn after_failure(&mut self, now: Time) -> Time {
         self.failures += 1;
         now + backoff(RETRY, self.failures - 1, LONGEST_RETRY)
+    }
+
+    /// A command of a move forward did not run.
+    pub fn note_unanswered(&mut self, now: Time) {
+        self.advance_at = now + backoff(RETRY, self.unanswered, LONGEST_RETRY);
+        self.unanswered += 1;
+    }
+
+    /// Once the running version is forbidden, how long the loading of its successor may go on. It is the time that a
+    /// fallback can spare, since breaking in is a step back if the successor has loaded and is slow to say so.
+    pub fn grace(&self) -> Duration {
+        FALL_BACK_BY.saturating_sub(self.fallback_takes).clamp(LEAST_GRACE, MOST_GRACE)
     }
 
     /// Call while a version is ready and no hold is on. `tries` runs of the daemon have ended as they loaded it.

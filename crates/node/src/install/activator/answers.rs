@@ -1,0 +1,123 @@
+//! What follows from each answer of the detector's.
+//!
+//! - A command that did not run, or failed as the daemon was ending, says nothing of its version.
+//! - A failed `check` is the version's fault. Whose a failed `activate` is, [`Retries`](crate::install::Retries) decides.
+//! - Only in a revert from a newer version does the boat fall past one that no longer loads. At any other time that would
+//!   be an unsigned step back, so it keeps trying.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::Version;
+
+use super::{Activator, Change, Installed, Standing, Step};
+use crate::{
+    ledger::Ledger,
+    output::{Answer, Event, Hook, Outputs},
+};
+
+/// While `current` leads to a forbidden model, the fallback is loaded this often. Its next load then begins before
+/// `stop` is due, on any disk that verifies it in time.
+const RELOAD_EVERY: Duration = seconds(15);
+/// How long a revert waits after its `activate` did not run.
+const CALL_AGAIN: Duration = seconds(1);
+
+impl Activator {
+    pub fn handle_detector(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        installed: &mut Installed,
+        hook: Hook,
+        answer: Answer,
+    ) {
+        let ok = answer == Answer::Passed;
+        if hook == Hook::Stop {
+            return self.detector.handle_stopped(now, out, ok);
+        }
+        let Some(change) = self.change.take_if(|change| change.step.hook() == Some(hook)) else { return };
+        self.detector.handle_ended();
+        match change.step {
+            _ if answer == Answer::DidNotRun => self.put_off(now, out, installed, change),
+            _ if !ok && self.ending.is_some() => {
+                self.detector.stop_now(now);
+                self.put_off(now, out, installed, change);
+            }
+            Step::Activate { .. } if ok => self.accept(now, out, ledger, installed, change),
+            Step::Activate { .. } => self.refuse(now, out, installed, change, hook),
+            _ => self.go_on(now, out, change, Step::VerifyAgain { passed: ok }),
+        }
+    }
+
+    fn accept(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        installed: &mut Installed,
+        change: Change,
+    ) {
+        self.owes_a_try = self.detector.is_reverting() || self.owes_a_try && !change.forward;
+        self.detector.handle_loaded(now, &change.release);
+        (self.refuses, self.waits.failures) = (None, 0);
+        if change.forward {
+            self.waits.unanswered = 0;
+        } else {
+            self.waits.fallback_takes = now - change.began;
+            installed.pass_over_newer(out, ledger, &change.release);
+        }
+        if change.step == (Step::Activate { swapped: true }) {
+            return self.go_on(now, out, change, Step::Mark);
+        }
+        self.finish(now, out, change.release, Standing::Unswapped);
+        if self.detector.may_relapse() {
+            self.waits.fall_back_at = change.began + RELOAD_EVERY;
+        }
+    }
+
+    fn put_off(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: Change) {
+        if change.forward {
+            installed.save_tries(out, &change.release, false);
+            return self.waits.note_unanswered(now);
+        }
+        self.finish(now, out, change.release, Standing::Unloaded);
+        if change.step == (Step::Activate { swapped: false }) {
+            // Most likely there is no such command.
+            self.detector.stop_now(now);
+        } else if self.detector.time_gone(now).is_some() && self.ending.is_none() {
+            (self.waits.fall_back_at, self.waits.failures) = (now + CALL_AGAIN, 0);
+        }
+    }
+
+    /// The next [`poll`](Self::poll) goes back to the last-known-good.
+    pub(super) fn refuse(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        change: Change,
+        hook: Hook,
+    ) {
+        let Change { release, forward, .. } = change;
+        out.event(Event::LoadFailed { version: release.version, hook });
+        if forward && self.refuses.is_some() {
+            installed.save_tries(out, &release, false);
+            self.waits.advance_at = self.waits.after_failure(now);
+        } else if forward {
+            installed.give_up(release.clone());
+            if hook == Hook::Check && !installed.has_loaded(&release) {
+                installed.blame(out, &release);
+            } else {
+                installed.save_tries(out, &release, false);
+            }
+        } else if self.detector.has_fallen_back_to(&release) && release.version != Version::FACTORY {
+            self.refuses = Some(release.version);
+            installed.pass_over(out, &release);
+        } else {
+            self.refuses = Some(release.version);
+            self.detector.stop_now(now);
+            self.finish(now, out, release, Standing::Unloaded);
+        }
+    }
+}

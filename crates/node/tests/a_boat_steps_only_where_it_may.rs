@@ -1,0 +1,109 @@
+//! Forward only under a stage and no hold, back only for a rollback, and after a restart to where it was.
+
+mod aboard;
+mod bench;
+mod office;
+
+use std::time::Duration;
+
+use aboard::{Aboard, obeys};
+use driftnet_node::{Answer, Hook};
+use driftnet_release::{Part, Version};
+use office::Office;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+fn hangs_on(hung: (Hook, u32)) -> impl Fn(Hook, u32) -> Option<Answer> + Copy {
+    move |hook, version| ((hook, version) != hung).then_some(Answer::Passed)
+}
+
+#[test]
+fn not_to_a_version_whose_stage_a_rotation_has_voided_meanwhile() {
+    for hook in [Hook::Check, Hook::Activate] {
+        let (mut boat, mut office) = (Aboard::on(1), Office::new());
+        boat.versions[1] = office.publish(2);
+        boat.deliver(2);
+        boat.pass_until(hangs_on((hook, 2)), |boat| boat.is_calling(hook, 2));
+        boat.bench.hear(&office.rotate());
+        boat.pass(60, obeys);
+        assert!(boat.says() == Some(1) && !boat.loads().contains(&2), "{:?}", boat.calls);
+    }
+}
+
+#[test]
+fn a_restart_begins_with_the_version_that_it_had_fallen_to() {
+    let refuses_second = |hook, version| Some(Answer::of((hook, version) != (Hook::Activate, 2)));
+    let mut boat = Aboard::on(3);
+    boat.roll_back(3);
+    let checks_for_ever = |hook, version| refuses_second(hook, version).filter(|_| hook != Hook::Check);
+    boat.pass_until(checks_for_ever, |boat| boat.is_calling(Hook::Check, 2));
+    assert_eq!(boat.bench.recover().unwrap(), Version::FACTORY);
+    boat = boat.restart();
+    boat.has = None;
+    boat.pass(60, refuses_second);
+    assert!(boat.has == Some(1) && boat.says() == Some(1));
+
+    // It has run here, so it is still a fallback.
+    boat = boat.restart();
+    boat.pass(60, obeys);
+    assert!(boat.says() == Some(2) && boat.refused.is_empty());
+}
+
+#[test]
+fn a_hold_does_not_keep_it_below_the_version_that_a_revert_fell_past() {
+    let (mut boat, mut is_first) = (Aboard::on(3), true);
+    boat.bench.node.hold(boat.bench.now, HOUR).unwrap();
+    boat.deliver(4);
+    boat.roll_back(3);
+    boat.pass(30, |_, _| Some(Answer::of(!std::mem::take(&mut is_first))));
+    assert_eq!((boat.loads(), boat.says()), (vec![2, 1, 2], Some(2)));
+}
+
+/// It has stepped back from version 2, whose blocks have just come.
+fn repaired_by_air(hold: Duration) -> Aboard {
+    let mut boat = Aboard::on(2);
+    boat.bench.node.hold(boat.bench.now, hold).unwrap();
+    boat.ruin(2);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+    boat.bench.hear_part(&boat.version(2), Part::Model);
+    boat
+}
+
+#[test]
+fn a_hold_keeps_it_from_a_repaired_version_across_a_restart() {
+    let mut boat = repaired_by_air(HOUR);
+    boat.pass(30, obeys);
+    boat = boat.restart();
+    boat.bench.node.hold(boat.bench.now, HOUR).unwrap();
+    boat.pass(3590, obeys);
+    assert_eq!(boat.says(), Some(1));
+    boat.pass(20, obeys);
+    assert_eq!(boat.says(), Some(2));
+}
+
+#[test]
+fn a_hold_is_refused_while_the_repaired_version_loads() {
+    let mut boat = repaired_by_air(Duration::ZERO);
+    boat.pass_until(hangs_on((Hook::Activate, 2)), |boat| boat.is_calling(Hook::Activate, 2));
+    assert_eq!(boat.bench.node.hold(boat.bench.now, HOUR), Err(Version(2)));
+}
+
+#[test]
+fn the_rollback_of_an_older_version_lets_a_newer_one_finish_loading() {
+    let (mut boat, is_slow) = (Aboard::on(2), hangs_on((Hook::Activate, 3)));
+    boat.deliver(3);
+    boat.pass_until(is_slow, |boat| boat.is_calling(Hook::Activate, 3));
+    boat.roll_back(2);
+    boat.pass(12, is_slow);
+    boat.pass(5, obeys);
+    assert_eq!((boat.loads(), boat.says()), (vec![3], Some(3)));
+}
+
+#[test]
+fn but_not_for_so_long_that_the_revert_is_late() {
+    let (mut boat, hangs) = (Aboard::on(2), hangs_on((Hook::Activate, 3)));
+    boat.deliver(3);
+    boat.pass_until(hangs, |boat| boat.is_calling(Hook::Activate, 3));
+    boat.roll_back(2);
+    assert!(boat.pass_until(hangs, |boat| boat.has == Some(1)) <= 17);
+}

@@ -1,0 +1,149 @@
+//! A model is forbidden if it is rolled back or corrupt, and the detector may have whatever `current` leads to.
+
+mod aboard;
+mod bench;
+
+use aboard::{Aboard, CORRUPT, obeys};
+use driftnet_node::{Answer, Event, Hook, Stop};
+use driftnet_release::{Part, Version};
+use driftnet_store::CURRENT;
+
+fn loads_only_current(hook: Hook, _: u32) -> Option<Answer> {
+    Some(if hook == Hook::ActivateFolder { Answer::unset(hook) } else { Answer::Passed })
+}
+
+fn is_damaged(version: u32) -> impl Fn(&Aboard) -> bool {
+    move |boat| boat.bench.events.contains(&Event::Damaged { version: Version(version) })
+}
+
+#[test]
+fn however_often_the_detector_restarts_on_a_current_that_cannot_move() {
+    for detector in [obeys, loads_only_current] {
+        let mut boat = Aboard::on(2);
+        boat.current_is_stuck = true;
+        boat.roll_back(2);
+        for pause in 1..25 {
+            assert!(boat.pass_until(detector, |boat| boat.has != Some(2)) <= 27);
+            boat.pass(pause, detector);
+            boat.restart_detector();
+            let status = boat.bench.node.status();
+            assert!(
+                status.running.is_none() && status.current.is_none() && status.stop != Some(Stop::Confirmed)
+            );
+        }
+        boat.current_is_stuck = false;
+        boat.pass(130, detector);
+        assert!(boat.has == Some(1) && boat.says() == Some(1) && boat.refused.is_empty());
+    }
+}
+
+#[test]
+fn a_corrupt_one_is_stopped_if_current_cannot_move() {
+    let mut boat = Aboard::on(2);
+    boat.ruin(2);
+    boat.current_is_stuck = true;
+    boat.restart_detector();
+    boat = boat.restart();
+    assert!(boat.pass_until(loads_only_current, |boat| boat.has.is_none()) <= 27);
+}
+
+#[test]
+fn with_no_sound_model_it_is_stopped_and_current_is_removed() {
+    let mut boat = Aboard::on(2);
+    [1, 2].into_iter().for_each(|version| boat.ruin(version));
+    boat.restart_detector();
+    boat.pass_until(obeys, is_damaged(2));
+    assert!(boat.has == Some(CORRUPT) && boat.says().is_none());
+    assert!(boat.pass_until(obeys, |boat| boat.has.is_none()) <= 27);
+    boat.pass(2, obeys);
+    assert!(!boat.bench.path(CURRENT).exists());
+    boat.bench.hear_part(&boat.version(1), Part::Model);
+    boat.pass_until(obeys, |boat| boat.says() == Some(1));
+}
+
+#[test]
+fn recover_leaves_no_link_to_one() {
+    for is_rolled_back in [false, true] {
+        let mut boat = Aboard::on(2);
+        boat.ruin(1);
+        if is_rolled_back {
+            boat.roll_back(2);
+            boat.bench.work(&[driftnet_store::Lane::Records]);
+        } else {
+            boat.ruin(2);
+        }
+        assert!(boat.bench.recover().is_err() && !boat.bench.path(CURRENT).exists());
+    }
+}
+
+#[test]
+fn one_that_is_repaired_during_a_check_is_loaded_again() {
+    let (mut boat, checks_for_ever) =
+        (Aboard::on(2), |hook, _| (hook != Hook::Check).then_some(Answer::Passed));
+    boat.deliver(3);
+    boat.pass_until(checks_for_ever, |boat| boat.is_calling(Hook::Check, 3));
+    boat.corrupt(2);
+    boat.restart_detector();
+    boat.pass_until(checks_for_ever, is_damaged(2));
+    assert!(boat.pass_until(checks_for_ever, |boat| boat.has == Some(2)) <= 27);
+    boat.pass_until(obeys, |boat| boat.says() == Some(3));
+}
+
+#[test]
+fn one_that_the_disk_can_repair_is_never_left_for_an_older() {
+    for finder in ["the scrub", "a start", "recover"] {
+        let mut boat = Aboard::on(3);
+        boat.corrupt(3);
+        if finder == "recover" {
+            assert_eq!(boat.bench.recover().unwrap(), Version(3));
+        }
+        if finder != "the scrub" {
+            boat = boat.restart();
+        }
+        boat.pass(100, obeys);
+        assert!(boat.loads() == [3] && boat.says() == Some(3), "{finder}: {:?}", boat.calls);
+    }
+}
+
+#[test]
+fn a_stop_that_hangs_is_broken_off() {
+    let mut boat = Aboard::on(2);
+    boat.roll_back(2);
+    boat.pass_until(|_, _| None, |boat| boat.is_calling(Hook::Stop, 2));
+    assert_eq!(boat.bench.node.status().stop, None);
+    boat.pass(4, |_, _| None);
+    assert_eq!(boat.bench.node.status().stop, Some(Stop::Failed));
+}
+
+#[test]
+fn a_check_does_not_keep_stop_from_being_tried_again() {
+    let mut boat = Aboard::on(2);
+    boat.versions[2] = bench::publish(3, &boat.version(1));
+    boat.roll_back(2);
+    boat.deliver(3);
+    let slow = |answer| move |hook, _| (hook != Hook::Check).then_some(answer);
+    boat.pass(30, slow(Answer::Failed));
+    assert!(boat.pass_until(slow(Answer::Passed), |boat| boat.has != Some(2)) <= 30);
+}
+
+#[test]
+fn before_the_daemon_ends() {
+    for (loads, has) in [(Some(Answer::Passed), Some(2)), (Some(Answer::Failed), None), (None, None)] {
+        let mut boat = Aboard::on(3);
+        boat.roll_back(3);
+        boat.pass(1, |_, _| None);
+        boat.bench.node.end(boat.bench.now);
+        let detector = |hook: Hook, _| if hook.loads() { loads } else { Some(Answer::Passed) };
+        assert!(boat.pass_until(detector, |boat| boat.bench.node.may_end()) <= 27);
+        assert_eq!(boat.has, has);
+        assert_eq!(boat.bench.recover().unwrap(), Version(2));
+    }
+}
+
+#[test]
+fn a_daemon_ends_even_if_stop_never_works() {
+    let mut boat = Aboard::on(2);
+    boat.roll_back(2);
+    boat.bench.node.end(boat.bench.now);
+    assert!((30..40).contains(&boat.pass_until(|_, _| None, |boat| boat.bench.node.may_end())));
+}

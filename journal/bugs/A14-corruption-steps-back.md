@@ -1,0 +1,11 @@
+# A14: one corrupt block stepped a boat back
+
+**Seen.** The boat loaded version 1, though the delta on its disk repaired version 2 within 10 ms. `recover` tried no repair.
+
+**Cause.** A damaged version stopped being the last-known-good at once.
+
+**Fix.** The boat waits for the builder to try what the disk has, and loads the same version again. It steps back only when no build can go on. `recover` builds too. A revert does not wait.
+
+**Tests.** `one_that_the_disk_can_repair_is_never_left_for_an_older`, in `a_forbidden_model_is_replaced_or_stopped`.
+
+**Cost.** A repair reads the model once before it is verified. If the two take over 20 s, or another build is ahead, the detector is stopped meanwhile.

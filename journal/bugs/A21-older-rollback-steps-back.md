@@ -1,0 +1,11 @@
+# A21: the rollback of an older version stepped a boat back from a live one
+
+**Seen.** The detector had loaded 3 and was slow to say so when 2 was rolled back. The boat went 3, 1, 3.
+
+**Cause.** A load got three seconds from the rollback, which is what the slowest disk can spare.
+
+**Fix.** It gets what this boat can spare: 27 s less what its last fallback took to verify and load, from 3 to 15 s. The whole time up to `stop` would make the revert late whenever that load hangs.
+
+**Tests.** `the_rollback_of_an_older_version_lets_a_newer_one_finish_loading` and the test after it, in `a_boat_steps_only_where_it_may`.
+
+**Cost.** If the newer version's `activate` hangs, the revert begins up to 12 s later.

@@ -1,0 +1,12 @@
+# A4: a model known to be corrupt was booted into, or left running
+
+**Seen.** `recover` failed and left `current` on a corrupt or rolled-back model. The daemon logged `damaged` and never ran `stop`. A model repaired during a `check` was never loaded again.
+
+**Cause.** Only a rollback set the deadline that ends in `stop`, and damage was looked at only between changes.
+
+**Fix.** Corrupt is as forbidden as rolled back, and a repair of the disk does not clear it for the detector: only a load or a `stop` that began afterwards does. It breaks into a `check`.
+With nothing sound to point at, `recover` and the daemon remove `current`.
+
+**Tests.** Four in `a_forbidden_model_is_replaced_or_stopped`, from `a_corrupt_one_is_stopped_if_current_cannot_move` on.
+
+**Cost.** A detector whose copy in memory is sound is stopped too, if nothing sound can be loaded in 20 s. The boat cannot tell the two apart.
