@@ -76,11 +76,21 @@ pub trait Disk: Send + Sync {
 /// A folder of the operating system's.
 pub struct RealDisk {
     root: PathBuf,
+    may_change: bool,
 }
 
 impl RealDisk {
     pub fn new(data_folder: impl Into<PathBuf>) -> Self {
-        Self { root: data_folder.into() }
+        Self { root: data_folder.into(), may_change: true }
+    }
+
+    /// It behaves as a disk that is read-only, so a store on it needs no lock.
+    pub fn only_to_read(data_folder: impl Into<PathBuf>) -> Self {
+        Self { root: data_folder.into(), may_change: false }
+    }
+
+    fn change(&self, path: &Path, operation: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<()> {
+        if self.may_change { self.at(path, operation) } else { Err(ErrorKind::ReadOnlyFilesystem.into()) }
     }
 
     /// Runs `operation` on the full path, and names that path in any error.
@@ -168,11 +178,11 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, file: &Path) -> io::Result<()> {
-        self.at(file, |file| File::create_new(file).map(drop))
+        self.change(file, |file| File::create_new(file).map(drop))
     }
 
     fn create_folder(&self, folder: &Path) -> io::Result<()> {
-        self.at(folder, |folder| {
+        self.change(folder, |folder| {
             fs::create_dir_all(folder)?;
             match fs::metadata(folder)?.permissions().mode() {
                 mode if mode & 0o702 == 0o700 => Ok(()),
@@ -182,16 +192,16 @@ impl Disk for RealDisk {
     }
 
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
-        self.at(file, |file| OpenOptions::new().write(true).open(file)?.write_all_at(bytes, offset))
+        self.change(file, |file| OpenOptions::new().write(true).open(file)?.write_all_at(bytes, offset))
     }
 
     fn seal(&self, file: &Path, executable: bool) -> io::Result<()> {
         let mode = if executable { 0o555 } else { 0o444 };
-        self.at(file, |file| fs::set_permissions(file, Permissions::from_mode(mode)))
+        self.change(file, |file| fs::set_permissions(file, Permissions::from_mode(mode)))
     }
 
     fn overwrite(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
-        self.at(file, |file| {
+        self.change(file, |file| {
             let mode = fs::metadata(file)?.permissions().mode();
             fs::set_permissions(file, Permissions::from_mode(mode | 0o200))?;
             let opened = OpenOptions::new().write(true).open(file);
@@ -201,23 +211,23 @@ impl Disk for RealDisk {
     }
 
     fn sync(&self, path: &Path) -> io::Result<()> {
-        self.at(path, |path| File::open(path)?.sync_all())
+        self.change(path, |path| File::open(path)?.sync_all())
     }
 
     fn symlink(&self, target: &Path, link: &Path) -> io::Result<()> {
-        self.at(link, |link| symlink(target, link))
+        self.change(link, |link| symlink(target, link))
     }
 
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()> {
-        self.at(link, |link| fs::hard_link(self.root.join(original), link))
+        self.change(link, |link| fs::hard_link(self.root.join(original), link))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.at(to, |to| fs::rename(self.root.join(from), to))
+        self.change(to, |to| fs::rename(self.root.join(from), to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        self.at(path, |path| match fs::symlink_metadata(path) {
+        self.change(path, |path| match fs::symlink_metadata(path) {
             Ok(about) if about.is_dir() => fs::remove_dir_all(path),
             Ok(_) => fs::remove_file(path),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),

@@ -5,6 +5,7 @@ mod backup;
 mod carry;
 mod enrol;
 mod fleet;
+mod guard;
 mod new_model;
 mod notify;
 mod publish;
@@ -89,6 +90,8 @@ enum Command {
     TestNotify(StationArgs),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
     Recover(StationArgs),
+    /// Fail if `current` is rolled back or corrupt. Run it each time that the detector starts
+    Guard(StationArgs),
     /// Check a station's config, keys, disk and radio
     Doctor(station::Doctor),
     /// Print a script that completes these commands in a shell
@@ -102,7 +105,9 @@ impl Command {
     /// The station whose folders it writes itself, and not through the daemon.
     fn opens(&self) -> Option<&StationArgs> {
         match self {
-            Self::Boat(station) | Self::Shore(station) | Self::Recover(station) => Some(station),
+            Self::Boat(station) | Self::Shore(station) | Self::Recover(station) | Self::Guard(station) => {
+                Some(station)
+            }
             Self::Doctor(doctor) => Some(&doctor.station),
             _ => None,
         }
@@ -139,6 +144,7 @@ impl Cli {
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
+            Command::Guard(station) => guard::run(&station.config()?, format),
             Command::Recover(station) => station::recover(&station.config()?, format),
         };
         result.map(|()| ExitCode::SUCCESS)

@@ -103,13 +103,18 @@ impl Server {
         if !sockets::may_command(&stream) {
             return Ok(());
         }
+        let stream = Arc::new(stream);
         let answer = move || {
             let reply = self.serve(&stream).unwrap_or_else(|error| Reply::Refused(format!("{error:#}")));
             if let Err(error) = control::send(&stream, &reply) {
                 tracing::debug!(%error, "a command left before its reply");
             }
         };
-        thread::Builder::new().name("command".into()).spawn(answer).map(drop)
+        // With no thread to be had, commands take turns. A rollback must still get in.
+        if thread::Builder::new().name("command".into()).spawn(answer.clone()).is_err() {
+            answer();
+        }
+        Ok(())
     }
 
     fn serve(&self, stream: &UnixStream) -> Result<Reply> {

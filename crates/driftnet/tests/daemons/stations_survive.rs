@@ -57,6 +57,37 @@ fn a_signal_stops_a_daemon_cleanly_and_it_restarts_into_the_same_version() {
 }
 
 #[test]
+fn the_guard_passes_only_a_sound_current_that_is_not_rolled_back() {
+    const GUARD: &str = "guard --config auk/driftnet.toml";
+    let unit = include_str!("../../../../examples/systemd/detector.service");
+    assert!(unit.contains("\nExecStartPre=+/usr/bin/driftnet guard "));
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    assert!(harbour.ok(GUARD).contains("version 2"));
+    harbour.stop("auk", Signal::KILL);
+    assert!(harbour.ok(GUARD).contains("version 2"));
+
+    harbour.copy("auk/data", "sound");
+    let name = harbour.path("auk/data/current/name");
+    fs::remove_file(&name).unwrap();
+    fs::write(&name, "x").unwrap();
+    harbour.refused(GUARD, &["corrupt"]);
+    assert_eq!(harbour.read("auk/data/current/name"), "x");
+
+    harbour.start("auk");
+    harbour.at_shore("rollback 2");
+    harbour.wait_running("auk", 1);
+    harbour.wait_until("the second place has it", || {
+        fs::read(harbour.path("auk/second/records")).unwrap().iter().any(|&it| it != 0)
+    });
+    harbour.stop("auk", Signal::TERM);
+    fs::rename(harbour.path("auk/data"), harbour.path("reverted")).unwrap();
+    fs::rename(harbour.path("sound"), harbour.path("auk/data")).unwrap();
+    harbour.refused(GUARD, &["rolled back"]);
+}
+
+#[test]
 fn recover_repairs_or_passes_over_a_corrupt_model_and_restores_a_lost_link() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.release(2);
