@@ -20,6 +20,8 @@ pub enum Alert {
     },
     /// Two boats are running with this one's identity.
     Cloned { boat: BoatId, name: String },
+    /// A rotation has voided a stage of this version that was signed here.
+    StageVoided(Version),
 }
 
 impl Shore {
@@ -33,6 +35,7 @@ impl Shore {
         let of_fleet = [
             rolled_back.map(|release| release.version).find(is_recall).map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
+            self.voided_stage(),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
         let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());

@@ -11,7 +11,7 @@
 //! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
 //! - `orders`, `retry`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `audit_writer`, `scores`, `view`: the record of it all, and the picture for the operator.
-//! - `alerts`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
+//! - `alerts`, `stranded`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
 mod alerts;
 mod audit;
@@ -38,6 +38,7 @@ mod shore;
 mod signing;
 mod silence;
 mod station;
+mod stranded;
 mod tally;
 mod trial;
 mod verdict;
@@ -61,6 +62,7 @@ pub use self::{
     shore::Shore,
     signing::{Credentials, rollback},
     station::Station,
+    stranded::staged_here,
     verdict::{Circumstances, Doubt, Finding, Judge, Verdict, Widening},
     view::{BoatView, FleetView, TrialView},
 };

@@ -8,8 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_node::{Ledger, Retention};
+use driftnet_node::{Ledger, Retention, Status};
 use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
+use driftnet_shore::{FleetView, staged_here};
 use driftnet_store::chunk_file;
 use serde_json::json;
 
@@ -84,7 +85,7 @@ fn read_delta(data: &Path, release: &Release) -> impl Iterator<Item = Result<Ver
 #[derive(Args)]
 pub struct Import {
     file: PathBuf,
-    /// Go ahead even if a rotation in the file withdraws a live release from the whole fleet
+    /// Go ahead even if a rotation in the file withdraws a live release from the whole fleet, or a stage that shore signed
     #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
@@ -104,6 +105,7 @@ impl Import {
         let config = self.station.config()?;
         let station = Client::new(&config);
         let before = station.outline()?;
+        let epoch = before.trust().epoch();
         let live: Vec<_> = before.live().cloned().collect();
         // This also reads all of the file, so that a damaged one has no effect at all.
         let after = busy("Verifying", || read_records(&self.file, Some(before)))?;
@@ -115,8 +117,49 @@ impl Import {
              if that is intended, add --withdraw",
             versions(&withdrawn)
         );
+        let rotates = after.trust().epoch() != epoch;
+        let staged = if rotates { Some(station.status()?) } else { None };
+        if let Some(fleet) = staged.as_ref().and_then(|it| it.fleet.as_ref()).filter(|_| !self.withdraw) {
+            self.ensure_stages_stand(&station, fleet)?;
+        }
         let file = File::open(&self.file)?;
-        station.submit(bar("Saving", file.metadata()?.len()).wrap_read(file))
+        station.submit(bar("Saving", file.metadata()?.len()).wrap_read(file))?;
+        // It has taken effect, whatever becomes of this.
+        if let Some((before, Ok(after))) = staged.map(|before| (before, station.status())) {
+            warn_of_voided_stages(&before.status, &after.status);
+        }
+        Ok(())
+    }
+
+    /// Only for stages that shore signed. Any other may be a thief's, which the rotation is meant to void.
+    fn ensure_stages_stand(&self, shore: &Client, fleet: &FleetView) -> Result<()> {
+        let before = shore.ledger()?;
+        let own = |release: &Release| {
+            staged_here(&fleet.audit, release.version).min(before.staged_percent(release))
+        };
+        let own: Vec<_> = before.live().map(|release| (release.clone(), own(release))).collect();
+        let after = read_records(&self.file, Some(before))?;
+        for (release, percent) in own.iter().filter(|(release, _)| after.is_recent(release.version)) {
+            let (version, left) = (release.version, after.staged_percent(release));
+            ensure!(
+                left >= *percent,
+                "shore has staged version {version} to {percent}%, and a rotation in it keeps only {left}%, so some boats \
+                 would never get it; add --withdraw, and then run `driftnet stage {version} --percent {percent}`"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn warn_of_voided_stages(before: &Status, after: &Status) {
+    for now in after.releases.iter().filter(|release| !release.rolled_back) {
+        let was = before.releases.iter().find(|was| was.id == now.id).map_or(0.0, |was| was.staged_percent);
+        if was > now.staged_percent {
+            warn(format_args!(
+                "Warning: the rotation has voided the stage of version {} to {was}%. If you want it, stage it again at shore.",
+                now.version
+            ));
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use driftnet_release::Version;
-use driftnet_shore::{AuditAction, Ending, FleetView};
+use driftnet_shore::{Alert, AuditAction, Ending, FleetView};
 use serde::Serialize;
 use serde_json::json;
 
@@ -73,6 +73,11 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
     }
     if is_under_way(fleet, version) {
         return Ok(None);
+    }
+    if fleet.alerts.contains(&Alert::StageVoided(version)) {
+        bail!(
+            "a rotation has voided a stage of version {version}; `driftnet rollout {version}` signs it again"
+        );
     }
     let mut entries = fleet.audit.iter().rev().filter(|entry| entry.version == version);
     let last = entries.find(|entry| matches!(entry.action, AuditAction::Began(_) | AuditAction::Ended(_)));

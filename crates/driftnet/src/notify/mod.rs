@@ -43,6 +43,7 @@ pub enum Kind {
     NoModel,
     CouldNotRevert,
     SecondShore,
+    StageVoided,
     Twins,
     Cloned,
     Test,

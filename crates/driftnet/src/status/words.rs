@@ -58,6 +58,7 @@ pub fn action(action: &AuditAction) -> String {
 pub fn alert(alert: &Alert) -> String {
     let remedy = match alert {
         Alert::Recalled(_) => "The audit log says why. Staging a newer version ends this alert",
+        Alert::StageVoided(_) => "Stage it again, or roll it back",
         Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
         Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
@@ -68,6 +69,9 @@ pub fn alert(alert: &Alert) -> String {
 fn trouble(alert: &Alert) -> String {
     match alert {
         Alert::Recalled(version) => format!("version {version} was recalled"),
+        Alert::StageVoided(version) => format!(
+            "a rotation has voided a stage of version {version}, so boats that lack it will not get it"
+        ),
         Alert::Twins(version) => format!("two releases are numbered {version}"),
         Alert::SecondShore { standing_by: false } => "a second shore is running".into(),
         Alert::SecondShore { standing_by: true } => {

@@ -95,6 +95,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
     let count = |is_it: fn(&Alert) -> bool| alerts.iter().filter(|alert| is_it(alert)).count() as u64;
     let reasons = [
         ("recalled", count(|alert| matches!(alert, Alert::Recalled(_)))),
+        ("stage_voided", count(|alert| matches!(alert, Alert::StageVoided(_)))),
         ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),
         ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),

@@ -1,0 +1,33 @@
+//! Versions that shore has staged, and that will reach no more boats unless the operator acts.
+
+use driftnet_release::{Release, Version};
+
+use crate::{Alert, AuditAction, Author, Entry, Shore};
+
+/// The widest stage of this version that these entries show to have been signed here, or zero.
+pub fn staged_here<'a>(entries: impl IntoIterator<Item = &'a Entry>, version: Version) -> f64 {
+    let percent = |entry: &Entry| match entry.action {
+        AuditAction::Staged { percent, by: Author::Shore | Author::Operator } if entry.version == version => {
+            percent
+        }
+        _ => 0.0,
+    };
+    entries.into_iter().map(percent).fold(0.0, f64::max)
+}
+
+impl Shore {
+    /// A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. It does
+    /// not sign them again by itself: the rotation may be meant to stop whoever ordered them.
+    pub(crate) fn voided_stage(&self) -> Option<Alert> {
+        let (ledger, audit) = (self.node.ledger(), &self.writer.audit);
+        let amended =
+            audit.entries().rfind(|entry| matches!(entry.action, AuditAction::Amended { .. }))?.serial;
+        let before = || audit.entries().take_while(|entry| entry.serial < amended);
+        let on_trial = ledger.on_trial().map(|(release, _)| release.version);
+        let is_narrowed =
+            |release: &&Release| staged_here(before(), release.version) > ledger.staged_percent(release);
+        let mut newest =
+            ledger.live().take_while(|it| Some(it.version) >= on_trial && ledger.is_recent(it.version));
+        newest.find(is_narrowed).map(|release| Alert::StageVoided(release.version))
+    }
+}
