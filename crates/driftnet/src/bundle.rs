@@ -107,14 +107,22 @@ impl<R: Read> BundleReader<R> {
     }
 
     /// `ledger` with the bundle's records. Its deltas are verified, and dropped.
-    pub fn merge_into(mut self, ledger: Option<Ledger>) -> Result<Ledger> {
-        let mut ledger = ledger.unwrap_or_else(|| Ledger::new(self.trust.clone()));
+    pub fn merge_into(self, ledger: Option<Ledger>) -> Result<Ledger> {
+        Ok(self.inspect(ledger)?.0)
+    }
+
+    /// The same, and the release that it was written for, if `publish` wrote it.
+    pub fn inspect(mut self, ledger: Option<Ledger>) -> Result<(Ledger, Option<Release>)> {
+        let (mut ledger, mut published) = (ledger.unwrap_or_else(|| Ledger::new(self.trust.clone())), None);
         while let Some(part) = self.next_part()? {
+            if !self.export && !part.chunks.is_empty() {
+                published = part.records[0].content.release().cloned();
+            }
             part.records.into_iter().for_each(|record| _ = ledger.insert(record));
         }
         // The end is five zeros, and so is the start of a tail that was never written.
         ensure!(self.input.read(&mut [0]).context(CUT_SHORT)? == 0, CUT_SHORT);
-        Ok(ledger)
+        Ok((ledger, published))
     }
 
     /// The next part to submit, or `None` at the bundle's end.

@@ -96,6 +96,9 @@ impl Shore {
         if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(version)) {
             return Err(Refusal::StandingBy);
         }
+        if let Order::Stage(Staging { version, .. }) | Order::Begin(version, _) = order {
+            self.check_not_cleared(version)?;
+        }
         let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
         let under_way =
             |version| rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version));

@@ -23,6 +23,11 @@ pub enum Refusal {
     RetiredKey(String),
     #[error("version {0} is so old that boats have forgotten it; publish its model again")]
     Forgotten(Version),
+    #[error(
+        "so many releases have followed version {0} that stations have cleared it away, and no boat runs it; publish its \
+         model again"
+    )]
+    ClearedAway(Version),
     #[error("stages must rise, as in 3,25,100")]
     StagesDoNotRise,
     #[error("version {newer} is staged already, so version {version} has no more boats to go to")]

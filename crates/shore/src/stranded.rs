@@ -1,8 +1,8 @@
 //! Versions that shore has staged, and that will reach no more boats unless the operator acts.
 
-use driftnet_release::{Release, Version};
+use driftnet_release::{Member, Release, Version};
 
-use crate::{Alert, AuditAction, Author, Entry, Shore};
+use crate::{Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable};
 
 /// The widest stage of this version that these entries show to have been signed here, or zero.
 pub fn staged_here<'a>(entries: impl IntoIterator<Item = &'a Entry>, version: Version) -> f64 {
@@ -16,6 +16,25 @@ pub fn staged_here<'a>(entries: impl IntoIterator<Item = &'a Entry>, version: Ve
 }
 
 impl Shore {
+    /// Whether shore has the model, or a boat has said that it runs it. Either can then serve it.
+    fn is_known_to_exist(&self, release: &Release) -> bool {
+        let runs_it = |boat: &Member| {
+            self.reports.report(boat.id).is_some_and(|it| it.state.running == Some(release.version))
+        };
+        self.node.has_at_hand(release)
+            || self.credentials.roster(self.node.ledger()).boats.iter().any(runs_it)
+    }
+
+    /// For an order that would have boats fetch this version. Any other fault in it is found later.
+    pub(crate) fn check_not_cleared(&self, version: Version) -> Result<(), Refusal> {
+        match stageable(self.node.ledger(), version) {
+            Ok(release) if !self.node.is_in_demand(release) && !self.is_known_to_exist(release) => {
+                Err(Refusal::ClearedAway(version))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. It does
     /// not sign them again by itself: the rotation may be meant to stop whoever ordered them.
     pub(crate) fn voided_stage(&self) -> Option<Alert> {

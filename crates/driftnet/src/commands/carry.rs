@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_node::{Ledger, Retention, Status};
+use driftnet_node::{Ledger, ReleaseStatus, Retention, Status};
 use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
 use driftnet_shore::{FleetView, staged_here};
 use driftnet_store::chunk_file;
@@ -18,7 +18,7 @@ use super::{
     Format, StationArgs, list,
     terminal::{bar, busy},
 };
-use crate::{BundleReader, BundleWriter, control::Client, files, warn};
+use crate::{BundleReader, BundleWriter, config::Config, control::Client, files, warn};
 
 #[derive(Args)]
 pub struct Export {
@@ -108,7 +108,11 @@ impl Import {
         let epoch = before.trust().epoch();
         let live: Vec<_> = before.live().cloned().collect();
         // This also reads all of the file, so that a damaged one has no effect at all.
-        let after = busy("Verifying", || read_records(&self.file, Some(before)))?;
+        let (after, published) =
+            busy("Verifying", || open(&self.file, Some(&before))?.inspect(Some(before)))?;
+        if let Some(release) = &published {
+            ensure_kept(release, &after, &config, &station)?;
+        }
         let withdrawn: Vec<_> =
             live.iter().filter(|release| !after.trust().upholds_release(release)).collect();
         ensure!(
@@ -151,6 +155,20 @@ impl Import {
     }
 }
 
+/// A station keeps the deltas of the newest releases, and of any that it is to build.
+fn ensure_kept(release: &Release, outline: &Ledger, config: &Config, station: &Client) -> Result<()> {
+    let is_recent = outline.in_demand(config.disk.retention(Retention::BOAT).deltas).contains(&release);
+    let is_staged = |it: &ReleaseStatus| it.version == release.version && it.staged_percent > 0.0;
+    ensure!(
+        is_recent
+            || outline.is_rolled_back(release)
+            || station.status()?.status.releases.iter().any(is_staged),
+        "so many releases have followed version {} that the station would clear it away at once; publish its model again",
+        release.version
+    );
+    Ok(())
+}
+
 fn warn_of_voided_stages(before: &Status, after: &Status) {
     for now in after.releases.iter().filter(|release| !release.rolled_back) {
         let was = before.releases.iter().find(|was| was.id == now.id).map_or(0.0, |was| was.staged_percent);
@@ -165,8 +183,11 @@ fn warn_of_voided_stages(before: &Status, after: &Status) {
 
 /// `known` with the file's records. With nothing known, the file must be an export.
 pub fn read_records(path: &Path, known: Option<Ledger>) -> Result<Ledger> {
-    let trust = known.as_ref().map(|ledger| ledger.trust().clone());
-    BundleReader::new(BufReader::new(File::open(path)?), trust)?.merge_into(known)
+    open(path, known.as_ref())?.merge_into(known)
+}
+
+fn open(path: &Path, known: Option<&Ledger>) -> Result<BundleReader<BufReader<File>>> {
+    BundleReader::new(BufReader::new(File::open(path)?), known.map(|ledger| ledger.trust().clone()))
 }
 
 /// Where something that was just signed goes.

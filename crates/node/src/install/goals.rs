@@ -5,7 +5,7 @@ use std::iter::successors;
 use driftnet_release::Release;
 
 use super::{Installed, Stock, upgrade};
-use crate::ledger::Ledger;
+use crate::{chunks::ChunkTable, ledger::Ledger};
 
 /// More older versions than a window of the usual length holds. A thief can stage thousands.
 const MOST_OLDER: usize = 128;
@@ -21,10 +21,18 @@ pub(crate) struct Goals {
 }
 
 impl Goals {
-    /// Shore runs nothing, and builds the newest few to serve and to base releases on.
-    pub fn of_shore(ledger: &Ledger, installed: &Installed, kept: usize) -> Self {
-        let newest = ledger.live().take(kept).cloned();
-        Self { to_build: installed.damaged(ledger).into_iter().chain(newest).collect(), ..Self::default() }
+    /// Shore runs nothing, and builds the newest few to serve and to base releases on. However many have followed, it
+    /// also keeps what boats are to run, since it may have the only copy.
+    pub fn of_shore(ledger: &Ledger, installed: &Installed, table: &ChunkTable, kept: usize) -> Self {
+        let mut to_build = installed.damaged(ledger);
+        to_build.extend(ledger.live().take(kept).cloned());
+        let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
+        for staged in ledger.on_trial().map(|(release, _)| release).into_iter().chain(for_all) {
+            if !to_build.contains(staged) && upgrade::is_at_hand(staged, ledger, installed, table) {
+                to_build.push(staged.clone());
+            }
+        }
+        Self { to_build, ..Self::default() }
     }
 
     pub fn of(installed: &Installed, stock: &Stock, starving: bool) -> Self {

@@ -2,11 +2,14 @@
 
 use bytes::Bytes;
 use driftnet_base::{Radio, Rng, Time};
-use driftnet_release::{MissingList, Record, Stamp, Verified};
+use driftnet_release::{MissingList, Record, Release, Stamp, Verified};
 use driftnet_store::Job;
 
 use super::Node;
-use crate::output::{Notice, Ticket};
+use crate::{
+    install::is_at_hand,
+    output::{Notice, Ticket},
+};
 
 impl Node {
     /// The next notice, if it comes before the next output. [`poll_output`](Self::poll_output) drops any that were
@@ -38,6 +41,16 @@ impl Node {
 
     pub fn radio(&self) -> Radio {
         self.link.radio
+    }
+
+    /// Whether it is built here, or can be with nothing more from the air.
+    pub fn has_at_hand(&self, release: &Release) -> bool {
+        is_at_hand(release, &self.ledger, &self.installed, &self.table)
+    }
+
+    /// Whether stations still keep and fetch its delta.
+    pub fn is_in_demand(&self, release: &Release) -> bool {
+        self.ledger.in_demand(self.retention.deltas).contains(&release)
     }
 
     pub fn ticket(&mut self) -> Ticket {

@@ -405,7 +405,7 @@ impl Node {
             model_cost: self.transfer.strategy.model_cost(),
         };
         let goals = if link.id == BoatId::SHORE {
-            Goals::of_shore(ledger, installed, retention.versions)
+            Goals::of_shore(ledger, installed, table, retention.versions)
         } else {
             if builder.is_starving() {
                 installed.give_up_on_forgotten(ledger);
