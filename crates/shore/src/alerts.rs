@@ -22,6 +22,8 @@ pub enum Alert {
     Cloned { boat: BoatId, name: String },
     /// A rotation has voided a stage of this version that was signed here.
     StageVoided(Version),
+    /// The version on trial has long been neither at shore nor running on any boat.
+    BytesLost(Version),
 }
 
 impl Shore {
@@ -36,6 +38,7 @@ impl Shore {
             rolled_back.map(|release| release.version).find(is_recall).map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
+            self.lost_bytes(),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
         let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());

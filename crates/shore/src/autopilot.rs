@@ -55,6 +55,7 @@ impl Shore {
         }
         if self.watch_if_due() {
             self.follow_delivery();
+            self.watch_for_lost_bytes();
             self.log_alerts();
         }
         if !self.recall_if_sick() {

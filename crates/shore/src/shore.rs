@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use driftnet_node::{Node, Notice, Output, Outputs, Settings, Ticket, Time};
-use driftnet_release::{Report, Stage};
+use driftnet_release::{Report, Stage, Version};
 use driftnet_store::Contents;
 
 use crate::{
@@ -38,6 +38,8 @@ pub struct Shore {
     /// The last stage signed. If its save failed, part of it may yet be found on the disk.
     pub(crate) signed: Option<(Stage, Time)>,
     pub(crate) look_at: Time,
+    /// The version on trial while no station is known to have it, and since when.
+    pub(crate) lacking: Option<(Version, Time)>,
 }
 
 impl Shore {
@@ -70,6 +72,7 @@ impl Shore {
             orders: VecDeque::new(),
             signed: None,
             look_at: now,
+            lacking: None,
         };
         shore.audit_lost_rollbacks();
         shore

@@ -1,8 +1,14 @@
 //! Versions that shore has staged, and that will reach no more boats unless the operator acts.
 
+use std::time::Duration;
+
+use driftnet_base::seconds;
 use driftnet_release::{Member, Release, Version};
 
 use crate::{Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable};
+
+/// Time for a shore that is new to hear from the boats.
+const LOST_AFTER: Duration = seconds(300);
 
 /// The widest stage of this version that these entries show to have been signed here, or zero.
 pub fn staged_here<'a>(entries: impl IntoIterator<Item = &'a Entry>, version: Version) -> f64 {
@@ -23,6 +29,21 @@ impl Shore {
         };
         self.node.has_at_hand(release)
             || self.credentials.roster(self.node.ledger()).boats.iter().any(runs_it)
+    }
+
+    /// Call at each look.
+    pub(crate) fn watch_for_lost_bytes(&mut self) {
+        let on_trial = self.node.ledger().on_trial().map(|(release, _)| release);
+        let lacking =
+            on_trial.filter(|release| !self.is_known_to_exist(release)).map(|release| release.version);
+        let since = self.lacking.filter(|&(version, _)| Some(version) == lacking).map(|(_, since)| since);
+        self.lacking = lacking.map(|version| (version, since.unwrap_or(self.now)));
+    }
+
+    pub(crate) fn lost_bytes(&self) -> Option<Alert> {
+        self.lacking
+            .filter(|&(_, since)| self.now - since >= LOST_AFTER)
+            .map(|(version, _)| Alert::BytesLost(version))
     }
 
     /// For an order that would have boats fetch this version. Any other fault in it is found later.

@@ -2,6 +2,7 @@
 
 mod amend;
 mod backup;
+mod base;
 mod carry;
 mod enrol;
 mod fleet;

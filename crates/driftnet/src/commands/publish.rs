@@ -1,12 +1,7 @@
 //! Making a release. The delta is packed and signed here, so the station never sees the release key.
 //! With `--records` it needs no station at all, and can run on a machine that has no network.
 
-use std::{
-    fmt,
-    path::{Path, PathBuf},
-    thread,
-    time::{Duration, Instant},
-};
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
@@ -15,11 +10,12 @@ use driftnet_release::{
     Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, Verified, Version, pack,
 };
 use driftnet_shore::Entry;
-use driftnet_store::{ModelFiles, version_folder};
+use driftnet_store::ModelFiles;
 use serde::Serialize;
 
 use super::{
     Format, StationArgs,
+    base::wait_for_build,
     carry::{self, Destination},
     new_model::NewModel,
     open_model,
@@ -27,10 +23,6 @@ use super::{
     terminal::{bar, busy},
 };
 use crate::{BundleWriter, control::Client, forecast::Forecast, identity, warn};
-
-/// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
-const BUILD_PATIENCE: Duration = Duration::from_secs(600);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("unsent").args(["out", "dry_run"]))]
@@ -86,7 +78,7 @@ impl Publish {
 
         let base_model = match &self.base_model {
             Some(path) => open_model(path)?,
-            None => wait_for_build(&station, &config.data, base)?,
+            None => wait_for_build(&station, &config, base)?,
         };
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
         unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
@@ -167,22 +159,6 @@ fn try_out(
     (0..release.layout(Part::Model).chunks())
         .try_for_each(|number| patch.block(number, |range| base_model.read(range).ok()).map(drop))
         .context(UNSOUND)
-}
-
-fn wait_for_build(station: &Client, data: &Path, base: &Release) -> Result<ModelFiles> {
-    let (folder, version, start) = (data.join(version_folder(base)), base.version, Instant::now());
-    if !folder.exists() {
-        warn(format_args!("Waiting for the station to build version {version}..."));
-    }
-    while !folder.exists() {
-        ensure!(
-            start.elapsed() < BUILD_PATIENCE,
-            "the station has not built version {version}; see its log, or choose another --base"
-        );
-        station.status()?;
-        thread::sleep(LOOK_EVERY);
-    }
-    open_model(&folder)
 }
 
 #[derive(Serialize)]

@@ -44,6 +44,7 @@ pub enum Kind {
     CouldNotRevert,
     SecondShore,
     StageVoided,
+    BytesLost,
     Twins,
     Cloned,
     Test,

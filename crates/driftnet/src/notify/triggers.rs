@@ -113,6 +113,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Judged { finding, .. } if finding.alert => Kind::InDoubt,
         AuditAction::Alerted(Alert::SecondShore { .. }) => Kind::SecondShore,
         AuditAction::Alerted(Alert::StageVoided(_)) => Kind::StageVoided,
+        AuditAction::Alerted(Alert::BytesLost(_)) => Kind::BytesLost,
         AuditAction::Alerted(Alert::Twins(_)) => Kind::Twins,
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,

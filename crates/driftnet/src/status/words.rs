@@ -59,6 +59,9 @@ pub fn alert(alert: &Alert) -> String {
     let remedy = match alert {
         Alert::Recalled(_) => "The audit log says why. Staging a newer version ends this alert",
         Alert::StageVoided(_) => "Stage it again, or roll it back",
+        Alert::BytesLost(_) => {
+            "Import its bundle and those of its bases, or roll it back and publish its model again"
+        }
         Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
         Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
@@ -72,6 +75,7 @@ fn trouble(alert: &Alert) -> String {
         Alert::StageVoided(version) => format!(
             "a rotation has voided a stage of version {version}, so boats that lack it will not get it"
         ),
+        Alert::BytesLost(version) => format!("shore lacks some of version {version}, and no boat runs it"),
         Alert::Twins(version) => format!("two releases are numbered {version}"),
         Alert::SecondShore { standing_by: false } => "a second shore is running".into(),
         Alert::SecondShore { standing_by: true } => {

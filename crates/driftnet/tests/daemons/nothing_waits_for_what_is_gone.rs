@@ -1,5 +1,9 @@
 //! Stations keep only the newest releases' bytes, and shore can be lost with the only copy.
 
+use std::{fs, thread};
+
+use rustix::process::Signal;
+
 use crate::harbour::Harbour;
 
 const SHORE: &str = "--config shore/driftnet.toml";
@@ -54,4 +58,54 @@ fn shore_keeps_what_is_staged_however_many_releases_follow() {
     assert!(has_built(&harbour, 2));
     harbour.start("auk");
     harbour.wait_running("auk", 2);
+}
+
+/// Shore knows of version 2, and nobody has its bytes.
+fn with_a_lost_release() -> Harbour {
+    let mut harbour = keeping_little();
+    harbour.publish(2);
+    harbour.at_shore("export records --records-only");
+    harbour.stop("shore", Signal::KILL);
+    fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "");
+    harbour.start("shore");
+    harbour.at_shore("import records");
+    harbour.write_model(3);
+    harbour
+}
+
+#[test]
+fn nothing_is_built_on_a_base_that_is_lost() {
+    let harbour = with_a_lost_release();
+    let publish = format!("publish model3 --version 3 {KEY} {SHORE}");
+    harbour.refused(&format!("{publish} --base-model model2"), &["does not have version 2", "--base 1"]);
+    harbour.refused(&publish, &["does not have version 2", "--base 1"]);
+    harbour.ok(&format!("{publish} --base 1"));
+}
+
+#[test]
+fn publish_stops_waiting_for_a_base_that_is_rolled_back() {
+    let harbour = with_a_lost_release();
+    let mut driftnet = std::process::Command::new(crate::harbour::DRIFTNET);
+    driftnet.stderr(fs::File::create(harbour.path("said")).unwrap());
+    thread::scope(|scope| {
+        let publish =
+            scope.spawn(|| harbour.run_with(driftnet, &format!("publish model3 --version 3 {KEY} {SHORE}")));
+        harbour.wait_until("it waits", || harbour.read("said").contains("Waiting"));
+        harbour.at_shore("rollback 2");
+        assert_eq!(publish.join().unwrap().status.code(), Some(1));
+    });
+    assert!(harbour.read("said").contains("rolled back meanwhile"));
+}
+
+#[test]
+fn publish_does_not_wait_for_a_base_that_was_cleared_away() {
+    let harbour = keeping_little();
+    publish_and_build(&harbour, 2..=5);
+    harbour.wait_until("its folder is gone", || {
+        let names = fs::read_dir(harbour.path("shore/data/versions")).unwrap();
+        !names.flatten().any(|name| name.file_name().to_string_lossy().starts_with("2-"))
+    });
+    harbour.refused(&format!("publish model2 --version 6 --base 2 {KEY} {SHORE}"), &["--base 5"]);
 }

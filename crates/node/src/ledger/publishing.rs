@@ -13,8 +13,15 @@ pub enum LedgerError {
     Unknown(Version),
     #[error("the release that this one is based on is not known here")]
     UnknownBase,
-    #[error("version {0} is so old that shore can no longer build on it; publish again from a newer base")]
-    BaseGone(Version),
+    #[error(
+        "shore does not have version {base} to build on: it is lost, or still on its way from the boats; wait until \
+         `driftnet status` shows it built, or publish again with `--base {instead}`"
+    )]
+    BaseLacking { base: Version, instead: Version },
+    #[error(
+        "version {base} is so old that shore can no longer build on it; publish again with `--base {instead}`"
+    )]
+    BaseGone { base: Version, instead: Version },
     #[error(
         "there have been {0} releases, and each adds to what stations keep for good; see what that costs in \
          docs/disk.md, and raise `disk.releases` at shore"

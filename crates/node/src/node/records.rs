@@ -25,18 +25,23 @@ impl Node {
             |record: &Verified<Record>| self.first_saves.contains(record) || self.unsaved.contains(record);
         let saved =
             |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
-        // If shore has cleared a base away, perhaps nobody has it, and a release on it could never be built.
+        // If shore lacks a base, perhaps nobody has it, and a release on it could never be built.
         let is_kept = |base: &Release| {
-            base.version == Version::FACTORY
-                || self.ledger.live().take(self.retention.versions).any(|kept| kept == base)
-                || is_at_hand(base, &self.ledger, &self.installed, &self.table)
+            base.version == Version::FACTORY || is_at_hand(base, &self.ledger, &self.installed, &self.table)
         };
         let at_shore = self.link.id == BoatId::SHORE;
         let vet = |base: &Release| match self.ledger.releases().len() {
             _ if !at_shore => Ok(()),
             so_far if so_far >= self.retention.releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
-            _ => Err(LedgerError::BaseGone(base.version)),
+            _ => {
+                let instead =
+                    self.ledger.live().find(|other| is_kept(other)).map_or(Version::FACTORY, |it| it.version);
+                match self.ledger.live().take(self.retention.versions).any(|recent| recent == base) {
+                    true => Err(LedgerError::BaseLacking { base: base.version, instead }),
+                    false => Err(LedgerError::BaseGone { base: base.version, instead }),
+                }
+            }
         };
         let ticket = self.submissions.submit(&mut self.out, &self.ledger, bundle, saved, vet);
         // A boat's disk may hang, and the time for a revert runs from now.

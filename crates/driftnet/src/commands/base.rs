@@ -1,0 +1,57 @@
+//! Waiting for shore to build a release's base, for only as long as it may.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use driftnet_node::{LedgerError, ReleaseStatus, Retention};
+use driftnet_release::{Release, Version};
+use driftnet_store::{ModelFiles, version_folder};
+
+use super::open_model;
+use crate::{config::Config, control::Client, warn};
+
+/// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
+const BUILD_PATIENCE: Duration = Duration::from_secs(600);
+/// For bytes that must come from the boats, counted from the last that did.
+const FETCH_PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result<ModelFiles> {
+    let (folder, version, start) = (config.data.join(version_folder(base)), base.version, Instant::now());
+    let (kept, mut fed) = (config.disk.retention(Retention::SHORE).versions, None);
+    while !folder.exists() {
+        let releases = shore.status()?.status.releases;
+        let live = || releases.iter().filter(|release| !release.rolled_back);
+        let (place, base) =
+            live().enumerate().find(|(_, release)| release.version == version).with_context(|| {
+                format!("version {version} has been rolled back meanwhile; publish again, from another base")
+            })?;
+        let held: u64 = releases.iter().map(|release| release.held_bytes).sum();
+        if fed.is_none() && place < kept {
+            warn(format_args!("Waiting for the station to build version {version}..."));
+        }
+        let (_, fed_at) =
+            *fed.insert(fed.filter(|&(before, _)| before >= held).unwrap_or((held, Instant::now())));
+        let is_coming = is_at_hand(base, &releases) || fed_at.elapsed() < FETCH_PATIENCE;
+        let instead =
+            live().find(|release| release.built).map_or(Version::FACTORY, |release| release.version);
+        ensure!(place < kept || base.built, LedgerError::BaseGone { base: version, instead });
+        ensure!(is_coming, LedgerError::BaseLacking { base: version, instead });
+        ensure!(
+            start.elapsed() < BUILD_PATIENCE,
+            "the station has not built version {version}; see its log, or publish again with `--base {instead}`"
+        );
+        thread::sleep(LOOK_EVERY);
+    }
+    open_model(&folder)
+}
+
+/// Whether whole deltas lead to it from a version that is built.
+fn is_at_hand(release: &ReleaseStatus, releases: &[ReleaseStatus]) -> bool {
+    let mut bases =
+        releases.iter().filter(|base| Some(base.version) == release.base && base.version < release.version);
+    release.built || release.held_bytes == release.delta_bytes && bases.any(|base| is_at_hand(base, releases))
+}

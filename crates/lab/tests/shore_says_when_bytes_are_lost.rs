@@ -1,0 +1,26 @@
+//! Shore can learn a release's records from the boats when its delta was lost with the last shore's disk.
+
+mod shore_alone;
+
+use driftnet_shore::{Alert, Order, Staging};
+use shore_alone::{
+    FLEET, RELEASE, ShoreAlone,
+    fleet::{noise, one_file},
+};
+
+#[test]
+fn a_staged_version_that_nobody_has_raises_an_alert_until_its_delta_comes() {
+    let (mut shore, lost) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(2, 2000))));
+    let version = lost.release.version;
+    shore.submit(&lost.records[0]).unwrap().unwrap();
+    shore.hear(1..=1, |_| {});
+    let staging = Staging { version, percent: 3.0, watch: Default::default(), picks: Default::default() };
+    shore.order(Order::Stage(staging)).unwrap().unwrap();
+    shore.wait(290);
+    assert!(!shore.view().alerts.contains(&Alert::BytesLost(version)));
+    shore.wait(20);
+    assert!(shore.view().alerts.contains(&Alert::BytesLost(version)));
+    shore.publish(&lost).unwrap().unwrap();
+    shore.wait(2);
+    assert!(!shore.view().alerts.contains(&Alert::BytesLost(version)));
+}
