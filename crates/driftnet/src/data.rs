@@ -34,6 +34,11 @@ impl Data {
         Self::open_with(&config.data, Some(Arc::new(RealDisk::new(&config.second))), remembered)
     }
 
+    /// A copy of a data folder, with what a second place has `remembered`. That place is not touched.
+    pub fn open_copy(folder: &Path, remembered: Remembered) -> Result<Self> {
+        Self::open_with(folder, None, remembered)
+    }
+
     fn open_with(folder: &Path, second: Option<Arc<dyn Disk>>, remembered: Remembered) -> Result<Self> {
         File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
         let lock = Lock::take(folder)?;

@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tempfile::{Builder, NamedTempFile, TempDir};
 
 pub const SECRET: u32 = 0o600;
+pub const SECRET_FOLDER: u32 = 0o700;
 pub const PUBLIC: u32 = 0o644;
 pub const DRAFT: &str = "draft";
 
@@ -62,6 +63,8 @@ fn draft(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Resu
 pub struct DraftFolder {
     draft: TempDir,
     target: PathBuf,
+    /// The target is not empty, so the draft gives it what it holds, and not its place.
+    joins: bool,
 }
 
 impl DraftFolder {
@@ -79,11 +82,25 @@ impl DraftFolder {
         Self::made_by(target, Builder::new().prefix(name).suffix(&format!(".{DRAFT}")).rand_bytes(0))
     }
 
+    /// The target may hold one thing already, of this name, which stays.
+    pub fn beside(target: &Path, kept: &str) -> Result<Self> {
+        let names = fs::read_dir(target).and_then(|names| names.map(|name| Ok(name?.file_name())).collect());
+        if !names.is_ok_and(|names: Vec<_>| names == [kept]) {
+            return Self::new(target);
+        }
+        let target = &fs::canonicalize(target)?;
+        Ok(Self { joins: true, ..Self::for_any(target, &Builder::new())? })
+    }
+
     fn made_by(target: &Path, builder: &Builder) -> Result<Self> {
         ensure_free(target)?;
+        Self::for_any(target, builder)
+    }
+
+    fn for_any(target: &Path, builder: &Builder) -> Result<Self> {
         let draft = create_folders(parent(target)).and_then(|()| builder.tempdir_in(parent(target)));
         let draft = draft.with_context(|| format!("cannot make {}", target.display()))?;
-        Ok(Self { draft, target: target.to_owned() })
+        Ok(Self { draft, target: target.to_owned(), joins: false })
     }
 
     pub fn path(&self) -> &Path {
@@ -96,7 +113,17 @@ impl DraftFolder {
     }
 
     pub fn finish(self) -> Result<()> {
-        finish_draft(&self.draft.keep(), &self.target)
+        let draft = self.draft.keep();
+        if !self.joins {
+            return finish_draft(&draft, &self.target);
+        }
+        let mut inside = fs::read_dir(&draft)?.collect::<io::Result<Vec<_>>>()?;
+        // Files last, since it is its config that makes a folder a station.
+        inside.sort_by_key(|entry| entry.path().is_file());
+        inside
+            .iter()
+            .try_for_each(|entry| finish_draft(&entry.path(), &self.target.join(entry.file_name())))?;
+        Ok(fs::remove_dir(draft)?)
     }
 }
 

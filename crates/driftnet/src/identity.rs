@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet_release::{
-    BoatId, FrameKey, KeyError, Licence, Public, Role, Roster, Secret, Trust, Verified, role,
+    BoatId, FrameKey, Generation, KeyError, Licence, Public, Role, Roster, Secret, Trust, Verified, role,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,7 +71,7 @@ pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Secret<R>>> {
     for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if name.starts_with(R::NAME) && name.ends_with(".key") {
+        if is_key_of::<R>(&name) {
             keys.push(parse_key(&path, R::NAME, Secret::from_text)?);
         }
     }
@@ -144,4 +144,37 @@ pub fn read_roster(folder: &Path, trust: &Trust) -> Result<Verified<Roster>> {
     let advice =
         || format!("cannot use {}; the roster that `driftnet enrol` wrote is needed", path.display());
     Roster::verify(&fs::read(&path).with_context(advice)?, trust).with_context(advice)
+}
+
+/// Whether these are a station's keys, all of them, and of the fleet that `trust` is of.
+pub fn check(folder: &Path, station: BoatId, trust: &Trust) -> Result<()> {
+    read_frame_key(folder)?;
+    let (licence, key) = (read_licence(folder)?, read_station_key(folder)?);
+    let held = trust.frame_key(station, &key).map_or(Generation::FOUNDING, |(generation, _)| generation);
+    ensure!(held == trust.generation(), "this station is revoked; enrol it again under a new name");
+    let mixed_up =
+        |what| format!("{what}; copy the station's folder again, as `enrol` or `new-shore` made it");
+    let licence = Licence::verify(&licence, trust).ok();
+    let licence =
+        licence.with_context(|| mixed_up("its licence is not from the fleet that its data folder is of"))?;
+    ensure!(
+        (licence.station, licence.key) == (station, key.public()),
+        mixed_up("its key is another station's")
+    );
+    if station == BoatId::SHORE {
+        read_roster(folder, trust)?;
+        find_key(folder, &trust.keys().rollout)?;
+    }
+    Ok(())
+}
+
+/// Whether [`check`] parses the file of this name in shore's folder.
+pub fn is_checked_at_shore(name: &str) -> bool {
+    [FRAME_KEY, LICENCE, ROSTER].contains(&name)
+        || Path::new(name) == key_path::<role::Boat>(Path::new(""))
+        || is_key_of::<role::Rollout>(name) && !name.contains('/')
+}
+
+fn is_key_of<R: Role>(name: &str) -> bool {
+    name.starts_with(R::NAME) && name.ends_with(".key")
 }

@@ -71,6 +71,10 @@ pub enum AuditAction {
         delta_bytes: u64,
         timing: Timing,
     },
+    /// This shore was made from a backup. What came after the entry before this one may be lost.
+    Restored,
+    /// It has since compared records with a boat.
+    CaughtUp,
 }
 
 /// The first entry of each volume but the first.

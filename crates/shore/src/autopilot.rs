@@ -54,6 +54,7 @@ impl Shore {
             return result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         }
         if self.watch_if_due() {
+            self.log_catching_up();
             self.follow_delivery();
             self.watch_for_lost_bytes();
             self.log_alerts();

@@ -10,7 +10,7 @@
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
 //! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
 //! - `orders`, `retry`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
-//! - `audit`, `audit_writer`, `scores`, `view`: the record of it all, and the picture for the operator.
+//! - `audit`, `audit_writer`, `restore`, `scores`, `view`: the record of it all, and the picture for the operator.
 //! - `alerts`, `stranded`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
 mod alerts;
@@ -30,6 +30,7 @@ mod poll;
 mod refusal;
 mod report_table;
 mod restarts;
+mod restore;
 mod retry;
 mod rules;
 mod scores;
@@ -57,6 +58,7 @@ pub use self::{
     refusal::Refusal,
     report_table::{Heard, LATELY},
     restarts::{Restarting, Restarts},
+    restore::notes_of_restore,
     rules::FEWEST_CANARIES,
     scores::Sample,
     shore::Shore,

@@ -10,6 +10,8 @@ use driftnet_node::Time;
 pub struct FleetView {
     /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
     pub recovered: bool,
+    /// Whether it was made from a backup, and has compared records with no boat since. It may then lack some.
+    pub restored: bool,
     pub alerts: Vec<Alert>,
     pub rollout: Option<Rollout>,
     /// The newest staged version, which shore watches whether or not a rollout is under way.
@@ -62,6 +64,7 @@ impl Shore {
         });
         FleetView {
             recovered: self.recovered,
+            restored: self.is_behind(),
             alerts: self.alerts(now),
             rollout: self.writer.audit.rollout.clone(),
             trial,

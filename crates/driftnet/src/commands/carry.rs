@@ -16,6 +16,7 @@ use serde_json::json;
 
 use super::{
     Format, StationArgs, list,
+    restored::caught_up,
     terminal::{bar, busy},
 };
 use crate::{BundleReader, BundleWriter, config::Config, control::Client, files, warn};
@@ -37,7 +38,9 @@ pub struct Export {
 impl Export {
     pub fn run(self, format: Format) -> Result<()> {
         let config = self.station.config()?;
-        let ledger = Client::new(&config).ledger()?;
+        let station = Client::new(&config);
+        caught_up(&station)?;
+        let ledger = station.ledger()?;
         let wanted = |release: &&Release| !self.records_only && release.version.0 > self.after;
         let releases =
             ledger.in_demand(config.disk.retention(Retention::BOAT).deltas).into_iter().rev().filter(wanted);
@@ -111,6 +114,8 @@ impl Import {
         let (after, published) =
             busy("Verifying", || open(&self.file, Some(&before))?.inspect(Some(before)))?;
         if let Some(release) = &published {
+            // Its number may have been used since the export that it was signed by.
+            caught_up(&station)?;
             ensure_kept(release, &after, &config, &station)?;
         }
         let withdrawn: Vec<_> =

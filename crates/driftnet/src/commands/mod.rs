@@ -10,6 +10,7 @@ mod guard;
 mod new_model;
 mod notify;
 mod publish;
+mod restored;
 mod retry;
 mod review;
 mod rollout;

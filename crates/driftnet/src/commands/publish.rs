@@ -19,6 +19,7 @@ use super::{
     carry::{self, Destination},
     new_model::NewModel,
     open_model,
+    restored::caught_up,
     review::{self, Listing},
     terminal::{bar, busy},
 };
@@ -139,7 +140,7 @@ impl Publish {
             return Ok((ledger, Vec::new()));
         }
         let fleet =
-            station.status()?.fleet.context("only shore can publish; name its config with --config")?;
+            caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
         Ok((station.outline()?, fleet.audit))
     }
 }

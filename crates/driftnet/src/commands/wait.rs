@@ -14,7 +14,7 @@ use driftnet_shore::{Alert, AuditAction, Ending, FleetView};
 use serde::Serialize;
 use serde_json::json;
 
-use super::Format;
+use super::{Format, restored::Behind};
 use crate::{
     control::Client,
     status::{Recall, StationStatus, words},
@@ -38,12 +38,15 @@ enum Outcome {
 
 pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format: Format) -> Result<ExitCode> {
     let (start, mut progress) = (Instant::now(), Progress::default());
+    let mut behind = Behind::default();
     let (outcome, text) = loop {
         let left = timeout.map(|timeout| timeout.saturating_sub(start.elapsed()).max(LOOK_EVERY));
         match left.map_or_else(|| shore.clone(), |left| shore.with_patience(left)).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-                if let Some(end) = ending(&station, fleet, version)? {
+                if !behind.still(fleet)?
+                    && let Some(end) = ending(&station, fleet, version)?
+                {
                     break end;
                 }
                 progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));

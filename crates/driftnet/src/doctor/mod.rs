@@ -10,7 +10,7 @@ use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use driftnet_node::{Ledger, Radio};
-use driftnet_release::{BoatId, Direct, Generation, Index, role};
+use driftnet_release::{BoatId, Direct, Index, role};
 use driftnet_store::{AUDIT, CHUNKS, CURRENT, ModelFiles, RECORDS, VERSIONS};
 use rustix::{
     fs::{Access, access},
@@ -103,16 +103,8 @@ fn records(config: &Config) -> Result<Ledger> {
 }
 
 fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
-    let (folder, trust) = (&config.identity, ledger.trust());
-    identity::read_frame_key(folder)?;
-    identity::read_licence(folder)?;
-    let key = identity::read_station_key(folder)?;
-    let held = trust.frame_key(plate.number, &key).map_or(Generation::FOUNDING, |(generation, _)| generation);
-    ensure!(held == trust.generation(), "{} is revoked; enrol it again under a new name", plate.name);
-    if plate.number == BoatId::SHORE {
-        identity::read_roster(folder, trust)?;
-        identity::find_key(folder, &trust.keys().rollout)?;
-    }
+    let folder = &config.identity;
+    identity::check(folder, plate.number, ledger.trust())?;
     ensure!(
         identity::read_keys::<role::Root>(folder).is_err()
             && identity::read_keys::<role::Release>(folder).is_err(),

@@ -162,6 +162,7 @@ mod tests {
         let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
         FleetView {
             recovered: true,
+            restored: false,
             alerts: Vec::new(),
             rollout: None,
             trial: None,

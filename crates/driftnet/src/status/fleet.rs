@@ -33,6 +33,9 @@ impl Display for Summary<'_> {
         let Self(fleet, releases) = self;
         fleet.alerts.iter().try_for_each(|alert| writeln!(f, "{}.", words::alert(alert)))?;
         Recall::latest(fleet, releases).iter().try_for_each(|recall| writeln!(f, "{recall}"))?;
+        if fleet.restored {
+            writeln!(f, "Shore was restored from a backup, and may lack later releases and rollbacks.")?;
+        }
         if !fleet.recovered {
             writeln!(f, "Until it has compared records with a boat, shore signs only rollbacks.")?;
         }

@@ -22,6 +22,8 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Began(plan) => {
             format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
         }
+        AuditAction::Restored => "shore restored from a backup, and later entries may be lost".into(),
+        AuditAction::CaughtUp => "records compared with a boat, for the first time since the restore".into(),
         AuditAction::Paused => "rollout paused".into(),
         AuditAction::Resumed => "rollout resumed".into(),
         AuditAction::Judged { percent, finding } => {

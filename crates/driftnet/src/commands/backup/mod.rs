@@ -1,0 +1,174 @@
+//! Shore's backup, and a new station from it.
+//!
+//! A backup is a folder laid out as a station is. It can be taken while shore runs, since the store is made to be
+//! opened after a power cut at any moment: every file but the log of records gets its name whole, and the log is only
+//! appended to or replaced whole. The log is copied first, so nothing that it promises is newer than the files.
+//!
+//! Both commands judge the copy that they have made, and never the original, before they give it its name.
+
+mod copy;
+mod sums;
+
+use std::{
+    fs::{self, File, Permissions},
+    io::ErrorKind,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use driftnet_node::Ledger;
+use driftnet_release::{BoatId, Part, role};
+use driftnet_store::{Done, Job, Kept, RECORDS, Remembered, Scrub};
+use serde_json::json;
+
+use super::{
+    Format, StationArgs,
+    terminal::{busy, warn},
+};
+use crate::{
+    config::{self, Config},
+    data::{self, Data},
+    files::{self, DraftFolder},
+    identity, notify,
+};
+
+/// For a second place that may hang.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct Backup {
+    /// The folder to make. It will hold shore's keys
+    folder: PathBuf,
+    #[command(flatten)]
+    station: StationArgs,
+}
+
+impl Backup {
+    pub fn run(self, format: Format) -> Result<()> {
+        let config = self.station.config()?;
+        identity::read_keys::<role::Rollout>(&config.identity)
+            .context("only shore is backed up; name its config with --config")?;
+        let draft = DraftFolder::new(&self.folder)?;
+        let remembered = data::read_second(&config.second, PATIENCE).unwrap_or_else(|error| {
+            warn(format_args!(
+                "Warning: the backup lacks whatever only {} holds: {error:#}.",
+                config.second.display()
+            ));
+            Remembered::default()
+        });
+        busy("Copying", || copy_station(&self.station.config, &config.identity, &config.data, draft.path()))?;
+        let data = busy("Verifying", || verify(draft.path(), remembered)).context(
+            "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
+        )?;
+        busy("Listing", || sums::write(draft.path()))?;
+        draft.finish()?;
+        let text =
+            format!("Backed up {}. It holds the rollout key, so guard it as you do shore.", summary(&data));
+        format.tell(json!({ "backup": self.folder.to_string_lossy() }), text)
+    }
+}
+
+#[derive(Args)]
+pub struct Restore {
+    /// The folder that `backup` made
+    backup: PathBuf,
+    /// The station's folder to make. It may hold `second`, if that outlived the station, and nothing else
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+}
+
+impl Restore {
+    pub fn run(self, format: Format) -> Result<()> {
+        let [file, identity, data] =
+            [config::FILE_NAME, config::IDENTITY, config::DATA].map(|name| self.backup.join(name));
+        Config::load(&file).context("name a folder that `driftnet backup` made")?;
+        let draft = DraftFolder::beside(&self.out, config::SECOND)?;
+        let second = self.out.join(config::SECOND);
+        let remembered = data::read_second(&second, PATIENCE)
+            .with_context(|| format!("cannot read {}; to do without it, take it away", second.display()))?;
+        let check = || {
+            busy("Copying", || copy_station(&file, &identity, &data, draft.path()))?;
+            busy("Comparing", || sums::check(&self.backup, draft.path()))?;
+            busy("Verifying", || verify(draft.path(), remembered))
+        };
+        let data = check().context("nothing was restored; try another backup")?;
+
+        let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s());
+        notes.into_iter().try_for_each(|note| carry_out(&data, Job::SaveNote(note)))?;
+        draft.finish()?;
+        let mut text =
+            format!("Restored {}. Stop any other shore, then run `driftnet shore` there.", summary(&data));
+        if let Some(version) = paused {
+            text += &format!(
+                "\nThe rollout of version {version} is paused, since it may have been stopped after the backup. \
+                 `driftnet rollout {version} resume` goes on with it."
+            );
+        }
+        format.tell(json!({ "shore": self.out.to_string_lossy(), "paused": paused }), text)
+    }
+}
+
+fn copy_station(config_file: &Path, identity: &Path, data: &Path, to: &Path) -> Result<()> {
+    let real = fs::canonicalize(to)?;
+    for folder in [data, identity] {
+        let original =
+            fs::canonicalize(folder).with_context(|| format!("cannot open {}", folder.display()))?;
+        ensure!(!real.starts_with(original), "choose a place outside {}", folder.display());
+    }
+    fs::set_permissions(to, Permissions::from_mode(files::SECRET_FOLDER))?;
+    // Wherever the original keeps its folders, the copy has them in the usual places.
+    let mut settings: toml::Table = fs::read_to_string(config_file)?.parse()?;
+    settings.retain(|key, _| ![config::DATA, config::IDENTITY, config::SECOND].contains(&key));
+    // The webhook's address is often a secret.
+    files::create(&to.join(config::FILE_NAME), settings.to_string().as_bytes(), files::SECRET)?;
+    copy::identity(identity, &to.join(config::IDENTITY))?;
+    copy::data(data, &to.join(config::DATA))?;
+    Ok(File::open(to)?.sync_all()?)
+}
+
+/// Opens the copy as shore would, adds what a second place `remembered`, and checks every key, model and chunk.
+fn verify(copy: &Path, remembered: Remembered) -> Result<Data> {
+    let folder = copy.join(config::DATA);
+    let has_log = |name: &&str| match fs::metadata(folder.join(name)) {
+        Err(error) => error.kind() == ErrorKind::NotFound && is_new(&folder),
+        Ok(log) => log.len() > 0,
+    };
+    ensure!(RECORDS.iter().any(has_log), "both copies of its records are lost");
+    let data = Data::open_copy(&folder, remembered)?;
+    let contents = &data.contents;
+    identity::check(&copy.join(config::IDENTITY), BoatId::SHORE, &contents.trust)?;
+    // Some may have been only in the second place.
+    let kept = contents.records.iter().filter(|record| Kept::of(record).is_some());
+    carry_out(&data, Job::SaveRecords(kept.cloned().collect()))?;
+    for release in contents.built.iter().filter(|release| !contents.is_rolled_back(release)) {
+        carry_out(&data, Job::Verify(release.clone()))
+            .with_context(|| format!("the model of version {} is damaged", release.version))?;
+    }
+    for (release, chunks) in &contents.deltas {
+        carry_out(&data, Job::Scrub(Scrub::Chunks(release.clone(), Part::Delta, chunks.clone())))
+            .with_context(|| format!("the delta of version {} is damaged", release.version))?;
+    }
+    Ok(data)
+}
+
+/// A shore that has never run has no log yet. It has no version but the factory's either, with its spare link.
+fn is_new(data: &Path) -> bool {
+    fs::read_dir(data.join(driftnet_store::VERSIONS)).is_ok_and(|names| names.count() <= 2)
+}
+
+fn carry_out(data: &Data, job: Job) -> Result<()> {
+    match data.store.run(job) {
+        Done::SaveRecords(_, result) | Done::SaveNote(result) => Ok(result?),
+        Done::Verify(_, result) | Done::Scrub(_, result) => Ok(result.map(drop)?),
+        _ => unreachable!("a job is answered in kind"),
+    }
+}
+
+fn summary(Data { contents, .. }: &Data) -> String {
+    let ledger = Ledger::with_records(contents.trust.clone(), contents.records.clone());
+    let (version, entries) = (ledger.releases()[0].version, contents.notes.len());
+    format!("shore at version {version}, with {entries} recent entries of its audit log")
+}

@@ -1,0 +1,53 @@
+//! A shore that was restored may have forgotten releases and rollbacks. What would build on its records, or vouch for
+//! them, waits until it has compared them with a boat's.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use driftnet_shore::FleetView;
+
+use super::terminal::warn;
+use crate::{control::Client, status::StationStatus};
+
+/// As long as an order to stage waits.
+const PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// Since when this command has found shore behind.
+#[derive(Default)]
+pub struct Behind(Option<Instant>);
+
+impl Behind {
+    /// Whether to go on waiting. Fails once that has lasted too long.
+    pub fn still(&mut self, fleet: &FleetView) -> Result<bool> {
+        if !fleet.restored {
+            self.0 = None;
+            return Ok(false);
+        }
+        let since = self.0.get_or_insert_with(|| {
+            warn("Shore was restored from a backup. Waiting for it to compare records with a boat...");
+            Instant::now()
+        });
+        ensure!(
+            since.elapsed() < PATIENCE,
+            "shore has met no boat since it was restored, so it may lack releases and rollbacks; check its radio, \
+             and try again"
+        );
+        Ok(true)
+    }
+}
+
+/// The station's status, as soon as its records can be relied on.
+pub fn caught_up(station: &Client) -> Result<StationStatus> {
+    let mut behind = Behind::default();
+    loop {
+        let status = station.status()?;
+        if !status.fleet.as_ref().map_or(Ok(false), |fleet| behind.still(fleet))? {
+            return Ok(status);
+        }
+        thread::sleep(LOOK_EVERY);
+    }
+}

@@ -1,0 +1,229 @@
+//! `backup` and `restore`, with links, odd names, rot and lost files. And what the restored shore does before it has met a boat.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::{PermissionsExt, symlink},
+    thread,
+};
+
+use rustix::process::Signal;
+
+use crate::harbour::Harbour;
+
+const SHORE: &str = "--config shore/driftnet.toml";
+
+/// Shore has built version 2.
+fn with_a_release() -> Harbour {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.wait_for("shore", "built", 2);
+    harbour
+}
+
+/// Of a file or folder in `folder` whose name begins so.
+fn find(harbour: &Harbour, folder: &str, start: &str, end: &str) -> String {
+    let names =
+        fs::read_dir(harbour.path(folder)).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let mut names =
+        names.filter(|name| name.starts_with(start) && name.contains(end) && !name.ends_with(".link"));
+    format!("{folder}/{}", names.next().unwrap())
+}
+
+fn flip_a_bit(harbour: &Harbour, file: &str) {
+    let (path, mut bytes) = (harbour.path(file), fs::read(harbour.path(file)).unwrap());
+    // In a key, this gives another key.
+    let at = bytes.len() - 2;
+    bytes[at] = if bytes[at] == b'0' { b'1' } else { b'0' };
+    fs::remove_file(&path).unwrap();
+    fs::write(path, bytes).unwrap();
+}
+
+fn lose_shore_and_restore(harbour: &mut Harbour) -> String {
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    let said = harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    said
+}
+
+#[test]
+fn with_keys_that_are_links_and_models_with_any_names() {
+    let mut harbour = Harbour::new(&["auk"]);
+    fs::rename(harbour.path("shore/identity/rollout.key"), harbour.path("vault")).unwrap();
+    symlink(harbour.path("vault"), harbour.path("shore/identity/rollout.key")).unwrap();
+    harbour.start("shore");
+    let names = ["model.draft", "dashboard.url"];
+    harbour.write_model(2);
+    names.iter().for_each(|name| fs::write(harbour.path("model2").join(name), name).unwrap());
+    harbour.publish(2);
+    harbour.wait_for("shore", "built", 2);
+    harbour.at_shore("backup copy");
+    fs::remove_file(harbour.path("vault")).unwrap();
+
+    lose_shore_and_restore(&mut harbour);
+    let model = find(&harbour, "shore/data/versions", "2-", "");
+    assert!(names.iter().all(|name| harbour.read(&format!("{model}/{name}")) == *name));
+    harbour.at_shore("rollback 2");
+}
+
+#[test]
+fn or_it_is_neither_made_nor_restored() {
+    let mut harbour = with_a_release();
+    harbour.at_shore("backup copy");
+    harbour.stop("shore", Signal::TERM);
+    let head = find(&harbour, "shore/data/versions", "2-", "") + "/weights/head";
+    let chunk = find(&harbour, "shore/data/chunks", "2-", ".delta.");
+    let checked = [&head[6..], &chunk[6..], "identity/rollout.key", "identity/boat.key"];
+    let spoil = |original: &str, spoil: &dyn Fn(), line: &str| {
+        harbour.copy(original, "spoilt");
+        spoil();
+        harbour.refused(line, &[]);
+        assert!(!harbour.path("made").exists());
+        fs::remove_dir_all(harbour.path("spoilt")).unwrap();
+    };
+    let (backup, restore) = ("backup made --config spoilt/driftnet.toml", "restore spoilt --out made");
+    for file in checked.map(|file| format!("spoilt/{file}")) {
+        spoil("shore", &|| flip_a_bit(&harbour, &file), backup);
+    }
+    for file in
+        checked.iter().chain(&["identity/frame.key", "data/records.a"]).map(|file| format!("spoilt/{file}"))
+    {
+        spoil("copy", &|| flip_a_bit(&harbour, &file), restore);
+        spoil("copy", &|| fs::remove_file(harbour.path(&file)).unwrap(), restore);
+    }
+
+    // An earlier version made no list.
+    fs::remove_file(harbour.path("copy/sums.json")).unwrap();
+    let empty_logs = || {
+        ["a", "b"]
+            .iter()
+            .for_each(|it| fs::write(harbour.path(format!("spoilt/data/records.{it}")), "").unwrap())
+    };
+    spoil("copy", &empty_logs, restore);
+    spoil("copy", &|| flip_a_bit(&harbour, "spoilt/identity/rollout.key"), restore);
+    assert!(harbour.warnings("restore copy --out made").contains("no sums.json"));
+}
+
+#[test]
+fn and_no_link_leads_either_command_to_another_file() {
+    let mut harbour = with_a_release();
+    harbour.at_shore("backup copy");
+    harbour.stop("shore", Signal::TERM);
+    let victim = harbour.path("victim");
+    fs::write(&victim, "not Driftnet's").unwrap();
+    fs::set_permissions(&victim, Permissions::from_mode(0o644)).unwrap();
+    for (original, line) in
+        [("shore", "backup made --config linked/driftnet.toml"), ("copy", "restore linked --out made")]
+    {
+        for name in ["data/records.b", "data/lock", "data/current", "identity/licence", "identity/more"] {
+            harbour.copy(original, "linked");
+            let link = harbour.path("linked").join(name);
+            let _ = fs::remove_file(&link);
+            symlink(&victim, link).unwrap();
+            harbour.refused(line, &[]);
+            assert_eq!(harbour.read("victim"), "not Driftnet's");
+            assert_eq!(victim.metadata().unwrap().permissions().mode() & 0o777, 0o644);
+            fs::remove_dir_all(harbour.path("linked")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn and_no_other_user_can_read_its_config() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.at_shore("backup copy");
+    harbour.ok("restore copy --out made");
+    for path in ["copy", "copy/driftnet.toml", "made/driftnet.toml"] {
+        assert_eq!(harbour.path(path).metadata().unwrap().permissions().mode() & 0o077, 0, "{path}");
+    }
+}
+
+#[test]
+fn and_its_shore_vouches_for_nothing_until_it_has_met_a_boat() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour.wait_running("auk", 2);
+    harbour.at_shore("backup copy");
+    harbour.write_model(3);
+    let publish = "publish model3 --version 3 --key fleet/release.key";
+    harbour.at_shore(&format!("{publish} --label other --out third"));
+    harbour.at_shore(publish);
+    harbour.at_shore("rollback 2");
+    harbour.wait_for("auk", "heard_release", 3);
+    harbour.wait_running("auk", 1);
+    harbour.stop("auk", Signal::TERM);
+    lose_shore_and_restore(&mut harbour);
+    // A restart must not make it forget.
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+
+    thread::scope(|scope| {
+        for line in [publish, "import third", "export all", "rollout 2 wait --timeout 100s"] {
+            let harbour = &harbour;
+            scope.spawn(move || {
+                harbour.refused(&format!("{line} {SHORE}"), &["met no boat since it was restored"])
+            });
+        }
+    });
+    harbour.start("auk");
+    assert_eq!(harbour.run(&format!("rollout 2 wait {SHORE}")).status.code(), Some(3));
+    harbour.refused(&format!("{publish} {SHORE}"), &["does not rise"]);
+
+    harbour.wait_until("that is logged", || harbour.at_shore("status --audit").contains("since the restore"));
+    harbour.stop("auk", Signal::TERM);
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    harbour.at_shore("export all --records-only");
+}
+
+#[test]
+fn and_its_rollout_goes_on_only_when_it_is_resumed() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour.at_shore("backup copy");
+    harbour.at_shore("rollout 2 pause");
+    assert!(lose_shore_and_restore(&mut harbour).contains("rollout 2 resume"));
+
+    harbour.start("auk");
+    // By then it would have signed the first stage.
+    harbour.wait_until("shore has caught up", || {
+        harbour.at_shore("status --audit").contains("since the restore")
+    });
+    let status = harbour.status("shore");
+    assert!(status["fleet"]["rollout"]["paused"] == true && status["releases"][0]["staged_percent"] == 0.0);
+    harbour.at_shore("rollout 2 resume");
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn and_a_second_place_that_outlived_the_station_adds_to_it() {
+    let mut harbour = with_a_release();
+    harbour.at_shore("backup copy");
+    harbour.at_shore("rollback 2");
+    let has_entry = |harbour: &Harbour| {
+        harbour.at_shore("status --audit").contains("rolled back by the operator (tester)")
+    };
+    // Only the entry of the rollback comes after that of the release.
+    let entries = |harbour: &Harbour| {
+        fs::read(harbour.path("shore/second/records"))
+            .unwrap()
+            .windows(6)
+            .filter(|it| it == b"tester")
+            .count()
+    };
+    harbour.wait_until("the second place has its entry", || entries(&harbour) >= 2);
+    harbour.stop("shore", Signal::KILL);
+    fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
+    fs::create_dir(harbour.path("shore")).unwrap();
+    symlink(harbour.path("lost/second"), harbour.path("shore/second")).unwrap();
+    harbour.ok("restore copy --out shore");
+    fs::remove_file(harbour.path("shore/second")).expect("the link has stayed");
+
+    harbour.start("shore");
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true);
+    assert!(has_entry(&harbour));
+}

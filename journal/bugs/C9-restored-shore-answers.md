@@ -1,0 +1,12 @@
+# C9: a restored shore answered before it had caught up
+
+**Seen.** `rollout 2 wait` said "complete" of a version that was rolled back after the backup. `publish` used a number twice.
+
+**Cause.** Only stages waited for shore to compare records with a boat. The rest cannot wait after every start, since a new fleet's shore must work before any boat is up.
+
+**Fix.** `restore` writes `restored` in the audit log, and shore writes `caught_up` once it has compared records. In between, through any restart, `wait`, `publish`, `export` and the import of a
+published bundle wait 30 s, and then refuse. A rollback does not wait. `restore` also keeps a second place that has outlived the station, and takes in what it holds.
+
+**Tests.** `a_backup_is_whole`: `and_its_shore_vouches_for_nothing_…` and `and_a_second_place_…`.
+
+**Cost.** A restored shore with no boat in range can neither publish nor export. Two new kinds of audit entry, and `restored` in `status --json`.
