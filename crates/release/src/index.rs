@@ -19,6 +19,9 @@ const MAX_NAME: usize = 255;
 const MAX_PATH: usize = 1024;
 /// Each takes about 100 bytes in memory beside its path, and a build holds several such lists.
 const MAX_FILES: usize = 16_384;
+/// A build lists the whole path of every folder too, and removing them holds one open at each level.
+const MAX_FOLDERS: usize = 16_384;
+const MAX_DEPTH: usize = 64;
 
 pub(crate) type FileList = AtMost<ModelFile, MAX_FILES>;
 
@@ -94,12 +97,16 @@ pub(crate) fn block_count(files: &[ModelFile]) -> Result<u16, ModelError> {
     if files.len() > MAX_FILES {
         return Err(ModelError::TooLarge);
     }
-    let mut earlier = BTreeSet::new();
+    let (mut earlier, mut folders) = (BTreeSet::new(), BTreeSet::new());
     for path in files.iter().map(|file| file.path.as_str()) {
         let in_order = earlier.last().is_none_or(|last| *last < path);
-        let under_a_file = || path.match_indices('/').any(|(at, _)| earlier.contains(&path[..at]));
-        if !is_safe(path) || !in_order || under_a_file() {
+        let above = || path.match_indices('/').map(|(at, _)| &path[..at]);
+        if !is_safe(path) || !in_order || above().any(|folder| earlier.contains(folder)) {
             return Err(ModelError::BadPath(path.to_owned()));
+        }
+        folders.extend(above());
+        if folders.len() > MAX_FOLDERS || above().count() > MAX_DEPTH {
+            return Err(ModelError::TooManyFolders);
         }
         earlier.insert(path);
     }

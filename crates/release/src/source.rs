@@ -23,6 +23,8 @@ pub enum ModelError {
     Empty,
     #[error("the model is over 8 GiB, or has too many files")]
     TooLarge,
+    #[error("the model has over 16,384 folders, or a file that lies over 64 folders deep")]
+    TooManyFolders,
     #[error("{0:?} cannot be a file of a model: paths must be distinct, in order, and inside its folder")]
     BadPath(String),
     #[error("the base model on this disk is not the one that was released; let the station repair it first")]
