@@ -22,10 +22,16 @@ fn whatever_their_file_is_called_and_wherever_in_it_they_lie() {
         pem("PRIVATE KEY", "\\n"),
         pem("RSA PRIVATE KEY", "\nProc-Type: 4,ENCRYPTED\n"),
         pem("PGP PRIVATE KEY BLOCK", "\n\n"),
+        pem("PGP PRIVATE KEY BLOCK", "\\n\\n"),
+        pem("PGP PRIVATE KEY BLOCK", "\\r\\n\\r\\n"),
     ];
-    for secret in own.into_iter().chain(others) {
+    let binary = [
+        [&b"\x94\x58\x04\x60\0\0\0\x16\x09\x2b\x06\x01\x04\x01\xda\x47\x0f\x01"[..], &noise(3, 72)].concat(),
+        [&b"\x95\x07\x18\x04\x60\0\0\0\x01\x10\0"[..], &noise(3, 512), b"\0\x11\x01\0\x01"].concat(),
+    ];
+    for secret in own.into_iter().chain(others).map(String::into_bytes).chain(binary) {
         // Across the edge of a block.
-        let bytes = [noise(1, (1 << 20) - 30), secret.into_bytes(), noise(2, 1000)].concat();
+        let bytes = [noise(1, (1 << 20) - 30), secret, noise(2, 1000)].concat();
         fs::write(harbour.path("model2/weights/layer"), bytes).unwrap();
         harbour.refused(publish, &["weights/layer", "every boat would get"]);
     }

@@ -2,13 +2,15 @@
 //!
 //! It guards against a slip, such as publishing the folder that holds the keys. It does not see into compressed files.
 
+mod pgp;
+
 use std::io;
 
 use driftnet_release::{BLOCK_SIZE, ModelSource};
 use memchr::memmem;
 
-/// More than any mark and what is looked at after it.
-const OVERLAP: u64 = 256;
+/// More than any mark and what is looked at after it, or the public half of any PGP key.
+const OVERLAP: u64 = 4096;
 
 struct Kind {
     name: &'static str,
@@ -49,7 +51,11 @@ fn find_in(bytes: &[u8]) -> Option<&'static str> {
         let after = |at: usize| &bytes[at + kind.mark.len()..bytes.len().min(at + OVERLAP as usize)];
         memmem::find_iter(bytes, kind.mark).map(after).any(kind.confirm)
     };
-    KINDS.iter().find(is_here).map(|kind| kind.name)
+    KINDS
+        .iter()
+        .find(is_here)
+        .map(|kind| kind.name)
+        .or_else(|| pgp::holds_a_secret_key(bytes).then_some("a private key"))
 }
 
 /// `ROLE-key HEX`, for any role.
@@ -64,10 +70,12 @@ fn is_dashboard_link(rest: &[u8]) -> bool {
         .is_some_and(is_hex_secret)
 }
 
-/// Base64 or a header on the next line. In JSON the line ends in an escape, and in YAML the next is indented.
+/// Base64 or a header on a later line. In JSON each line ends in an escape, and in YAML the next is indented.
 fn is_pem_body(rest: &[u8]) -> bool {
-    let rest = [&br"\r\n"[..], br"\n"].iter().find_map(|escape| rest.strip_prefix(*escape)).unwrap_or(rest);
-    let line = rest.trim_ascii_start();
+    let mut line = rest.trim_ascii_start();
+    while let ([b'\\', ..], [b'r' | b'n', after @ ..]) = (line, skip(line, |&byte| byte == b'\\')) {
+        line = after.trim_ascii_start();
+    }
     ["Proc-Type:", "Version:", "Comment:"].iter().any(|header| line.starts_with(header.as_bytes()))
         || line.len() - skip(line, |byte| byte.is_ascii_alphanumeric() || b"+/".contains(byte)).len() >= 40
 }

@@ -1,0 +1,11 @@
+# D12: a PGP private key was published
+
+**How it showed.** `new-fleet` and `publish` took a model with a PGP private key inside JSON, or in the binary form that `gpg` writes by default.
+
+**Cause.** The search skipped one escaped line ending, and PGP's armour has two. It knew no binary form.
+
+**Fix.** Any number are skipped. `secrets/pgp.rs` looks for a secret-key packet anywhere in a file, and reads on into the public half, so that weights do not pass for one.
+
+**Test.** `keys_are_never_published` has both forms now.
+
+**Cost.** One more pass over the model when it is published.
