@@ -35,6 +35,8 @@ class Locksmith(Operator):
         records = f"records-{self.version}"
         self.insist("export", ["export", records, "--records-only"])
         self.keys.update(self.offline("rotate", "--records", records, *roles)["keys"])
+        # A roll call comes before a rotation of the root.
+        self.amendments += "root" in roles
         if "rollout" in roles:
             shutil.copy(self.fleet.folder / self.keys["rollout"], self.fleet.folder / "shore/identity")
             with self.shore.busy:

@@ -23,7 +23,8 @@ pub struct Amendment {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    /// `frame_key` is the one in use, for the new boats, if the founding one has been replaced.
+    /// `frame_key` is the one in use, for the new boats, if the founding one has been replaced. One that begins with shore
+    /// is a [roll call](Change::roll_call), and enrols nobody.
     Enrol {
         boats: Vec<Member>,
         frame_key: Option<Envelopes>,
@@ -76,6 +77,28 @@ impl Change {
         let stations = remaining.map(|boat| (boat.id, boat.key)).chain([(BoatId::SHORE, shore)]);
         let frame_key = Envelopes::seal(&FrameKey(seeds[0]), seeds[1], stations);
         Self::Revoke { boats, shore, frame_key }
+    }
+
+    /// Names every station's key, and comes before each rotation of the root. The licences at sea cannot be replaced, so
+    /// this is what tells them from those that the retired key signs afterwards.
+    pub fn roll_call(fleet: &Roster, shore: Public<role::Boat>) -> Self {
+        let stations =
+            [(BoatId::SHORE, shore)].into_iter().chain(fleet.boats.iter().map(|it| (it.id, it.key)));
+        let boats = stations.map(|(id, key)| Member { id, name: String::new(), key }).collect();
+        Self::Enrol { boats, frame_key: None }
+    }
+
+    pub(crate) fn is_roll_call(&self) -> bool {
+        matches!(self, Self::Enrol { boats, .. } if boats.first().is_some_and(|it| it.id == BoatId::SHORE))
+    }
+
+    /// Whether it says that this key is that station's.
+    pub(crate) fn names(&self, station: BoatId, key: &Public<role::Boat>) -> bool {
+        match self {
+            Self::Enrol { boats, .. } => boats.iter().any(|boat| boat.id == station && boat.key == *key),
+            Self::Revoke { shore, .. } => station == BoatId::SHORE && shore == key,
+            Self::Rotate(_) => false,
+        }
     }
 
     pub fn rotation(&self) -> Option<&Rotation> {

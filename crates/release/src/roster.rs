@@ -62,7 +62,7 @@ impl Roster {
 
 fn recruits(trust: &Trust) -> impl Iterator<Item = &Member> {
     trust.changes().flat_map(|change| match change {
-        Change::Enrol { boats, .. } => &boats[..],
+        Change::Enrol { boats, .. } if !change.is_roll_call() => &boats[..],
         _ => &[],
     })
 }

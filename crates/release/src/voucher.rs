@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, FleetId, Hash, Public, Secret, Symbol, Trust, Verified, VerifyError, role,
+    BoatId, Change, FleetId, Hash, Public, Secret, Symbol, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -62,12 +62,30 @@ impl Licence {
         signed::sign(self, root, trust.fleet())
     }
 
-    /// A rotation cannot reach the licences at sea, so any root that the fleet has had will do.
+    /// A rotation cannot reach the licences at sea, so a retired root's will do for a key that the amendments name.
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Self, VerifyError> {
         let mut roots = [trust.charter().root].into_iter().chain(trust.rotations().map(|r| r.keys.root));
-        let found = roots.find_map(|root| signed::verify::<Self>(bytes, &root, trust.fleet()).ok());
-        let standing = found.map(|(licence, _)| licence).filter(|licence| !trust.is_revoked(licence.station));
-        standing.ok_or(VerifyError::Invalid("its signer is not in the fleet"))
+        let found =
+            roots.find_map(|root| Some((signed::verify::<Self>(bytes, &root, trust.fleet()).ok()?.0, root)));
+        let standing = found.filter(|(licence, root)| {
+            !licence.is_revoked(trust) && (*root == trust.keys().root || licence.outlives_its_root(trust))
+        });
+        standing.map(|(licence, _)| licence).ok_or(VerifyError::Invalid("its signer is not in the fleet"))
+    }
+
+    /// Shore's number is never revoked, but each revocation says which key has it.
+    fn is_revoked(&self, trust: &Trust) -> bool {
+        let latest = trust.changes().rfind(|change| matches!(change, Change::Revoke { .. }));
+        match self.station {
+            BoatId::SHORE => latest.is_some_and(|change| !change.names(self.station, &self.key)),
+            boat => trust.is_revoked(boat),
+        }
+    }
+
+    /// Earlier programs retired a root with no roll call, and then there is nothing to go by.
+    fn outlives_its_root(&self, trust: &Trust) -> bool {
+        trust.changes().any(|change| change.names(self.station, &self.key))
+            || !trust.changes().any(Change::is_roll_call)
     }
 }
 

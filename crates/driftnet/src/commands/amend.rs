@@ -58,6 +58,14 @@ impl Rotate {
             .with_context(|| format!("cannot use {}", self.records.display()))?;
         let root = fleet.root_key()?;
         let mut rotation = fleet.ledger.closing(&self.withdraw)?;
+        if self.keys.contains(&Key::Root) {
+            // It is saved with the rotation, or not at all.
+            let roll_call =
+                Change::roll_call(&fleet.roster()?.amended(fleet.trust()), fleet.shore_key()?.public());
+            fleet
+                .ledger
+                .insert(roll_call.sign(&root, fleet.trust()).context("boats would refuse this amendment")?);
+        }
         let made = [
             self.replace(Key::Root, &mut rotation.keys.root)?,
             self.replace(Key::Release, &mut rotation.keys.release)?,

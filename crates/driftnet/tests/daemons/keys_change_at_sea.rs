@@ -1,5 +1,8 @@
 use std::fs;
 
+use driftnet::BundleReader;
+use driftnet_node::Ledger;
+use driftnet_release::{BoatId, Licence, Secret};
 use rustix::process::Signal;
 
 use crate::harbour::Harbour;
@@ -159,4 +162,37 @@ fn a_rotation_voids_no_stage_of_shores_unnoticed() {
     assert!(!is_alerted());
     harbour.start("brant");
     harbour.wait_running("brant", 2);
+}
+
+#[test]
+fn a_retired_root_licenses_no_new_key_and_a_revoked_shore_loses_its_licence() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.at_shore("export records --records-only");
+    let retired = Secret::from_text(&harbour.read("fleet/root.key")).unwrap();
+    let read = |file, known: Option<Ledger>| {
+        let trust = known.as_ref().map(|ledger| ledger.trust().clone());
+        BundleReader::new(fs::File::open(harbour.path(file)).unwrap(), trust)
+            .unwrap()
+            .merge_into(known)
+            .unwrap()
+    };
+    let amended = |line| {
+        harbour.ok(line);
+        read("fleet/amendments", Some(read("records", None))).trust().clone()
+    };
+    let [of_shore, of_auk] =
+        ["shore", "auk"].map(|station| fs::read(harbour.path(station).join("identity/licence")).unwrap());
+
+    let trust = amended("rotate root --fleet fleet --records records");
+    assert!(Licence::verify(&of_shore, &trust).is_ok() && Licence::verify(&of_auk, &trust).is_ok());
+    for station in [0, 1, 2].map(BoatId) {
+        let forged = Licence { station, key: Secret::from_seed([7; 32]).public() }.sign(&retired, &trust);
+        assert!(Licence::verify(&forged, &trust).is_err());
+    }
+    harbour.at_shore(IMPORT);
+    assert_eq!(harbour.status("shore")["fleet"]["boats"].as_array().unwrap().len(), 1);
+
+    let trust = amended("revoke shore --fleet fleet");
+    assert!(Licence::verify(&of_shore, &trust).is_err() && Licence::verify(&of_auk, &trust).is_ok());
 }

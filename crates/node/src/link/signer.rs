@@ -67,6 +67,11 @@ impl Signer {
         }
     }
 
+    /// Call after an amendment, which may have ended any of their licences.
+    pub fn forget_keys(&mut self) {
+        self.keys = BoatMap::default();
+    }
+
     /// Whether the strategy's messages among these are truly `from` that boat. `own` is this one.
     pub fn check(&mut self, trust: &Trust, own: BoatId, from: BoatId, messages: &[Message]) -> bool {
         let mut signature = None;

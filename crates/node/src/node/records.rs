@@ -86,6 +86,9 @@ impl Node {
             self.keep_in_second(record, &before);
             self.lapsed.extend(before);
             self.rekey();
+            if let (Content::Amendment(_), Some(signer)) = (&record.content, &mut self.link.egress.signer) {
+                signer.forget_keys();
+            }
             self.note_order(record);
             if let Content::Stage(stage) = &record.content {
                 self.installed.forgive_tries(stage, self.link.id);
