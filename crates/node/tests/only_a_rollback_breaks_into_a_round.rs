@@ -16,7 +16,12 @@ fn answers(bench: &mut Bench, record: &Record) -> usize {
         bench.receive(BoatId(2), Body::Messages(vec![want.clone()]));
         (0..50).for_each(|_| bench.wait(0.001));
     }
-    bench.take_said().iter().filter(|message| matches!(message, Message::Piece(_))).count()
+    // Some hellos have a piece too, but an answer begins with its piece.
+    let is_answer = |datagram: &&bytes::Bytes| {
+        let body = Frame::open(bench.node.keyring(), datagram).unwrap().body;
+        matches!(body, Body::Messages(all) if matches!(all.first(), Some(Message::Piece(_))))
+    };
+    bench.sent.iter().filter(is_answer).count()
 }
 
 #[test]

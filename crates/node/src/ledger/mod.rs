@@ -187,7 +187,12 @@ impl Ledger {
     }
 
     pub(crate) fn newest_rollback(&self) -> Option<&Verified<Record>> {
-        self.rollback_of(*self.rollbacks.last_key_value()?.0)
+        self.rollback_of(self.rolled_back_versions().next()?)
+    }
+
+    /// Newest first.
+    pub(crate) fn rolled_back_versions(&self) -> impl Iterator<Item = Version> {
+        self.rollbacks.keys().rev().copied()
     }
 
     pub fn stages(&self, release: &Release) -> &[Stage] {

@@ -25,6 +25,14 @@ pub(super) fn listing(link: &mut Link, ledger: &Ledger) -> Option<Message> {
     })
 }
 
+/// The same for the end of the chain alone.
+pub(super) fn latest(ledger: &Ledger, count: usize) -> Option<Message> {
+    let amendments = ledger.amendments();
+    let first = amendments.len().saturating_sub(count);
+    let tags: Vec<_> = amendments[first..].iter().map(|record| record.id.into()).collect();
+    (!tags.is_empty()).then_some(Message::Chain { first: first as u32, tags })
+}
+
 /// The amendment that this boat needs next, if the listing has it.
 pub(super) fn next(ledger: &Ledger, first: u32, tags: &[RecordTag]) -> Option<RecordTag> {
     let at = ledger.trust().changes().count().checked_sub(first as usize)?;

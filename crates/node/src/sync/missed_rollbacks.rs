@@ -1,7 +1,7 @@
 //! A boat that has been away for hundreds of releases takes minutes to fetch every record, and has 30 s to revert.
 //! So it names the versions that it has installed, and a neighbour that knows a rollback of one sends that at once.
 
-use driftnet_release::{BitSet, BoatId, Version};
+use driftnet_release::{BitSet, BoatId, Record, Verified, Version};
 
 use super::replies::Replies;
 use crate::{
@@ -22,12 +22,20 @@ pub(super) fn answer(
     asker: BoatId,
     versions: &[Version],
 ) {
-    for record in versions.iter().take(LISTED).filter_map(|&version| ledger.rollback_of(version)) {
+    for record in among(ledger, versions) {
         let all_answers = 2 * record.bytes.len() * link.neighbours.count().max(1);
         if link.egress.admit(link.now, Class::MissedRollback, all_answers) {
             replies.add(link, asker, record, &BitSet::default(), false);
         }
     }
+}
+
+/// The rollbacks of the versions that a neighbour has named.
+pub(super) fn among<'a>(
+    ledger: &'a Ledger,
+    versions: &[Version],
+) -> impl Iterator<Item = &'a Verified<Record>> {
+    versions.iter().take(LISTED).filter_map(|&version| ledger.rollback_of(version))
 }
 
 /// With only the factory version there is nothing to say.

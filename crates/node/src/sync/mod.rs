@@ -14,6 +14,7 @@ mod missed_rollbacks;
 mod partials;
 mod reminders;
 mod replies;
+mod short_reminders;
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -26,6 +27,7 @@ use self::{
     partials::{Gain, Partials},
     reminders::Reminders,
     replies::Replies,
+    short_reminders::ShortReminders,
 };
 use crate::{
     install::Installed,
@@ -36,6 +38,8 @@ use crate::{
 
 /// Short enough that a passing boat is noticed within seconds. In a crowd the egress allows fewer.
 const HELLO_PERIOD: Duration = seconds(4);
+/// So a boat in doubt hears one before its 20 s are up.
+const HELLOS_TO_A_ROLLBACK: u8 = 3;
 
 /// Trickle's settings. The shortest interval is a few radio latencies; a guess.
 const SHORTEST: Duration = millis(200);
@@ -77,6 +81,7 @@ pub(crate) struct Gossip {
     begun: Fetches<MAX_FETCHES>,
     partials: Partials,
     reminders: Reminders,
+    short_reminders: ShortReminders,
     replies: Replies,
     trickle: Trickle,
     /// `Some` while an inventory waits for its turn.
@@ -86,6 +91,7 @@ pub(crate) struct Gossip {
     next_listed: usize,
     hello_at: Time,
     hello: Turn,
+    hellos: u8,
     /// `None` once this boat has compared records with its neighbours, or given up.
     waking_since: Option<Time>,
 }
@@ -103,7 +109,8 @@ impl Gossip {
             amendments: Fetches::default(),
             begun: Fetches::default(),
             partials: Partials::default(),
-            reminders: Reminders::default(),
+            reminders: Reminders::new(),
+            short_reminders: ShortReminders::new(ledger),
             replies: Replies::default(),
             trickle,
             listing: None,
@@ -112,6 +119,7 @@ impl Gossip {
             next_listed: 0,
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD),
             hello: Turn::default(),
+            hellos: 0,
             waking_since: Some(link.now),
         }
     }
@@ -133,7 +141,8 @@ impl Gossip {
         self.digests.push(ledger.digest());
         self.abandon(record.id.into());
         self.partials.forget(record.id);
-        self.reminders.learnt();
+        self.reminders.learnt(link.now);
+        self.short_reminders.learnt(ledger, record);
         for class in [Class::WantRest, Class::Want, Class::Reply, Class::Inventory] {
             link.egress.refill(class);
         }
@@ -174,7 +183,8 @@ impl Gossip {
                 }
             }
             Message::Installed(versions) => {
-                missed_rollbacks::answer(link, ledger, &mut self.replies, sender, versions)
+                missed_rollbacks::answer(link, ledger, &mut self.replies, sender, versions);
+                self.short_reminders.heard_installed(link, ledger, versions);
             }
             Message::Chain { first, tags } => match chain::next(ledger, *first, tags) {
                 Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
@@ -246,7 +256,10 @@ impl Gossip {
 
     fn greeted(&mut self, link: &mut Link, ledger: &Ledger, digest: Digest) {
         if digest != ledger.digest() {
-            self.reminders.heard_a_difference(link);
+            self.short_reminders.heard_a_difference(link, digest);
+            if self.reminders.heard_a_difference(link) {
+                self.short_reminders.insist(link);
+            }
             if self.trickle.has_slowed() && link.answers(ANSWERERS) {
                 self.trickle.disagree(link.now, &mut link.rng);
             }
@@ -258,6 +271,7 @@ impl Gossip {
             .max(self.hello.deadline())
             .min(self.listing.as_ref().map_or(Time::NEVER, Turn::deadline))
             .min(self.reminders.deadline())
+            .min(self.short_reminders.deadline())
             .min(self.begun.deadline())
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
@@ -291,18 +305,18 @@ impl Gossip {
             }
         }
         if self.listing.take_if(|turn| turn.has_come(link, Class::Inventory, wait)).is_some() {
-            self.send_lists(link, Class::Inventory, ledger, installed);
+            let lists = self.lists(link, ledger, installed);
+            link.send(Class::Inventory, None, &lists);
         }
         if self.reminders.poll(link) {
-            self.send_lists(link, Class::Reminder, ledger, installed);
-            for piece in reminders::samples(link, ledger) {
-                link.send(Class::Reminder, None, &[piece]);
-            }
+            self.remind(link, ledger, installed);
         }
+        self.short_reminders.poll(link, ledger, installed);
         if link.now >= self.hello_at && self.hello.has_come(link, Class::Hello, Wait::No) {
             // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
             let bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
-            let messages: Vec<_> = [hello].into_iter().chain(greetings.filter(|_| !bare)).collect();
+            let mut messages: Vec<_> = [hello].into_iter().chain(greetings.filter(|_| !bare)).collect();
+            self.add_a_rollback(ledger, &mut messages);
             link.send(Class::Hello, None, &messages);
             self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
         }
@@ -312,7 +326,34 @@ impl Gossip {
         self.replies.poll(link, ledger, wait);
     }
 
-    fn send_lists(&mut self, link: &mut Link, class: Class, ledger: &Ledger, installed: &Installed) {
+    /// A boat may never hear that a neighbour's records differ: a link can work one way, and a thief with a signing key
+    /// can make two digests alike. So some hellos carry the newest rollback regardless.
+    fn add_a_rollback(&mut self, ledger: &Ledger, hello: &mut Vec<Message>) {
+        self.hellos = (self.hellos + 1) % HELLOS_TO_A_ROLLBACK;
+        if let Some(record) = ledger.newest_rollback().filter(|_| self.hellos == 0) {
+            hello.push(replies::piece(ledger, record, 0));
+            if !wire::fits(hello) {
+                hello.pop();
+            }
+        }
+    }
+
+    /// In as few frames as it fits.
+    fn remind(&mut self, link: &mut Link, ledger: &Ledger, installed: &Installed) {
+        let mut frame = self.lists(link, ledger, installed);
+        for piece in reminders::samples(link, ledger) {
+            if !frame.contains(&piece) {
+                frame.push(piece);
+            }
+            if !wire::fits(&frame) {
+                let next = frame.split_off(frame.len() - 1);
+                link.send(Class::Reminder, None, &std::mem::replace(&mut frame, next));
+            }
+        }
+        link.send(Class::Reminder, None, &frame);
+    }
+
+    fn lists(&mut self, link: &mut Link, ledger: &Ledger, installed: &Installed) -> Vec<Message> {
         let mut lists = vec![Message::Hello(ledger.digest())];
         lists.extend(chain::listing(link, ledger));
         lists.extend(missed_rollbacks::listing(ledger, installed));
@@ -322,7 +363,7 @@ impl Gossip {
         if !wire::fits(&lists) {
             lists.pop();
         }
-        link.send(class, None, &lists);
+        lists
     }
 
     pub fn try_to_wake(&mut self, link: &Link) {

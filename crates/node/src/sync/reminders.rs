@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, seconds};
+use driftnet_base::{Time, TokenBucket, seconds};
 use driftnet_release::{Record, Verified};
 
 use super::{is_rollback, newest_first, replies};
@@ -21,29 +21,45 @@ const PERIOD: Duration = seconds(8);
 /// A difference has passed if it is not heard of again for this long: three of the slowest hellos.
 const PASSED_AFTER: Duration = seconds(540);
 
-#[derive(Default)]
+/// A new record shows that gossip is working, and starts the wait afresh. A thief can sign one every second, so that
+/// happens only this often, after the first few.
+const PUT_OFF_EVERY: Duration = seconds(60);
+const PUT_OFFS_SAVED: Duration = seconds(180);
+/// After so many in a row have had no air, short reminders go in their place.
+const MOST_MISSED: u32 = 3;
+
 pub(super) struct Reminders {
     /// `None` while no difference has been heard of since the last new record.
     next_at: Option<Time>,
     /// `Some` while a reminder waits for its turn.
     turn: Option<Turn>,
+    /// How many have been due since one last went.
+    due: u32,
+    put_offs: TokenBucket,
 }
 
 impl Reminders {
-    pub fn learnt(&mut self) {
-        *self = Self::default();
+    pub fn new() -> Self {
+        Self { next_at: None, turn: None, due: 0, put_offs: TokenBucket::new(PUT_OFFS_SAVED) }
     }
 
-    /// Call for each digest that is unlike this boat's.
-    pub fn heard_a_difference(&mut self, link: &mut Link) {
+    pub fn learnt(&mut self, now: Time) {
+        if self.next_at.is_some() && self.put_offs.take(now, PUT_OFF_EVERY) {
+            (self.next_at, self.turn, self.due) = (None, None, 0);
+        }
+    }
+
+    /// Call for each digest that is unlike this boat's. Returns whether reminders are overdue.
+    pub fn heard_a_difference(&mut self, link: &mut Link) -> bool {
         let next_at = self.next_at.filter(|&at| link.now - at < PASSED_AFTER);
         if next_at.is_none_or(|at| link.now >= at) {
-            let period = link.radio.patience(PERIOD).min(PERIOD * 4);
-            self.next_at = Some(link.between(period, period * 3 / 2));
+            self.next_at = Some(link.between(period(link), period(link) * 3 / 2));
+            self.due = if next_at.is_some() { self.due + 1 } else { 0 };
             if next_at.is_some() && link.egress.is_ready(link.now, Class::Reminder) {
                 self.turn.get_or_insert_with(|| Turn::after(link.egress.spread(link.now, Class::Reminder)));
             }
         }
+        self.due >= MOST_MISSED
     }
 
     pub fn deadline(&self) -> Time {
@@ -52,8 +68,20 @@ impl Reminders {
 
     /// Whether to send a reminder now.
     pub fn poll(&mut self, link: &mut Link) -> bool {
-        self.turn.take_if(|turn| turn.has_come(link, Class::Reminder, Wait::ForSlot)).is_some()
+        let has_come =
+            self.turn.take_if(|turn| turn.has_come(link, Class::Reminder, Wait::ForSlot)).is_some();
+        self.due = if has_come { 0 } else { self.due };
+        has_come
     }
+}
+
+pub(super) fn period(link: &Link) -> Duration {
+    stretched(link, PERIOD)
+}
+
+/// A cap stretches a reminder's waits, but by no more than four times.
+pub(super) fn stretched(link: &Link, wait: Duration) -> Duration {
+    link.radio.patience(wait).min(wait * 4)
 }
 
 /// A rollback, and a piece of an amendment or of some other record. The newer is the likelier.
