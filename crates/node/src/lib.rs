@@ -31,7 +31,7 @@ pub mod wire;
 pub use cut::cut;
 pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time};
 pub use driftnet_transfer as transfer;
-pub use install::Stop;
+pub use install::{LOADED_BY, Stop};
 pub use ledger::{Ledger, LedgerError, Withdrawal};
 pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{Answer, DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket};

@@ -129,6 +129,10 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
             (Nameplate::shore(), Some(credentials), Retention::SHORE)
         }
     };
+    // It can still keep its model running, and may hear a rollback.
+    if let Err(error) = identity::check(folder, number, trust) {
+        tracing::warn!(error = format!("{error:#}"), "this station's keys are not in order");
+    }
     let settings = Settings {
         id: number,
         frame_key: identity::read_frame_key(folder)?,

@@ -1,5 +1,6 @@
 //! `driftnet doctor`: is this station fit to go to sea? It works whether or not the daemon is running.
 
+mod disk;
 mod interface;
 mod radio;
 mod speed;
@@ -8,14 +9,9 @@ mod survey;
 use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
-use driftnet_node::{Ledger, Radio};
+use driftnet_node::{Ledger, Radio, Retention};
 use driftnet_release::{BoatId, Direct, Index, role};
-use driftnet_store::{AUDIT, CHUNKS, CURRENT, ModelFiles, RECORDS, VERSIONS};
-use rustix::{
-    fs::{Access, access},
-    io::Errno,
-};
+use driftnet_store::{CURRENT, ModelFiles};
 use serde::Serialize;
 
 use crate::{
@@ -27,8 +23,6 @@ use crate::{
 
 /// A daemon that does not answer may be starting, and opening its data folder would lock it out.
 const STARTING: Duration = Duration::from_secs(1);
-/// A boat builds the next version while it keeps the one that it runs and the one before.
-const MODELS_OF_ROOM: u64 = 2;
 /// In bits a second: the least cap that held on every fleet that was tried. See journal/31.
 const LEAST_SURE_CAP: f64 = 400e3;
 
@@ -66,10 +60,14 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     let is_boat = plate.number != BoatId::SHORE;
     if let Some(ledger) = findings.need("disk", records(&config)) {
         findings.check("keys", keys(&config, &plate, &ledger));
-        findings.check("disk", room(&config.data, &ledger));
+        let retention = config.disk.retention(if is_boat { Retention::BOAT } else { Retention::SHORE });
+        findings.check(
+            "disk",
+            disk::can_write(&config.data).and_then(|()| disk::room(&config.data, &ledger, retention)),
+        );
         if is_boat {
             findings.check("model", model(&config.data, &ledger));
-            speed::examine(&config.data, &ledger, &mut findings);
+            speed::examine(&config, &ledger, &mut findings);
         }
     }
     if is_boat {
@@ -118,31 +116,6 @@ fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
         ensure!(!exposed, "every user can reach {0}; run `chmod o= {0}`", path.display());
     }
     Ok(format!("{} has all that it needs", plate.name))
-}
-
-fn room(data: &Path, ledger: &Ledger) -> Result<String> {
-    let written = tempfile::tempfile_in(data).and_then(|file| file.sync_all());
-    written.with_context(|| format!("cannot write in {}; run this as the station's user", data.display()))?;
-    for name in [CHUNKS, VERSIONS, AUDIT].iter().chain(&RECORDS) {
-        can_write(&data.join(name))?;
-    }
-    let disk = rustix::fs::statvfs(data)?;
-    let model = ledger.newest_live().model.len;
-    let (free, wanted) = (disk.f_bavail * disk.f_frsize, MODELS_OF_ROOM * model);
-    let is_enough = free >= wanted;
-    let [free, wanted] = [free, wanted].map(|bytes| ByteSize(bytes).display().si());
-    ensure!(is_enough, "{free} is free, and the next releases need {wanted}; make room");
-    Ok(format!("{free} free"))
-}
-
-/// What is missing will be made.
-fn can_write(path: &Path) -> Result<()> {
-    match access(path, Access::READ_OK | Access::WRITE_OK) {
-        Err(Errno::NOENT) => Ok(()),
-        result => result.with_context(|| {
-            format!("cannot write {}; `chown -R` the station's folder to the daemon's user", path.display())
-        }),
-    }
 }
 
 fn model(data: &Path, ledger: &Ledger) -> Result<String> {

@@ -9,14 +9,17 @@ use std::{
 };
 
 use bytesize::ByteSize;
-use driftnet_node::Ledger;
+use driftnet_node::{LOADED_BY, Ledger};
 use driftnet_release::ModelSource;
 use driftnet_store::{CURRENT, ModelFiles};
 
 use super::{Findings, Grade};
+use crate::config::Config;
 
 const PROMISED_S: f64 = 30.0;
-/// Of those, what is left for reading: the detector is allowed five to load, and the swap and the syncs three.
+/// A load that has not ended by then is broken off, to leave `stop` its time.
+const LOADED_BY_S: f64 = LOADED_BY.as_secs_f64();
+/// More would leave no detector time to load.
 const MOST_READING_S: f64 = 22.0;
 /// The measuring ends at whichever comes first.
 const SAMPLE_BYTES: u64 = 128 << 20;
@@ -25,13 +28,24 @@ const SAMPLE_TIME: Duration = Duration::from_secs(3);
 const READ_SIZE: usize = 4 << 20;
 const ALIGNMENT: usize = 4096;
 
-pub(super) fn examine(data: &Path, ledger: &Ledger, findings: &mut Findings) {
+pub(super) fn examine(config: &Config, ledger: &Ledger, findings: &mut Findings) {
     let largest = ledger.live().map(|release| release.model.len).max().unwrap_or(0);
-    let (grade, detail) = match bytes_per_second(&data.join(CURRENT)) {
-        Ok(rate) => judge(rate, largest),
+    let rate = bytes_per_second(&config.data.join(CURRENT));
+    let (grade, detail) = match &rate {
+        Ok(rate) => judge(*rate, largest),
         Err(error) => (Grade::Warning, format!("cannot measure the disk, so time a revert by hand: {error}")),
     };
     findings.add("revert", grade, detail);
+    let (detector, left) =
+        (&config.detector, rate.map_or(LOADED_BY_S, |rate| LOADED_BY_S - largest as f64 / rate));
+    if grade == Grade::Ok && detector.activate.is_some() && detector.activate_limit.as_secs_f64() > left {
+        let advice = "so that a model which loads too slowly for a revert is refused when it comes";
+        findings.add(
+            "limit",
+            Grade::Warning,
+            format!("lower `activate_limit` to {} s, {advice}", left.floor()),
+        );
+    }
 }
 
 fn judge(bytes_per_second: f64, model: u64) -> (Grade, String) {
@@ -42,7 +56,7 @@ fn judge(bytes_per_second: f64, model: u64) -> (Grade, String) {
         ByteSize(model).display().si()
     );
     if reading <= MOST_READING_S {
-        let left = PROMISED_S - reading;
+        let left = (LOADED_BY_S - reading).floor();
         return (Grade::Ok, format!("{measured}, which leaves {left:.0} s to load it"));
     }
     let needed = ByteSize((model as f64 / MOST_READING_S) as u64).display().si();
@@ -81,5 +95,10 @@ mod tests {
         assert!(judge(30e6, 600_000_000).0 == Grade::Ok);
         assert!(judge(25e6, 600_000_000).0 == Grade::Warning);
         assert!(judge(30e6, 700_000_000).0 == Grade::Warning);
+    }
+
+    #[test]
+    fn the_time_to_load_ends_when_the_daemon_would_break_in() {
+        assert!(judge(100e6, 900_000_000).1.ends_with("takes 9 s, which leaves 17 s to load it"));
     }
 }

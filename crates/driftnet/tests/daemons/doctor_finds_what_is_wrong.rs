@@ -157,3 +157,37 @@ fn a_cap_that_leaves_too_little_air_draws_a_warning() {
     fs::write(harbour.path("auk/driftnet.toml"), config).unwrap();
     assert_says(&doctor(&harbour, "--no-radio --config auk/driftnet.toml"), "cap", "may be exceeded");
 }
+
+#[test]
+fn a_boat_with_another_boats_key_or_another_fleets_data_is_a_problem() {
+    let (harbour, other) = (Harbour::new(&["auk", "brant"]), Harbour::new(&["auk"]));
+    fs::copy(harbour.path("auk/identity/boat.key"), harbour.path("brant/identity/boat.key")).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    harbour.copy(other.path("auk/data").to_str().unwrap(), "auk/data");
+    for (boat, words) in
+        [("auk", "problem: its licence is not from the fleet"), ("brant", "problem: its key is another")]
+    {
+        assert_says(&doctor(&harbour, &format!("--no-radio --config {boat}/driftnet.toml")), "keys", words);
+    }
+}
+
+#[test]
+fn a_disk_must_hold_all_that_the_boat_will_keep() {
+    let harbour = Harbour::new(&["auk"]);
+    let examine = || doctor(&harbour, "--no-radio --config auk/driftnet.toml");
+    assert_says(&examine(), "disk", "ok: ");
+    for kept in ["versions", "deltas"] {
+        harbour.configure("auk", &format!("[disk]\n{kept} = 1_000_000_000_000"));
+        assert_says(&examine(), "disk", "the next releases need");
+    }
+}
+
+#[test]
+fn a_load_may_not_be_given_longer_than_a_revert_has() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nactivate = 'true'\nstop = 'true'\nactivate_limit = '27s'");
+    let findings = doctor(&harbour, "--no-radio --config auk/driftnet.toml");
+    // The speed of some file systems cannot be measured.
+    let warnings = [&findings["limit"], &findings["revert"]].map(|said| said.as_str().unwrap_or_default());
+    assert!(warnings.iter().any(|said| said.starts_with("warning")), "{findings:#}");
+}

@@ -9,6 +9,8 @@ use driftnet_base::{Time, backoff, seconds};
 const STOP_AFTER: Duration = seconds(20);
 /// A fallback that is loading by then has this much longer, which leaves `stop` its four seconds.
 const LAST_CHANCE: Duration = seconds(6);
+/// The time from a rollback that a revert has, to verify its fallback and load it.
+pub const LOADED_BY: Duration = STOP_AFTER.saturating_add(LAST_CHANCE);
 /// How long `stop` may take. From its third try on that doubles, in case it is only slow.
 const STOP_LIMIT: Duration = seconds(4);
 /// After a rollback: the times by which a `stop` that has failed is run again, whatever else is running.

@@ -15,7 +15,6 @@ mod search;
 mod streak;
 mod upgrade;
 
-pub use self::detector::Stop;
 pub(crate) use self::{
     activator::{Activator, SUSPICIOUS_TRIES},
     builder::{Builder, Damage, Stock},
@@ -27,3 +26,4 @@ pub(crate) use self::{
     search::Search,
     upgrade::is_at_hand,
 };
+pub use self::{deadline::LOADED_BY, detector::Stop};

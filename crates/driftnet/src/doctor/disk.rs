@@ -1,0 +1,72 @@
+//! Can the daemon write its data folder, and will that hold all that it keeps?
+
+use std::{fs, io, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use driftnet_node::{Ledger, Retention};
+use driftnet_release::Part;
+use driftnet_store::{AUDIT, CHUNKS, RECORDS, VERSIONS};
+use rustix::{
+    fs::{Access, access},
+    io::Errno,
+};
+
+/// Until there is a release to go by, a delta is taken to be this part of its model: Kestrel's are 45 MB of 600.
+const USUAL_DELTA: f64 = 45.0 / 600.0;
+
+pub(super) fn can_write(data: &Path) -> Result<()> {
+    let written = tempfile::tempfile_in(data).and_then(|file| file.sync_all());
+    written.with_context(|| format!("cannot write in {}; run this as the station's user", data.display()))?;
+    let mut paths = [CHUNKS, VERSIONS, AUDIT].iter().chain(&RECORDS).map(|name| data.join(name));
+    paths.try_for_each(|path| match access(&path, Access::READ_OK | Access::WRITE_OK) {
+        // It will be made.
+        Err(Errno::NOENT) => Ok(()),
+        result => result.with_context(|| {
+            format!("cannot write {}; `chown -R` the station's folder to the daemon's user", path.display())
+        }),
+    })
+}
+
+pub(super) fn room(data: &Path, ledger: &Ledger, retention: Retention) -> Result<String> {
+    let disk = rustix::fs::statvfs(data)?;
+    let held = bytes_in(&data.join(VERSIONS)) + bytes_in(&data.join(CHUNKS));
+    let (free, wanted) = (disk.f_bavail * disk.f_frsize, needed(ledger, retention).saturating_sub(held));
+    let is_enough = free >= wanted;
+    let [free, wanted] = [free, wanted].map(|bytes| ByteSize(bytes).display().si());
+    ensure!(
+        is_enough,
+        "{free} is free, and the next releases need {wanted}; make room, or keep fewer in [disk]"
+    );
+    Ok(format!("{free} free"))
+}
+
+/// A station builds the next version before it clears the oldest away, and gives none up for room.
+fn needed(ledger: &Ledger, Retention { versions, deltas, .. }: Retention) -> u64 {
+    let model = ledger.newest_live().model.len;
+    let known: Vec<_> =
+        ledger.in_demand(deltas).iter().map(|release| release.layout(Part::Delta).len).collect();
+    let delta = known
+        .iter()
+        .sum::<u64>()
+        .checked_div(known.len() as u64)
+        .unwrap_or((model as f64 * USUAL_DELTA) as u64);
+    let models = model.saturating_mul((versions as u64).saturating_add(1));
+    ledger
+        .trust()
+        .factory()
+        .model
+        .len
+        .saturating_add(models)
+        .saturating_add(delta.saturating_mul(deltas as u64))
+}
+
+/// Without what cannot be read, or is cleared away meanwhile.
+fn bytes_in(folder: &Path) -> u64 {
+    let size = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry.ok()?;
+        let about = entry.metadata().ok()?;
+        Some(if about.is_dir() { bytes_in(&entry.path()) } else { about.len() })
+    };
+    fs::read_dir(folder).into_iter().flatten().filter_map(size).sum()
+}
