@@ -55,7 +55,7 @@ pub trait Disk: Send + Sync {
 
     /// A new, empty file. It is an error if the name is taken.
     fn create(&self, file: &Path) -> io::Result<()>;
-    /// If the folder exists, this only sees to it that its owner can change it, and that not everyone can.
+    /// Its group can read a new one. If the folder exists, this only sees to it that its owner can change it, and that not everyone can.
     fn create_folder(&self, folder: &Path) -> io::Result<()>;
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()>;
     /// Makes a file read-only.
@@ -183,10 +183,12 @@ impl Disk for RealDisk {
 
     fn create_folder(&self, folder: &Path) -> io::Result<()> {
         self.change(folder, |folder| {
+            // The detector is in the group, which no umask may shut out.
+            let least = if folder.is_dir() { 0o700 } else { 0o750 };
             fs::create_dir_all(folder)?;
             match fs::metadata(folder)?.permissions().mode() {
-                mode if mode & 0o702 == 0o700 => Ok(()),
-                mode => fs::set_permissions(folder, Permissions::from_mode((mode | 0o700) & !0o002)),
+                mode if mode & (least | 0o002) == least => Ok(()),
+                mode => fs::set_permissions(folder, Permissions::from_mode((mode | least) & !0o002)),
             }
         })
     }

@@ -3,8 +3,9 @@
 //! It holds the keys, the roster, the amendments, and `factory/`: a data folder as it leaves the factory.
 
 use std::{
-    fs,
+    fs::{self, Permissions},
     io::ErrorKind,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -218,6 +219,9 @@ impl Fleet {
         link: bool,
         own: impl FnOnce(&Path) -> Result<()>,
     ) -> Result<DraftFolder> {
+        // Whatever the umask, the detector's group must get through it.
+        let mode = fs::metadata(station.path())?.permissions().mode();
+        fs::set_permissions(station.path(), Permissions::from_mode(mode | 0o050))?;
         let disk = RealDisk::new(station.path().join(config::DATA));
         if link {
             Store::provision_linked(&disk, self.trust(), &self.folder.join(FACTORY))

@@ -1,16 +1,22 @@
-//! Can the daemon write its data folder, and will that hold all that it keeps?
+//! Can the daemon write its data folder and the detector read it, and will it hold all that the station keeps?
 
-use std::{fs, io, path::Path};
+use std::{
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use driftnet_node::{Ledger, Retention};
 use driftnet_release::Part;
-use driftnet_store::{AUDIT, CHUNKS, RECORDS, VERSIONS};
+use driftnet_store::{AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS};
 use rustix::{
     fs::{Access, access},
     io::Errno,
 };
+
+use super::{Findings, Grade};
 
 /// Until there is a release to go by, a delta is taken to be this part of its model: Kestrel's are 45 MB of 600.
 const USUAL_DELTA: f64 = 45.0 / 600.0;
@@ -26,6 +32,19 @@ pub(super) fn can_write(data: &Path) -> Result<()> {
             format!("cannot write {}; `chown -R` the station's folder to the daemon's user", path.display())
         }),
     })
+}
+
+/// An earlier version left these folders to the umask.
+pub(super) fn access_to_model(data: &Path, findings: &mut Findings) {
+    let is_closed = |folder: &PathBuf| fs::metadata(folder).is_ok_and(|about| about.mode() & 0o050 != 0o050);
+    if [data.to_owned(), data.join(VERSIONS), data.join(CURRENT)].iter().any(is_closed) {
+        let advice = format!("run `chmod g+rx {0}; chmod -R g+rX {0}/{VERSIONS}`", data.display());
+        findings.add(
+            "access",
+            Grade::Warning,
+            format!("only the daemon's user can read the model; {advice}"),
+        );
+    }
 }
 
 pub(super) fn room(data: &Path, ledger: &Ledger, retention: Retention) -> Result<String> {

@@ -67,6 +67,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
         );
         if is_boat {
             findings.check("model", model(&config.data, &ledger));
+            disk::access_to_model(&config.data, &mut findings);
             speed::examine(&config, &ledger, &mut findings);
         }
     }

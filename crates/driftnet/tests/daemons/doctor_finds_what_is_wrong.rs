@@ -5,6 +5,8 @@ use std::{
     fs::{self, Permissions},
     net::{SocketAddr, UdpSocket},
     os::unix::fs::PermissionsExt,
+    path::Path,
+    process::Command,
     sync::mpsc,
     thread,
     time::{Duration, Instant},
@@ -12,7 +14,7 @@ use std::{
 
 use serde_json::Value;
 
-use crate::harbour::Harbour;
+use crate::harbour::{DRIFTNET, Harbour};
 
 const BITS_PER_SECOND: u64 = 300_000;
 
@@ -190,4 +192,27 @@ fn a_load_may_not_be_given_longer_than_a_revert_has() {
     // The speed of some file systems cannot be measured.
     let warnings = [&findings["limit"], &findings["revert"]].map(|said| said.as_str().unwrap_or_default());
     assert!(warnings.iter().any(|said| said.starts_with("warning")), "{findings:#}");
+}
+
+#[test]
+fn no_umask_hides_the_model_from_the_detectors_group() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let strict = || {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", r#"umask 077 && exec "$0" "$@""#, DRIFTNET]);
+        shell
+    };
+    assert!(harbour.run_with(strict(), "enrol --fleet fleet --out . brant").status.success());
+    harbour.start("shore");
+    harbour.start_with("auk", strict());
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    for model in ["auk/data/current/weights", "brant/data/current/weights"] {
+        let folder = fs::canonicalize(harbour.path(model)).unwrap();
+        let is_open = |folder: &Path| folder.metadata().unwrap().permissions().mode() & 0o050 == 0o050;
+        assert!(folder.ancestors().take(5).all(is_open), "{model}");
+    }
+
+    fs::set_permissions(harbour.path("auk/data/current"), Permissions::from_mode(0o700)).unwrap();
+    assert_says(&doctor(&harbour, "--no-radio --config auk/driftnet.toml"), "access", "chmod");
 }
