@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, CWD, RenameFlags, fadvise, renameat_with};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -69,6 +69,10 @@ pub trait Disk: Send + Sync {
     fn hard_link(&self, original: &Path, link: &Path) -> io::Result<()>;
     /// Replaces any file or symlink at `to`.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    /// Gives each of two folders the other's name, in one step. Not every file system can.
+    fn exchange(&self, _one: &Path, _other: &Path) -> io::Result<()> {
+        Err(ErrorKind::Unsupported.into())
+    }
     /// Removes a file, a symlink, or a folder with all that it holds. Does nothing if there is none.
     fn remove(&self, path: &Path) -> io::Result<()>;
 }
@@ -110,6 +114,18 @@ impl RealDisk {
 /// Opening a pipe that has taken a file's place would otherwise wait for ever.
 fn open_to_read(file: &Path) -> io::Result<File> {
     OpenOptions::new().read(true).custom_flags(libc::O_NONBLOCK).open(file)
+}
+
+/// So that a few bytes which another user has left in a version do not keep all of it on the disk.
+fn remove_what_can_be(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            remove_what_can_be(&entry.path());
+            let _ = fs::remove_dir(entry.path());
+        } else {
+            let _ = fs::remove_file(entry.path());
+        }
+    }
 }
 
 fn entry_at(path: &Path) -> io::Result<Entry> {
@@ -228,9 +244,15 @@ impl Disk for RealDisk {
         self.change(to, |to| fs::rename(self.root.join(from), to))
     }
 
+    fn exchange(&self, one: &Path, other: &Path) -> io::Result<()> {
+        self.change(other, |other| {
+            Ok(renameat_with(CWD, self.root.join(one), CWD, other, RenameFlags::EXCHANGE)?)
+        })
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.change(path, |path| match fs::symlink_metadata(path) {
-            Ok(about) if about.is_dir() => fs::remove_dir_all(path),
+            Ok(about) if about.is_dir() => fs::remove_dir_all(path).inspect_err(|_| remove_what_can_be(path)),
             Ok(_) => fs::remove_file(path),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             Err(error) => Err(error),

@@ -13,7 +13,8 @@ use driftnet_release::{Index, Release};
 
 use crate::{
     Disk, Entry, JobError, Store,
-    durable::parent,
+    durable::{or_later, parent},
+    files::fill_folder,
     paths::{VERSIONS, version_folder},
     versions::damage_if_absent,
 };
@@ -36,8 +37,35 @@ impl Store {
     /// Fails unless the folder is then as it was built. Returns how many things had been added or had changed mode.
     pub(crate) fn restore_shape(&self, release: &Release, index: &Index) -> Result<usize, JobError> {
         let flaws = self.flaws(release, index).map_err(damage_if_absent)?;
-        let corrected = flaws.correct(&*self.disk).map_err(|_| JobError::Damaged)?;
-        if flaws.incomplete || flaws.diverted { Err(JobError::Damaged) } else { Ok(corrected) }
+        let corrected = flaws.correct(&*self.disk);
+        if flaws.incomplete || flaws.diverted {
+            return Err(JobError::Damaged);
+        }
+        let leave_strays = |error| {
+            if flaws.strays.is_empty() {
+                return Err(error);
+            }
+            self.move_out(release, index)?;
+            Ok(flaws.strays.len() + self.flaws(release, index)?.correct(&*self.disk)?)
+        };
+        corrected.or_else(leave_strays).map_err(|_| JobError::Damaged)
+    }
+
+    /// For strays that cannot be removed, such as a folder of root's. The signed files get second names in a new folder,
+    /// which takes the old one's place. So the version is whole at every moment, and none of its bytes is written.
+    fn move_out(&self, release: &Release, index: &Index) -> io::Result<()> {
+        let (disk, folder) = (&*self.disk, version_folder(release));
+        self.drafts.with(disk, &folder, |draft| {
+            fill_folder(disk, draft, index.files(), |file, link| {
+                disk.hard_link(&folder.join(&file.path), link)
+            })?;
+            let built = self.built();
+            disk.exchange(draft, &folder)?;
+            drop(built);
+            disk.sync(Path::new(VERSIONS))?;
+            or_later(disk.remove(draft));
+            Ok(())
+        })
     }
 
     pub(crate) fn flaws(&self, release: &Release, index: &Index) -> io::Result<Flaws> {

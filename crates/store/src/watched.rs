@@ -111,6 +111,7 @@ impl<P: Fn() -> io::Result<()> + Send + Sync> Disk for Watched<P> {
         symlink(target: &Path, link: &Path);
         hard_link(original: &Path, link: &Path);
         rename(from: &Path, to: &Path);
+        exchange(one: &Path, other: &Path);
         remove(path: &Path);
     }
 }

@@ -31,6 +31,16 @@ struct Stamp {
 impl NewModel {
     pub fn open(path: &Path) -> Result<Self> {
         let (files, cannot_read) = (open_model(path)?, || format!("cannot read {}", path.display()));
+        // Python replaces these at the first import, and the version would no longer be what was signed.
+        if let Some(file) =
+            files.files().iter().find(|file| file.path.split('/').any(|name| name == "__pycache__"))
+        {
+            bail!(
+                "{} is a cache of Python's, which would change on each boat; take it out of {}",
+                file.path,
+                path.display()
+            );
+        }
         let stamps = stamps(path, files.files()).with_context(cannot_read)?;
         let found = busy("Looking for keys", || secrets::find(&files));
         if let Some((file, secret)) = found.with_context(cannot_read)? {

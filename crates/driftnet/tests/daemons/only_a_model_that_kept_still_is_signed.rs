@@ -76,3 +76,16 @@ fn a_base_that_is_replaced_gives_no_release_that_cannot_be_built() {
     });
     assert!(judged.count() >= 4);
 }
+
+#[test]
+fn a_cache_that_python_would_rewrite_on_board_is_refused() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.write_model(2);
+    fs::create_dir(harbour.path("model2/__pycache__")).unwrap();
+    fs::write(harbour.path("model2/__pycache__/model.pyc"), "stale").unwrap();
+    let publish = "publish model2 --version 2 --key fleet/release.key --config shore/driftnet.toml";
+    for line in [publish, "new-fleet other --model model2"] {
+        harbour.refused(line, &["__pycache__/model.pyc", "take it out"]);
+    }
+}

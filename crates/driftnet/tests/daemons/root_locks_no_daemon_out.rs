@@ -91,3 +91,26 @@ fn and_the_doctor_finds_what_the_daemon_cannot_write() {
         chown(harbour.path(name), Some(USER), Some(USER)).unwrap();
     }
 }
+
+#[test]
+fn and_a_cache_that_it_leaves_in_a_model_unseats_nothing() {
+    let Some(mut harbour) = installed() else { return };
+    start_as_user(&mut harbour);
+    harbour.start("shore");
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+        let cache = harbour.path("auk/data/current/weights/__pycache__");
+        fs::create_dir(&cache).unwrap();
+        fs::write(cache.join("model.pyc"), "unsigned").unwrap();
+    }
+    harbour.at_shore("rollback 3");
+    harbour.wait_running("auk", 2);
+    assert!(harbour.events("auk", "damaged").is_empty());
+    assert!(!harbour.path("auk/data/current/weights/__pycache__").exists());
+    let backbones = || {
+        let folders = fs::read_dir(harbour.path("auk/data/versions")).unwrap().flatten();
+        folders.filter(|folder| folder.path().join("weights/backbone").exists()).count()
+    };
+    harbour.wait_until("only versions 1 and 2 take room", || backbones() == 2);
+}
