@@ -78,7 +78,7 @@ fn even_one_whose_folder_was_lost_while_the_daemon_was_down() {
     let (mut bench, second) = on_second();
     fs::remove_dir_all(bench.path(version_folder(&second.release))).unwrap();
     for _restart in 0..2 {
-        bench = bench.restart();
+        bench = bench.restart().woken();
         bench.work(&Lane::ALL);
         bench.answer(false);
         bench.work(&Lane::ALL);

@@ -236,7 +236,7 @@ fn a_retired_root_cannot_mislead_a_boat_that_has_heard_of_its_retirement() {
     bench.hear(&fork);
     bench.hear(&thief.revoke(1));
     thief.release_to(&mut bench, 10);
-    let mut bench = bench.restart();
+    let mut bench = bench.restart().woken();
     bench.pass(1);
     assert!(bench.runs(&FLEET.factory));
     assert_eq!(bench.node.ledger().digest(), office.ledger().digest());

@@ -70,7 +70,8 @@ impl Remembered {
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
         let bytes = read_all(disk, SECOND_RECORDS).or_else(|_| salvage(disk))?;
         let entries = scan(&bytes).0.iter().filter_map(|entry| postcard::from_bytes(entry).ok()).collect();
-        Ok(Self { charter: read_charter(disk).unwrap_or(None), entries })
+        let charter = read_all(disk, SECOND_CHARTER).ok().and_then(|bytes| Trust::from_bytes(bytes).ok());
+        Ok(Self { charter, entries })
     }
 
     pub fn is_foreign(&self, trust: &Trust) -> bool {
@@ -104,10 +105,8 @@ impl Second {
         let state = &mut *self.state.lock().expect("no job panics");
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
-        let theirs = read_charter(&*self.disk);
-        if let Ok(Some(theirs)) = &theirs
-            && theirs.bytes() != charter
-        {
+        let theirs = read_all(&*self.disk, SECOND_CHARTER).unwrap_or_default();
+        if theirs != charter && Trust::from_bytes(theirs.clone()).is_ok() {
             return Err(io::Error::other("it belongs to another fleet, and is ignored; empty it"));
         }
         let file = self.read(state)?;
@@ -118,7 +117,7 @@ impl Second {
         state.wanted.retain(|entry| !state.spent.contains(entry));
         state.synced.retain(|entry| held.contains(entry));
 
-        if !matches!(theirs, Ok(Some(_))) {
+        if theirs != charter {
             self.found(charter)?;
         }
         let is_sound = state.failed_reads == 0 && !file.is_empty();
@@ -194,10 +193,6 @@ fn encode(entry: &Kept) -> Bytes {
 
 fn zeros(len: u64) -> Bytes {
     vec![0; len as usize].into()
-}
-
-fn read_charter(disk: &dyn Disk) -> io::Result<Option<Trust>> {
-    Ok(Trust::from_bytes(read_all(disk, SECOND_CHARTER)?).ok())
 }
 
 /// A file that does not exist is empty.

@@ -158,6 +158,7 @@ impl Node {
         if from == self.link.id {
             return;
         }
+        self.gossip.waking.heard_a_station(now);
         let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
         self.tell_strategy(Input::Frame { from, len, is_symbol });
         match &frame.body {
@@ -411,8 +412,11 @@ impl Node {
                 installed.give_up_on_forgotten(ledger);
             }
             let goals = Goals::of(installed, &stock, builder.is_starving());
-            let next = goals.next.as_ref().filter(|_| gossip.awake());
+            let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance());
             let in_doubt = next.is_some() && gossip.in_doubt(link);
+            if gossip.awake() {
+                activator.let_load(link.now);
+            }
             activator.poll(link.now, out, ledger, installed, next, in_doubt);
             goals
         };
@@ -440,7 +444,7 @@ impl Node {
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });
         };
         reporter.sample(link.now, out, ledger, activator);
-        if gossip.awake() {
+        if gossip.awake() && !activator.is_at_first_load(link.now) {
             let state = reports::state(link.now, link.id, ledger, installed, table, activator);
             reporter.report(link, ledger, state, router);
         }

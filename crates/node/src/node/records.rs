@@ -21,6 +21,10 @@ impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
     pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
         self.link.now = now;
+        // A lone rollback says nothing of what else the boat has missed.
+        if bundle.records.iter().any(|record| matches!(record.content, Content::Stage(_))) {
+            self.gossip.waking.note_import();
+        }
         let pending =
             |record: &Verified<Record>| self.first_saves.contains(record) || self.unsaved.contains(record);
         let saved =

@@ -15,6 +15,7 @@ mod partials;
 mod reminders;
 mod replies;
 mod short_reminders;
+mod waking;
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -28,6 +29,7 @@ use self::{
     reminders::Reminders,
     replies::Replies,
     short_reminders::ShortReminders,
+    waking::Waking,
 };
 use crate::{
     install::Installed,
@@ -67,10 +69,6 @@ const MAX_NEWS: usize = 4;
 const NEWEST_LISTED: usize = 12;
 const OLDER_LISTED: usize = 48;
 
-/// After a start, how long to listen before trusting that the records agree, and how long at most.
-const LISTEN: Duration = seconds(2);
-const GIVE_UP: Duration = seconds(20);
-
 pub(crate) struct Gossip {
     /// Our own recent digests. A neighbour with one of them knows nothing that we do not.
     digests: Recent<Digest, DIGESTS_KEPT>,
@@ -92,8 +90,7 @@ pub(crate) struct Gossip {
     hello_at: Time,
     hello: Turn,
     hellos: u8,
-    /// `None` once this boat has compared records with its neighbours, or given up.
-    waking_since: Option<Time>,
+    pub waking: Waking,
 }
 
 impl Gossip {
@@ -120,13 +117,13 @@ impl Gossip {
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD),
             hello: Turn::default(),
             hellos: 0,
-            waking_since: Some(link.now),
+            waking: Waking::new(link.now),
         }
     }
 
-    /// A boat cannot tell that its disk is old, so until this holds it serves and activates nothing.
+    /// A boat cannot tell that its disk is old, so until this holds it serves nothing, and loads a model only in a revert.
     pub fn awake(&self) -> bool {
-        self.waking_since.is_none()
+        self.waking.is_awake()
     }
 
     /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
@@ -367,9 +364,9 @@ impl Gossip {
     }
 
     pub fn try_to_wake(&mut self, link: &Link) {
-        if let Some(since) = self.waking_since {
-            let compared = link.now - since >= LISTEN && link.neighbours.count() > 0 && !self.in_doubt(link);
-            self.waking_since = Some(since).filter(|_| !compared && link.now - since < GIVE_UP);
+        if !self.waking.may_advance() {
+            let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
+            self.waking.review(link.now, agrees);
         }
     }
 

@@ -68,18 +68,36 @@ impl Bench {
     pub fn with(radio: Radio) -> Self {
         let folder = TempDir::new().unwrap();
         Store::provision(&RealDisk::new(folder.path()), &FLEET.trust, &FLEET.factory.model).unwrap();
-        let mut bench = Self::start(folder, radio, Time(0), None);
+        let mut bench = Self::start(folder, radio, Time(0), None).in_earshot();
         bench.pass(1);
         bench
     }
 
     pub fn restart(self) -> Self {
+        self.restart_alone().in_earshot()
+    }
+
+    /// It hears no station until the test says so.
+    pub fn restart_alone(self) -> Self {
         Self::start(self.folder, self.radio, self.now, None)
+    }
+
+    /// A neighbour has the same records, and the boat has listened for long enough to believe it.
+    pub fn woken(mut self) -> Self {
+        self.receive(NEIGHBOUR, Body::Messages(vec![Message::Hello(self.node.ledger().digest())]));
+        self.wait(2.0);
+        self
+    }
+
+    /// A frame that says nothing, so the boat is not alone, and waits its 20 s in vain for agreement.
+    fn in_earshot(mut self) -> Self {
+        self.receive(NEIGHBOUR, Body::Messages(Vec::new()));
+        self
     }
 
     /// Restarts with a `health` command, which the test must answer.
     pub fn restart_sampling(self, every: Duration) -> Self {
-        Self::start(self.folder, self.radio, self.now, Some(every))
+        Self::start(self.folder, self.radio, self.now, Some(every)).in_earshot()
     }
 
     fn start(folder: TempDir, radio: Radio, now: Time, sample_every: Option<Duration>) -> Self {

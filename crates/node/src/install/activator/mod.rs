@@ -99,6 +99,16 @@ impl Activator {
         }
     }
 
+    /// The disk may be old. So until this is called, the detector is left alone unless it may have a forbidden model.
+    pub fn let_load(&mut self, now: Time) {
+        self.waits.woke_at.get_or_insert(now);
+    }
+
+    /// Whether the first load is under way, and young. A report would only say that nothing is known to run.
+    pub fn is_at_first_load(&self, now: Time) -> bool {
+        self.chosen.is_none() && self.is_changing() && self.stop().is_none() && self.waits.has_just_woken(now)
+    }
+
     /// What the detector has confirmed, from the end of the change that brought it.
     pub fn running(&self) -> Option<&Release> {
         self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
@@ -197,6 +207,11 @@ impl Activator {
     ) {
         self.verify_again_if_due(now, out);
         if self.change.is_some() || self.ending.is_some() && !self.detector.is_owed_a_stop() {
+            return;
+        }
+        let is_pressed =
+            self.detector.is_reverting() || self.detector.is_owed_a_stop() || self.detector.may_relapse();
+        if self.waits.woke_at.is_none() && !is_pressed {
             return;
         }
         if let Some(chosen) = self.chosen.as_ref().filter(|chosen| installed.is_damaged(chosen)) {

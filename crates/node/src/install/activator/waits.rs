@@ -7,6 +7,8 @@ use driftnet_base::{Time, backoff, seconds};
 
 /// The longest that neighbours who claim to know more can delay an activation.
 const DOUBT_LIMIT: Duration = seconds(20);
+/// Time to verify and load 600 MB on a slow disk.
+const FIRST_LOAD: Duration = seconds(20);
 /// How long to wait after the disk fails, or the detector refuses a version that it once ran. The wait doubles while
 /// that lasts.
 const RETRY: Duration = seconds(5);
@@ -26,6 +28,8 @@ const MOST_GRACE: Duration = seconds(15);
 #[derive(Default)]
 pub(super) struct Waits {
     started: Time,
+    /// When the first load was let go ahead.
+    pub woke_at: Option<Time>,
     /// The earliest times for another try at falling back, and at moving forward.
     pub fall_back_at: Time,
     pub advance_at: Time,
@@ -43,6 +47,10 @@ pub(super) struct Waits {
 impl Waits {
     pub fn new(now: Time) -> Self {
         Self { started: now, ..Self::default() }
+    }
+
+    pub fn has_just_woken(&self, now: Time) -> bool {
+        self.woke_at.is_some_and(|at| now - at < FIRST_LOAD)
     }
 
     /// Counts a failure, and returns when to try again.

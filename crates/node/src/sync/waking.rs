@@ -1,0 +1,64 @@
+//! What a station may do after a start. It cannot tell that its disks are old, so it asks others before it trusts them.
+//!
+//! A boat that is alone must still run a model, so that wait ends. It need not run a newer one, so that wait does not.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+
+/// How long to listen before trusting that the records agree: the first to answer may know least.
+const LISTEN: Duration = seconds(2);
+/// How long to wait for agreement. A liar can withhold it for ever.
+const GIVE_UP: Duration = seconds(20);
+
+pub(crate) struct Waking {
+    started: Time,
+    first_heard: Option<Time>,
+    /// Whether the crew has handed it stages. Their bundle speaks for the fleet where no radio does.
+    has_imported: bool,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Listening,
+    /// It serves, reports and runs what it has, but no station has borne out its stages.
+    Alone,
+    Met,
+}
+
+impl Waking {
+    pub fn new(now: Time) -> Self {
+        Self { started: now, first_heard: None, has_imported: false, phase: Phase::Listening }
+    }
+
+    pub fn is_awake(&self) -> bool {
+        self.phase >= Phase::Alone
+    }
+
+    pub fn may_advance(&self) -> bool {
+        self.phase == Phase::Met
+    }
+
+    pub fn heard_a_station(&mut self, now: Time) {
+        self.first_heard.get_or_insert(now);
+    }
+
+    pub fn note_import(&mut self) {
+        self.has_imported = true;
+    }
+
+    /// `agrees` says that it has a neighbour, and that none seems to hold a record that it lacks.
+    pub fn review(&mut self, now: Time, agrees: bool) {
+        let has_passed = |since: Option<Time>, span| since.is_some_and(|since| now - since >= span);
+        let has_given_up = has_passed(Some(self.started), GIVE_UP);
+        if agrees && has_passed(Some(self.started), LISTEN)
+            || has_passed(self.first_heard, GIVE_UP)
+            || self.has_imported && has_given_up
+        {
+            self.phase = Phase::Met;
+        } else if has_given_up {
+            self.phase = self.phase.max(Phase::Alone);
+        }
+    }
+}

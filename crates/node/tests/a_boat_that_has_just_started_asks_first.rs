@@ -1,0 +1,90 @@
+//! A boat cannot tell that its disks are old. So after a start it asks before it loads, and before it moves forward.
+
+mod bench;
+
+use std::time::Duration;
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{BundlePart, wire::*};
+use driftnet_release::BoatId;
+use driftnet_store::{CURRENT, Lane};
+
+/// Just restarted, with version 2 built and staged but never loaded.
+fn with_a_version_ready() -> (Bench, Published) {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.node.hold(bench.now, Duration::from_secs(60)).unwrap();
+    bench.deliver(&second);
+    bench.pass(30);
+    (bench.restart_alone(), second)
+}
+
+fn running_second() -> (Bench, Published) {
+    let (bench, second) = with_a_version_ready();
+    let mut bench = bench.woken();
+    bench.pass(1);
+    assert!(bench.runs(&second));
+    (bench.restart_alone(), second)
+}
+
+fn hear_a_stranger(bench: &mut Bench) {
+    bench.receive(BoatId(2), Body::Messages(vec![Message::Hello(Digest(77))]));
+}
+
+#[test]
+fn it_leaves_the_detector_alone_for_twenty_seconds_if_nobody_agrees() {
+    for is_alone in [true, false] {
+        let (mut bench, second) = running_second();
+        for _ in 0..20 {
+            if !is_alone {
+                hear_a_stranger(&mut bench);
+            }
+            bench.work(&Lane::ALL);
+            assert_eq!((&bench.call, bench.node.status().running), (&None, None));
+            bench.wait(1.0);
+        }
+        bench.pass(1);
+        assert!(bench.runs(&second));
+    }
+}
+
+#[test]
+fn it_loads_as_soon_as_a_neighbour_agrees() {
+    let (bench, second) = running_second();
+    let mut bench = bench.woken();
+    bench.pass(1);
+    assert!(bench.runs(&second));
+}
+
+#[test]
+fn a_revert_does_not_wait() {
+    let (mut bench, second) = running_second();
+    hear_a_stranger(&mut bench);
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn it_never_moves_forward_alone_and_waits_twenty_seconds_for_a_station_that_knows_more() {
+    let (mut bench, second) = with_a_version_ready();
+    bench.pass(3600);
+    for _ in 0..20 {
+        assert!(bench.runs(&FLEET.factory));
+        hear_a_stranger(&mut bench);
+        bench.pass(1);
+    }
+    // Like any move forward, it then waits until the stranger's claim has lapsed.
+    bench.pass(16);
+    assert!(bench.runs(&second));
+}
+
+#[test]
+fn an_import_of_stages_lets_it_move_forward_and_a_lone_rollback_does_not() {
+    let (mut bench, second) = with_a_version_ready();
+    let other = FLEET.rollback(&publish(3, &second).release);
+    for (record, moves) in [(other, false), (FLEET.stage(&second.release, 100.0), true)] {
+        bench.node.submit(bench.now, BundlePart { records: vec![record], chunks: Vec::new() });
+        bench.pass(60);
+        assert_eq!(bench.holds(CURRENT, &second), moves);
+    }
+}
