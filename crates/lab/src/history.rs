@@ -1,6 +1,9 @@
 //! The record of a run: one JSON object a line, in time order.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    ops::Not,
+};
 
 use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
@@ -70,8 +73,14 @@ pub enum Happening {
     #[serde(rename = "power-cut")]
     PowerCut,
     Snapshot,
-    Restore,
-    Wipe,
+    Restore {
+        #[serde(default, skip_serializing_if = "Not::not")]
+        spares_second: bool,
+    },
+    Wipe {
+        #[serde(default, skip_serializing_if = "Not::not")]
+        spares_second: bool,
+    },
     Rot {
         what: Rot,
         /// Those whose model or delta was hit.
@@ -83,8 +92,18 @@ pub enum Happening {
     #[serde(rename = "free-disk")]
     FreeDisk,
     #[serde(rename = "read-only")]
-    ReadOnly,
-    Writable,
+    ReadOnly {
+        #[serde(default, skip_serializing_if = "Not::not")]
+        spares_second: bool,
+    },
+    Writable {
+        #[serde(default, skip_serializing_if = "Not::not")]
+        spares_second: bool,
+    },
+    /// One of those four befell the second place alone. The daemon goes on.
+    Second {
+        what: Mishap,
+    },
     Detector {
         misbehaviour: Misbehaviour,
     },
@@ -184,10 +203,34 @@ pub enum Happening {
     },
 }
 
+/// What can befall either of a station's places apart from the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Mishap {
+    Restore,
+    Wipe,
+    ReadOnly,
+    Writable,
+}
+
 impl Happening {
+    pub fn strikes_second(&self) -> Option<Mishap> {
+        match *self {
+            Self::Restore { spares_second: false } => Some(Mishap::Restore),
+            Self::Wipe { spares_second: false } => Some(Mishap::Wipe),
+            Self::ReadOnly { spares_second: false } => Some(Mishap::ReadOnly),
+            Self::Writable { spares_second: false } => Some(Mishap::Writable),
+            Self::Second { what } => Some(what),
+            _ => None,
+        }
+    }
+
     /// Whether it ends the station's daemon, if only to start another.
     pub fn stops(&self) -> bool {
-        matches!(self, Self::Kill | Self::PowerCut | Self::Restore | Self::Wipe | Self::Exited { .. })
+        matches!(
+            self,
+            Self::Kill | Self::PowerCut | Self::Restore { .. } | Self::Wipe { .. } | Self::Exited { .. }
+        )
     }
 }
 
@@ -239,7 +282,7 @@ impl Life {
                     acting: starts || acting && Self::Awake.after(event) == Self::Awake,
                 }
             }
-            (_, Happening::Restore | Happening::Wipe) => Self::Awake,
+            (_, Happening::Restore { .. } | Happening::Wipe { .. }) => Self::Awake,
             _ if event.stops() => Self::Down,
             (Self::Awake, Happening::Pause) => Self::Paused,
             (Self::Down, Happening::Start) | (Self::Paused, Happening::Resume) => Self::Awake,
@@ -259,7 +302,7 @@ impl Memory {
     pub fn is_lost_by(&mut self, before: Life, event: &Happening) -> bool {
         self.corrupted |= matches!(event, Happening::Rot { what: Rot::Records, .. });
         let lost = match event {
-            Happening::Restore | Happening::Wipe => true,
+            Happening::Restore { .. } | Happening::Wipe { .. } => true,
             Happening::Start => self.corrupted && before == Life::Down,
             _ => false,
         };

@@ -164,7 +164,8 @@ fn a_host_that_comes_back_with_an_empty_disk_has_wiped_its_boats() {
     fs::rename(hosts.folder.path().join("2"), hosts.folder.path().join("lost")).unwrap();
     assert_eq!(hosts.finish([hub, near, hosts.start(2)]).running, [(2, 4)].into());
     let history = history::read(&hosts.read("history.jsonl")).unwrap();
-    let wiped = history.iter().filter(|line| line.event == Happening::Wipe).map(|line| &line.boat);
+    let wiped =
+        history.iter().filter(|line| matches!(line.event, Happening::Wipe { .. })).map(|line| &line.boat);
     assert_eq!(Vec::from_iter(wiped), ["c", "d"]);
 }
 

@@ -21,22 +21,30 @@ impl<'a> Log<'a> {
 
     /// Whether it was read-only at any time in this span.
     pub fn was_read_only(&self, from: f64, to: f64) -> bool {
-        let is_change = |entry: &&Entry| matches!(entry.event, Happening::ReadOnly | Happening::Writable);
+        let is_change =
+            |entry: &&Entry| matches!(entry.event, Happening::ReadOnly { .. } | Happening::Writable { .. });
         let changes = self.entries.iter().filter(is_change).filter(|it| it.awake <= to);
         let (earlier, during): (Vec<&Entry>, _) = changes.partition(|it| it.awake < from);
-        earlier.last().into_iter().chain(&during).any(|entry| *entry.event == Happening::ReadOnly)
+        earlier
+            .last()
+            .into_iter()
+            .chain(&during)
+            .any(|entry| matches!(*entry.event, Happening::ReadOnly { .. }))
     }
 
-    /// The end of the daemon that wrote this line, if the disk gave it no chance to save the record before then.
+    /// The end of the daemon that wrote this line, if neither place gave it a chance to save the record before then.
     pub fn ended_unsaved(&self, line: usize) -> Option<&Entry<'a>> {
         let (heard, end) =
             (self.entries[line].awake, self.entries[line..].iter().find(|it| it.event.stops())?);
         let refused_writes = |from, to| {
             self.was_read_only(from, to) || self.faults(from, to).any(|fault| fault != DiskFault::Reads)
         };
+        let Happening::HeardRollback { version } = *self.entries[line].event else { return None };
         let mut later = (0..).map(|passed| end.awake - f64::from(passed)).take_while(|&at| at > heard);
-        (refused_writes(heard - SAYS_WITHIN, heard) && later.all(|at| refused_writes(at - SAVES_AGAIN, at)))
-            .then_some(end)
+        (!self.second_holds(line, version)
+            && refused_writes(heard - SAYS_WITHIN, heard)
+            && later.all(|at| refused_writes(at - SAVES_AGAIN, at)))
+        .then_some(end)
     }
 
     /// Whether every daemon that heard this rollback on this disk ended before it could save it.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::second::SecondPlace;
 use crate::{
     history::{Happening, Life, Line, Memory},
     scenario::Version,
@@ -33,6 +34,9 @@ impl Signed<'_> {
 pub(crate) struct Log<'a> {
     pub entries: Vec<Entry<'a>>,
     memory: Memory,
+    second: SecondPlace,
+    /// What the second place was sure to hold, at each entry that ends a daemon or starts from a lost log.
+    in_second: BTreeMap<usize, BTreeSet<Version>>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +46,7 @@ pub(crate) struct Entry<'a> {
     pub awake: f64,
     /// Its state once this has happened.
     pub life: Life,
-    /// Whether it starts here from a disk that may have lost records. Promises 2 and 4 then begin afresh.
+    /// Whether it starts here from a data folder that may have lost records. Promise 4 then begins afresh.
     pub forgets: bool,
     pub event: &'a Happening,
 }
@@ -55,7 +59,16 @@ impl<'a> Log<'a> {
             None => (0.0, Life::Awake),
         };
         let forgets = self.memory.is_lost_by(life, event);
+        self.second.follow(awake, event);
+        if forgets || event.stops() {
+            self.in_second.insert(self.entries.len(), self.second.holds.clone());
+        }
         self.entries.push(Entry { t, awake, life: life.after(event), forgets, event });
+    }
+
+    /// Whether the second place was sure to hold this rollback, for the first start from this line on.
+    pub fn second_holds(&self, line: usize, version: Version) -> bool {
+        self.in_second.range(line..).next().is_some_and(|(_, holds)| holds.contains(&version))
     }
 
     pub fn end(&self) -> Entry<'a> {

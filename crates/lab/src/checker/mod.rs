@@ -6,6 +6,7 @@ mod fallback;
 mod integrity;
 mod log;
 mod rollback;
+mod second;
 mod staging;
 
 use std::fmt;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::{
     disk::SAYS_WITHIN,
     log::{Entry, Log, Logs},
-    rollback::reverts,
+    rollback::{reverts, was_alone},
 };
 use crate::history::Line;
 
@@ -43,7 +44,7 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
     for (&boat, log) in &boats {
         let breaches = [
             integrity::check(log, &signed),
-            rollback::check(log),
+            rollback::check(log, &boats),
             fallback::check(boat, log),
             staging::check(boat, log, &signed),
         ];

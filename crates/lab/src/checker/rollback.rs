@@ -2,14 +2,18 @@
 //!
 //! If the lab has kept it from loading a fallback, it is enough that the detector is stopped in that time. What a
 //! boat says that it runs is checked here too, since that is how anyone knows of a revert.
+//!
+//! The known issue is let pass, and no more: a boat that has lost a rollback in both places, and is alone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Breach, Log};
+use super::{Breach, Entry, Log};
 use crate::{history::Happening, misbehaviour::Misbehaviour, scenario::Version};
 
 /// Seconds of being up and not paused.
 pub(super) const REVERT_LIMIT: f64 = 30.0;
+/// Seconds for which a boat that has just started waits for a station to agree with it.
+const ASKS_FOR: f64 = 20.0;
 
 /// A boat learnt that the version it was on is rolled back.
 pub(crate) struct Revert {
@@ -22,15 +26,24 @@ pub(crate) struct Revert {
     pub stopped: Option<f64>,
 }
 
-pub(super) fn check(log: &Log) -> Vec<Breach> {
+pub(super) fn check(log: &Log, fleet: &BTreeMap<&str, Log>) -> Vec<Breach> {
     let mut breaches = Vec::new();
-    let mut heard = BTreeSet::new();
-    for entry in &log.entries {
+    let (mut heard, mut lost) = (BTreeSet::<&Version>::new(), BTreeSet::<&Version>::new());
+    for (line, entry) in log.entries.iter().enumerate() {
         match entry.event {
-            _ if entry.forgets => heard.clear(),
+            _ if entry.forgets => {
+                lost.extend(&heard);
+                heard.retain(|&&version| log.second_holds(line, version));
+            }
             Happening::HeardRollback { version } => _ = heard.insert(version),
             Happening::Running { version, .. } if heard.contains(version) => {
                 breaches.push((entry.t, format!("ran version {version} after hearing its rollback")));
+            }
+            Happening::Running { version, .. }
+                if lost.contains(version) && !was_alone(log, line, *version, fleet) =>
+            {
+                breaches
+                    .push((entry.t, format!("ran version {version} again before it had asked any station")));
             }
             Happening::FalseStatus { version } => {
                 breaches
@@ -52,13 +65,36 @@ pub(super) fn check(log: &Log) -> Vec<Breach> {
     breaches
 }
 
+/// Whether a boat that runs `version` at this line can have asked, and not been told of its rollback. It has then
+/// waited its time, or some other station did not know either. A revert from another version does not ask.
+pub(crate) fn was_alone(log: &Log, line: usize, version: Version, fleet: &BTreeMap<&str, Log>) -> bool {
+    let now = log.entries[line];
+    let since_start =
+        &log.entries[log.entries[..line].iter().rposition(|it| it.event.stops()).unwrap_or(0)..line];
+    let is_hearing = |entry: &Entry| matches!(entry.event, Happening::HeardRollback { .. });
+    let knew = |other: &Log| {
+        let so_far = other.entries.iter().take_while(|entry| entry.t <= now.t);
+        let mut since_it_forgot =
+            so_far.collect::<Vec<_>>().into_iter().rev().take_while(|it| !it.event.stops());
+        since_it_forgot
+            .any(|it| *it.event == Happening::HeardRollback { version } && it.t <= since_start[0].t)
+            && !other.end().life.is_hostile()
+    };
+    // A boat's clock may run a little fast.
+    now.awake - since_start[0].awake >= ASKS_FOR * 0.99
+        || since_start.iter().any(is_hearing)
+        || !fleet.values().filter(|other| !std::ptr::eq(*other, log)).all(knew)
+}
+
 /// Whether the detector was made unable to load a fallback quickly, at any time in a revert that began at `heard`.
 fn was_hindered(log: &Log, heard: f64) -> bool {
     let (mut misbehaviour, mut read_only, mut hindered) = (Misbehaviour::None, false, false);
     for entry in log.entries.iter().take_while(|entry| entry.t <= heard + REVERT_LIMIT) {
         match *entry.event {
             Happening::Detector { misbehaviour: new } => misbehaviour = new,
-            Happening::ReadOnly | Happening::Writable => read_only = *entry.event == Happening::ReadOnly,
+            Happening::ReadOnly { .. } | Happening::Writable { .. } => {
+                read_only = matches!(*entry.event, Happening::ReadOnly { .. })
+            }
             _ => {}
         }
         hindered &= entry.t > heard;

@@ -85,8 +85,8 @@ impl Revert {
                 *self = Self { misbehaviour: self.misbehaviour, read_only: self.read_only, ..Self::default() }
             }
             Happening::Detector { misbehaviour } => self.misbehaviour = misbehaviour,
-            Happening::ReadOnly => self.read_only = true,
-            Happening::Writable => self.read_only = false,
+            Happening::ReadOnly { .. } => self.read_only = true,
+            Happening::Writable { .. } => self.read_only = false,
             Happening::Running { version, .. } => self.running = Some(version),
             Happening::Stopped => self.running = None,
             Happening::Activated { version } => (self.activated, self.hindered) = (version, None),

@@ -11,9 +11,9 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use super::{Director, Fleet};
 use crate::{
-    history::{Happening, Life},
+    history::{Happening, Life, Mishap},
     model::MODEL_FILE,
-    scenario::{DiskFault, Rot, SHORE, Station, Version, When},
+    scenario::{DiskFault, Rot, SHORE, Site, Station, Version, When},
     seed::{Dice, dice},
     units::{Micros, Span},
 };
@@ -21,25 +21,44 @@ use crate::{
 /// Bytes that one `rot` flips: in the running model, or each in another chunk, or in the records.
 const FLIPS: usize = 2;
 
-/// What a fleet does to a disk. For the first three, the station is down.
+/// What a fleet does to a disk. The station is down if its power is cut, or its data folder is restored or wiped.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Tamper {
     /// Lose or tear what is not synced.
     CutPower,
-    Restore,
-    Wipe,
+    /// In one place, or else in both.
+    Strike(Mishap, Option<Site>),
     Snapshot,
     Fill,
     Free,
-    ReadOnly(bool),
     /// Give errors for this long.
     Fail(DiskFault, Span),
     /// Flip a byte at each of these places.
-    Corrupt(Rot, Vec<Place>),
+    Corrupt(Rot, Vec<Spot>),
 }
 
 /// A file in the data folder, and an offset in it.
-type Place = (PathBuf, u64);
+type Spot = (PathBuf, u64);
+
+impl Tamper {
+    /// Whether the data folder is put back to what it once was.
+    pub fn replaces_data(&self) -> bool {
+        matches!(self, Self::Strike(Mishap::Restore | Mishap::Wipe, None | Some(Site::Data)))
+    }
+}
+
+/// What the fleet is to do, and the history's line for it.
+pub(super) fn strike(what: Mishap, place: Option<Site>) -> (Tamper, Happening) {
+    let spares_second = place == Some(Site::Data);
+    let line = match what {
+        _ if place == Some(Site::Second) => Happening::Second { what },
+        Mishap::Restore => Happening::Restore { spares_second },
+        Mishap::Wipe => Happening::Wipe { spares_second },
+        Mishap::ReadOnly => Happening::ReadOnly { spares_second },
+        Mishap::Writable => Happening::Writable { spares_second },
+    };
+    (Tamper::Strike(what, place), line)
+}
 
 impl Director<'_> {
     /// Does it to one station, which is stopped first and started afterwards if `event` says so.
@@ -56,7 +75,10 @@ impl Director<'_> {
             self.inflict(now, &event, &[station], fleet);
             return Ok(());
         }
-        ensure!(tamper != Tamper::Restore || state.snapshot.is_some(), "{name} has no snapshot to restore");
+        ensure!(
+            !matches!(tamper, Tamper::Strike(Mishap::Restore, _)) || state.snapshot.is_some(),
+            "{name} has no snapshot to restore"
+        );
         fleet.can(&tamper)?;
         let (life, stops) = (state.life, event.stops());
         if stops && life.is_up() {
@@ -174,12 +196,12 @@ fn len(disk: &dyn Disk, file: &Path) -> Option<u64> {
     }
 }
 
-fn anywhere(disk: &dyn Disk, file: &Path, dice: &mut Dice) -> Option<Place> {
+fn anywhere(disk: &dyn Disk, file: &Path, dice: &mut Dice) -> Option<Spot> {
     Some((file.to_owned(), dice.random_range(0..len(disk, file)?)))
 }
 
 /// The logs are mostly padding, so this aims at bytes in use. The first flip hits both copies of one entry.
-fn in_records(disk: &dyn Disk, dice: &mut Dice) -> Vec<Place> {
+fn in_records(disk: &dyn Disk, dice: &mut Dice) -> Vec<Spot> {
     let [first, second] = RECORDS.map(PathBuf::from);
     let bytes = len(disk, &first).and_then(|len| disk.read(&first, 0..len).ok()).unwrap_or_default();
     let used: Vec<u64> = (0..).zip(&bytes).filter(|(_, byte)| **byte != 0).map(|(at, _)| at).collect();

@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use driftnet_shore::Plan;
 
-use super::{Director, Fleet, Tamper};
+use super::{Director, Fleet, Tamper, disks::strike};
 use crate::{
-    history::{Happening, Life},
+    history::{Happening, Life, Mishap},
     scenario::{Action, Boats, Publish, SHORE, Selector, Station, Trigger, Version, When},
     sickness::Sickness,
     units::{MILLISECOND, Micros, SECOND, Span},
@@ -114,24 +114,24 @@ impl Director<'_> {
             (None, _) => self.scenario.chart.boats().collect(),
         };
         self.events[index].chosen.clone_from(&chosen);
-        let mut on_disks = |tamper: Tamper, event: Happening| {
+        let mut on_disks = |(tamper, event): (Tamper, Happening)| {
             chosen.iter().try_for_each(|&at| self.tamper(now, at, (tamper.clone(), event.clone()), fleet))
         };
         let event = match *action {
-            Action::PowerCut { .. } => return on_disks(Tamper::CutPower, Happening::PowerCut),
-            Action::Snapshot { .. } => return on_disks(Tamper::Snapshot, Happening::Snapshot),
-            Action::Restore { .. } => return on_disks(Tamper::Restore, Happening::Restore),
-            Action::Wipe { .. } => return on_disks(Tamper::Wipe, Happening::Wipe),
-            Action::FillDisk { .. } => return on_disks(Tamper::Fill, Happening::FillDisk),
-            Action::FreeDisk { .. } => return on_disks(Tamper::Free, Happening::FreeDisk),
-            Action::ReadOnly { .. } => return on_disks(Tamper::ReadOnly(true), Happening::ReadOnly),
-            Action::Writable { .. } => return on_disks(Tamper::ReadOnly(false), Happening::Writable),
+            Action::PowerCut { .. } => return on_disks((Tamper::CutPower, Happening::PowerCut)),
+            Action::Snapshot { .. } => return on_disks((Tamper::Snapshot, Happening::Snapshot)),
+            Action::Restore { place, .. } => return on_disks(strike(Mishap::Restore, place)),
+            Action::Wipe { place, .. } => return on_disks(strike(Mishap::Wipe, place)),
+            Action::FillDisk { .. } => return on_disks((Tamper::Fill, Happening::FillDisk)),
+            Action::FreeDisk { .. } => return on_disks((Tamper::Free, Happening::FreeDisk)),
+            Action::ReadOnly { place, .. } => return on_disks(strike(Mishap::ReadOnly, place)),
+            Action::Writable { place, .. } => return on_disks(strike(Mishap::Writable, place)),
             Action::Detector { misbehaviour, .. } => {
                 chosen.iter().try_for_each(|&at| fleet.misbehave(at, misbehaviour))?;
                 Happening::Detector { misbehaviour }
             }
             Action::FailDisk { what, over, .. } => {
-                return on_disks(Tamper::Fail(what, over), Happening::FailDisk { what, over });
+                return on_disks((Tamper::Fail(what, over), Happening::FailDisk { what, over }));
             }
             Action::Rot { what, .. } => return self.corrupt(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),

@@ -47,6 +47,8 @@ pub(crate) struct State {
     is_unfair: bool,
     /// The newest version there was when the lab last corrupted its records.
     corrupted_up_to: Version,
+    /// Whether it may have met no station since it last started. Until it has, it does not move forward.
+    pub may_be_waiting: bool,
     last_ran: Option<Version>,
     memory: Memory,
     /// When it last lost its records. What it said before then no longer holds, however late the line comes.
@@ -120,6 +122,7 @@ impl Knowledge {
             Happening::HeardRollback { version } => self.hear_rollback(station, version),
             Happening::Delivered { version } => _ = state.holds.insert(version),
             Happening::Running { version, .. } => {
+                state.may_be_waiting &= version <= state.last_ran();
                 (state.running, state.last_ran) = (Some(version), Some(version));
                 state.corrupt.remove(&version);
             }
@@ -130,8 +133,8 @@ impl Knowledge {
             }
             Happening::Refused { version } => _ = state.holds.remove(&version),
             Happening::Snapshot => state.snapshot = Some(state.corrupt.clone()),
-            Happening::Restore => state.corrupt = state.snapshot.clone().unwrap_or_default(),
-            Happening::Wipe => state.corrupt.clear(),
+            Happening::Restore { .. } => state.corrupt = state.snapshot.clone().unwrap_or_default(),
+            Happening::Wipe { .. } => state.corrupt.clear(),
             Happening::Rot { what: Rot::Running, ref versions } => {
                 state.running.take_if(|running| versions.contains(running));
                 state.corrupt.extend(versions);
@@ -144,7 +147,7 @@ impl Knowledge {
         }
         let state = &mut self.stations[station];
         if event.stops() || !state.life.is_up() {
-            state.running = None;
+            (state.running, state.may_be_waiting) = (None, true);
         }
     }
 

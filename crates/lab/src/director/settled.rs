@@ -42,6 +42,8 @@ pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Di
         };
         for &boat in island.iter().filter(|&&station| station != SHORE) {
             let state = &knowledge.stations[boat];
+            let may_advance = island.len() > 1 || !state.may_be_waiting;
+            let can_reach = |version| may_advance && can_reach(version);
             review.settled = review.settled && is_settled(knowledge, &pooled, boat, can_reach);
             for version in knowledge
                 .live()

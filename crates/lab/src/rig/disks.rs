@@ -17,7 +17,8 @@ use super::{
 };
 use crate::{
     director::Tamper,
-    scenario::{Scenario, Station},
+    history::Mishap,
+    scenario::{Scenario, Site, Station},
 };
 
 pub struct Disks {
@@ -47,7 +48,7 @@ impl Disks {
     }
 
     pub fn can(&self, tamper: &Tamper) -> Result<()> {
-        if let Tamper::ReadOnly(_) = tamper {
+        if let Tamper::Strike(Mishap::ReadOnly | Mishap::Writable, _) = tamper {
             bail!("only `sim` can make a disk read-only");
         }
         if let Tamper::Fail(..) = tamper {
@@ -64,6 +65,7 @@ impl Disks {
 
     pub fn tamper(&self, station: Station, tamper: Tamper) -> Result<()> {
         let (data, snapshot) = (&self.data[station], self.data[station].with_file_name("snapshot"));
+        let [second, old_second] = ["second", "second.snapshot"].map(|name| data.with_file_name(name));
         let volume = self.volumes.as_ref().ok().and_then(|volumes| volumes.get(&station));
         let put_back = |copy: &Path| {
             let full = volume.filter(|volume| volume.is_full());
@@ -75,10 +77,23 @@ impl Disks {
             Tamper::CutPower => volume.map_or(Ok(()), Volume::cut_power),
             Tamper::Fill => volume.map_or(Ok(()), Volume::fill),
             Tamper::Free => volume.map_or(Ok(()), Volume::free),
-            Tamper::Fail(..) | Tamper::ReadOnly(_) => unreachable!("`can` refused it"),
-            Tamper::Snapshot => Ok(replace(&snapshot, data)?),
-            Tamper::Restore => put_back(&snapshot),
-            Tamper::Wipe => put_back(&self.provisioned),
+            Tamper::Fail(..) | Tamper::Strike(Mishap::ReadOnly | Mishap::Writable, _) => {
+                unreachable!("`can` refused it")
+            }
+            Tamper::Snapshot => {
+                fs::create_dir_all(&second)?;
+                Ok(replace(&snapshot, data).and_then(|()| replace(&old_second, &second))?)
+            }
+            Tamper::Strike(mishap, place) => {
+                let restores = mishap == Mishap::Restore;
+                if place != Some(Site::Data) {
+                    if restores { replace(&second, &old_second) } else { empty(&second) }?;
+                }
+                if place != Some(Site::Second) {
+                    put_back(if restores { &snapshot } else { &self.provisioned })?;
+                }
+                Ok(())
+            }
             Tamper::Corrupt(_, places) => {
                 Ok(places.iter().try_for_each(|(file, at)| flip(&data.join(file), *at))?)
             }
@@ -86,8 +101,7 @@ impl Disks {
     }
 }
 
-/// Makes `folder` a synced copy of `original`. Read-only files are shared where they can be.
-fn replace(folder: &Path, original: &Path) -> io::Result<()> {
+fn empty(folder: &Path) -> io::Result<()> {
     fs::create_dir_all(folder)?;
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
@@ -97,6 +111,12 @@ fn replace(folder: &Path, original: &Path) -> io::Result<()> {
             fs::remove_file(entry.path())
         }?;
     }
+    Ok(())
+}
+
+/// Makes `folder` a synced copy of `original`. Read-only files are shared where they can be.
+fn replace(folder: &Path, original: &Path) -> io::Result<()> {
+    empty(folder)?;
     for entry in fs::read_dir(original)? {
         let entry = entry?;
         let (about, from, to) = (entry.metadata()?, entry.path(), folder.join(entry.file_name()));

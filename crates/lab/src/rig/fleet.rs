@@ -243,7 +243,7 @@ impl Fleet for Processes<'_> {
     fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()> {
         self.crew.catch_up(station, self.clock)?;
         self.crew.inspector.allow_for(station, &tamper);
-        if matches!(tamper, Tamper::Restore | Tamper::Wipe) {
+        if tamper.replaces_data() {
             self.crew[station].forget();
         }
         // A copy of a folder that is being written to could hold what no crash would leave.

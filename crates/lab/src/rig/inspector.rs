@@ -169,7 +169,7 @@ impl Inspector {
     pub fn allow_for(&mut self, station: Station, tamper: &Tamper) {
         self.wait();
         match *tamper {
-            Tamper::Restore | Tamper::Wipe => self.good[station] = BTreeSet::from([FACTORY]),
+            _ if tamper.replaces_data() => self.good[station] = BTreeSet::from([FACTORY]),
             Tamper::Corrupt(what, _) => _ = self.corrupted.insert((station, what)),
             _ => {}
         }

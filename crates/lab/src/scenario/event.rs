@@ -57,16 +57,24 @@ pub enum Action {
     Hostile { boats: Boats, tactic: Tactic, charge: Option<Charge> },
     PowerCut { boats: Boats },
     Snapshot { boats: Boats },
-    Restore { boats: Boats },
-    Wipe { boats: Boats },
+    Restore { boats: Boats, place: Option<Site> },
+    Wipe { boats: Boats, place: Option<Site> },
     Rot { boats: Boats, what: Rot },
     FillDisk { boats: Boats },
     FreeDisk { boats: Boats },
-    ReadOnly { boats: Boats },
-    Writable { boats: Boats },
+    ReadOnly { boats: Boats, place: Option<Site> },
+    Writable { boats: Boats, place: Option<Site> },
     FailDisk { boats: Boats, what: DiskFault, over: Span },
     Skew { boats: Boats, by: Shift },
     Detector { boats: Boats, misbehaviour: Misbehaviour },
+}
+
+/// One of the two places in which a station keeps records. An event that names none strikes both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Site {
+    Data,
+    Second,
 }
 
 /// Errors that pass, and leave every byte as it was.
@@ -129,13 +137,13 @@ impl Action {
             | Self::Start { boats }
             | Self::PowerCut { boats }
             | Self::Snapshot { boats }
-            | Self::Restore { boats }
-            | Self::Wipe { boats }
+            | Self::Restore { boats, .. }
+            | Self::Wipe { boats, .. }
             | Self::Rot { boats, .. }
             | Self::FillDisk { boats }
             | Self::FreeDisk { boats }
-            | Self::ReadOnly { boats }
-            | Self::Writable { boats }
+            | Self::ReadOnly { boats, .. }
+            | Self::Writable { boats, .. }
             | Self::Detector { boats, .. }
             | Self::FailDisk { boats, .. }
             | Self::Skew { boats, .. }

@@ -29,9 +29,9 @@ use super::{
 use crate::{
     director::Tamper,
     gnss::Gnss,
-    history::{Happening, Life},
+    history::{Happening, Life, Mishap},
     hostile::{Attacker, Charge, Tactic, Tariff},
-    scenario::{Rot, SHORE, Scenario, Station},
+    scenario::{Rot, SHORE, Scenario, Site, Station},
     seed::{Dice, dice, shifted_dice},
     sickness,
     signer::{StationRole, key},
@@ -69,8 +69,10 @@ pub(super) struct Boat {
     /// The [`World::placed_at`] of its last fix.
     fixed_at: Option<Micros>,
     pub disk: Arc<MemoryDisk>,
-    /// With the files that were corrupt in it.
-    snapshot: Option<(MemoryDisk, BTreeSet<PathBuf>)>,
+    /// Its second place. Whatever befalls `disk` befalls this too, but for corruption and what names one place.
+    second: Arc<MemoryDisk>,
+    /// Of the two disks, with the files that were corrupt.
+    snapshot: Option<([MemoryDisk; 2], BTreeSet<PathBuf>)>,
     corruption_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
     pub stand_in: StandIn,
@@ -105,6 +107,7 @@ impl Boat {
             gnss: Gnss::new(scenario, station),
             fixed_at: None,
             inspector: Inspector::new(disk.clone()),
+            second: Arc::new(disk.blank()),
             disk,
             stand_in: StandIn::default(),
             snapshot: None,
@@ -141,30 +144,32 @@ impl Boat {
     }
 
     pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) {
-        if matches!(tamper, Tamper::Restore | Tamper::Wipe) {
+        if tamper.replaces_data() {
             self.jot(|notebook, _| notebook.interrupt(now, true));
         }
         let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
-        if matches!(tamper, Tamper::Restore | Tamper::Wipe | Tamper::Corrupt(Rot::Records, _)) {
+        if tamper.replaces_data() || matches!(tamper, Tamper::Corrupt(Rot::Records, _)) {
             self.inspector.forget();
         }
+        let disks = [&self.disk, &self.second];
         match tamper {
-            Tamper::CutPower => self.disk.power_cut(now, self.seeds.random()),
+            Tamper::CutPower => {
+                let seed = self.seeds.random();
+                disks.iter().for_each(|disk| disk.power_cut(now, seed));
+            }
             Tamper::Snapshot => {
-                self.snapshot = Some((self.disk.snapshot(now), self.inspector.corrupted.clone()))
+                self.snapshot = Some((disks.map(|disk| disk.snapshot(now)), self.inspector.corrupted.clone()))
             }
-            Tamper::Restore => {
-                let (disk, corrupted) = self.snapshot.as_ref().expect("the director saw one taken");
-                self.disk.restore(disk);
-                self.inspector.corrupted = corrupted.clone();
+            Tamper::Strike(mishap, only) => [Site::Data, Site::Second]
+                .into_iter()
+                .filter(|&place| only.is_none_or(|only| only == place))
+                .for_each(|place| self.strike(mishap, place, provisioned)),
+            Tamper::Fill | Tamper::Free => {
+                disks.iter().for_each(|disk| disk.set_full(tamper == Tamper::Fill))
             }
-            Tamper::Wipe => {
-                self.disk.restore(provisioned);
-                self.inspector.corrupted.clear();
+            Tamper::Fail(fault, span) => {
+                disks.iter().for_each(|disk| disk.fail(fault, now..now + Duration::from_micros(span.0)))
             }
-            Tamper::Fill | Tamper::Free => self.disk.set_full(tamper == Tamper::Fill),
-            Tamper::ReadOnly(read_only) => self.disk.set_read_only(read_only),
-            Tamper::Fail(fault, span) => self.disk.fail(fault, now..now + Duration::from_micros(span.0)),
             // No program can see corruption that falls between its last read and the detector's opening, so that waits.
             Tamper::Corrupt(Rot::Running, places)
                 if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
@@ -172,6 +177,28 @@ impl Boat {
                 self.corruption_due.extend(places);
             }
             Tamper::Corrupt(_, places) => self.corrupt(places),
+        }
+    }
+
+    fn strike(&mut self, mishap: Mishap, place: Site, provisioned: &MemoryDisk) {
+        let (disk, blank) = match place {
+            Site::Data => (&self.disk, provisioned),
+            Site::Second => (&self.second, &provisioned.blank()),
+        };
+        let corrupted = match mishap {
+            Mishap::ReadOnly | Mishap::Writable => return disk.set_read_only(mishap == Mishap::ReadOnly),
+            Mishap::Restore => {
+                let (copies, corrupted) = self.snapshot.as_ref().expect("the director saw one taken");
+                disk.restore(&copies[place as usize]);
+                corrupted.clone()
+            }
+            Mishap::Wipe => {
+                disk.restore(blank);
+                BTreeSet::new()
+            }
+        };
+        if place == Site::Data {
+            self.inspector.corrupted = corrupted;
         }
     }
 
@@ -293,7 +320,7 @@ impl Boat {
         match Daemon::start(
             self.settings(world),
             self.role.credentials.clone(),
-            &self.disk,
+            [&self.disk, &self.second],
             self.time(),
             world,
         ) {
@@ -304,6 +331,7 @@ impl Boat {
 
     fn kill(&mut self) {
         self.disk.kill(self.disk_time());
+        self.second.kill(self.disk_time());
         self.corrupt_what_waited();
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use driftnet_node::{Answer, Hook, Settings, Ticket, Time};
 use driftnet_shore::{Credentials, Station};
-use driftnet_store::{Done, Store, StoreError};
+use driftnet_store::{Done, Remembered, Store, StoreError};
 
 use super::{disk::MemoryDisk, lanes::Lanes, world::World};
 use crate::{history::Happening, units::Micros};
@@ -35,17 +35,19 @@ impl Daemon {
     pub fn start(
         settings: Settings,
         credentials: Option<Credentials>,
-        disk: &Arc<MemoryDisk>,
+        [disk, second]: [&Arc<MemoryDisk>; 2],
         now: Time,
         world: &World,
     ) -> Result<Self, StoreError> {
-        let (store, contents) = Store::open(disk.clone(), world.math.clone())?;
+        let remembered = Remembered::read(&**second).unwrap_or_default();
+        let (store, contents) =
+            Store::open_with(disk.clone(), world.math.clone(), Some(second.clone()), remembered)?;
         // Shore's wall clock reads zero at each start.
         let node = Station::new(settings, credentials, contents, now, 0);
         Ok(Self {
             node,
             errand: None,
-            lanes: Lanes::new(store, disk.clone(), world.processor),
+            lanes: Lanes::new(store, disk.clone(), second.clone(), world.processor),
             under_way: Vec::new(),
         })
     }

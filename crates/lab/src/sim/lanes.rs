@@ -13,6 +13,9 @@ use crate::units::Micros;
 pub(super) struct Lanes {
     store: Store,
     disk: Arc<MemoryDisk>,
+    second: Arc<MemoryDisk>,
+    /// The job on that disk, which has it to itself, and when it ends. A node asks for one at a time.
+    on_second: Option<(Micros, Done)>,
     processor: Processor,
     queued: VecDeque<Job>,
     running: Vec<Running>,
@@ -40,11 +43,25 @@ struct Pace {
 }
 
 impl Lanes {
-    pub fn new(store: Store, disk: Arc<MemoryDisk>, processor: Processor) -> Self {
-        Self { store, disk, processor, queued: VecDeque::new(), running: Vec::new(), reverting: false }
+    pub fn new(store: Store, disk: Arc<MemoryDisk>, second: Arc<MemoryDisk>, processor: Processor) -> Self {
+        Self {
+            store,
+            disk,
+            second,
+            on_second: None,
+            processor,
+            queued: VecDeque::new(),
+            running: Vec::new(),
+            reverting: false,
+        }
     }
 
     pub fn queue(&mut self, now: Micros, job: Job) {
+        if job.lane() == Lane::Second {
+            let (done, usage) = self.second.timed(Duration::from_micros(now), || self.store.run(job));
+            self.on_second = Some((now + usage.took.as_micros() as Micros, done));
+            return;
+        }
         self.queued.push_back(job);
         self.arrange(now);
     }
@@ -63,11 +80,17 @@ impl Lanes {
     /// When the next job ends or pauses.
     pub fn next_change(&self) -> Option<Micros> {
         let moving = self.running.iter().filter(|job| job.pace.reached < job.pace.limit || job.may_end());
-        moving.filter_map(|job| job.pace.when(job.pace.limit)).min()
+        moving
+            .filter_map(|job| job.pace.when(job.pace.limit))
+            .chain(self.on_second.as_ref().map(|(ends, _)| *ends))
+            .min()
     }
 
     /// Takes a job that has ended, and starts those that were waiting for it.
     pub fn finish(&mut self, now: Micros) -> Option<Done> {
+        if let Some((_, done)) = self.on_second.take_if(|(ends, _)| *ends <= now) {
+            return Some(done);
+        }
         self.next_change().filter(|&at| at <= now)?;
         let ended = self.running.iter().position(|job| job.may_end() && job.pace.at(now) == job.length);
         let done = ended.map(|at| self.running.remove(at).done);

@@ -27,7 +27,7 @@ pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str
     } else if what.starts_with("stopped version") && log.disk_failed(now, now + REVERT_LIMIT) {
         Some("the disk was stuck in a revert")
     } else if restarted_unsaved(violation, history, log, before) {
-        Some("a restart came before the disk would take the rollback")
+        Some("a restart came before either place would take the rollback")
     } else if passed.is_some_and(|passed| swap_never_counted(log, before, passed)) {
         Some("a slow swap was cut short")
     } else if passed.is_some_and(|passed| hung_on_into_a_revert(before, passed)) {
@@ -50,7 +50,7 @@ fn misbehaviour_at(log: &[Entry], awake: f64) -> Misbehaviour {
 }
 
 /// The boat restarted with a rollback that it had had no chance to save. That excuses it only until it hears the rollback
-/// again, so the history is checked once more without the hearing that was lost.
+/// again, and only if it was alone. So the history is checked once more without the hearing that was lost.
 fn restarted_unsaved(violation: &Violation, history: &[Line], log: &Log, before: &[Entry]) -> bool {
     let broken_rollback = |it: &Violation| version_after("version ", it).filter(|_| it.promise == 2);
     let Some(version) = broken_rollback(violation) else { return false };
@@ -61,7 +61,13 @@ fn restarted_unsaved(violation: &Violation, history: &[Line], log: &Log, before:
     let came_in_time = |end: &Entry| {
         if violation.t == heard.t { end.awake <= heard.awake + REVERT_LIMIT } else { end.t <= violation.t }
     };
-    log.ended_unsaved(line).is_some_and(came_in_time) && {
+    let was_alone = || {
+        let is_run =
+            |it: &Entry| matches!(*it.event, Happening::Running { version: ran, .. } if ran == version);
+        let run = before.iter().rposition(is_run).filter(|&run| run > line);
+        run.is_none_or(|run| checker::was_alone(log, run, version, &Logs::new(history).boats))
+    };
+    log.ended_unsaved(line).is_some_and(came_in_time) && was_alone() && {
         let mut history = history.to_vec();
         history.retain(|it| (it.t, &it.boat, &it.event) != (heard.t, &violation.boat, &hearing));
         let is_related = |it: &&Violation| it.boat == violation.boat && broken_rollback(it) == Some(version);
@@ -113,9 +119,9 @@ fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
     for line in before {
         match &line.event {
             Happening::Rot { what: Rot::Running, versions } => corrupt |= versions.contains(&FACTORY),
-            Happening::FactoryMended | Happening::Wipe => corrupt = false,
+            Happening::FactoryMended | Happening::Wipe { .. } => corrupt = false,
             Happening::Snapshot => in_snapshot = corrupt,
-            Happening::Restore => corrupt = in_snapshot,
+            Happening::Restore { .. } => corrupt = in_snapshot,
             _ => {}
         }
     }
@@ -131,7 +137,9 @@ fn went_to_a_sound_fallback(violation: &Violation, history: &[Line]) -> bool {
             Happening::Running { version, .. } if line.t > violation.t => return sound.contains(version),
             Happening::Running { version, .. } if *version != FACTORY => sound.push(*version),
             Happening::Rot { what: Rot::Running, versions } => sound.retain(|ran| !versions.contains(ran)),
-            Happening::Rot { what: Rot::Records, .. } | Happening::Wipe | Happening::Restore => sound.clear(),
+            Happening::Rot { what: Rot::Records, .. }
+            | Happening::Wipe { .. }
+            | Happening::Restore { .. } => sound.clear(),
             _ => {}
         }
     }

@@ -140,7 +140,7 @@ fn a_stale_island_spreads_nothing_when_it_rejoins() {
     for Outcome { history, .. } in at_the_bay("stale-island") {
         let island: Vec<_> =
             history.iter().filter(|line| line.event == Happening::Cut).map(|line| &line.boat).collect();
-        let since = history.iter().skip_while(|line| line.event != Happening::Wipe);
+        let since = history.iter().skip_while(|line| !matches!(line.event, Happening::Wipe { .. }));
         let mut delivered = since.filter(|line| line.event == Happening::Delivered { version: 2 });
         assert!(delivered.all(|line| island.contains(&&line.boat)));
 

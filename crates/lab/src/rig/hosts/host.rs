@@ -104,7 +104,7 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
     let relay = Relay::start(Arc::new(port), antennas, clock, tap, drop)?;
     let absence = Absence::watch(logs)?;
     if earlier.is_none() && now > JOINED_BY {
-        watch.log_for_all(wall_clock(), &Happening::Wipe)?;
+        watch.log_for_all(wall_clock(), &Happening::Wipe { spares_second: false })?;
     }
     watch.start_boats(earlier.map(|_| absence.last_heartbeat))?;
     watch.follow(began, absence, &relay)?;

@@ -147,8 +147,10 @@ impl Gathered {
     fn take(&mut self, host: Host, Results { lines, held, figures, .. }: Results) {
         for LogLine { at, logged, station, event } in lines {
             let happening = serde_json::from_str(&event).expect("every host runs the same program");
-            if matches!(happening, Happening::PowerCut | Happening::Wipe | Happening::Pause | Happening::Cut)
-            {
+            if matches!(
+                happening,
+                Happening::PowerCut | Happening::Wipe { .. } | Happening::Pause | Happening::Cut
+            ) {
                 self.away.insert(host);
             }
             if self.known.insert((station, logged, event)) {

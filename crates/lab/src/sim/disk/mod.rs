@@ -102,6 +102,11 @@ impl MemoryDisk {
         self.shared.is_some()
     }
 
+    /// A separate disk that is as fast, and holds nothing.
+    pub fn blank(&self) -> Self {
+        self.with_state(State::new(Tree::new()))
+    }
+
     /// A separate disk with the same contents. The bytes themselves are not copied.
     pub fn fork(&self) -> Self {
         self.with_state(self.state().clone())

@@ -1,0 +1,97 @@
+//! A boat that has heard a rollback keeps it, whichever of its two places is lost, old or read-only. If both are, any
+//! station in range tells it again before it loads. Only a boat that is alone as well cannot know.
+
+use driftnet_lab::{history::Happening, sim};
+
+use crate::simulated::{RADIOS, event, release, scenario};
+
+const DATA: &str = "place = 'data'";
+const SECOND: &str = "place = 'second'";
+const BOTH: &str = "";
+
+fn on_boat(at: &str, action: &str, place: &str) -> String {
+    event(&format!("at = '{at}'"), action, &format!("boats = 'boat12'\n{place}"))
+}
+
+/// Version 2 runs, and is rolled back at four minutes. Whatever `befalls` the boat, it must not run that again.
+fn play(befalls: &[String], is_alone: bool) {
+    let mut events = vec![release("at = '0s'", 2, ""), event("at = '4m'", "rollback", "version = 2")];
+    events.extend(is_alone.then(|| on_boat("5m", "cut", "")));
+    events.extend_from_slice(befalls);
+    events.push(event("at = '12m'", "heal", ""));
+    for radio in RADIOS {
+        let outcome = sim::run(&scenario(radio, &events, "running = 1"), sim::Options::default()).unwrap();
+        let lines = outcome.history.iter().filter(|line| line.boat == "boat12");
+        let mut since = lines.skip_while(|line| line.event != Happening::HeardRollback { version: 2 });
+        let again = since.find(|line| matches!(line.event, Happening::Running { version: 2, .. }));
+        assert!(again.is_none(), "it ran the rolled-back version again: {again:?}");
+        assert!(outcome.report.passed() && outcome.report.settled_s.is_some(), "{:#?}", outcome.report);
+    }
+}
+
+fn restored(place: &str) -> Vec<String> {
+    vec![on_boat("3m", "snapshot", ""), on_boat("6m", "restore", place)]
+}
+
+fn restarted_after_a_read_only_spell(place: &str) -> Vec<String> {
+    vec![
+        on_boat("3m", "read-only", place),
+        on_boat("6m", "kill", ""),
+        on_boat("361s", "writable", place),
+        on_boat("362s", "start", ""),
+    ]
+}
+
+#[test]
+fn an_old_data_folder() {
+    play(&restored(DATA), true);
+}
+
+#[test]
+fn a_read_only_data_folder() {
+    play(&restarted_after_a_read_only_spell(DATA), true);
+}
+
+#[test]
+fn a_read_only_second_place() {
+    play(&restarted_after_a_read_only_spell(SECOND), true);
+}
+
+#[test]
+fn one_place_and_then_the_other() {
+    for first in ["restore", "wipe"] {
+        let snapshot = on_boat("3m", "snapshot", "");
+        play(&[snapshot.clone(), on_boat("6m", first, SECOND), on_boat("8m", "restore", DATA)], true);
+        let restart = [on_boat("421s", "kill", ""), on_boat("422s", "start", "")];
+        play(
+            &[&[snapshot, on_boat("6m", "restore", DATA), on_boat("7m", first, SECOND)], &restart[..]]
+                .concat(),
+            true,
+        );
+    }
+}
+
+#[test]
+fn a_disk_that_was_full_when_the_rollback_came() {
+    play(&[restored(DATA), vec![on_boat("200s", "fill-disk", "")]].concat(), true);
+}
+
+#[test]
+fn both_places_with_a_station_in_range() {
+    play(&restored(BOTH), false);
+    play(&restarted_after_a_read_only_spell(BOTH), false);
+}
+
+/// A known issue. journal/bugs/A1-old-disk.md shows why no design can avoid it.
+#[test]
+#[should_panic(expected = "it ran the rolled-back version again")]
+fn both_places_lost_on_a_boat_that_is_alone() {
+    play(&restored(BOTH), true);
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "it ran the rolled-back version again")]
+fn both_places_read_only_on_a_boat_that_is_alone() {
+    play(&restarted_after_a_read_only_spell(BOTH), true);
+}
