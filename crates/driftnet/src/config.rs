@@ -29,6 +29,11 @@ pub struct Config {
     /// Where the file lies. Once it is loaded, every path here is absolute.
     #[serde(skip)]
     pub folder: PathBuf,
+    /// The file, and what it said.
+    #[serde(skip)]
+    pub file: PathBuf,
+    #[serde(skip)]
+    pub text: String,
     #[serde(default = "default_data")]
     pub data: PathBuf,
     #[serde(default = "default_second")]
@@ -69,13 +74,18 @@ impl Config {
         let text = fs::read_to_string(path).with_context(|| {
             format!("cannot read {}; name the station's config with --config", path.display())
         })?;
+        Self::from_text(text, path)
+    }
+
+    /// As if the file at `path` said this.
+    pub fn from_text(text: String, path: &Path) -> Result<Self> {
         let mut config = Self::parse(&text).with_context(|| format!("correct {}", path.display()))?;
         let path = std::path::absolute(path)?;
         config.folder = path.parent().expect("a file lies in a folder").canonicalize()?;
         config.data = config.folder.join(&config.data);
         config.second = config.folder.join(&config.second);
         config.identity = config.folder.join(&config.identity);
-        Ok(config)
+        Ok(Self { file: path, text, ..config })
     }
 
     pub fn strategy(&self) -> Result<Box<dyn transfer::Strategy>> {

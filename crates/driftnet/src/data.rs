@@ -9,10 +9,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use driftnet_release::Direct;
-use driftnet_store::{Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store};
+use driftnet_release::{BoatId, Direct, Licence, Trust};
+use driftnet_store::{
+    Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
+};
 
-use crate::{config::Config, lock::Lock, owner};
+use crate::{config::Config, identity, lock::Lock, owner};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 
@@ -31,6 +33,11 @@ impl Data {
     /// A station's data folder, with what its second place can add within `patience`.
     pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
         let remembered = read_second(&config.second, patience).unwrap_or_default();
+        if let Some(trust) = lost_charter(config, &remembered) {
+            let _lock = Lock::take(&config.data)?;
+            Store::found_again(&RealDisk::new(&config.data), trust)
+                .context("cannot write in the data folder")?;
+        }
         Self::open_with(&config.data, Some(Arc::new(RealDisk::new(&config.second))), remembered)
     }
 
@@ -64,6 +71,22 @@ impl Data {
         };
         within(patience, save).and_then(|saved| Ok(saved?)).context("the second place cannot be used")
     }
+}
+
+/// The second place's charter, if a boat's data folder has none and the boat's licence shows it to be its fleet's.
+/// Shore could fetch no past release from its boats, so it needs a backup.
+fn lost_charter<'a>(config: &Config, remembered: &'a Remembered) -> Option<&'a Trust> {
+    let is_lost = matches!(Store::charter(&RealDisk::new(&config.data)), Err(StoreError::NotProvisioned));
+    let charter = remembered.charter.as_ref().filter(|_| is_lost && config.data.is_dir())?;
+    let mut amended = charter.clone();
+    let records = remembered.entries.iter().filter_map(|entry| match entry {
+        Kept::Record(bytes) => Some(bytes.clone()),
+        Kept::Note(_) => None,
+    });
+    amended.replay(records.collect());
+    let licence = identity::read_licence(&config.identity).ok()?;
+    let licence = Licence::verify(&licence, &amended).or_else(|_| Licence::verify(&licence, charter)).ok()?;
+    (licence.station != BoatId::SHORE).then_some(charter)
 }
 
 /// Changes nothing there, and needs no lock.

@@ -104,6 +104,17 @@ impl Store {
         Ok((Self { disk, math, factory, charter, drafts, records, built, second }, contents))
     }
 
+    /// The charter in a data folder. It changes nothing there.
+    pub fn charter(disk: &dyn Disk) -> Result<Trust, StoreError> {
+        open_charter(disk)
+    }
+
+    /// Makes a data folder that has lost its charter one that can be opened. Its models are then repaired as any that
+    /// are corrupt.
+    pub fn found_again(disk: &dyn Disk, trust: &Trust) -> io::Result<()> {
+        repair_charter(disk, &Drafts::default(), trust.bytes())
+    }
+
     /// Blocks until the job has ended.
     pub fn run(&self, job: Job) -> Done {
         self.run_paced(job, || Ok(()))

@@ -34,7 +34,7 @@ use self::terminal::{Format, say};
 use crate::{
     config::{self, Config},
     daemon::{self, Role},
-    owner,
+    last_config, owner,
     supervisor::Supervise,
 };
 
@@ -126,8 +126,8 @@ impl Cli {
             Command::NewFleet(command) => command.run(format),
             Command::Enrol(command) => command.run(format),
             Command::NewShore(command) => command.run(format),
-            Command::Boat(station) => daemon::run(&station.config()?, Role::Boat),
-            Command::Shore(station) => daemon::run(&station.config()?, Role::Shore),
+            Command::Boat(station) => daemon::run(&station.config, Role::Boat),
+            Command::Shore(station) => daemon::run(&station.config, Role::Shore),
             Command::Publish(command) => command.run(format),
             Command::Rollout(command) => return command.run(format),
             Command::Stage(command) => command.run(format),
@@ -142,7 +142,7 @@ impl Cli {
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
             Command::Dashboard(station) => station::dashboard(&station.config()?, format),
-            Command::TestNotify(station) => notify::test(&station.config()?, format),
+            Command::TestNotify(station) => notify::test(&station.config_as_written()?, format),
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
@@ -161,7 +161,17 @@ struct StationArgs {
 }
 
 impl StationArgs {
+    /// A rollback must reach a station whose config has since been spoilt.
     fn config(&self) -> Result<Config> {
+        let (config, error) = last_config::load(&self.config)?;
+        if let Some(error) = error {
+            terminal::warn(format_args!("warning: using the last config that worked; {error:#}"));
+        }
+        Ok(config)
+    }
+
+    /// For a command that is about the file itself.
+    fn config_as_written(&self) -> Result<Config> {
         Config::load(&self.config)
     }
 }

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::{
     Format, StationArgs,
-    terminal::{busy, say},
+    terminal::{busy, say, warn},
 };
 use crate::{
     config::Config,
@@ -141,7 +141,7 @@ pub fn recover(config: &Config, format: Format) -> Result<()> {
         "no version on this disk can be made current; start `driftnet boat`, which repairs models from its neighbours",
     )?;
     if let Err(error) = data.merge_places(SECOND_PLACE) {
-        let _ = writeln!(io::stderr(), "warning: {error:#}");
+        warn(format_args!("warning: {error:#}"));
     }
     format.tell(
         json!({ "current": release.version }),

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    os::fd::{AsFd, OwnedFd},
+    os::fd::{AsFd, BorrowedFd, OwnedFd},
     sync::{Arc, mpsc},
     time::Duration,
 };
@@ -63,14 +63,15 @@ impl Post {
 
 impl Inbox {
     /// This is `ppoll`, whose timeout is not rounded to milliseconds: a frame lasts only six.
-    pub fn sleep(&self, socket: &impl AsFd, timeout: Duration) -> io::Result<Ready> {
-        let mut fds = [PollFd::new(socket, PollFlags::IN), PollFd::new(&self.bell, PollFlags::IN)];
+    pub fn sleep(&self, socket: Option<BorrowedFd>, timeout: Duration) -> io::Result<Ready> {
+        let mut fds = [socket.unwrap_or(self.bell.as_fd()), self.bell.as_fd()]
+            .map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
         match poll(&mut fds, Timespec::try_from(timeout).ok().as_ref()) {
             Ok(_) | Err(Errno::INTR) => {}
             Err(error) => return Err(error.into()),
         }
         let [datagram, inputs] = fds.map(|fd| !fd.revents().is_empty());
-        Ok(Ready { datagram, inputs })
+        Ok(Ready { datagram: datagram && socket.is_some(), inputs })
     }
 
     /// Call this only when [`Ready::inputs`] says so. An input left behind was posted after the bell was

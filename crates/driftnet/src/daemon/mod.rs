@@ -25,7 +25,7 @@ mod udp;
 mod watchdog;
 mod workers;
 
-use std::{mem, panic, process, thread, time::UNIX_EPOCH};
+use std::{mem, panic, path::Path, process, thread, time::UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use driftnet_node::{Retention, Settings};
@@ -51,7 +51,7 @@ use crate::{
     config::{self, Config},
     data::Data,
     identity::{self, Nameplate},
-    notify,
+    last_config, notify,
     probe::{Listener, ProbeKey},
     sockets::Sockets,
     supervisor, timed, web,
@@ -63,9 +63,21 @@ pub enum Role {
     Shore,
 }
 
-pub fn run(config: &Config, role: Role) -> Result<()> {
+pub fn run(config_file: &Path, role: Role) -> Result<()> {
+    // Shore has someone at hand to read the error, and to mend the file.
+    let (config, spoilt) = &match role {
+        Role::Boat => last_config::load(config_file)?,
+        Role::Shore => (Config::load(config_file)?, None),
+    };
     memory::give_back_large_buffers();
     let _log = log::start(&config.log)?;
+    if let Some(error) = spoilt {
+        tracing::error!(
+            event = "config_unusable",
+            error = format!("{error:#}"),
+            "running on the last one that worked"
+        );
+    }
     die_with_any_thread();
     supervisor::adopt_orphans();
     let (station, inbox) = starting::guard(config, role, |data| start(config, role, data))?;
@@ -85,13 +97,17 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     stop_on_signal(post.clone())?;
     let (name, settings, credentials) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
-    let udp = Udp::open(&config.radio)?;
+    let udp = match role {
+        Role::Boat => Udp::open_when_possible(&config.radio),
+        Role::Shore => Udp::open(&config.radio)?,
+    };
     let dashboard = serve_web(config, role);
     server::open(config, dashboard, &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config)?;
     }
+    last_config::keep(config, contents.trust.bytes().to_vec())?;
 
     let clock = Clock::start();
     let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();

@@ -51,7 +51,7 @@ impl Station {
         while !self.node.may_end() {
             watchdog.feed();
             let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
-            let ready = inbox.sleep(&self.udp, timeout)?;
+            let ready = inbox.sleep(self.udp.socket(), timeout)?;
             if ready.datagram {
                 self.receive_waiting();
             }

@@ -1,4 +1,4 @@
-//! The radio, as one UDP socket. Nothing here blocks, and once it is open no error ends the daemon: to the
+//! The radio, as one UDP socket. Nothing here blocks, and no error ends a daemon that runs: to the
 //! protocol, a frame that could not be sent is one more lost frame.
 
 use std::{
@@ -23,7 +23,8 @@ const RECOVER_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Udp {
     pub traffic: Traffic,
-    socket: UdpSocket,
+    /// `None` until the radio could first be opened.
+    socket: Option<UdpSocket>,
     radio: config::Radio,
     /// Where a frame for everyone goes.
     everyone: Vec<SocketAddr>,
@@ -34,19 +35,39 @@ pub struct Udp {
 
 impl Udp {
     pub fn open(radio: &config::Radio) -> Result<Self> {
-        Ok(Self {
+        Ok(Self::with(radio, Some(bind(radio, radio.bind)?)))
+    }
+
+    /// A boat with no radio must still load its model, revert, and hear its crew. Each frame to send tries again.
+    pub fn open_when_possible(radio: &config::Radio) -> Self {
+        Self::open(radio).unwrap_or_else(|error| {
+            tracing::error!(
+                event = "no_radio",
+                error = format!("{error:#}"),
+                "running without it until it appears"
+            );
+            Self::with(radio, None)
+        })
+    }
+
+    fn with(radio: &config::Radio, socket: Option<UdpSocket>) -> Self {
+        Self {
             traffic: Traffic::default(),
-            socket: bind(radio, radio.bind)?,
+            socket,
             radio: radio.clone(),
             everyone: radio.everyone(),
             sent: VecDeque::new(),
             failed: None,
-        })
+        }
+    }
+
+    pub fn socket(&self) -> Option<BorrowedFd<'_>> {
+        self.socket.as_ref().map(AsFd::as_fd)
     }
 
     /// A datagram longer than `buffer` is cut short, and so fails its MAC.
     pub fn receive<'a>(&mut self, buffer: &'a mut [u8]) -> Option<(&'a [u8], SocketAddr)> {
-        match self.socket.recv_from(buffer) {
+        match self.socket.as_ref()?.recv_from(buffer) {
             Ok((len, from)) => {
                 self.traffic.received += 1;
                 self.traffic.received_bytes += len as u64;
@@ -66,10 +87,18 @@ impl Udp {
 
     /// To one address, or to everyone.
     pub fn send(&mut self, to: Option<SocketAddr>, datagram: &[u8]) {
+        if self.socket.is_none() {
+            self.socket = bind(&self.radio, self.radio.bind).ok();
+            self.socket.iter().for_each(|_| tracing::info!(event = "radio_opened"));
+        }
+        let Some(socket) = &self.socket else {
+            self.traffic.errors += 1;
+            return;
+        };
         let addresses = to.as_ref().map_or(&self.everyone[..], std::slice::from_ref);
         let mut failure = None;
         for address in addresses {
-            failure = self.socket.send_to(datagram, address).err().or(failure);
+            failure = socket.send_to(datagram, address).err().or(failure);
             self.traffic.sent += 1;
             self.traffic.sent_bytes += datagram.len() as u64;
         }
@@ -84,7 +113,7 @@ impl Udp {
 
     pub fn answer_probe(&mut self, to: SocketAddr, datagram: &[u8]) {
         // The doctor asks again.
-        let _ = self.socket.send_to(datagram, to);
+        let _ = self.socket.as_ref().map(|socket| socket.send_to(datagram, to));
     }
 
     fn recover(&mut self, error: &io::Error) {
@@ -102,7 +131,7 @@ impl Udp {
         // A radio that was unplugged returns as a new interface with the old name, which needs a new socket.
         // While the interface is still the same, the old socket holds the port and this fails.
         if let Ok(socket) = bind(&self.radio, self.radio.bind) {
-            self.socket = socket;
+            self.socket = Some(socket);
         }
     }
 }
@@ -131,10 +160,4 @@ fn join(socket: &Socket, group: Ipv4Addr) -> io::Result<()> {
     socket.set_multicast_ttl_v4(1)?;
     socket.set_multicast_loop_v4(false)?;
     socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface))
-}
-
-impl AsFd for Udp {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
-    }
 }

@@ -3,6 +3,7 @@
 mod disk;
 mod interface;
 mod radio;
+mod second;
 mod speed;
 mod survey;
 
@@ -65,6 +66,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
             "disk",
             disk::can_write(&config.data).and_then(|()| disk::room(&config.data, &ledger, retention)),
         );
+        second::examine(&config, ledger.trust(), &mut findings);
         if is_boat {
             findings.check("model", model(&config.data, &ledger));
             disk::access_to_model(&config.data, &mut findings);
@@ -96,7 +98,7 @@ fn records(config: &Config) -> Result<Ledger> {
         station.ledger()
     };
     station.ledger().or_else(ask_again).or_else(|_| {
-        let contents = Data::open(&config.data)?.contents;
+        let contents = Data::open_both(config, STARTING)?.contents;
         Ok(Ledger::with_records(contents.trust, contents.records))
     })
 }

@@ -9,7 +9,7 @@ const SHORE: &str = "--config shore/driftnet.toml";
 
 #[test]
 fn a_wrong_config_names_its_line() {
-    let harbour = Harbour::new(&["auk"]);
+    let mut harbour = Harbour::new(&["auk"]);
     let boat = "boat --config auk/driftnet.toml";
     harbour.configure("auk", "rat = '2Mbps'");
     harbour.refused(boat, &["line 8", "unknown field `rat`"]);
@@ -18,7 +18,12 @@ fn a_wrong_config_names_its_line() {
     harbour.configure_radio("auk", "kind = 'channel'");
     harbour.refused(boat, &["set `interface`"]);
     harbour.configure_radio("auk", "kind = 'channel'\ninterface = 'no-such-radio'");
-    harbour.refused(boat, &["no-such-radio", "ip link"]);
+    harbour.refused("doctor --config auk/driftnet.toml", &[]);
+    harbour.start("auk");
+    let alert = harbour.events("auk", "no_radio")[0]["error"].to_string();
+    assert!(alert.contains("no-such-radio") && alert.contains("ip link"), "{alert}");
+    harbour.configure_radio("shore", "kind = 'channel'\ninterface = 'no-such-radio'");
+    harbour.refused("shore --config shore/driftnet.toml", &["no-such-radio", "ip link"]);
     harbour.refused("boat --config nowhere.toml", &["nowhere.toml", "--config"]);
 }
 

@@ -1,7 +1,6 @@
 use std::{
     fs,
     io::{self, Write},
-    net::UdpSocket,
     process::Command,
 };
 
@@ -232,14 +231,11 @@ fn a_daemon_that_cannot_start_stops_it_unless_the_disk_shows_that_it_runs_nothin
     let mut harbour =
         boat_with("activate = '[ ! -f slow ] || { echo $$ > hung; sleep 600; }'\nactivate_limit = '1h'");
     let stops_after_a_failed_start = |harbour: &Harbour| {
-        // Any process that is between fork and exec still holds its parent's sockets.
-        let mut taken = None;
-        harbour.wait_until("the test holds the boat's port", || {
-            taken = UdpSocket::bind(harbour.address("auk")).ok();
-            taken.is_some()
-        });
+        let (key, away) = (harbour.path("auk/identity/frame.key"), harbour.path("auk/frame.key"));
+        fs::rename(&key, &away).unwrap();
         fs::write(harbour.path("auk/stops"), "").unwrap();
         harbour.refused("boat --config auk/driftnet.toml", &[]);
+        fs::rename(away, key).unwrap();
         harbour.read("auk/stops").lines().count()
     };
     harbour.release(2);

@@ -412,7 +412,8 @@ impl Node {
                 installed.give_up_on_forgotten(ledger);
             }
             let goals = Goals::of(installed, &stock, builder.is_starving());
-            let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance());
+            let unscored = self.reporter.as_ref().is_some_and(|it| it.awaits_first_sample(activator));
+            let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance() && !unscored);
             let in_doubt = next.is_some() && gossip.in_doubt(link);
             if gossip.awake() {
                 activator.let_load(link.now);

@@ -62,6 +62,8 @@ pub(crate) struct Reporter {
     covered_until: Time,
     /// The version that the last score was of, and when that score stops being current.
     scored: Option<(Version, Time)>,
+    /// Whether `health` has ended since the start, with a score or without.
+    has_sampled: bool,
     boot: u16,
     serial: u32,
     /// Whether a report that shore can use has been written since the start.
@@ -107,6 +109,7 @@ impl Reporter {
             sampling: None,
             covered_until: now,
             scored: None,
+            has_sampled: false,
             boot,
             serial: 0,
             has_reported: false,
@@ -118,6 +121,11 @@ impl Reporter {
             diagnosed: (Diagnosis::default(), now),
             download: Download::default(),
         }
+    }
+
+    /// A start forgets the score that the next version is to be held against, so that version waits for one.
+    pub fn awaits_first_sample(&self, activator: &Activator) -> bool {
+        self.sample_every.is_some() && !self.has_sampled && activator.running().is_some()
     }
 
     /// Runs the `health` command if it is due, and the detector is settled on a version.
@@ -160,6 +168,7 @@ impl Reporter {
 
     /// A sample that a change of version overtook says nothing about either.
     pub fn handle_sample(&mut self, now: Time, activator: &Activator, score: Option<f64>) {
+        self.has_sampled = true;
         let running = activator.running().filter(|_| !activator.is_changing());
         if let (Some(asked), Some(period)) = (self.sampling.take(), self.sample_every)
             && running.is_some_and(|running| running.version == asked)

@@ -48,7 +48,7 @@ pub struct Backup {
 
 impl Backup {
     pub fn run(self, format: Format) -> Result<()> {
-        let config = self.station.config()?;
+        let config = self.station.config_as_written()?;
         identity::read_keys::<role::Rollout>(&config.identity)
             .context("only shore is backed up; name its config with --config")?;
         let draft = DraftFolder::new(&self.folder)?;

@@ -1,0 +1,80 @@
+//! The last config that a station started on, kept in its second place. Nobody is aboard to mend a typo, and the boat
+//! must still load its model and revert.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use driftnet_store::{RealDisk, SECOND_CHARTER, Store};
+
+use crate::{
+    config::{self, Config},
+    files, timed,
+};
+
+/// How soon to try again if the second place is not there yet, and how often to look that it still has the copy.
+const TRY_AGAIN: Duration = Duration::from_secs(1);
+const LOOK_AGAIN: Duration = Duration::from_secs(60);
+
+/// The config in `file`. If that cannot be used: the last that worked, and why.
+pub fn load(file: &Path) -> Result<(Config, Option<anyhow::Error>)> {
+    let error = match Config::load(file) {
+        Ok(config) => return Ok((config, None)),
+        Err(error) => error,
+    };
+    let file = file.to_owned();
+    match timed::briefly(move || read_copy(&file)) {
+        Ok(config) => Ok((config, Some(error))),
+        Err(_) => Err(error),
+    }
+}
+
+fn read_copy(file: &Path) -> Result<Config> {
+    let second = file.with_file_name("").join(second_named_in(&fs::read(file).unwrap_or_default()));
+    let config = Config::from_text(fs::read_to_string(copy_in(&second, file))?, file)?;
+    let theirs = fs::read(second.join(SECOND_CHARTER)).ok();
+    let ours = Store::charter(&RealDisk::new(&config.data)).ok();
+    ensure!(ours.zip(theirs).is_none_or(|(ours, theirs)| *ours.bytes() == theirs), "it is another fleet's");
+    Ok(config)
+}
+
+/// The rest of the text may be anything, so each line is read by itself.
+fn second_named_in(text: &[u8]) -> PathBuf {
+    let named = |line: &str| Some(line.parse::<toml::Table>().ok()?.get("second")?.as_str()?.into());
+    String::from_utf8_lossy(text).lines().find_map(named).unwrap_or(config::SECOND.into())
+}
+
+/// It has the config's own name, so that a slip in `--config` finds none.
+fn copy_in(second: &Path, file: &Path) -> PathBuf {
+    second.join(file.file_name().unwrap_or_default()).with_extension("toml")
+}
+
+/// Call once the station has started. The place may hang, so this has a thread of its own.
+pub fn keep(config: &Config, charter: Vec<u8>) -> io::Result<()> {
+    let (text, copy) = (config.text.clone(), copy_in(&config.second, &config.file));
+    let holds = |path: &Path, bytes: &[u8]| fs::read(path).is_ok_and(|found| found == bytes);
+    let keep = move || {
+        loop {
+            // The store makes the place, and tells of its troubles.
+            let is_kept = holds(&copy.with_file_name(SECOND_CHARTER), &charter)
+                && (holds(&copy, text.as_bytes()) || files::replace_secret(&copy, text.as_bytes()).is_ok());
+            thread::sleep(if is_kept { LOOK_AGAIN } else { TRY_AGAIN });
+        }
+    };
+    thread::Builder::new().name("last-config".into()).spawn(keep).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_second_place_is_found_in_a_text_that_is_not_toml() {
+        assert_eq!(second_named_in(b"[[ \xff\nsecond = '/mnt/card' # here\nx ="), Path::new("/mnt/card"));
+        assert_eq!(second_named_in(b"# second = '/mnt/card'"), Path::new("second"));
+    }
+}

@@ -1,0 +1,106 @@
+//! Nobody is aboard to mend a radio, a config or a disk. The boat still loads its model, reverts and catches up.
+
+use std::{fs, net::UdpSocket, os::unix::fs::PermissionsExt};
+
+use rustix::process::Signal;
+
+use crate::{
+    faulty_disk::{Calls, Effect, FaultyDisk},
+    harbour::Harbour,
+};
+
+const DETECTOR: &str =
+    "[detector]\nactivate = 'cat $DRIFTNET_MODEL/name > loaded'\nstop = 'echo none > loaded'";
+const BY_HAND: &str = "rollback 2 --key fleet/rollout.key --config auk/driftnet.toml";
+
+/// The boat has run version 2, and is now off, as is its detector. Shore runs.
+fn after_a_power_cut() -> Harbour {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", DETECTOR);
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_for("auk", "activated", 2);
+    harbour.wait_until("it keeps its config", || harbour.path("auk/second/driftnet.toml").exists());
+    harbour.stop("auk", Signal::KILL);
+    fs::remove_file(harbour.path("auk/loaded")).unwrap();
+    harbour
+}
+
+fn wait_loaded(harbour: &Harbour, version: &str) {
+    harbour.wait_until(&format!("the detector has {version}"), || harbour.read("auk/loaded") == version);
+}
+
+#[test]
+fn with_no_radio_it_loads_takes_a_rollback_by_hand_and_joins_in_later() {
+    let mut harbour = after_a_power_cut();
+    // Any process that is between fork and exec still holds its parent's sockets.
+    let mut taken = None;
+    harbour.wait_until("the test holds the boat's port", || {
+        taken = UdpSocket::bind(harbour.address("auk")).ok();
+        taken.is_some()
+    });
+    harbour.start("auk");
+    assert_eq!(harbour.events("auk", "no_radio").len(), 1);
+    wait_loaded(&harbour, "2");
+    harbour.ok(BY_HAND);
+    wait_loaded(&harbour, "1");
+
+    drop(taken);
+    harbour.wait_for("shore", "heard_rollback", 2);
+}
+
+#[test]
+fn with_a_spoilt_config_it_runs_on_the_last_that_worked() {
+    let mut harbour = after_a_power_cut();
+    let (file, copy) = (harbour.path("auk/driftnet.toml"), harbour.path("auk/second/driftnet.toml"));
+    assert_eq!(fs::metadata(copy).unwrap().permissions().mode() & 0o777, 0o600);
+    harbour.configure("auk", "[disk]\nverions = 4");
+    assert!(harbour.warnings("recover --config auk/driftnet.toml").contains("verions"));
+    harbour.refused("doctor --no-radio --config auk/driftnet.toml", &[]);
+    harbour.refused("boat --config auk/another.toml", &["another.toml"]);
+    harbour.start("auk");
+    assert!(harbour.events("auk", "config_unusable")[0]["error"].to_string().contains("verions"));
+    wait_loaded(&harbour, "2");
+
+    harbour.stop("auk", Signal::KILL);
+    fs::remove_file(file).unwrap();
+    harbour.start("auk");
+    harbour.ok(BY_HAND);
+    wait_loaded(&harbour, "1");
+}
+
+#[test]
+fn with_an_empty_data_folder_it_catches_up() {
+    let mut harbour = after_a_power_cut();
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    fs::create_dir(harbour.path("auk/data")).unwrap();
+    harbour.start("auk");
+    harbour.wait_running("auk", 2);
+    harbour.at_shore("rollback 2");
+    harbour.wait_running("auk", 1);
+}
+
+#[test]
+fn but_not_with_another_fleets_charter() {
+    let (other, harbour) = (after_a_power_cut(), Harbour::new(&["auk"]));
+    harbour.copy(other.path("auk/second/.").to_str().unwrap(), "auk/second");
+    let config = harbour.read("auk/driftnet.toml");
+    fs::write(harbour.path("auk/driftnet.toml"), "spoilt").unwrap();
+    harbour.refused("boat --config auk/driftnet.toml", &["line 1"]);
+
+    fs::write(harbour.path("auk/driftnet.toml"), config).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    fs::create_dir(harbour.path("auk/data")).unwrap();
+    harbour.refused("boat --config auk/driftnet.toml", &["no readable charter"]);
+}
+
+#[test]
+fn a_second_place_that_hangs_holds_nothing_up() {
+    let (mut harbour, disk) = (after_a_power_cut(), FaultyDisk::new());
+    let fault = disk.fault(Calls::READ | Calls::STAT | Calls::WRITE, "auk/second", Effect::Hang);
+    harbour.start_with("auk", disk.driftnet());
+    wait_loaded(&harbour, "2");
+    harbour.ok(BY_HAND);
+    wait_loaded(&harbour, "1");
+    assert!(fault.struck() > 0);
+}

@@ -1,0 +1,33 @@
+# A1: an old disk, or a restart after a read-only spell, ran a rolled-back version
+
+**Seen.** A boat that had heard a rollback loaded that version again within a second of its start, even with shore in range. Alone, it kept it,
+or moved forward to it after 20 s.
+
+**Cause.** All that a station knew was in `data/`, and a start trusted that before it had asked anyone.
+
+**Fix.** Rollbacks and amendments are also kept in a [second place](../../docs/disk.md#the-second-place), on a lane of its own. After a start
+the first load waits until the records agree with a station's, for 20 s at most, and a boat never moves forward alone. A revert waits for neither.
+The lab strikes each place or both, and its checker now lets a boat forget only if it has lost both and is alone.
+
+**Tests.** `rollbacks_outlive_the_data_folder` on real daemons, `a_rollback_outlives_either_place` in `sim`, `a_boat_that_has_just_started_asks_first`.
+
+**Cost.** COSTS
+A boat that restarts alone stays on its version until it meets a station, even if a newer one is built and staged.
+
+**What failed.** At first a restarted canary loaded its old version and left it in the same moment, with no score to hold the new one against, and
+the rollout stalled. `dead_canaries_hold_the_rollout_until_they_return` showed that. A boat now takes one sample before it first moves forward.
+
+## What cannot be fixed
+
+A boat that has lost both places, or could write to neither, and is alone, runs the rolled-back version until it meets a station that knows.
+
+Take two boats with the same disks, both out of range. One was switched off while version 2 was live, and has been switched on again. The other
+ran on, heard the rollback, and then had both places put back to that moment, or could never change them. They start from the same bytes and
+hear the same silence, so any program does the same on both. Promise 3 has the first restart into version 2, and promise 2 forbids the second
+to. No clock tells them apart, since the first may have been off for just as long. Boats that are alone together, and have all lost it, are
+the same case.
+
+For the same reason a boat whose data folder is older than its model steps back with no rollback: the newer bytes are gone, and it must run something
+until it has fetched them.
+
+`both_places_lost_on_a_boat_that_is_alone` and `both_places_read_only_on_a_boat_that_is_alone` show it, and are expected to fail.

@@ -1,0 +1,15 @@
+# A10: with no radio, or a typo in the config, a boat ran no model or kept a rolled-back one
+
+**Seen.** With its interface absent, the daemon exited at every start: no model was loaded, and a crew could hand it no rollback. With a typo in
+`[disk]`, a revert that a kill had cut short was never finished.
+
+**Cause.** The whole config and the radio were both needed before the node began.
+
+**Fix.** A boat starts with no socket, logs `no_radio`, and tries again with each frame that it would send. Each start leaves a copy of its config in the
+second place. If the file cannot be used, the boat, `recover` and the commands that talk to it use that copy, and say so. Shore still refuses both faults,
+since someone is there to read why.
+
+**Tests.** `a_boat_needs_little_to_start`.
+
+**Cost.** A wrong `interface` or a typo no longer ends a boat's start, so read the log or run `doctor` after an edit. A radio that appears is opened
+within 5 s. A boat that has never started on a sound config has no copy.
