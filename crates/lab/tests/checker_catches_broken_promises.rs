@@ -18,10 +18,14 @@ fn broken(story: &str) -> Vec<u8> {
         let (t, boat, event, version) = (words[0], words[1], words[2], words.get(3).unwrap_or(&"0"));
         let hash = words.get(4).unwrap_or(version);
         // What is corrupted is always version 3's.
-        let (what, version) =
-            if matches!(event, "rot" | "detector") { (version, &"0") } else { (&"", version) };
+        let (what, version) = if matches!(event, "rot" | "detector" | "second" | "restore" | "wipe") {
+            (version, &"0")
+        } else {
+            (&"", version)
+        };
+        let spares = *what == "data";
         text += &format!(
-            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3]}}"#
+            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3],"spares_second":{spares}}}"#
         );
     }
     checker::check(&history::read(&text).unwrap()).iter().map(|violation| violation.promise).collect()
@@ -99,19 +103,26 @@ fn only_a_swap_cut_short_may_be_undone_by_a_restart() {
 }
 
 #[test]
-fn only_an_old_or_empty_disk_lets_a_boat_forget() {
-    let reverted = format!("{ROLLED_BACK}; 11 a running 1");
+fn only_the_loss_of_both_places_lets_a_boat_forget_and_only_if_it_is_alone() {
+    let reverted = format!("0 a snapshot; {ROLLED_BACK}; 10 shore heard_rollback 2; 11 a running 1");
     for (loss, promises) in [
         ("20 a restore", &NONE[..]),
         ("20 a wipe", &NONE),
-        ("20 a rot records; 21 a kill; 22 a start", &NONE),
+        ("30 a restore", &[2]),
+        ("30 a restore; 31 shore kill", &NONE),
+        ("30 a restore; 31 b start", &NONE),
+        ("15 a snapshot; 20 a restore", &[2]),
+        ("20 a restore data", &[2]),
+        ("20 a wipe data", &[2]),
+        ("15 a second wipe; 20 a wipe data", &NONE),
+        ("20 a rot records; 21 a kill; 22 a start", &[2]),
         ("20 a rot records", &[2]),
         ("20 a rot chunks; 21 a power-cut; 22 a start", &[2]),
         ("20 a snapshot; 21 a fill-disk", &[2]),
     ] {
-        assert_eq!(broken(&format!("{reverted}; {loss}; 30 a running 2")), promises, "{loss}");
+        assert_eq!(broken(&format!("{reverted}; {loss}; 45 a running 2")), promises, "{loss}");
     }
-    assert_eq!(broken(&format!("{reverted}; 20 a restore; 21 a running 2; 22 a heard_rollback 2")), [2]);
+    assert_eq!(broken(&format!("{reverted}; 20 a restore; 41 a running 2; 42 a heard_rollback 2")), [2]);
     assert_eq!(broken("1 b wipe; 2 b running 2"), [4], "it still needs a stage");
     assert_eq!(broken("1 a wipe"), [3]);
 }
