@@ -1,12 +1,6 @@
 //! Opening a data folder. One process at a time, because opening clears away unfinished work.
 
-use std::{
-    fs::File,
-    path::Path,
-    sync::{Arc, mpsc},
-    thread,
-    time::Duration,
-};
+use std::{fs::File, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use driftnet_release::{BoatId, Direct, Licence, Trust};
@@ -14,7 +8,7 @@ use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
 };
 
-use crate::{config::Config, identity, lock::Lock, owner};
+use crate::{config::Config, identity, lock::Lock, owner, timed};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 
@@ -66,10 +60,10 @@ impl Data {
             store.run(Job::SaveRecords(records));
         }
         let save = move || match store.run(Job::SaveSecond(SecondChange { add, remove: Vec::new() })) {
-            Done::SaveSecond(_, result) => result,
+            Done::SaveSecond(_, result) => Ok(result?),
             _ => unreachable!("a job is answered in kind"),
         };
-        within(patience, save).and_then(|saved| Ok(saved?)).context("the second place cannot be used")
+        timed::within(patience, save).context("the second place cannot be used")
     }
 }
 
@@ -92,12 +86,5 @@ fn lost_charter<'a>(config: &Config, remembered: &'a Remembered) -> Option<&'a T
 /// Changes nothing there, and needs no lock.
 pub fn read_second(folder: &Path, patience: Duration) -> Result<Remembered> {
     let disk = RealDisk::new(folder);
-    Ok(within(patience, move || Remembered::read(&disk))??)
-}
-
-/// For work on a disk that may hang. The work is left to go on if it does not end in time.
-pub fn within<T: Send + 'static>(patience: Duration, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-    let (tell, ended) = mpsc::channel();
-    thread::Builder::new().name("second".into()).spawn(move || _ = tell.send(work()))?;
-    ended.recv_timeout(patience).ok().context("it does not answer")
+    timed::within(patience, move || Ok(Remembered::read(&disk)?))
 }

@@ -7,9 +7,16 @@ use anyhow::{Context, Result};
 /// Ample for a small file on a disk that works.
 const BRIEF: Duration = Duration::from_secs(2);
 
-/// Work that is late still ends by itself, if the disk lets it.
 pub fn briefly<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    within(BRIEF, work)
+}
+
+/// Work that is late still ends by itself, if the disk lets it.
+pub fn within<T: Send + 'static>(
+    patience: Duration,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     let (done, result) = mpsc::channel();
     thread::Builder::new().spawn(move || _ = done.send(work()))?;
-    result.recv_timeout(BRIEF).ok().context("the disk does not answer")?
+    result.recv_timeout(patience).ok().context("the disk does not answer")?
 }
