@@ -1,6 +1,6 @@
 #!/bin/sh
 # The stand-in detector: `detector HOOK`, in a boat's folder. It outlives the daemon, and runs whatever the last line
-# of `loads` says. A file `fault-HOOK` makes that hook misbehave.
+# of `loads` says. A file `fault-HOOK` makes that hook misbehave, and a file `score` is the weather.
 hook=$1
 began=$(date +%s.%N)
 fault=$(cat "fault-$hook" 2>/dev/null)
@@ -27,7 +27,7 @@ health)
     case $(tail -1 loads) in
     *sick*) echo 0.50 ;;
     *none*) exit 1 ;;
-    *) echo 0.90 ;;
+    *) cat score 2>/dev/null || echo 0.90 ;;
     esac
     exit 0
     ;;

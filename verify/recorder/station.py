@@ -22,6 +22,8 @@ class Station:
         self.data, self.second = self.places = [Place(folder, "data"), Place(folder, "second")]
         self.neighbours, self.snapshots, self.commands = [], [], set()
         self.process, self.wanted, self.paused = None, False, False
+        # The words that start its daemon, if they are not the usual ones.
+        self.program = None
         # Held by whichever fault has this station, and while its daemon is started or signalled.
         self.busy, self.life = threading.Lock(), threading.RLock()
         # Set whenever it confirms a command.

@@ -23,13 +23,13 @@ NEVER = 1e18
 
 
 class World:
-    def __init__(self, binary, folder, seed, radio, deltas):
+    def __init__(self, binary, folder, seed, radio, deltas=12, boats=BOATS):
         self.binary, self.folder, self.dice = binary, folder, random.Random(seed)
         self.events, self.names, self.relay = [], itertools.count(1), Relay()
         self.faulty, self.over, self.failure, self.webhook_up = True, False, None, True
         self.keys = {key: f"{folder}/fleet/{key}.key" for key in ("release", "rollout")}
         self.backups, self.weights = [], random.Random(1).randbytes(MODEL_BYTES)
-        self.shore, *self.boats = self.stations = self.enrol()
+        self.shore, *self.boats = self.stations = self.enrol(boats)
         webhook = self.serve_webhook()
         for station in self.stations:
             station.neighbours = list(filter(station.is_near, self.stations))
@@ -44,8 +44,8 @@ class World:
             neighbours={it.name: [other.name for other in it.neighbours] for it in self.stations},
         )
 
-    def enrol(self):
-        names = [f"b{number}" for number in range(BOATS)]
+    def enrol(self, count):
+        names = [f"b{number}" for number in range(count)]
         for arguments in (
             f"new-fleet fleet --model {self.model('v1')}",
             f"enrol --fleet fleet --out boats --link {' '.join(names)}",
@@ -116,7 +116,7 @@ class World:
     def start(self, station):
         folder = station.folder
         with station.life, open(f"{folder}/out", "a") as out, open(f"{folder}/log", "a") as log:
-            command = [self.binary, station.role]
+            command = [*(station.program or [self.binary]), station.role]
             station.process = subprocess.Popen(command, cwd=folder, stdout=out, stderr=log)
             station.wanted = True
             self.note("start", at=station.name)
