@@ -249,19 +249,31 @@ class Record:
                 t = swap.taken
         return True
 
-    def survives(self, at, known, t):
-        """Whether what the station knew at `known` must be in one of its places at `t`."""
-        if not any(
-            known < start.t <= t for start in self.all("start", at) + self.faults(at, ["off"], known, t)
-        ):
+    def survives(self, at, known, t, confirmed=False):
+        """Whether what the station knew at `known` must be in one of its places at `t`. Unless it had confirmed it,
+        it may have died before it could save it."""
+        starts = [start.t for start in self.all("start", at) if known < start.t <= t]
+        if not starts and not self.faults(at, ["off"], known, t):
             return True
-        failing = lambda *kinds: self.faults(at, kinds, known - SLACK, known + SLACK)
-        # A start repairs the second place from `data/`.
-        started = max([start.t for start in self.all("start", at) if start.t < known], default=0)
+        if not confirmed and self.faults(at, ["down"], known, known + SLACK):
+            return False
+        if self.faults(at, ["read_only", "hung"], known - SLACK, known + SLACK):
+            return self.reaches_second(at, known, t)
+        # Each start copies `data/` to the second place.
+        copied = [
+            x + SLACK
+            for x in starts
+            if self.on_disk(at, known, x) and not self.faults(at, ["down"], x + 0.5, x + 2 * SLACK)
+        ]
+        return self.on_disk(at, known, t) or any(
+            self.reaches_second(at, x, t) for x in [known, *copied] if x < t
+        )
+
+    def reaches_second(self, at, written, t):
+        started = max([start.t for start in self.all("start", at) if start.t < written], default=0)
         spoilt = any("records" in f.file for f in self.faults(at, ["second_corrupt"], started, t))
-        in_data = self.on_disk(at, known, t) and not failing("read_only", "hung")
-        in_second = self.on_disk(at, known, t, "second_disk") and not (spoilt or failing(*SECOND_UNWRITABLE))
-        return (in_data or in_second) and not self.faults(at, ["down"], known, known + SLACK)
+        failing = self.faults(at, SECOND_UNWRITABLE, written - SLACK, written + SLACK)
+        return self.on_disk(at, written, t, "second_disk") and not (spoilt or failing)
 
     def in_touch(self, at, other, since, until):
         cuts = [f.island for f in self.faults(None, ["cut"], since, until)]

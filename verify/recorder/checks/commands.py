@@ -50,7 +50,7 @@ def why_missing(r, c, v):
     if r.on_disk(c.at, c.end, v.end):
         return None
     if c.at == "shore":
-        return excuses.shore_forgot(r, c.end, v.end)
+        return excuses.shore_forgot(r, c.end, v.end, confirmed=True)
     lacking = [
         x for x in getattr(c, "carried", [c.version]) if x in v.releases and not v.releases[x]["rolled_back"]
     ]
@@ -129,14 +129,16 @@ def every_confirmed_order_is_in_the_audit_log(r):
         later = [v for v in r.views["shore"] if v.via == "status" and v.t > c.end]
         lacking = sorted(
             [v for v in later if not keys & set(v.fleet["audit"]) and len(v.fleet["audit"]) < 500],
-            key=lambda v: not r.survives("shore", c.end, v.t),
+            key=lambda v: not r.survives("shore", c.end, v.t, confirmed=True),
         )
         v = lacking and lacking[0]
         written = min([a.t for a in entries if a.key in keys] + [c.end])
         yield (
             not v,
             v and f"{r.said(c)} exited {c.rc}, and the audit log lacked it at {r.when(v.t)}",
-            v and not r.on_disk("shore", written, v.t) and excuses.shore_forgot(r, written, v.t),
+            v
+            and not r.on_disk("shore", written, v.t)
+            and excuses.shore_forgot(r, written, v.t, confirmed=True),
         )
 
 

@@ -92,7 +92,7 @@ def nothing_confirmed_is_lost(r, last, rolled):
             if c.verb == "rollback"
             else any(c.version in v.releases for v in last.values())
         )
-        gone = not r.on_disk(c.at, c.end, math.inf) and not r.survives(c.at, c.end, math.inf)
+        gone = not r.on_disk(c.at, c.end, math.inf) and not r.survives(c.at, c.end, math.inf, confirmed=True)
         excuse = (
             gone
             and "no other station" in c.err.lower()

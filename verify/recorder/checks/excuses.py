@@ -10,8 +10,8 @@ NO_MODEL = "no sound model was left that the detector could be given"
 BY_AIR = "the model was gone from the disk, and had to come by air"
 
 
-def shore_forgot(r, written, t):
-    return not r.survives("shore", written, t) and SHORE_FORGOT
+def shore_forgot(r, written, t, confirmed=False):
+    return not r.survives("shore", written, t, confirmed) and SHORE_FORGOT
 
 
 def forgot_rollback(r, at, version, times, t, has_radio=True):
@@ -24,9 +24,13 @@ def forgot_rollback(r, at, version, times, t, has_radio=True):
 
 
 def no_model(r, boat, since, until):
-    """The detector refuses all, `current` cannot move and nothing else can name a model, or the disk has none."""
+    """The detector refuses all, or the disk has none. Or the disk cannot be written, and either the factory version
+    needs repair or only `current` can name a model."""
     refuses = r.detector_faults(boat, ["activate"], since, until)
-    stuck = r.faults(boat, ["read_only", "hung"], since, until) and not r.has_activate_folder(boat)
+    spoilt = any(f.file.startswith("versions/1-") for f in r.faults(boat, ["corrupt"], 0, until))
+    stuck = r.faults(boat, ["read_only", "hung"], since, until) and (
+        spoilt or not r.has_activate_folder(boat)
+    )
     return (refuses or stuck or r.is_empty(boat, until)) and NO_MODEL
 
 
