@@ -76,7 +76,7 @@ class Forgery:
     def every_boot_finds_a_model(self):
         self.confirmed("recover")[0].update(rc=1)
 
-    def the_detector_is_stopped_only_for_a_rollback_and_commands_take_turns(self):
+    def the_detector_is_stopped_only_for_a_bad_model_and_commands_take_turns(self):
         self.again(self.of("call")[-1], self.end, hook="stop", phase="began", version=self.good)
 
     def a_version_is_blamed_only_if_the_detector_refused_it(self):
@@ -184,6 +184,9 @@ class Forgery:
 
     def no_daemon_crashes(self):
         self.add("exit", self.end, at="shore", rc=101, last="panicked")
+
+    def a_daemon_ends_when_it_is_told_to(self):
+        self.add("term", self.end, at=self.boat["at"], end=self.end + 16)
 
     def damage_is_repaired(self):
         self.release(self.boat, self.good).update(damaged=True)

@@ -91,15 +91,13 @@ class Faults:
 
     def terminate(self, station):
         with self.span("down", station):
+            told = now()
             self.world.signal(station, signal.SIGTERM)
-            try:
-                station.process.wait(15)
-            except subprocess.TimeoutExpired:
-                self.world.note(
-                    "exit", at=station.name, rc=None, last="it did not stop within 15 s of SIGTERM"
-                )
-                station.process.kill()
-                station.process.wait()
+            with suppress(subprocess.TimeoutExpired):
+                station.process.wait(40)
+            self.world.note("term", t=told, end=now(), at=station.name)
+            station.process.kill()
+            station.process.wait()
             self.world.start(station)
 
     def pause(self, station, least=2):
@@ -214,14 +212,15 @@ class Faults:
     def restore(self, shore):
         if not self.world.backups:
             return
-        backup = self.dice.choice(self.world.backups[-3:])
-        source, folder = (
-            f"{self.world.folder}/{backup['args'][1]}",
-            f"{self.world.folder}/restored{next(self.world.names)}",
-        )
+        backup, places = self.dice.choice(self.world.backups[-3:]), self.strike(shore, None)
+        folder = f"{self.world.folder}/restored{next(self.world.names)}"
+        if shore.second not in places:
+            os.mkdir(folder)
+            os.symlink(shore.second.folder, f"{folder}/second")
+        source = f"{self.world.folder}/{backup['args'][1]}"
         if self.clients.run(shore, "restore", source, "--out", folder)["rc"] == 0:
             image = lambda name: make_image(name, f"{folder}-{name}.img", f"{folder}/{name}")
-            images = {place: image(place.name) for place in self.strike(shore, None)}
+            images = {place: image(place.name) for place in places}
             self.replace_disk(shore, list(images), images, backup["t"], how="restored")
 
     def full_disk(self, station, places=None):

@@ -210,9 +210,19 @@ class Record:
     def after_a_lost_rotation(self, c):
         """Whether shore had lost a rotation with its disk. Importing it again withdraws what was signed meanwhile."""
         last = [v for v in self.views["shore"] if v.via == "status" and v.t < c.end + SLACK][-1:]
-        return bool(last) and last[0].body["amendments"] < sum(
-            d.rc == 0 and d.end < c.t for d in self.orders("rotate")
-        )
+        return bool(last) and last[0].body["amendments"] < self.amendments(c.t)
+
+    def amendments(self, t=math.inf):
+        """How many had been signed by then. A new root takes two: a roll call, and the rotation."""
+        return sum(1 + ("root" in c.args) for c in self.orders("rotate") if c.rc == 0 and c.end < t)
+
+    def may_be_corrupt(self, boat, version, t):
+        """Whether the model was corrupted, and the boat has not been seen to repair it before the last 35 s."""
+        hurt = [
+            f.t for f in self.faults(boat, ["corrupt"], 0, t) if f.file.startswith(f"versions/{version}-")
+        ]
+        built = [e.t for e in self.logged(boat, "built") if e.line["version"] == version]
+        return any(not any(x < y < t - 35 and self.on_disk(boat, y, t) for y in built) for x in hurt)
 
     def faults(self, at, kinds, since, until):
         return [f for f in self.all("fault", at) if f.what in kinds and f.t <= until and f.end >= since]

@@ -2,7 +2,7 @@
 
 import math
 
-from record import UNWRITABLE
+from record import SLACK, UNWRITABLE
 
 from . import excuses
 from .registry import check
@@ -20,6 +20,22 @@ def no_daemon_crashes(r):
         yield (
             e.rc == 1 and backup,
             f"{e.at} ended with {e.rc} at {r.when(e.t)} (disk: {[f.what for f in disk]}): {e.last.splitlines()[-1]}",
+        )
+
+
+@check(119)
+def a_daemon_ends_when_it_is_told_to(r):
+    """In 15 s, unless it must first get a forbidden model off the detector."""
+    for e in r.all("term"):
+        versions = {
+            x.version
+            for x in r.all("load", e.at)
+            if x.version and any(on < e.end and off > e.t for on, off in r.ran(e.at, x.version))
+        }
+        reverting = any(r.forbidden[v] < e.end or r.may_be_corrupt(e.at, v, e.end) for v in versions)
+        yield (
+            e.end - e.t < (35 + SLACK if reverting else 15),
+            f"{e.at} took {e.end - e.t:.0f} s to end, from {r.when(e.t)}",
         )
 
 
@@ -68,10 +84,9 @@ def the_fleet_catches_up(r):
 
 
 def all_agree(r, last, rolled):
-    rotations = sum(c.rc == 0 for c in r.orders("rotate"))
     for at, v in last.items():
         lacks = [x for x in rolled if x in v.releases and not v.releases[x]["rolled_back"]]
-        level = v.body["amendments"] == rotations
+        level = v.body["amendments"] == r.amendments()
         yield (
             not lacks and level,
             f"in the end {at} lacked the rollbacks {lacks}, and had every rotation: {level}",
