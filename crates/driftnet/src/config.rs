@@ -110,6 +110,10 @@ impl Config {
             stop.is_some() || activate.is_none() && activate_folder.is_none(),
             "set `stop` beside `activate`: it is what turns a rolled-back model off if no fallback loads"
         );
+        ensure!(
+            activate.is_some() || stop.is_none(),
+            "set `activate` beside `stop`: nothing else would start the detector again"
+        );
         ensure!(config.detector.health_every.as_secs() > 0, "`health_every` must be a second or more");
         ensure!(
             config.disk.versions.is_none_or(|versions| versions >= 2),

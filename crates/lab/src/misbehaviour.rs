@@ -24,10 +24,14 @@ pub enum Misbehaviour {
     OnlyCurrent,
     /// `check` alters the model, and passes it.
     Spoils,
+    /// No command can be started.
+    Unstartable,
+    /// Neither `activate` nor `stop` ever ends, or has any effect.
+    Deaf,
 }
 
 impl Misbehaviour {
     pub fn fails_sound_versions(self) -> bool {
-        matches!(self, Self::Refuses | Self::Hangs | Self::Spoils)
+        matches!(self, Self::Refuses | Self::Hangs | Self::Spoils | Self::Deaf)
     }
 }

@@ -82,6 +82,15 @@ fn a_hold_keeps_it_from_a_repaired_version_across_a_restart() {
 }
 
 #[test]
+fn it_returns_to_a_repaired_version_while_a_newer_one_is_on_its_way() {
+    let mut boat = repaired_by_air(Duration::ZERO);
+    let third = boat.version(3);
+    boat.bench.hear(&third.records[0]);
+    boat.bench.hear(&bench::FLEET.stage(&third.release, 100.0));
+    assert!(boat.pass_until(obeys, |boat| boat.says() == Some(2)) <= 25);
+}
+
+#[test]
 fn a_hold_is_refused_while_the_repaired_version_loads() {
     let mut boat = repaired_by_air(Duration::ZERO);
     boat.pass_until(hangs_on((Hook::Activate, 2)), |boat| boat.is_calling(Hook::Activate, 2));

@@ -148,3 +148,15 @@ fn a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved(
     bench.report_jobs();
     assert!(!bench.run_job(Lane::Chunks));
 }
+
+#[test]
+fn a_detector_that_gives_no_score_is_loaded_again_ever_more_seldom() {
+    for (score, expected) in [(Some(0.1), 0), (None, 4)] {
+        let (mut bench, mut loads) = (on_third().0, 0);
+        for _ in 0..360 {
+            bench.node.handle_sample(bench.now, score);
+            loads += pass_loading(&mut bench, 10, |_| true).len();
+        }
+        assert_eq!(loads, expected);
+    }
+}

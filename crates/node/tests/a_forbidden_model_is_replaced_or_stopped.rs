@@ -147,3 +147,35 @@ fn a_daemon_ends_even_if_stop_never_works() {
     boat.bench.node.end(boat.bench.now);
     assert!((30..40).contains(&boat.pass_until(|_, _| None, |boat| boat.bench.node.may_end())));
 }
+
+#[test]
+fn by_its_fallback_though_every_write_hangs() {
+    for in_mid_upgrade in [None, Some(Hook::Check), Some(Hook::Activate)] {
+        let mut boat = Aboard::on(3);
+        if let Some(hook) = in_mid_upgrade {
+            boat.deliver(4);
+            let waits = |called, _| (called != hook).then_some(Answer::Passed);
+            boat.pass_until(waits, |boat| boat.is_calling(hook, 4));
+        }
+        boat.writes_hang = true;
+        boat.pass(2, obeys);
+        [3, 4].into_iter().for_each(|version| boat.roll_back(version));
+        assert!(boat.pass_until(obeys, |boat| boat.has == Some(2)) <= 10, "{in_mid_upgrade:?}");
+        boat.pass(100, obeys);
+        assert!(boat.has == Some(2) && boat.calls.iter().all(|(hook, _)| *hook != Hook::Stop));
+        boat.writes_hang = false;
+        boat.pass(20, obeys);
+        assert!(boat.bench.runs(&boat.version(2)));
+    }
+}
+
+#[test]
+fn by_its_fallback_as_soon_as_a_slow_swap_ends() {
+    let mut boat = Aboard::on(3);
+    boat.writes_hang = true;
+    boat.roll_back(3);
+    boat.pass(10, loads_only_current);
+    boat.writes_hang = false;
+    boat.pass(1, loads_only_current);
+    assert!(boat.says() == Some(2) && boat.calls.iter().all(|(hook, _)| *hook != Hook::Stop));
+}

@@ -155,7 +155,7 @@ impl Voyage {
         let version = &self.versions[call.version.0 as usize - 1];
         assert!(bench.holds(&call.folder, version), "seed {seed}: {call:?} has no model");
         assert!(
-            call.hook == Hook::Check || bench.holds(CURRENT, version),
+            call.hook != Hook::Activate || bench.holds(CURRENT, version),
             "seed {seed}: {call:?} is not current"
         );
         let rolled_back = bench.events.contains(&Event::HeardRollback { version: call.version });

@@ -76,6 +76,8 @@ pub enum Scrub {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     Records,
+    /// Apart from every write, since a disk whose writes hang can still be read.
+    Verifies,
     Swaps,
     Chunks,
     Builds,
@@ -84,7 +86,8 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Self; 5] = [Self::Records, Self::Swaps, Self::Chunks, Self::Builds, Self::Second];
+    pub const ALL: [Self; 6] =
+        [Self::Records, Self::Verifies, Self::Swaps, Self::Chunks, Self::Builds, Self::Second];
 
     /// Whether its jobs wait, at their next read or write, while a revert has the disk.
     pub fn gives_way(self) -> bool {
@@ -100,9 +103,8 @@ impl Job {
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
-            Self::Verify(_)
-            | Self::VerifyFactory
-            | Self::Swap(_)
+            Self::Verify(_) | Self::VerifyFactory => Lane::Verifies,
+            Self::Swap(_)
             | Self::Unlink(_)
             | Self::Mark(..)
             | Self::SaveCheckpoint(..)

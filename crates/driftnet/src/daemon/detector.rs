@@ -17,7 +17,7 @@ use driftnet_store::CURRENT;
 use super::inbox::{Input, Post};
 use crate::{
     config::{self, CommandLine, Config},
-    supervisor::{Failure, Supervisor, kill_tagged},
+    supervisor::{Brand, Failure, Supervisor, kill_tagged},
 };
 
 /// Killing takes milliseconds, unless a process is stuck on the disk.
@@ -153,9 +153,11 @@ impl Runner {
     fn run(&mut self, Task { call, serial, line, limit, sockets }: Task) -> Result<String, Failure> {
         let station = format!("{} in {}, run ", self.boat, self.data.display());
         let this_run = format!("{station}{}, ", process::id());
+        let brand = Brand::new(&station, process::id());
         if serial == 1 && call.hook != Hook::Health {
             // An earlier daemon may have been killed together with its supervisors.
             kill_tagged(|tag| tag.starts_with(&station) && !tag.starts_with(&this_run));
+            brand.kill_earlier_runs();
         }
         let changes_model = call.hook.loads() || call.hook == Hook::Stop;
         if let Some(spared) = self.spared.take_if(|_| changes_model) {
@@ -164,7 +166,7 @@ impl Runner {
         self.unkilled.retain_mut(|supervisor| !supervisor.has_ended());
         let may_be_undone = changes_model && !self.unkilled.is_empty();
 
-        let mut command = Supervisor::command(&line, call.hook == Hook::Health, call.hook.loads());
+        let mut command = Supervisor::command(&line, brand, call.hook == Hook::Health, call.hook.loads());
         command
             .current_dir(&self.working_folder)
             .env("DRIFTNET_BOAT", &self.boat)

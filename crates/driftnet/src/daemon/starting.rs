@@ -2,8 +2,10 @@
 //!
 //! An earlier run may have heard a rollback and been killed before it could revert. So the detector is left alone only
 //! if the data folder shows that it has nothing that is rolled back, or another daemon holds that folder.
+//! Nor does a user stop it who is not the station's.
 
 use std::{
+    io,
     sync::{
         atomic::{AtomicBool, Ordering},
         mpsc,
@@ -15,7 +17,12 @@ use std::{
 use anyhow::Result;
 
 use super::{Role, detector};
-use crate::{config::Config, data::Data, identity::Nameplate, lock::Taken};
+use crate::{
+    config::Config,
+    data::Data,
+    identity::{self, Nameplate},
+    lock::Taken,
+};
 
 /// Starting reads only names and records, and takes well under a second on any disk that works.
 const LIMIT: Duration = Duration::from_secs(20);
@@ -42,7 +49,7 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
             }
         });
         let data = Data::open_both(config, SECOND_PLACE);
-        is_safe.store(needs_no_stop(&data), Ordering::SeqCst);
+        is_safe.store(needs_no_stop(config, &data), Ordering::SeqCst);
         let result = data.and_then(start);
         // Nobody listens if the limit has passed.
         let _ = tell.send(result.is_ok());
@@ -50,11 +57,23 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
     })
 }
 
-fn needs_no_stop(data: &Result<Data>) -> bool {
+fn needs_no_stop(config: &Config, data: &Result<Data>) -> bool {
     match data {
         Ok(Data { contents, .. }) => {
             !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
         }
-        Err(error) => error.is::<Taken>(),
+        Err(error) => error.is::<Taken>() || is_denied(error) && is_a_stranger(config),
     }
+}
+
+/// The station's own user can read its key. Anyone else cannot even tell whether a daemon holds the folder.
+fn is_a_stranger(config: &Config) -> bool {
+    identity::read_station_key(&config.identity).is_err_and(|error| is_denied(&error))
+}
+
+fn is_denied(error: &anyhow::Error) -> bool {
+    error
+        .chain()
+        .filter_map(|cause| cause.downcast_ref())
+        .any(|it: &io::Error| it.kind() == io::ErrorKind::PermissionDenied)
 }

@@ -97,12 +97,12 @@ mod tests {
     #[test]
     fn a_revert_holds_a_build_and_ends_an_earlier_verification() {
         let (queue, _jobs) = mpsc::channel();
-        let workers = Workers { queues: vec![(Lane::Swaps, queue)], gate: Arc::default() };
+        let workers = Workers { queues: vec![(Lane::Verifies, queue)], gate: Arc::default() };
         workers.set_reverting(true);
         workers.run(Job::VerifyFactory);
         workers.run(Job::VerifyFactory);
-        assert!(workers.gate.pass(Lane::Swaps, Some(1)).is_err());
-        assert!(workers.gate.pass(Lane::Swaps, Some(2)).is_ok());
+        assert!(workers.gate.pass(Lane::Verifies, Some(1)).is_err());
+        assert!(workers.gate.pass(Lane::Verifies, Some(2)).is_ok());
 
         let gate = workers.gate.clone();
         let build = thread::spawn(move || gate.pass(Lane::Builds, None));

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use super::Notification;
 use crate::{
     config::{CommandLine, Config},
-    supervisor::Supervisor,
+    supervisor::{Brand, Supervisor},
 };
 
 /// curl brings TLS, proxies and the system's certificates, and keeps them out of the process that holds the rollout key.
@@ -71,7 +71,8 @@ impl Route {
     /// Blocks until it is delivered, or the time limit has passed.
     pub fn send(&self, notification: &Notification) -> Result<(), String> {
         let json = serde_json::to_value(notification).expect("it is plain data");
-        let mut command = Supervisor::command(&self.line, false, false);
+        let mut command =
+            Supervisor::command(&self.line, Brand::new("notify", std::process::id()), false, false);
         command
             .current_dir(&self.folder)
             .env("DRIFTNET_KIND", json["kind"].as_str().unwrap_or_default())

@@ -6,7 +6,7 @@
 //! daemon closes, and that happens even if the daemon dies of SIGKILL.
 //!
 //! A supervisor can be killed too. The daemon then adopts its processes, and kills them. If both are killed, the next
-//! daemon finds them by a tag in the command's environment.
+//! daemon finds them by a tag in the command's environment, or by their [`Brand`].
 //!
 //! This file is the daemon's side, and `serve` is the supervisor's.
 
@@ -30,11 +30,16 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{orphans::adopt_orphans, processes::kill_tagged, serve::Supervise};
+pub use self::{
+    orphans::adopt_orphans,
+    processes::{Brand, kill_tagged},
+    serve::Supervise,
+};
 use crate::config::CommandLine;
 
-/// Killing takes milliseconds. This is how long a supervisor is waited for, and it leaves `stop` time to run.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// Killing takes milliseconds. A supervisor is waited for this long, and what it leaves for half as long again. That
+/// leaves `stop` time to run.
+const PATIENCE: Duration = Duration::from_millis(1300);
 
 /// The supervisor's one line to the daemon.
 #[derive(Serialize, Deserialize)]
@@ -79,10 +84,10 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// The command inherits the folder and environment that this is given.
-    pub fn command(line: &CommandLine, capture: bool, spare: bool) -> Command {
+    pub fn command(line: &CommandLine, brand: Brand, capture: bool, spare: bool) -> Command {
         // The file that was started may have been replaced by an upgrade.
         let mut command = Command::new("/proc/self/exe");
-        command.arg0("driftnet").arg("supervise");
+        command.arg0("driftnet").arg("supervise").args(brand.words());
         command.args(capture.then_some("--capture")).args(spare.then_some("--spare"));
         command.arg("--").arg(&line.program).args(&line.arguments);
         // A signal to the daemon's group must not reach it. Stderr is the daemon's log, which programs read.
@@ -122,17 +127,11 @@ impl Supervisor {
     pub fn end(&mut self) -> bool {
         // This fails only if the supervisor has gone already.
         let _ = self.socket.shutdown(Shutdown::Both);
-        let began = Instant::now();
-        let wait_until = |done: &mut dyn FnMut() -> bool| loop {
-            match done() {
-                false if began.elapsed() < PATIENCE => {
-                    thread::sleep(Duration::from_millis(1).max(began.elapsed() / 4))
-                }
-                done => break done,
-            }
-        };
-        wait_until(&mut || !matches!(self.process.try_wait(), Ok(None)));
-        wait_until(&mut || self.has_ended())
+        if !wait_until(PATIENCE, || !matches!(self.process.try_wait(), Ok(None))) {
+            // It may be paused. The daemon adopts whatever it leaves.
+            let _ = self.process.kill();
+        }
+        wait_until(PATIENCE / 2, || self.has_ended())
     }
 
     /// After [`end`](Self::end). One that has not is stuck, or has a process that is stuck or may not be killed.
@@ -144,6 +143,17 @@ impl Supervisor {
         kill_tagged(|tag| tag == self.tag);
         status.is_some() && orphans::kill()
     }
+}
+
+fn wait_until(patience: Duration, mut is_done: impl FnMut() -> bool) -> bool {
+    let began = Instant::now();
+    while !is_done() {
+        if began.elapsed() >= patience {
+            return false;
+        }
+        thread::sleep(Duration::from_millis(1).max(began.elapsed() / 4));
+    }
+    true
 }
 
 impl Drop for Supervisor {

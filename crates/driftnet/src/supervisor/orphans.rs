@@ -15,9 +15,17 @@ use super::processes::{children, kill_families};
 static OWN: Mutex<BTreeSet<i32>> = Mutex::new(BTreeSet::new());
 
 pub fn adopt_orphans() {
+    keep_exit_statuses();
     own().extend(children());
     // Only an emulator lacks this, and there the tag must do.
     let _ = set_child_subreaper(Some(getpid()));
+}
+
+/// A parent that ignores SIGCHLD hands that down, and no child of this process could then be seen to end.
+#[allow(unsafe_code, reason = "there is no safe way to restore a signal's default")]
+fn keep_exit_statuses() {
+    // SAFETY: the default runs no code of this program's, and the daemon has no handler for this signal to replace.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }
 
 pub fn spawn(command: &mut Command) -> io::Result<Child> {

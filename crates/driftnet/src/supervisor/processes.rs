@@ -7,11 +7,47 @@ use std::{
 
 use rustix::{
     io::Errno,
-    process::{Pid, Signal, kill_process},
+    process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit},
 };
 
 /// The variable that tells which command a process came from.
 pub const TAG: &str = "DRIFTNET_COMMAND";
+
+/// Tells which station and which run of its daemon a process came from, as a limit on file locks. Linux has not
+/// enforced that limit since 2.4. Unlike the environment, it outlasts `env -i`, and it needs no privilege.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Brand {
+    #[arg(long)]
+    station: u64,
+    #[arg(long)]
+    run: u64,
+}
+
+impl Brand {
+    pub fn new(station: &str, daemon: u32) -> Self {
+        let hash = blake3::hash(station.as_bytes());
+        let number = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        // Above every process's number, and short of "unlimited".
+        Self { station: number >> 2 | 1 << 62, run: daemon.into() }
+    }
+
+    /// As the supervisor's argument.
+    pub fn words(self) -> [String; 2] {
+        [format!("--station={}", self.station), format!("--run={}", self.run)]
+    }
+
+    /// Every descendant of this process inherits it. If it cannot be set, the tag must do.
+    pub fn wear(self) {
+        let limit = Rlimit { current: Some(self.run), maximum: Some(self.station) };
+        let _ = setrlimit(Resource::Locks, limit);
+    }
+
+    /// Kills what the station's earlier daemons have left.
+    pub fn kill_earlier_runs(self) {
+        let is_earlier = |pid| brand(pid).is_some_and(|it| it.station == self.station && it.run != self.run);
+        kill_families(|| all().filter(|&pid| pid != process::id() as i32 && is_earlier(pid)).collect());
+    }
+}
 
 /// Returns false if one of them belongs to another user, and lives on.
 pub fn kill_descendants() -> bool {
@@ -72,6 +108,12 @@ fn parent(pid: i32) -> Option<i32> {
     // The name comes first, in brackets, and may hold any bytes. After it come the state and the parent.
     let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
     String::from_utf8_lossy(&stat).rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()
+}
+
+fn brand(pid: i32) -> Option<Brand> {
+    let limits = fs::read_to_string(format!("/proc/{pid}/limits")).ok()?;
+    let mut words = limits.lines().find_map(|line| line.strip_prefix("Max file locks"))?.split_whitespace();
+    Some(Brand { run: words.next()?.parse().unwrap_or(0), station: words.next()?.parse().ok()? })
 }
 
 fn tag(pid: i32) -> Option<String> {

@@ -28,7 +28,7 @@ use signal_hook::{
 use super::{
     Failure, Outcome,
     last_line::LastLine,
-    processes::{TAG, kill_descendants},
+    processes::{Brand, TAG, kill_descendants},
 };
 
 /// The tag comes under another name, so that a search for the command's processes does not kill their supervisor.
@@ -46,12 +46,15 @@ pub struct Supervise {
     /// If it succeeds, let what it started run on until the daemon hangs up
     #[arg(long)]
     spare: bool,
+    #[command(flatten)]
+    brand: Brand,
     program: OsString,
     arguments: Vec<OsString>,
 }
 
 impl Supervise {
     pub fn run(self) -> Result<()> {
+        self.brand.wear();
         // Only an emulator lacks this, and there the tag must do.
         let is_reaper = set_child_subreaper(Some(getpid())).is_ok();
         let (last_line, output) = LastLine::start()?;

@@ -148,7 +148,8 @@ fn a_process_that_leaves_its_group_does_not_outlive_a_rollback_or_the_daemon() {
 
 #[test]
 fn a_check_that_leaves_its_group_does_not_outlive_its_limit() {
-    let harbour = boat_with("check = ['timeout', '100', 'sleep', '60']\ncheck_limit = '1s'");
+    let harbour =
+        boat_with("activate = 'true'\ncheck = ['timeout', '100', 'sleep', '60']\ncheck_limit = '1s'");
     harbour.release(2);
     harbour.wait_for("auk", "load_failed", 2);
 }
@@ -185,7 +186,7 @@ fn a_detector_that_activate_starts_runs_until_the_next_activate() {
 #[test]
 fn health_is_sampled_whatever_holds_its_output_and_however_much_it_prints() {
     let health = "'echo >> samples; setsid sleep 600 & yes 0.9 | head -n 50000; echo 0.1'";
-    let harbour = boat_with(&format!("health = {health}\nhealth_every = '1s'"));
+    let harbour = boat_with(&format!("activate = 'true'\nhealth = {health}\nhealth_every = '1s'"));
     harbour.wait_until("it is sampled again", || harbour.read("auk/samples").len() >= 2);
     harbour.release(2);
     let score = || harbour.status("shore")["fleet"]["boats"][0]["report"]["health"]["score"].clone();
@@ -212,6 +213,51 @@ fn activate_is_refused_without_stop() {
     let harbour = Harbour::new(&["auk"]);
     harbour.configure("auk", "[detector]\nactivate = 'true'");
     harbour.refused("recover --config auk/driftnet.toml", &["set `stop`"]);
+}
+
+#[test]
+fn stop_is_refused_without_activate() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nstop = 'true'");
+    harbour.refused("recover --config auk/driftnet.toml", &["set `activate`"]);
+}
+
+#[test]
+fn a_supervisor_that_is_paused_spoils_no_later_command() {
+    let harbour = boat_with(
+        "check = '[ $DRIFTNET_VERSION != 2 ] || kill -STOP $PPID'\ncheck_limit = '1s'\nactivate = 'true'",
+    );
+    harbour.release(2);
+    harbour.wait_for("auk", "load_failed", 2);
+    harbour.release(3);
+    harbour.wait_running("auk", 3);
+}
+
+#[test]
+fn a_daemon_whose_parent_ignores_its_children_still_sees_its_own_end() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nactivate = 'sleep 600 &'\nstop = 'true'");
+    let mut ignoring = Command::new("env");
+    ignoring.args(["--ignore-signal=CHLD", DRIFTNET]);
+    harbour.start("shore");
+    harbour.start_with("auk", ignoring);
+    harbour.wait_running("auk", 1);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn the_next_daemon_ends_even_what_has_no_environment_and_no_parent() {
+    let hang = r#"if [ ! -f hung -a $DRIFTNET_VERSION = 2 ]; then echo $PPID > parent; (env -i setsid sh -c "echo \$\$ > hung; exec sleep 200" &); sleep 200; fi"#;
+    let mut harbour = boat_with(&format!("activate = '{hang}'\nactivate_limit = '1h'"));
+    harbour.release(2);
+    wait_for_hang(&harbour);
+    let parent = Pid::from_raw(harbour.read("auk/parent").trim().parse().unwrap()).unwrap();
+    harbour.signal("auk", Signal::STOP);
+    kill_process(parent, Signal::KILL).unwrap();
+    harbour.stop("auk", Signal::KILL);
+    harbour.start("auk");
+    wait_for_end_of_hang(&harbour);
 }
 
 #[test]

@@ -114,3 +114,20 @@ fn and_a_cache_that_it_leaves_in_a_model_unseats_nothing() {
     };
     harbour.wait_until("only versions 1 and 2 take room", || backbones() == 2);
 }
+
+#[test]
+fn another_user_who_starts_a_daemon_stops_nothing() {
+    let Some(mut harbour) = installed() else { return };
+    let stops = harbour.path("stops");
+    fs::write(&stops, "").unwrap();
+    fs::set_permissions(&stops, Permissions::from_mode(0o666)).unwrap();
+    harbour.configure("auk", "[detector]\nactivate = 'true'\nstop = 'echo stop >> ../stops'");
+    fs::set_permissions(harbour.path("auk"), Permissions::from_mode(0o755)).unwrap();
+    start_as_user(&mut harbour);
+    let mut other = Command::new(harbour.path("driftnet"));
+    let other =
+        other.arg("boat").current_dir(harbour.path("auk")).uid(USER - 1).gid(USER - 1).output().unwrap();
+    let said = String::from_utf8_lossy(&other.stderr);
+    assert!(said.contains("Permission denied") && said.contains("data"), "{said}");
+    assert_eq!(harbour.read("stops"), "");
+}

@@ -100,7 +100,7 @@ impl Revert {
             _ => {}
         }
         let hinders = match self.misbehaviour {
-            Misbehaviour::Refuses | Misbehaviour::Hangs => true,
+            Misbehaviour::Refuses | Misbehaviour::Hangs | Misbehaviour::Deaf => true,
             Misbehaviour::OnlyCurrent => self.read_only,
             _ => false,
         };

@@ -91,6 +91,8 @@ impl StandIn {
 
 pub(super) fn misbehave(folder: &Path, misbehaviour: Misbehaviour) -> Result<()> {
     ensure!(misbehaviour != Misbehaviour::Spoils, "only in `sim` has the detector a `check`");
+    let is_only_simulated = matches!(misbehaviour, Misbehaviour::Unstartable | Misbehaviour::Deaf);
+    ensure!(!is_only_simulated, "only in `sim` can a detector be `unstartable` or `deaf`");
     let draft = folder.join("misbehaviour.draft");
     fs::write(&draft, serde_json::to_vec(&misbehaviour)?)?;
     Ok(fs::rename(draft, folder.join(MISBEHAVIOUR_FILE))?)

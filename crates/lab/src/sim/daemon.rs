@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use driftnet_node::{Answer, Hook, Settings, Ticket, Time};
 use driftnet_shore::{Credentials, Station};
-use driftnet_store::{Done, Remembered, Store, StoreError};
+use driftnet_store::{Done, Job, Remembered, Store, StoreError};
 
 use super::{disk::MemoryDisk, lanes::Lanes, world::World};
 use crate::{history::Happening, units::Micros};
@@ -60,7 +60,7 @@ impl Daemon {
     /// Whether a model is being verified or swapped in, which is all that comes before the detector opens it.
     pub fn is_about_to_load(&self) -> bool {
         let busy = |done: &Done| matches!(done, Done::Verify(..) | Done::VerifyFactory(_) | Done::Swap(..));
-        self.lanes.under_way().any(busy)
+        self.lanes.under_way().any(busy) || self.lanes.queued().any(|job| matches!(job, Job::Swap(_)))
     }
 
     pub fn abort_detector(&mut self) {

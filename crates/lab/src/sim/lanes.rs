@@ -77,6 +77,10 @@ impl Lanes {
         self.running.iter().map(|job| &job.done)
     }
 
+    pub fn queued(&self) -> impl Iterator<Item = &Job> {
+        self.queued.iter()
+    }
+
     /// When the next job ends or pauses.
     pub fn next_change(&self) -> Option<Micros> {
         let moving = self.running.iter().filter(|job| job.pace.reached < job.pace.limit || job.may_end());

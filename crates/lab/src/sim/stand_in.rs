@@ -33,6 +33,12 @@ impl StandIn {
         let (DetectorCall { hook, version, folder }, load) = (call, world.load_time);
         let answer = |after, ok| (after, Work::Answer { hook, answer: Answer::of(ok) });
         let (loads_after, answers_after) = match (hook, self.misbehaviour.unwrap_or_default()) {
+            (_, Misbehaviour::Unstartable) => {
+                return vec![(0, Work::Answer { hook, answer: Answer::DidNotRun })];
+            }
+            (Hook::Stop | Hook::Activate | Hook::ActivateFolder, Misbehaviour::Deaf) => {
+                return vec![answer(ACTIVATE_LIMIT, false)];
+            }
             (Hook::Stop, _) => return vec![(0, Work::Seen(Happening::Stopped)), answer(0, true)],
             (Hook::Check, Misbehaviour::Spoils) => {
                 return vec![answer(0, disk.flip(&folder.join(MODEL_FILE), 0).is_ok())];

@@ -101,3 +101,16 @@ fn a_version_that_its_check_keeps_altering_is_given_up() {
     );
     assert!(loads(&outcome).is_empty());
 }
+
+#[test]
+fn a_stop_that_hangs_is_not_waited_for() {
+    let outcome = play(&[&detector("60s", "deaf"), ROLL_BACK, &detector("92s", "none")]);
+    assert_eq!(loads(&outcome).last(), Some(&1));
+}
+
+#[test]
+fn commands_that_cannot_be_started_for_a_while_cost_no_version() {
+    let (fault, cure) = (detector("60s", "unstartable"), detector("80s", "none"));
+    assert_eq!(loads(&play(&[&fault, STAGE_THIRD, &cure])), [3]);
+    assert_eq!(loads(&play(&[&fault, ROLL_BACK, &cure])), [1]);
+}

@@ -212,6 +212,10 @@ impl Detector {
         }
     }
 
+    pub fn doubt(&mut self) {
+        self.confirmed = None;
+    }
+
     /// `check` has ended, or a command that loads has failed. Neither tells what the detector has.
     pub fn handle_ended(&mut self) {
         self.call = None;

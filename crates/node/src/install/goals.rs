@@ -57,7 +57,8 @@ impl Goals {
                 to_build.push(goal.clone());
             }
         }
-        let next = target.into_iter().chain(stopgap).find(|release| installed.has(release)).cloned();
+        let mut choices = target.into_iter().chain(stopgap).chain(installed.passed_over(ledger, boat));
+        let next = choices.find(|release| installed.has(release)).cloned();
         Self { next, to_build, to_find: older.into_iter().cloned().collect() }
     }
 }

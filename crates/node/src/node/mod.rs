@@ -261,6 +261,8 @@ impl Node {
             },
             Done::Verify(release, result) => self.handle_verified(&release, result),
             Done::VerifyFactory(result) => self.handle_factory_verified(result),
+            Done::Swap(release, result) if activator.is_answered_late(out, Some(&release), &result) => {}
+            Done::Mark(_, Mark::Loaded, result) if activator.is_answered_late(out, None, &result) => {}
             Done::Swap(_, result) => activator.handle_swapped(link.now, out, installed, result),
             Done::Unlink(release, result) => activator.handle_unlinked(link.now, out, &release, result),
             Done::Mark(_, Mark::Loaded, result) => {
@@ -303,6 +305,7 @@ impl Node {
         // A sample that a change of version broke into says nothing about the detector.
         if !self.activator.is_changing() {
             self.retries.unscored = score.is_none();
+            self.activator.handle_sample(now, score.is_some());
         }
         if let Some(reporter) = &mut self.reporter {
             reporter.handle_sample(now, &self.activator, score);
@@ -424,8 +427,7 @@ impl Node {
         let mut plan = builder.plan(out, installed, &stock, goals);
         search
             .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
-        // In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
-        if !activator.is_changing() || activator.checking().is_some() {
+        if activator.lets_versions_go() {
             plan.ingredients.splice(..0, activator.checking().cloned());
             plan.ingredients.extend(activator.unconfirmed(installed));
             let in_use: Vec<_> = activator.in_use(ledger).collect();

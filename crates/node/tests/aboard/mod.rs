@@ -21,6 +21,7 @@ pub struct Aboard {
     /// Every command that it has answered.
     pub calls: Vec<(Hook, u32)>,
     pub current_is_stuck: bool,
+    pub writes_hang: bool,
     /// The versions that the boat has told shore that it refused.
     pub refused: Vec<Version>,
 }
@@ -34,8 +35,15 @@ impl Aboard {
     /// It has run every version up to this one, and the next is published and not yet delivered.
     pub fn on(version: u32) -> Self {
         let (bench, versions) = (Bench::new(), vec![FLEET.factory.clone()]);
-        let mut boat =
-            Self { bench, versions, has: Some(1), calls: vec![], current_is_stuck: false, refused: vec![] };
+        let mut boat = Self {
+            bench,
+            versions,
+            has: Some(1),
+            calls: vec![],
+            current_is_stuck: false,
+            writes_hang: false,
+            refused: vec![],
+        };
         for number in 2..=version + 1 {
             boat.versions.push(publish(number, boat.versions.last().unwrap()));
         }
@@ -135,7 +143,8 @@ impl Aboard {
             if self.current_is_stuck {
                 self.bench.fail_swaps();
             }
-            if !Lane::ALL.into_iter().any(|lane| self.bench.run_job(lane)) {
+            let lanes = if self.writes_hang { &[Lane::Verifies, Lane::Records][..] } else { &Lane::ALL };
+            if !lanes.iter().copied().any(|lane| self.bench.run_job(lane)) {
                 return self.bench.report_jobs();
             }
         }

@@ -206,9 +206,11 @@ impl Bench {
         self.work(&[Lane::Chunks]);
     }
 
-    /// Runs the lane's next job, and says whether there was one.
+    /// Runs the lane's next job, and says whether there was one. `Swaps` takes in `Verifies`, and so stands for all
+    /// the jobs of a change of version, in the order that they were asked for.
     pub fn run_job(&mut self, lane: Lane) -> bool {
-        let next = self.waiting.iter().position(|job| job.lane() == lane);
+        let next =
+            self.waiting.iter().position(|job| job.lane() == lane || lane == Lane::Swaps && job.verifies());
         self.ended.extend(next.map(|at| self.store.run(self.waiting.remove(at))));
         next.is_some()
     }

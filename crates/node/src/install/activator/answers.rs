@@ -39,6 +39,10 @@ impl Activator {
         let Some(change) = self.change.take_if(|change| change.step.hook() == Some(hook)) else { return };
         self.detector.handle_ended();
         match change.step {
+            // The swap may only be slow.
+            Step::Activate { swapped: false } if answer == Answer::DidNotRun && self.overdue > 0 => {
+                self.go_on(now, out, Change { is_patient: true, ..change }, Step::Swap)
+            }
             _ if answer == Answer::DidNotRun => self.put_off(now, out, installed, change),
             _ if !ok && self.ending.is_some() => {
                 self.detector.stop_now(now);

@@ -32,6 +32,9 @@ pub(super) struct Change {
     pub forward: bool,
     pub step: Step,
     pub began: Time,
+    pub step_began: Time,
+    /// It waits for its swap however long that takes, since the detector can load only `current`.
+    pub is_patient: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +83,19 @@ impl Activator {
         forward: bool,
         step: Step,
     ) {
-        self.go_on(now, out, Change { release: release.clone(), forward, step, began: now }, step);
+        self.go_on(
+            now,
+            out,
+            Change {
+                release: release.clone(),
+                forward,
+                step,
+                began: now,
+                step_began: now,
+                is_patient: false,
+            },
+            step,
+        );
     }
 
     /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
@@ -95,6 +110,9 @@ impl Activator {
                     Job::Verify(release)
                 });
             }
+            Step::Swap if self.overdue > 0 && !change.is_patient => {
+                return self.go_on(now, out, change, Step::Activate { swapped: false });
+            }
             Step::Swap => {
                 if self.chosen.as_ref() != Some(&release) {
                     // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
@@ -106,7 +124,7 @@ impl Activator {
             Step::Mark => out.job(Job::Mark(release, Mark::Loaded)),
             Step::Check | Step::Activate { .. } => {}
         }
-        self.change = Some(Change { step, ..change });
+        self.change = Some(Change { step, step_began: now, ..change });
     }
 
     /// Starts and aborts the detector's commands. It needs nothing of the disk, so call it whatever that is doing.
@@ -117,6 +135,7 @@ impl Activator {
         if self.detector.is_owed_a_stop() {
             self.owed_at = now;
         }
+        self.leave_overdue_write(now, out, installed);
         let unwanted = |change: &Change| {
             change.step.can_be_abandoned() && self.gives_way(now, ledger, installed, change)
         };

@@ -10,10 +10,12 @@
 mod answers;
 mod change;
 mod ending;
+mod overdue;
 mod relapses;
+mod silence;
 mod waits;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
@@ -23,6 +25,7 @@ pub(crate) use self::waits::SUSPICIOUS_TRIES;
 use self::{
     change::{Change, Step},
     relapses::Relapses,
+    silence::Silence,
     waits::Waits,
 };
 use super::{Installed, Stop, detector::Detector};
@@ -45,6 +48,10 @@ pub(crate) struct Activator {
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
     verify_again_at: Time,
+    /// Swaps and marks that are queued, and that no change waits for any more.
+    overdue: u32,
+    /// The last of those has just been answered, so a fallback need not wait to try its swap.
+    has_caught_up: bool,
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Such a detector is
     /// broken, so its refusal of a new version does not count against that version.
     refuses: Option<Version>,
@@ -57,6 +64,7 @@ pub(crate) struct Activator {
     /// When the detector was last seen to be owed a `stop`.
     owed_at: Time,
     relapses: Relapses,
+    silence: Silence,
     waits: Waits,
 }
 
@@ -89,12 +97,15 @@ impl Activator {
             swapped: None,
             verifying: VecDeque::new(),
             verify_again_at: now,
+            overdue: 0,
+            has_caught_up: false,
             refuses: None,
             owes_a_try: false,
             unlink_at: now,
             ending: None,
             owed_at: now,
             relapses: Relapses::default(),
+            silence: Silence::default(),
             waits: Waits::new(now),
         }
     }
@@ -155,10 +166,15 @@ impl Activator {
         self.change.is_some()
     }
 
-    /// While a version is being verified, no other job may join that lane. The job would run between the last read and
-    /// the load, and so leave more time for corruption that nothing can see.
+    /// While a version is being verified, no other job may join the lane of swaps. The job could run between the last read
+    /// and the load, and so leave more time for corruption that nothing can see.
     pub fn is_verifying(&self) -> bool {
         self.change.as_ref().is_some_and(|change| change.step.verifies())
+    }
+
+    /// In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
+    pub fn lets_versions_go(&self) -> bool {
+        self.overdue == 0 && (self.change.is_none() || self.checking().is_some())
     }
 
     /// The version whose `check` is running, which may take minutes.
@@ -173,6 +189,13 @@ impl Activator {
     /// When [`command`](Self::command) must next be called, to the moment.
     pub fn wake_at(&self, now: Time) -> Time {
         self.detector.wake_at(now)
+    }
+
+    /// For a sample that no change of version broke into.
+    pub fn handle_sample(&mut self, now: Time, is_scored: bool) {
+        if self.silence.note_sample(now, is_scored) {
+            self.detector.doubt();
+        }
     }
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course.
@@ -234,7 +257,7 @@ impl Activator {
     }
 
     fn fall_back(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &Installed) {
-        let is_due = now >= self.waits.fall_back_at;
+        let is_due = mem::take(&mut self.has_caught_up) || now >= self.waits.fall_back_at;
         match installed.last_known_good(ledger) {
             Some(good) if self.chosen.as_ref() != Some(good) => {
                 self.begin(now, out, good, false, Step::Verify)
@@ -257,7 +280,7 @@ impl Activator {
             && now >= self.waits.fall_back_at
             && installed.last_known_good(ledger).is_some();
         let is_urgent = self.detector.time_gone(now).is_some() || self.detector.is_stop_due(now);
-        self.ending.is_none() && !is_urgent && !is_fallback_due
+        self.ending.is_none() && self.overdue == 0 && !is_urgent && !is_fallback_due
     }
 
     /// A hold does not keep a boat from a version that it ran before, if that ends a revert or it has no model at all.
@@ -298,6 +321,7 @@ impl Activator {
     /// With no model to point `current` at, it is better gone than left for a detector that restarts.
     fn unlink_if_due(&mut self, now: Time, out: &mut Outputs) {
         if self.change.is_none()
+            && self.overdue == 0
             && self.detector.may_relapse()
             && now >= self.unlink_at
             && let Some(release) = self.detector.current().forbidden().next()
@@ -317,9 +341,7 @@ impl Activator {
         self.unlink_at = now;
         match result {
             // A swap that is queued behind it may lead there again.
-            Ok(())
-                if self.change.as_ref().is_some_and(|it| it.step == Step::Swap && it.release == *release) => {
-            }
+            Ok(()) if self.has_swap_queued() => {}
             Ok(()) => self.detector.handle_unlinked(release),
             Err(error) => {
                 out.disk_error(&error);

@@ -1,0 +1,58 @@
+//! A disk whose writes hang is treated as one that refuses them, while a forbidden model must be got off.
+//!
+//! The write is still queued, and is answered one day. Until then every later one would only wait behind it.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::Release;
+use driftnet_store::{JobError, Mark};
+
+use super::{Activator, Change, Installed, Standing, Step};
+use crate::output::Outputs;
+
+/// A swap is a rename and a sync.
+const PATIENCE: Duration = seconds(3);
+
+impl Activator {
+    pub(super) fn leave_overdue_write(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed) {
+        let is_pressed = self.detector.is_owed_a_stop() || self.detector.may_relapse();
+        let is_overdue = |change: &mut Change| {
+            is_pressed
+                && !change.step.can_be_abandoned()
+                && !change.is_patient
+                && now - change.step_began >= PATIENCE
+        };
+        let Some(change) = self.change.take_if(is_overdue) else { return };
+        self.overdue += 1;
+        if change.step == Step::Mark {
+            installed.mark(&change.release, Mark::Loaded);
+            self.finish(now, out, change.release, Standing::Unmarked);
+            self.waits.fall_back_at = now;
+        } else if !change.forward {
+            self.go_on(now, out, change, Step::Activate { swapped: false });
+        }
+    }
+
+    /// For the answer to any swap or `Loaded` mark. Returns whether no change is waiting for it. They come in order.
+    pub fn is_answered_late(
+        &mut self,
+        out: &mut Outputs,
+        swapped: Option<&Release>,
+        result: &Result<(), JobError>,
+    ) -> bool {
+        let Some(left) = self.overdue.checked_sub(1) else { return false };
+        (self.overdue, self.has_caught_up) = (left, left == 0);
+        match (result, swapped) {
+            (Err(error), _) => out.disk_error(error),
+            (Ok(()), Some(release)) if !self.has_swap_queued() => self.detector.handle_swapped(release),
+            (Ok(()), _) => {}
+        }
+        true
+    }
+
+    /// Or may have.
+    pub(super) fn has_swap_queued(&self) -> bool {
+        self.overdue > 0 || self.change.as_ref().is_some_and(|change| change.step == Step::Swap)
+    }
+}
