@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use driftnet_node::{Ledger, Status};
+use driftnet_node::{Ledger, Status, Unconfirmed};
 use driftnet_release::Trust;
 use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -58,6 +58,17 @@ pub enum Reply {
     Dashboard(String),
     /// The routes that took the test.
     Notified(Vec<String>),
+    /// It is in force, and this is why it is synced nowhere.
+    Unsynced(String),
+}
+
+impl From<Unconfirmed> for Reply {
+    fn from(unconfirmed: Unconfirmed) -> Self {
+        match unconfirmed {
+            Unconfirmed::Refused(reason) => Self::Refused(reason),
+            Unconfirmed::Unsynced(reason) => Self::Unsynced(reason),
+        }
+    }
 }
 
 /// What has passed through the radio's socket since the daemon started.
@@ -182,6 +193,7 @@ impl Client {
         let reply = receive(&stream, u32::MAX).map_err(|error| sent.err().unwrap_or(error));
         match reply.context("the station did not confirm; see with `driftnet status` what took effect")? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
+            Reply::Unsynced(reason) => Err(Unconfirmed::Unsynced(reason).into()),
             reply => Ok(reply),
         }
     }

@@ -513,15 +513,19 @@ fn a_power_cut_in_any_job_costs_only_time() {
 fn assert_rolled_back_without_its_disk(mut shore: ShoreAlone, by: Author) {
     let rollback = FLEET.rollback(&RELEASE.release);
     assert!(shore.sent.contains(&rollback.id.into()));
-    assert_eq!(shore.answers, [], "nothing is confirmed before it is saved");
+    assert!(
+        matches!(&shore.answers[..], [(_, Err(said))] if said.contains(UNSYNCED)),
+        "nothing is confirmed before it is saved"
+    );
     shore.disk_hangs = false;
     shore.wait(2);
-    assert!(matches!(shore.answers[..], [(_, Ok(()))]));
     shore.restart();
     let actions = shore.view().audit.into_iter().map(|entry| entry.action);
     let rollbacks: Vec<_> = actions.filter(|it| matches!(it, AuditAction::RolledBack { .. })).collect();
     assert!(shore.is_rolled_back() && rollbacks == [AuditAction::RolledBack { by }]);
 }
+
+const UNSYNCED: &str = "in force, but synced nowhere";
 
 fn with_a_hung_disk() -> ShoreAlone {
     let mut shore = rolling_out(Plan::default());
@@ -533,11 +537,11 @@ fn with_a_hung_disk() -> ShoreAlone {
 #[test]
 fn a_disk_that_hangs_does_not_hold_up_the_operators_rollback() {
     let mut shore = with_a_hung_disk();
-    assert_eq!(shore.order(Order::Abort(NEW)), None);
+    shore.order(Order::Abort(NEW));
     assert_rolled_back_without_its_disk(shore, Author::Operator);
 
     let mut shore = with_a_hung_disk();
-    assert_eq!(shore.submit(&FLEET.rollback(&RELEASE.release)), None);
+    shore.submit(&FLEET.rollback(&RELEASE.release));
     assert_rolled_back_without_its_disk(shore, Author::Operator);
 }
 
@@ -553,8 +557,46 @@ fn nor_the_recall_of_a_sick_release() {
 fn but_no_stage_leaves_before_it_is_saved() {
     let mut shore = with_a_hung_disk();
     shore.hear(1..=BOATS, well);
-    assert_eq!(shore.order(stage(50.0, Picks::default())), None);
+    assert!(!shore.order(stage(50.0, Picks::default())).unwrap().unwrap_err().contains(UNSYNCED));
+    shore.wait(60);
     assert_eq!(shore.percent(), 4.5);
+    shore.disk_hangs = false;
+    shore.wait(30);
+    shore.restart();
+    assert!(shore.cohorts.iter().all(|(percent, _)| *percent != 50.0), "it was refused");
+}
+
+fn stages_audited(shore: &ShoreAlone) -> usize {
+    shore.view().audit.iter().filter(|entry| matches!(entry.action, AuditAction::Staged { .. })).count()
+}
+
+#[test]
+fn a_stage_that_a_read_only_disk_refuses_is_not_audited() {
+    let mut shore = rolling_out(Plan::default());
+    shore.disk.set_read_only(true);
+    shore.hear(1..=BOATS, well);
+    shore.wait(60);
+    assert_eq!((shore.percent(), stages_audited(&shore)), (4.5, 1));
+    shore.disk.set_read_only(false);
+    shore.wait(15);
+    shore.restart();
+    assert_eq!((shore.percent(), stages_audited(&shore)), (25.0, 2));
+}
+
+#[test]
+fn an_order_that_the_disk_hangs_on_takes_effect_and_those_behind_it_are_refused_for_good() {
+    let mut shore = with_a_hung_disk();
+    assert!(shore.order(stage(10.0, Picks::default())).unwrap().unwrap_err().contains(UNSYNCED));
+    assert!(!shore.order(stage(50.0, Picks::default())).unwrap().unwrap_err().contains(UNSYNCED));
+    assert_eq!((shore.percent(), stages_audited(&shore)), (10.0, 2));
+    // The write that hung fails in the end.
+    shore.disk.set_read_only(true);
+    shore.disk_hangs = false;
+    shore.wait(1);
+    shore.disk.set_read_only(false);
+    shore.wait(15);
+    shore.restart();
+    assert_eq!((shore.percent(), stages_audited(&shore)), (10.0, 2));
 }
 
 #[test]

@@ -67,3 +67,12 @@ fn at_the_limit_a_release_is_refused_and_a_rollback_is_not() {
     assert_eq!(refusal, Some(Err(driftnet_node::LedgerError::TooManyReleases(MOST_RELEASES).to_string())));
     assert_eq!(shore.order(Order::Abort(NEW)), Some(Ok(())));
 }
+
+#[test]
+fn every_entry_is_shown_or_in_a_file() {
+    let mut shore = ShoreAlone::new();
+    shore.order(Order::Begin(NEW, Plan::default()));
+    (0..1400).for_each(|_| _ = shore.order(Order::Pause(NEW)));
+    let entries = [volumes(&shore).concat(), shore.view().audit].concat();
+    assert!(entries.len() > 1400 && entries.iter().map(|entry| entry.serial).eq(1..=entries.len() as u64));
+}

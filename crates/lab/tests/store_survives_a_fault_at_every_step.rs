@@ -40,13 +40,13 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
         build(&THIRD, Some(&SECOND)),
         Job::Swap(third.clone()),
         Job::Mark(third.clone(), Mark::Loaded),
-        Job::SaveNote("sick".into()),
+        note("sick"),
         Job::SaveRecords(vec![FLEET.rollback(third)]),
         Job::Swap(second.clone()),
         Job::RemoveVersion(third.clone()),
         Job::RemoveDelta(third.clone()),
         Job::Forget(Past { records: forgotten.clone(), before: Version(4), kept: vec![second.clone()] }),
-        Job::SaveNote("after".into()),
+        note("after"),
         Job::Archive(driftnet_store::Volume {
             number: 1,
             notes: vec!["sick".into()],
@@ -56,6 +56,10 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     ];
     [upgrade(&SECOND, &FLEET.factory), rest].concat()
 });
+
+fn note(text: &'static str) -> Job {
+    Job::SaveOrders { sure: vec![Noted { record: None, note: Some(text.into()) }], refusable: Vec::new() }
+}
 
 fn provisioned() -> MemoryDisk {
     let disk = MemoryDisk::new(MATH.clone(), 100_000_000);
@@ -144,7 +148,10 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
             records.iter().all(|record| forgetting(record) || contents.records.contains(record))
         }
         Job::Forget(past) => past.records.iter().all(|record| !contents.records.contains(record)),
-        Job::SaveNote(note) => contents.notes.contains(note) || archived(disk).contains(note),
+        Job::SaveOrders { sure, .. } => sure
+            .iter()
+            .flat_map(|it| &it.note)
+            .all(|it| contents.notes.contains(it) || archived(disk).contains(it)),
         Job::Archive(volume) => {
             archived(disk).contains(&volume.text) && !contents.notes.contains(&volume.notes[0])
         }

@@ -62,9 +62,20 @@ impl<E: From<Event>> Outputs<E> {
         self.event(Event::DiskError { error: error.to_string() }.into());
     }
 
+    /// An error is a refusal.
     pub fn answer(&mut self, ticket: Ticket, result: Result<(), String>) {
-        self.push(Output::Submitted { ticket, result });
+        self.push(Output::Submitted { ticket, result: result.map_err(Unconfirmed::Refused) });
     }
+}
+
+/// How an order ends, if it is not done and synced.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unconfirmed {
+    /// It has no effect, and never will.
+    #[error("{0}")]
+    Refused(String),
+    #[error("it is in force, but synced nowhere, so a restart may undo it; see to the disk: {0}")]
+    Unsynced(String),
 }
 
 /// Matches an [`Output::Submitted`] to the request that it answers.
@@ -75,16 +86,16 @@ pub struct Ticket(pub(crate) u64);
 pub enum Notice {
     /// A boat's signed report has reached shore. It is not verified yet.
     Report(Bytes),
-    /// A new record has come from a neighbour. The job that saves it follows.
-    Received(Verified<Record>),
+    /// These new records are about to be saved: the operator's, with a ticket, or else a neighbour's. Shore can still
+    /// [annotate](crate::Node::annotate) them.
+    Saving(Vec<Verified<Record>>, Option<Ticket>),
     /// The first save of a stage has ended, or it was on the disk at the start. [`Event::HeardStage`] follows.
     StageSaved(Stage),
-    /// The operator handed in these new records. With a ticket, they are synced and its confirmation follows.
-    HandedIn(Vec<Verified<Record>>, Option<Ticket>),
-    /// The ends of two jobs that only shore asks for.
-    NoteSaved(Result<(), JobError>),
+    /// What this note of shore's tells of has taken effect.
+    InForce(Bytes),
+    /// The end of a job that only shore asks for.
     Archived(Result<(), JobError>),
-    /// A save in the second place has ended: ask [`Node::is_synced_in_second`](crate::Node::is_synced_in_second).
+    /// A save in the second place has ended.
     SecondSaved {
         /// Notes that it held, and that were not known at the start.
         found: Vec<Bytes>,
@@ -117,7 +128,7 @@ pub enum Output<E = Event> {
     /// `Ok` means synced. Shore's own records have tickets too, which nobody waits for.
     Submitted {
         ticket: Ticket,
-        result: Result<(), String>,
+        result: Result<(), Unconfirmed>,
     },
     Event(E),
 }

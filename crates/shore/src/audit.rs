@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Alert, Finding, Picks, Sample, Timing};
 
-/// Entries in a volume, unless more came at once. As many are shown.
+/// Entries in a volume, unless more came at once.
 const VOLUME: usize = 500;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,7 +92,7 @@ pub enum Author {
     /// By an order, or by handing this shore a signed record.
     Operator,
     Shore,
-    /// The record came over the radio.
+    /// The record came over the radio. This shore may yet have signed it, and lost both its places since.
     Elsewhere,
     /// A power cut lost the first entry for this record.
     Unknown,
@@ -175,7 +175,8 @@ impl Audit {
             (AuditAction::Heading(heading), _) => self.rollout = heading.rollout.clone(),
             _ => {}
         }
-        self.entries.push_back(entry);
+        // A stage of shore's own may have waited for the disk while later entries did not.
+        self.entries.insert(self.entries.partition_point(|other| other.serial <= entry.serial), entry);
     }
 
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
@@ -207,8 +208,9 @@ impl Audit {
         ordered.chain(self.rollout.as_ref().map(|rollout| rollout.version)).max()
     }
 
+    /// All that is not in a file.
     pub fn shown(&self) -> Vec<Entry> {
-        self.entries.range(self.entries.len().saturating_sub(VOLUME)..).cloned().collect()
+        self.entries.iter().cloned().collect()
     }
 
     /// The heading of a new volume, if the newest is full. `kept` volumes stay besides the two in memory.

@@ -1,14 +1,14 @@
-//! Writes the audit log. An order takes effect, and is confirmed, only once its entry is synced.
+//! Writes the audit log. An entry is saved with its record, and joins the log when what it tells of takes effect.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::seconds;
 use driftnet_release::{BitSet, Content, Record, Verified, Version};
-use driftnet_store::{Job, JobError};
+use driftnet_store::{Job, JobError, Noted};
 
 use crate::{AuditAction, Author, Entry, Event, Shore, audit::Audit};
-use driftnet_node::{Outputs, Ticket, Time};
+use driftnet_node::{Node, Outputs, Ticket, Time, Urgency};
 
 /// How long to wait after the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
@@ -18,8 +18,7 @@ pub(crate) struct AuditWriter {
     pub audit: Audit,
     serial: u64,
     /// One moment, on the node's clock and the wall's.
-    started: (Time, u64),
-    saving: VecDeque<(Entry, Option<Ticket>)>,
+    pub clock: (Time, u64),
     volumes_kept: u32,
     /// The entries that are on their way to a file.
     archiving: Option<Vec<Bytes>>,
@@ -30,15 +29,11 @@ impl AuditWriter {
     pub fn new(now: Time, unix_s: u64, notes: &[Bytes], volumes_kept: u32) -> Self {
         let audit = Audit::from_notes(notes);
         let serial = audit.last().map_or(0, |entry| entry.serial);
-        Self { audit, serial, started: (now, unix_s), volumes_kept, ..Self::default() }
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.saving.is_empty()
+        Self { audit, serial, clock: (now, unix_s), volumes_kept, ..Self::default() }
     }
 
     pub fn unix_s(&self, now: Time) -> u64 {
-        self.started.1 + (now - self.started.0).as_secs()
+        self.clock.1 + (now - self.clock.0).as_secs()
     }
 
     fn next_entry(&mut self, now: Time, version: Version, action: AuditAction) -> Entry {
@@ -47,20 +42,15 @@ impl AuditWriter {
         Entry { serial, unix_s, version, action, who: None, scores: Vec::new() }
     }
 
-    fn write(&mut self, out: &mut Outputs<Event>, entry: Entry, ticket: Option<Ticket>) {
-        out.job(Job::SaveNote(entry.to_note()));
-        self.saving.push_back((entry, ticket));
-    }
-
     /// Begins a new volume, or puts an old one away.
-    pub fn tidy(&mut self, now: Time, out: &mut Outputs<Event>) {
+    pub fn tidy(&mut self, now: Time, node: &mut Node, out: &mut Outputs<Event>) {
         // A heading must sum up all that comes before it.
-        if !self.is_idle() {
+        if node.is_saving() {
             return;
         }
         if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
             let entry = self.next_entry(now, last.version, AuditAction::Heading(heading));
-            self.write(out, entry, None);
+            node.save_order(Noted { record: None, note: Some(entry.to_note()) }, Urgency::Routine, None);
         } else if self.archiving.is_none()
             && now >= self.archive_at
             && let Some(volume) = self.audit.to_archive()
@@ -98,36 +88,46 @@ impl AuditWriter {
         }
     }
 
-    /// What shore did by itself has happened, even if the disk will not say so.
-    pub fn handle_saved(&mut self, out: &mut Outputs<Event>, result: Result<(), JobError>) {
-        let result = result.inspect_err(|error| out.disk_error(error));
-        let (entry, ticket) = self.saving.pop_front().expect("each saved note was written here");
-        if result.is_ok() || ticket.is_none() {
-            out.event(Event::Audit { entry: Box::new(entry.clone()) });
-            self.audit.add(entry);
-        }
-        if let Some(ticket) = ticket {
-            out.answer(ticket, result.map_err(|error| format!("could not save the order: {error}")));
-        }
+    pub fn handle_in_force(&mut self, out: &mut Outputs<Event>, note: &Bytes) {
+        let entry: Entry = postcard::from_bytes(note).expect("it was written here");
+        out.event(Event::Audit { entry: Box::new(entry.clone()) });
+        self.audit.add(entry);
     }
 }
 
 impl Shore {
-    /// Adds an entry to the audit log. With a ticket it is in the caller's name, who is answered once it is synced.
+    /// Adds an entry to the audit log. With a ticket it is an order, in the name of the caller, who is answered.
     pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
+        let urgency = match (ticket, &action) {
+            (None, _) => Urgency::Routine,
+            (Some(_), AuditAction::Paused) => Urgency::Urgent,
+            (Some(_), _) => Urgency::Refusable,
+        };
         let who = ticket.and_then(|ticket| self.callers.get(&ticket).cloned());
         let entry = Entry { who, ..self.writer.next_entry(self.now, version, action) };
-        self.writer.write(&mut self.out, entry, ticket);
+        self.node.save_order(Noted { record: None, note: Some(entry.to_note()) }, urgency, ticket);
     }
 
-    /// The same for a record. The caller waits for this entry only if it `confirms` the request.
-    pub(crate) fn audit_record(
-        &mut self,
-        record: &Record,
-        by: Author,
-        ticket: Option<Ticket>,
-        confirms: bool,
-    ) {
+    /// Saves a record that shore has just signed, with its entry. It spreads once that is done.
+    pub(crate) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
+        let urgency = match (&record.content, by) {
+            (Content::Rollback(_), _) => Urgency::Urgent,
+            (_, Author::Shore) => Urgency::Guarded,
+            _ => Urgency::Refusable,
+        };
+        let note = Some(self.note_of(&record, by, Some(ticket)));
+        self.node.save_order(Noted { record: Some(record), note }, urgency, Some(ticket));
+    }
+
+    /// Has records that were handed in, or heard, saved with their entries.
+    pub(crate) fn annotate(&mut self, records: Vec<Verified<Record>>, ticket: Option<Ticket>) {
+        let by = if ticket.is_some() { Author::Operator } else { Author::Elsewhere };
+        let notes =
+            records.into_iter().map(|record| (record.clone(), self.note_of(&record, by, ticket))).collect();
+        self.node.annotate(ticket, notes);
+    }
+
+    fn note_of(&mut self, record: &Record, by: Author, ticket: Option<Ticket>) -> Bytes {
         let action = match &record.content {
             Content::Release(_) => AuditAction::Published { by },
             Content::Stage(stage) if stage.retry > 0 => {
@@ -143,11 +143,11 @@ impl Shore {
         if let AuditAction::RolledBack { .. } = entry.action {
             entry.scores = self.scores.of(version);
         }
-        self.writer.write(&mut self.out, entry, ticket.filter(|_| confirms));
+        entry.to_note()
     }
 
-    /// A power cut may have come between saving a rollback and saving its entry. While a version's publication is
-    /// not archived, neither is the entry for its rollback, if it has one.
+    /// A rollback has no entry if an older program was cut short between the two, or the second place kept only one. While a
+    /// version's publication is not archived, neither is the entry for its rollback, if it has one.
     pub(crate) fn audit_lost_rollbacks(&mut self) {
         let is_lost = |record: &&Verified<Record>| {
             let Content::Rollback(rollback) = &record.content else { return false };
@@ -156,6 +156,9 @@ impl Shore {
                 && !actions().any(|action| matches!(action, AuditAction::RolledBack { .. }))
         };
         let lost: Vec<_> = self.node.ledger().records().filter(is_lost).cloned().collect();
-        lost.iter().for_each(|record| self.audit_record(record, Author::Unknown, None, false));
+        for record in lost {
+            let note = Some(self.note_of(&record, Author::Unknown, None));
+            self.node.save_order(Noted { record: None, note }, Urgency::Routine, None);
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! Shore with nobody awake: it judges the newest staged version, widens its stages, and rolls it back.
 //!
-//! - It signs one record at a time, and only when all that it did before is synced. A record spreads only once
-//!   it is synced, so no crash can leave two stages at sea that are not nested.
-//! - Only a rollback is not held up by a disk that hangs. Shore then goes on judging, and does nothing else.
+//! - It signs one stage at a time, and only when all that it did before has taken effect. One of its own spreads only
+//!   once it is synced in some place, so no crash can leave two of them at sea that are not nested.
+//! - A disk that hangs holds up neither judging nor a rollback.
 //! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
 //!   records with a boat.
 //! - Only a healthy version goes on to the plan's next stage. One in doubt gets a few more boats.
@@ -27,7 +27,7 @@ const LISTEN: Duration = seconds(2);
 const DOUBT_LIMIT: Duration = seconds(120);
 /// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
-/// How long a rollback waits for the disk. One that left unsaved would, after a crash, be audited as signed elsewhere.
+/// How long judging, and so a recall, waits for the disk.
 const DISK_PATIENCE: Duration = seconds(2);
 
 impl Shore {
@@ -35,12 +35,14 @@ impl Shore {
         let now = self.now;
         let listened = self.met.lasted(has_neighbours, now);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
-        self.writer.tidy(now, &mut self.out);
-        let is_saving = !self.writer.is_idle() || self.node.is_saving();
+        self.writer.tidy(now, &mut self.node, &mut self.out);
+        let is_saving = self.node.is_saving();
         if self.saving.lasted(is_saving, now) >= DISK_PATIENCE {
-            self.watch_if_due();
+            if self.watch_if_due() {
+                self.log_alerts();
+            }
             self.recall_if_sick();
-            self.node.spread_unsaved();
+            self.refuse_overdue_orders();
         }
         if is_saving {
             return;
@@ -163,20 +165,17 @@ impl Shore {
         if !self.recovered {
             return Err(Refusal::NotRecovered);
         }
-        let unsure = self.signed.as_ref().map(|(stage, _)| stage);
-        let record = self.credentials.stage(self.node.ledger(), staging, unsure, &self.reports, self.now)?;
+        let record = self.credentials.stage(self.node.ledger(), staging, &self.reports, self.now)?;
         let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
         self.signed = Some((stage.clone(), self.now));
-        self.audit_record(&record, by, Some(ticket), false);
-        self.out.job(self.node.submit_signed(ticket, record));
+        self.issue(record, by, ticket);
         Ok(())
     }
 
     pub(crate) fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {
         let ledger = self.node.ledger();
         let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
-        self.out.job(self.node.submit_signed(ticket, record.clone()));
-        self.audit_record(&record, by, Some(ticket), false);
+        self.issue(record, by, ticket);
         Ok(())
     }
 }

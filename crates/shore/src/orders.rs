@@ -92,6 +92,14 @@ impl Shore {
         ticket
     }
 
+    /// A stage that waited for a hung disk must not be signed after its command has given up.
+    pub(crate) fn refuse_overdue_orders(&mut self) {
+        let overdue = self.orders.partition_point(|order| self.now >= order.until);
+        for Queued { ticket, .. } in self.orders.drain(..overdue) {
+            self.out.answer(ticket, Err(Refusal::DiskHangs.to_string()));
+        }
+    }
+
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(version)) {
             return Err(Refusal::StandingBy);

@@ -55,6 +55,10 @@ pub enum Refusal {
          check its radio, and try again"
     )]
     NotRecovered,
+    #[error(
+        "shore's disk has not saved what came before, so nothing was signed; see to the disk, and try again"
+    )]
+    DiskHangs,
     #[error("another shore leads, and this one stands by; give the order there, or stop that shore first")]
     StandingBy,
     #[error("only shore can do that; name its config with --config")]

@@ -31,8 +31,7 @@ impl Shore {
         let retry = earlier.max().unwrap_or(0).saturating_add(1);
         let stage = Stage { epoch, boats: Some(boats), retry, ..widest.clone() };
         let record = stage.sign(self.credentials.key(ledger)?, ledger.trust())?;
-        self.audit_record(&record, Author::Operator, Some(ticket), false);
-        self.out.job(self.node.submit_signed(ticket, record));
+        self.issue(record, Author::Operator, ticket);
         Ok(())
     }
 }

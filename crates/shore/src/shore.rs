@@ -7,7 +7,7 @@ use driftnet_release::{Report, Stage, Version};
 use driftnet_store::Contents;
 
 use crate::{
-    Alert, Author, Credentials, Event, ReportTable, audit_writer::AuditWriter, delivery::Tracker,
+    Alert, Credentials, Event, ReportTable, audit_writer::AuditWriter, delivery::Tracker,
     missing_lists::MissingLists, orders::Queued, scores::Scores, second_shore::SecondShore, trial::Trial,
     verdict::Since,
 };
@@ -35,7 +35,7 @@ pub struct Shore {
     /// Since when something has always been on its way to the disk.
     pub(crate) saving: Since,
     pub(crate) orders: VecDeque<Queued>,
-    /// The last stage signed. If its save failed, part of it may yet be found on the disk.
+    /// The last stage signed, and when. The disk may have refused it.
     pub(crate) signed: Option<(Stage, Time)>,
     pub(crate) look_at: Time,
     /// The version on trial while no station is known to have it, and since when.
@@ -84,27 +84,18 @@ impl Shore {
         if let Output::Submitted { ticket, .. } = &output {
             self.callers.remove(ticket);
         }
-        if let Output::Event(Event::Audit { entry }) = &output {
-            self.node.keep_note(entry.to_note());
-        }
         Some(output)
     }
 
     /// Queues the node's outputs, and acts on each notice in its place among them.
     pub(crate) fn listen(&mut self) {
         self.now = self.node.now();
-        let mut withheld = None;
         loop {
             while let Some(notice) = self.node.poll_notice() {
-                // Records that were handed in are confirmed only once their entries in the audit log are saved too.
-                if let Notice::HandedIn(_, ticket) = notice {
-                    withheld = ticket;
-                }
                 self.handle_notice(notice);
             }
             match self.node.poll_output() {
                 None => return,
-                Some(Output::Submitted { ticket, .. }) if withheld == Some(ticket) => {}
                 Some(output) => self.out.push(output.map_event(Event::Node)),
             }
         }
@@ -121,18 +112,13 @@ impl Shore {
                     ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
                 self.reports.enter(self.now, report, staged);
             }
-            Notice::Received(record) => self.audit_record(&record, Author::Elsewhere, None, false),
-            Notice::HandedIn(records, ticket) => {
-                for (count, record) in (1..).zip(&records) {
-                    self.audit_record(record, Author::Operator, ticket, count == records.len());
-                }
-            }
+            Notice::Saving(records, ticket) => self.annotate(records, ticket),
             Notice::StageSaved(stage) => {
                 let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
                 let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
                 self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
             }
-            Notice::NoteSaved(result) => self.writer.handle_saved(&mut self.out, result),
+            Notice::InForce(note) => self.writer.handle_in_force(&mut self.out, &note),
             Notice::Archived(result) => {
                 let archived = self.writer.handle_archived(self.now, &mut self.out, result);
                 self.node.drop_notes(archived);

@@ -29,13 +29,11 @@ impl Credentials {
         self.keys.iter().find(|key| key.public() == wanted).ok_or(Refusal::RetiredKey(wanted.fingerprint()))
     }
 
-    /// Includes every boat of the version's earlier stages. `unsure` is a stage whose save may have failed half way, so
-    /// that it could yet turn up: its boats are included too.
+    /// Includes every boat of the version's earlier stages.
     pub(crate) fn stage(
         &self,
         ledger: &Ledger,
         &Staging { version, percent, watch, ref picks }: &Staging,
-        unsure: Option<&Stage>,
         reports: &ReportTable,
         now: Time,
     ) -> Result<Verified<Record>, Refusal> {
@@ -44,8 +42,7 @@ impl Credentials {
         if percent < ledger.staged_percent(release) {
             return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
         }
-        let earlier =
-            ledger.stages(release).iter().chain(unsure.filter(|stage| stage.release == release.id()));
+        let earlier = ledger.stages(release).iter();
         let earlier = earlier.flat_map(|stage| &stage.boats).flat_map(|boats| boats.iter()).collect();
         let secret = self.key(ledger)?.lottery(&release.id().0.0);
         let draw = Draw { secret, roster: &self.roster(ledger), reports, now };

@@ -29,6 +29,13 @@ impl Station {
         }
     }
 
+    /// Call whenever the wall clock may have been set.
+    pub fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
+        if let Self::Shore(shore) = self {
+            shore.writer.clock = (now, unix_s);
+        }
+    }
+
     /// As [`Node::submit`]. Shore's audit log will say who handed it in.
     pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: String) -> Ticket {
         let ticket = self.submit(now, bundle);

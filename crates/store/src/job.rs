@@ -14,12 +14,29 @@ pub struct ChunkRef {
     pub number: u16,
 }
 
+/// A record, a note of shore's audit log, or a record with the note that tells of it. It is saved whole or not at all.
+#[derive(Clone, Debug)]
+pub struct Noted {
+    pub record: Option<Verified<Record>>,
+    pub note: Option<Bytes>,
+}
+
+impl From<Verified<Record>> for Noted {
+    fn from(record: Verified<Record>) -> Self {
+        Self { record: Some(record), note: None }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Job {
     /// Needs no new space, within a generous reserve.
     SaveRecords(Vec<Verified<Record>>),
-    /// Keeps some bytes beside the records. Shore's audit log is made of these.
-    SaveNote(Bytes),
+    /// The same for records and notes. If it fails with [`Fate::TakenBack`], the `refusable` ones will never be found.
+    /// Whatever else a save could not write, the next one does.
+    SaveOrders {
+        sure: Vec<Noted>,
+        refusable: Vec<Noted>,
+    },
     /// Moves notes from there into a file of their own.
     Archive(Volume),
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
@@ -99,7 +116,7 @@ impl Job {
     pub fn lane(&self) -> Lane {
         match self {
             Self::SaveRecords(_)
-            | Self::SaveNote(_)
+            | Self::SaveOrders { .. }
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
@@ -127,7 +144,7 @@ impl Job {
 #[derive(Debug)]
 pub enum Done {
     SaveRecords(Vec<Verified<Record>>, Result<(), JobError>),
-    SaveNote(Result<(), JobError>),
+    SaveOrders(Result<(), JobError>),
     Archive(Result<(), JobError>),
     SaveDelta(Release, Result<(), JobError>),
     Assemble(ChunkRef, Result<(), JobError>),
@@ -166,9 +183,23 @@ pub enum JobError {
     /// Something could not be read, though the rest of the disk could. That may pass, or it may be a bad sector.
     #[error("{error}")]
     Unreadable { error: std::io::Error, if_lasting: Box<JobError> },
+    /// A save did not reach both copies of the log.
+    #[error("{1}")]
+    Unsaved(Fate, std::io::Error),
     /// The disk or the computer failed, which says nothing against the bytes.
     #[error(transparent)]
     Disk(#[from] std::io::Error),
+}
+
+/// What has become of the entries of a save that failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// They are synced there.
+    InOneCopy,
+    /// They are synced in neither, but a start may find them.
+    Unsure,
+    /// The same, except that those which could be refused are nowhere, and stay so.
+    TakenBack,
 }
 
 impl From<BadChunk> for JobError {

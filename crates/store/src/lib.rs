@@ -31,7 +31,7 @@ pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use files::ModelFiles;
 pub use forget::Past;
-pub use job::{ChunkRef, Done, Job, JobError, Lacks, Lane, Repairs, Scrub};
+pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
 pub use paths::{AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, version_folder};
 pub use second::{Kept, Remembered, SECOND_CHARTER, SECOND_RECORDS, SecondChange};
 pub use store::{Store, StoreError};

@@ -6,6 +6,7 @@
 //! - Each entry has its own checksum and starts a sector, so corruption costs only the entries that it hits.
 //! - Each copy is sent whatever it lacks, whether from corruption or a failed write, and nothing twice.
 //! - A copy is read from the disk itself. After a failed write, the page cache holds bytes that the disk never will.
+//! - An entry is taken back only if no copy can hold it. Otherwise every later append writes it too.
 //! - Entries are dropped only by renaming a whole new copy into place, one copy after the other. If that is cut
 //!   short, the other copy brings them back.
 //! - Zeros are written ahead of the last entry, so an append needs no new space.
@@ -16,7 +17,7 @@ use bytes::Bytes;
 use driftnet_release::Hash;
 
 use crate::{
-    Disk, Entry,
+    Disk, Entry, Fate,
     durable::{Drafts, file_len, or_later, parent},
     paths::RECORDS,
     watched::is_shortage,
@@ -57,6 +58,8 @@ struct LogFile {
     unread: bool,
     /// How many scrubs in a row could not read all of it.
     bad_scrubs: u32,
+    /// The last write succeeded, and its sync did not.
+    unsynced: bool,
     /// A new copy has taken the name, and the folder is not yet synced.
     renamed: bool,
 }
@@ -97,6 +100,26 @@ impl Log {
         first.and(second)
     }
 
+    /// As [`append`](Self::append), and says what has become of the entries if that fails.
+    pub fn offer(&mut self, sure: &[Bytes], refusable: &[Bytes]) -> Result<(), (Fate, io::Error)> {
+        let is_new = |entry: &&Bytes| !self.entries.contains(*entry) && !sure.contains(entry);
+        let new: BTreeSet<_> = refusable.iter().filter(is_new).cloned().collect();
+        self.copies.iter_mut().for_each(|copy| copy.unsynced = false);
+        let errors = match self.append_to_each(&[sure, refusable].concat()) {
+            [Ok(()), Ok(())] => return Ok(()),
+            [Ok(()), Err(error)] | [Err(error), Ok(())] => return Err((Fate::InOneCopy, error)),
+            [Err(first), Err(second)] => [first, second],
+        };
+        let may_hold = |(copy, error): (&LogFile, _)| copy.may_hold(&*self.disk, &new, error);
+        let is_unsure = refusable.is_empty() || self.copies.iter().zip(&errors).any(may_hold);
+        if !is_unsure {
+            self.entries.retain(|entry| !new.contains(entry));
+            self.copies.iter_mut().for_each(|copy| copy.lacks.retain(|entry| !new.contains(entry)));
+        }
+        let [error, _] = errors;
+        Err((if is_unsure { Fate::Unsure } else { Fate::TakenBack }, error))
+    }
+
     /// Each copy is tried even if the other fails.
     pub fn append_to_each(&mut self, entries: &[Bytes]) -> [io::Result<()>; 2] {
         let new: Vec<_> = entries.iter().filter(|&entry| self.entries.insert(entry.clone())).collect();
@@ -108,9 +131,9 @@ impl Log {
         })
     }
 
-    /// Drops the other entries. A copy that cannot be rewritten now sheds them the next time.
-    pub fn retain(&mut self, drafts: &Drafts, keep: impl FnMut(&Bytes) -> bool) -> io::Result<()> {
-        self.entries.retain(keep);
+    /// Keeps of each entry what `keep` returns. A copy that cannot be rewritten now sheds them the next time.
+    pub fn retain(&mut self, drafts: &Drafts, keep: impl Fn(&Bytes) -> Bytes) -> io::Result<()> {
+        self.entries = self.entries.iter().map(keep).filter(|entry| !entry.is_empty()).collect();
         let [first, second] =
             self.copies.each_mut().map(|copy| copy.rewrite(&*self.disk, drafts, &self.entries));
         first.and(second)
@@ -172,7 +195,19 @@ impl LogFile {
             }
         };
         let end = end.next_multiple_of(SECTOR as u64);
-        (Self { path, len, end, lacks: Vec::new(), unread, bad_scrubs: 0, renamed: false }, entries)
+        (
+            Self {
+                path,
+                len,
+                end,
+                lacks: Vec::new(),
+                unread,
+                bad_scrubs: 0,
+                unsynced: false,
+                renamed: false,
+            },
+            entries,
+        )
     }
 
     /// The file may have been cut short or removed.
@@ -185,6 +220,19 @@ impl LogFile {
         self.end = self.end.min(self.len.unwrap_or(0).next_multiple_of(SECTOR as u64));
         let Some(len) = self.len else { return Ok(Reading::default()) };
         read_copy(disk, self.path, if self.unread { len } else { self.end.min(len) })
+    }
+
+    /// Whether the append that has just failed may have left one of these in the file. A write can fail half way.
+    fn may_hold(&self, disk: &dyn Disk, entries: &BTreeSet<Bytes>, error: &io::Error) -> bool {
+        use io::ErrorKind::*;
+        let look = || -> io::Result<bool> {
+            let len = file_len(disk, self.path)?.unwrap_or(0);
+            let found =
+                if len > self.end { scan(&disk.read(self.path, self.end..len)?).0 } else { Vec::new() };
+            Ok(found.iter().any(|entry| entries.contains(entry)))
+        };
+        let never_opened = matches!(error.kind(), PermissionDenied | ResourceBusy);
+        self.unsynced || !never_opened && look().unwrap_or(true)
     }
 
     /// There may be a file, and nothing is known of it.
@@ -212,8 +260,10 @@ impl LogFile {
         }
         let framed: Bytes = self.lacks.iter().flat_map(|entry| frame(entry)).collect();
         disk.write(self.path, self.end, &framed)?;
+        self.unsynced = true;
         disk.sync(self.path)?;
         self.end += framed.len() as u64;
+        self.unsynced = false;
         self.lacks.clear();
         Ok(())
     }
@@ -230,7 +280,7 @@ impl LogFile {
             disk.rename(draft, self.path)
         })?;
         let len = Some(end + 2 * RESERVE);
-        *self = Self { len, end, lacks: Vec::new(), bad_scrubs: 0, renamed: true, ..*self };
+        *self = Self { len, end, lacks: Vec::new(), bad_scrubs: 0, unsynced: false, renamed: true, ..*self };
         self.catch_up(disk)
     }
 

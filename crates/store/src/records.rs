@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use bytes::Bytes;
@@ -11,12 +11,14 @@ use driftnet_release::{Record, Release, ReleaseId, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checkpoint, Disk, Kept, Mark,
+    Checkpoint, Disk, JobError, Kept, Mark, Noted,
     durable::{Drafts, or_later},
     log::Log,
 };
 
 /// New kinds go at the end. An entry that this program does not know is kept, and otherwise ignored.
+///
+/// A `Record` may be followed by its `Note`, in the same entry of the log. A program that expects none still finds the record.
 #[derive(Serialize, Deserialize)]
 enum Entry {
     Record(Bytes),
@@ -45,6 +47,17 @@ pub(crate) struct Records {
     log: Log,
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
     offered: Offered,
+    pub fallbacks: Fallbacks,
+}
+
+/// The releases that are marked `Loaded`. A revert asks here, since the log is locked for as long as a save takes.
+#[derive(Clone, Default)]
+pub(crate) struct Fallbacks(Arc<Mutex<BTreeSet<ReleaseId>>>);
+
+impl Fallbacks {
+    pub fn contains(&self, release: ReleaseId) -> bool {
+        self.0.lock().expect("no job panics").contains(&release)
+    }
 }
 
 /// What the log held when it was opened, besides marks.
@@ -64,7 +77,7 @@ impl Records {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
         let (mut checkpoints, mut offered) = (BTreeMap::new(), Offered::default());
-        for entry in entries.iter().filter_map(|entry| postcard::from_bytes(entry).ok()) {
+        for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
                 Entry::Note(note) => notes.push(note),
@@ -81,6 +94,8 @@ impl Records {
                 }
             }
         }
+        notes.sort();
+        notes.dedup();
         let (only_there, lost_notes) = lacking(remembered, &signed, &notes);
         signed.extend(only_there.iter().cloned());
         let mut unlisted: BTreeSet<_> = signed.iter().cloned().collect();
@@ -89,7 +104,8 @@ impl Records {
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
-        let mut log = Self { log, marks, offered };
+        let mut log = Self { log, marks, offered, fallbacks: Fallbacks::default() };
+        log.list_fallbacks();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
         }
@@ -97,12 +113,13 @@ impl Records {
         Ok((log, Found { records, withdrawn, notes, checkpoints, from_second }))
     }
 
-    pub fn save(&mut self, records: &[Verified<Record>]) -> io::Result<()> {
-        self.append(records.iter().map(|record| Entry::Record(record.bytes.clone())))
-    }
-
-    pub fn save_note(&mut self, note: Bytes) -> io::Result<()> {
-        self.append([Entry::Note(note)].into_iter())
+    pub fn save(&mut self, sure: &[Noted], refusable: &[Noted]) -> Result<(), JobError> {
+        let join = |Noted { record, note }: &Noted| -> Bytes {
+            let record = record.iter().map(|record| Entry::Record(record.bytes.clone()));
+            record.chain(note.clone().map(Entry::Note)).flat_map(encode).collect()
+        };
+        let [sure, refusable] = [sure, refusable].map(|entries| entries.iter().map(join).collect::<Vec<_>>());
+        self.log.offer(&sure, &refusable).map_err(|(fate, error)| JobError::Unsaved(fate, error))
     }
 
     pub fn save_checkpoint(&mut self, release: ReleaseId, checkpoint: Checkpoint) -> io::Result<()> {
@@ -111,7 +128,7 @@ impl Records {
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = notes.iter().collect();
-        self.log.retain(drafts, |entry| match postcard::from_bytes(entry) {
+        retain(&mut self.log, drafts, |entry| match entry {
             Ok(Entry::Note(note)) => !spent.contains(&note),
             _ => true,
         })
@@ -122,7 +139,7 @@ impl Records {
         let spent: BTreeSet<_> = records.iter().map(|record| &record.bytes).collect();
         let gone: BTreeSet<_> =
             records.iter().filter_map(|record| Some(record.content.release()?.id())).collect();
-        self.log.retain(drafts, |entry| match postcard::from_bytes(entry) {
+        retain(&mut self.log, drafts, |entry| match entry {
             Ok(Entry::Record(bytes)) => !spent.contains(&bytes),
             Ok(Entry::Mark { serial, release, .. }) => {
                 !gone.contains(&release)
@@ -134,6 +151,7 @@ impl Records {
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
         self.marks.retain(|release, _| !gone.contains(release));
+        self.list_fallbacks();
         Ok(())
     }
 
@@ -154,14 +172,9 @@ impl Records {
         self.has_loaded(release) || self.offered.releases.contains(&release)
     }
 
-    /// Call before `current` points at it. A fallback needs no write.
-    pub fn offer(&mut self, release: ReleaseId) -> io::Result<()> {
-        if self.has_loaded(release) { Ok(()) } else { self.add_offered(release) }
-    }
-
     pub fn save_mark(&mut self, release: ReleaseId, mark: Mark) -> io::Result<()> {
         if !mark.has_loaded() && self.has_loaded(release) {
-            self.add_offered(release)?;
+            self.offer(release)?;
         }
         self.set_mark(release, Some(mark))?;
         // Once the detector has loaded one version, it has no other.
@@ -174,8 +187,10 @@ impl Records {
         unmarked.and(self.keep_offered(|&other| other != release))
     }
 
+    /// Call before `current` points at a version that is no fallback.
+    ///
     /// One copy is enough, since a start reads both. Otherwise one bad file would keep a boat on its version for good.
-    fn add_offered(&mut self, release: ReleaseId) -> io::Result<()> {
+    pub fn offer(&mut self, release: ReleaseId) -> io::Result<()> {
         // It is written even if it is not new, since the last write may have failed.
         self.offered.serial += u64::from(self.offered.releases.insert(release));
         let [first, second] = self.log.append_to_each(&[encode(Entry::Offered(self.offered.clone()))]);
@@ -199,7 +214,13 @@ impl Records {
             None => 0,
         };
         self.marks.insert(release, (serial, mark));
+        self.list_fallbacks();
         self.append([Entry::Mark { serial, release, mark }].into_iter())
+    }
+
+    fn list_fallbacks(&self) {
+        let loaded = self.marks.iter().filter(|(_, (_, mark))| *mark == Some(Mark::Loaded));
+        *self.fallbacks.0.lock().expect("no job panics") = loaded.map(|(&release, _)| release).collect();
     }
 
     fn append(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
@@ -219,6 +240,24 @@ fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeS
     records.iter().for_each(|bytes| _ = other_records.remove(bytes));
     notes.iter().for_each(|note| _ = other_notes.remove(note));
     (other_records, other_notes)
+}
+
+/// A record and its note, or else the whole.
+fn parts(entry: &Bytes) -> Vec<Bytes> {
+    match postcard::take_from_bytes(entry) {
+        Ok((Entry::Record(_), note)) if !note.is_empty() => {
+            vec![entry.slice(..entry.len() - note.len()), entry.slice_ref(note)]
+        }
+        _ => vec![entry.clone()],
+    }
+}
+
+/// A record can outlast its note, and a note its record.
+fn retain(log: &mut Log, drafts: &Drafts, keep: impl Fn(postcard::Result<Entry>) -> bool) -> io::Result<()> {
+    log.retain(drafts, |entry| {
+        let kept: Vec<_> = parts(entry).into_iter().filter(|part| keep(postcard::from_bytes(part))).collect();
+        kept.concat().into()
+    })
 }
 
 fn encode(entry: Entry) -> Bytes {

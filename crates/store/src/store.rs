@@ -14,7 +14,7 @@ use crate::{
     chunks::numbers,
     durable::{Drafts, file_len, or_later, tidy},
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
-    records::{Found, Records},
+    records::{Fallbacks, Found, Records},
     second::Second,
     watched::Watched,
 };
@@ -41,6 +41,7 @@ pub struct Store {
     pub(crate) charter: Bytes,
     pub(crate) drafts: Arc<Drafts>,
     records: Arc<Mutex<Records>>,
+    pub(crate) fallbacks: Fallbacks,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
     built: Arc<Mutex<Vec<Release>>>,
     second: Option<Arc<Second>>,
@@ -99,9 +100,10 @@ impl Store {
             contents.detector_may_have.extend(log.is_offered(release.id()).then(|| release.clone()));
             contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
         }
+        let fallbacks = log.fallbacks.clone();
         let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
         let second = second.map(|disk| Arc::new(Second::new(disk)));
-        Ok((Self { disk, math, factory, charter, drafts, records, built, second }, contents))
+        Ok((Self { disk, math, factory, charter, drafts, records, fallbacks, built, second }, contents))
     }
 
     /// The charter in a data folder. It changes nothing there.
@@ -143,6 +145,7 @@ impl Store {
             charter: self.charter.clone(),
             drafts: self.drafts.clone(),
             records: self.records.clone(),
+            fallbacks: self.fallbacks.clone(),
             built: self.built.clone(),
             second: self.second.clone(),
         }
@@ -151,10 +154,10 @@ impl Store {
     fn carry_out(&self, job: Job) -> Done {
         match job {
             Job::SaveRecords(records) => {
-                let result = self.records().save(&records);
-                Done::SaveRecords(records, result.map_err(Into::into))
+                let entries: Vec<_> = records.iter().cloned().map(Into::into).collect();
+                Done::SaveRecords(records, self.records().save(&entries, &[]))
             }
-            Job::SaveNote(note) => Done::SaveNote(self.records().save_note(note).map_err(Into::into)),
+            Job::SaveOrders { sure, refusable } => Done::SaveOrders(self.records().save(&sure, &refusable)),
             Job::Archive(volume) => Done::Archive(self.archive(&volume).map_err(Into::into)),
             Job::SaveDelta(release, chunks) => {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))

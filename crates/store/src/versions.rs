@@ -102,7 +102,7 @@ impl Store {
     pub(crate) fn swap(&self, release: &Release) -> Result<(), JobError> {
         let (disk, current, folder) = (&*self.disk, Path::new(CURRENT), version_folder(release));
         disk.kind(&folder).map_err(damage_if_absent)?;
-        if *release != self.factory {
+        if *release != self.factory && !self.fallbacks.contains(release.id()) {
             self.records().offer(release.id())?;
         }
         // A boat that starts on a disk which cannot be written must still be able to load what `current` has.

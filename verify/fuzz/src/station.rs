@@ -110,7 +110,7 @@ impl Station {
         while let Some(output) = self.node.poll_output() {
             let done = match output {
                 Output::Job(Job::SaveRecords(records)) => Done::SaveRecords(records, Ok(())),
-                Output::Job(Job::SaveNote(_)) => Done::SaveNote(Ok(())),
+                Output::Job(Job::SaveOrders { .. }) => Done::SaveOrders(Ok(())),
                 Output::Job(Job::Assemble(chunk, symbols)) => {
                     let sound = symbols.iter().all(|symbol| symbol.bytes[0] == 0);
                     Done::Assemble(chunk, sound.then_some(()).ok_or(JobError::Damaged))

@@ -204,6 +204,10 @@ pub struct Destination {
 }
 
 impl Destination {
+    pub fn is_station(&self) -> bool {
+        self.out.is_none()
+    }
+
     pub fn deliver(&self, bundle: &[u8], station: &Client) -> Result<()> {
         let Some(path) = &self.out else {
             return station.submit(bar("Saving", bundle.len() as u64).wrap_read(bundle));

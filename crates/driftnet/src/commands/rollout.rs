@@ -9,7 +9,7 @@ use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size
 use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
-use super::{Format, StationArgs, wait::wait};
+use super::{Format, StationArgs, stage::warn_unless_shared, wait::wait};
 use crate::{control::Client, warn};
 
 #[derive(Args)]
@@ -91,7 +91,11 @@ impl Rollout {
             shore.reach()?;
             return wait(&shore, version, timeout, format);
         }
+        let aborts = matches!(self.action, Some(Action::Abort));
         let (fleet, text) = self.order(&shore, version)?;
+        if aborts {
+            warn_unless_shared(&shore);
+        }
         if waits {
             return wait(&shore, version, timeout, format);
         }

@@ -1,6 +1,11 @@
 //! Deciding who runs a release: stages and rollbacks.
 
-use std::{fmt, path::PathBuf};
+use std::{
+    fmt,
+    path::PathBuf,
+    thread,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -13,11 +18,15 @@ use super::{
     Format, StationArgs,
     carry::Destination,
     rollout::{Rules, percent, warn_of_weak_evidence},
+    terminal::warn,
 };
 use crate::{BundleWriter, control::Client, identity};
 
 /// Enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
+/// A neighbour says within a second that it has a rollback. If that is lost, its next hello comes within five.
+const SHARING_TIME: Duration = Duration::from_secs(6);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct Stage {
@@ -90,6 +99,9 @@ impl Rollback {
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
         self.destination.deliver(&bundle.finish()?, &station)?;
+        if self.destination.is_station() {
+            warn_unless_shared(&station);
+        }
         format.tell(
             json!({ "rolled_back": self.version }),
             format_args!(
@@ -97,5 +109,19 @@ impl Rollback {
                 self.version
             ),
         )
+    }
+}
+
+/// A rollback that only this computer has would be lost with it.
+pub fn warn_unless_shared(station: &Client) {
+    let (start, station) = (Instant::now(), station.with_patience(SHARING_TIME));
+    while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0) {
+        if start.elapsed() >= SHARING_TIME {
+            return warn(
+                "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
+                 sending it. If this computer is lost first, give the rollback again.",
+            );
+        }
+        thread::sleep(LOOK_EVERY);
     }
 }

@@ -25,7 +25,7 @@ mod udp;
 mod watchdog;
 mod workers;
 
-use std::{mem, panic, path::Path, process, thread, time::UNIX_EPOCH};
+use std::{mem, panic, path::Path, process, thread};
 
 use anyhow::{Context, Result};
 use driftnet_node::{Retention, Settings};
@@ -110,7 +110,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     last_config::keep(config, contents.trust.bytes().to_vec())?;
 
     let clock = Clock::start();
-    let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     node.hold(clock.now(), lease::remaining(&config.data))
         .expect("nothing moves forward before the node is awake");

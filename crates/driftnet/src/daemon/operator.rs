@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_node::{Ledger, Ticket, Time};
+use driftnet_node::{Ledger, Ticket, Time, Unconfirmed};
 use driftnet_release::{BoatId, Record, Verified};
 use driftnet_shore::Station;
 
@@ -42,9 +42,9 @@ impl Operator {
         self.waiting.insert(ticket, (caller, confirmation));
     }
 
-    pub fn confirm(&mut self, ticket: Ticket, result: Result<(), String>, node: &Station, now: Time) {
+    pub fn confirm(&mut self, ticket: Ticket, result: Result<(), Unconfirmed>, node: &Station, now: Time) {
         if let Some((caller, confirmation)) = self.waiting.remove(&ticket) {
-            caller.reply(result.map_or_else(Reply::Refused, |()| confirmation(node, now)));
+            caller.reply(result.map_or_else(Reply::from, |()| confirmation(node, now)));
         }
     }
 }

@@ -41,6 +41,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Accepting fails when descriptors run out, which takes time to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
+const PARTLY_DONE: &str =
+    "the records at the start of the file have taken effect, and the rest of it is refused";
+
 /// A request that the protocol loop can believe.
 pub enum VerifiedRequest {
     Status,
@@ -135,14 +138,23 @@ impl Server {
         }
     }
 
-    /// Each part of the bundle is synced before the next is read.
+    /// Each part of the bundle has taken effect before the next is read.
     fn submit(&self, stream: &UnixStream, who: &Who) -> Result<Reply> {
         let trust = control::ledger_from(self.ask(stream, VerifiedRequest::Amendments)?)?.trust().clone();
         let mut bundle = BundleReader::new(stream, Some(trust))?;
+        let (mut reply, mut has_begun) = (Reply::Done, false);
         while let Some(part) = bundle.next_part()? {
-            self.ask(stream, VerifiedRequest::Submit(part, who.clone()))?;
+            let is_records = part.chunks.is_empty();
+            match self.ask(stream, VerifiedRequest::Submit(part, who.clone())) {
+                Ok(unsynced @ Reply::Unsynced(_)) => reply = unsynced,
+                Ok(_) => {}
+                Err(error) if !has_begun => return Err(error),
+                Err(error) if matches!(reply, Reply::Done) => return Err(error.context(PARTLY_DONE)),
+                Err(error) => return Ok(Reply::Unsynced(format!("{PARTLY_DONE}: {error:#}"))),
+            }
+            has_begun |= is_records;
         }
-        Ok(Reply::Done)
+        Ok(reply)
     }
 
     fn hold(&self, stream: &UnixStream, length: Duration) -> Result<Reply> {
@@ -151,9 +163,7 @@ impl Server {
         self.ask(stream, VerifiedRequest::Hold(length))?;
         let saved = leases.save(length);
         drop(leases);
-        let saved = wait(stream, &saved)?.map_err(|error| anyhow!(error));
-        saved.context("it is in force, but a restart of the daemon would undo it")?;
-        Ok(Reply::Done)
+        Ok(wait(stream, &saved)?.map_or_else(|error| Reply::Unsynced(error.to_string()), |()| Reply::Done))
     }
 
     fn ask(&self, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {

@@ -4,7 +4,7 @@
 
 use std::{
     net::SocketAddr,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::Result;
@@ -52,6 +52,7 @@ impl Station {
             watchdog.feed();
             let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
             let ready = inbox.sleep(self.udp.socket(), timeout)?;
+            self.node.set_wall_clock(self.clock.now(), unix_s());
             if ready.datagram {
                 self.receive_waiting();
             }
@@ -165,6 +166,10 @@ fn needs_operator(event: &shore::Event) -> bool {
         ),
         event => matches!(event, shore::Event::CannotSign { .. }),
     }
+}
+
+pub fn unix_s() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// Monotonic: setting the wall clock changes nothing but the log's timestamps.

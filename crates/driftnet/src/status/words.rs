@@ -15,7 +15,7 @@ pub fn action(action: &AuditAction) -> String {
     let author = |by: &Author| match by {
         Author::Operator => "the operator",
         Author::Shore => "shore",
-        Author::Elsewhere => "another station",
+        Author::Elsewhere => "a station that shore cannot name (a boat passed it on)",
         Author::Unknown => "shore or the operator, just before a restart",
     };
     match action {

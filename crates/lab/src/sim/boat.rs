@@ -9,7 +9,9 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::{BundlePart, Frame, Ledger, Output, Retention, Settings, Time, wire::Unsealed};
+use driftnet_node::{
+    BundlePart, Frame, Ledger, Output, Retention, Settings, Time, Unconfirmed, wire::Unsealed,
+};
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
@@ -407,6 +409,10 @@ impl Boat {
                 Output::Submitted { ticket, result } => {
                     if daemon.errand.take_if(|errand| *errand == ticket).is_some() {
                         let version = self.errands.pop_front().and_then(|errand| errand.publishes());
+                        let result = result.or_else(|unconfirmed| match unconfirmed {
+                            Unconfirmed::Refused(reason) => Err(reason),
+                            Unconfirmed::Unsynced(_) => Ok(()),
+                        });
                         self.note(
                             version.filter(|_| result.is_err()).map(|version| Happening::Refused { version }),
                         );

@@ -237,7 +237,9 @@ impl ShoreAlone {
                 match output {
                     Output::Job(job) => self.jobs.push_back(job),
                     Output::Send { datagram, .. } => self.overhear(&datagram.seal()),
-                    Output::Submitted { ticket, result } => self.answers.push((ticket, result)),
+                    Output::Submitted { ticket, result } => {
+                        self.answers.push((ticket, result.map_err(|it| it.to_string())))
+                    }
                     Output::Event(Event::Cohort { percent, boats, .. }) => {
                         self.cohorts.push((percent, boats.into_iter().collect()));
                     }

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use driftnet_base::{Radio, Rng, Time};
 use driftnet_release::{MissingList, Record, Release, Stamp, Verified};
-use driftnet_store::Job;
+use driftnet_store::Noted;
 
 use super::Node;
 use crate::{
     install::is_at_hand,
     output::{Notice, Ticket},
+    saves::{Save, Urgency},
 };
 
 impl Node {
@@ -64,15 +65,26 @@ impl Node {
         ticket
     }
 
-    /// Takes a record that shore has just signed. Run the job that is returned: the record spreads once that is done.
-    #[must_use]
-    pub fn submit_signed(&mut self, ticket: Ticket, record: Verified<Record>) -> Job {
-        self.submissions.save(ticket, record)
+    /// Saves what shore has signed or decided. It takes effect once that is done, and [`Notice::InForce`] then follows.
+    pub fn save_order(&mut self, entry: Noted, urgency: Urgency, ticket: Option<Ticket>) {
+        let mut save = Save::new(self.link.now, urgency, vec![entry]);
+        save.ticket = ticket;
+        self.saves.push(save);
     }
 
-    /// Whether anything that was submitted is still on its way to the disk.
+    /// Gives the records of a [`Notice::Saving`] the notes that are to be saved with them, in the same order.
+    pub fn annotate(&mut self, ticket: Option<Ticket>, notes: Vec<(Verified<Record>, Bytes)>) {
+        self.saves.annotate(ticket, notes);
+    }
+
+    /// Whether anything that was submitted or ordered has yet to take effect, or be refused.
     pub fn is_saving(&self) -> bool {
-        !self.submissions.is_idle()
+        self.submissions.is_saving() || self.saves.undecided().next().is_some()
+    }
+
+    /// Why nothing can be saved in the data folder's log, while that is so.
+    pub fn cannot_save(&self) -> Option<&str> {
+        self.saves.failure(self.link.now)
     }
 
     /// The latest missing-report list that this node has heard, and the stamp that the next must exceed.

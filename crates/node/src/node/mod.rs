@@ -3,6 +3,7 @@
 mod corruption;
 mod for_shore;
 mod records;
+mod saving;
 mod second;
 mod status;
 
@@ -28,6 +29,7 @@ use crate::{
     reports::{self, Reporter},
     retention::Retention,
     routing::Router,
+    saves::{Save, Saves, Urgency},
     submissions::Submissions,
     sync::Gossip,
     wire::{self, Body, Frame, Keyring, Message},
@@ -81,10 +83,8 @@ pub struct Node {
     reporter: Option<Reporter>,
     /// At shore, a random number that tells this start from every other.
     boot: u32,
-    /// Records in the ledger whose first save has not ended. No build or change of version begins until there are none.
-    first_saves: Vec<Verified<Record>>,
-    /// Records that the disk would not save, models and deltas that it would not remove, and when to try both again.
-    unsaved: Vec<Verified<Record>>,
+    saves: Saves,
+    /// Models and deltas that the disk would not remove, and when to try again.
     unremoved: Vec<(Release, Part)>,
     disk_retry_at: Time,
     /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
@@ -104,7 +104,7 @@ impl Node {
         let reporter = (!at_shore)
             .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
         let installed = Installed::new(&contents, settings.retention.versions);
-        let second = Second::new(&contents);
+        let second = Second::new(&contents, at_shore);
         let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
@@ -131,8 +131,7 @@ impl Node {
             router: Router::new(&mut link),
             reporter,
             boot,
-            first_saves: Vec::new(),
-            unsaved: contents.from_second.unwrap_or_default(),
+            saves: Saves::default(),
             unremoved: Vec::new(),
             disk_retry_at: now,
             lapsed: Vec::new(),
@@ -145,6 +144,9 @@ impl Node {
             table,
         };
         contents.records.iter().for_each(|record| node.note_order(record));
+        if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
+            node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
+        }
         node.rekey();
         node.review();
         node
@@ -246,11 +248,14 @@ impl Node {
                     self.search.handle_fetched();
                 }
             }
-            Done::SaveRecords(records, result) => self.handle_saved(records, result),
+            Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
-            Done::SaveNote(result) => out.notice(Notice::NoteSaved(result)),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
-            Done::SaveDelta(release, result) => self.submissions.handle_delta_saved(out, release, result),
+            Done::SaveDelta(release, result) => {
+                if let Some(submission) = self.submissions.handle_delta_saved(out, release, result) {
+                    self.save_submission(submission);
+                }
+            }
             Done::Build(_, result) => match builder.handle_built(link.now, out, installed, result) {
                 Some(Damage::Delta(release, chunks)) => table.lose(out, &release, Part::Delta, chunks.iter()),
                 Some(Damage::Base(base)) => {
@@ -343,13 +348,14 @@ impl Node {
     /// Whether no forbidden model is left running and nothing is left to save, or the time for that is up.
     pub fn may_end(&self) -> bool {
         let is_writing =
-            self.installed.is_marking() || self.installed.is_clearing() || !self.first_saves.is_empty();
+            self.installed.is_marking() || self.installed.is_clearing() || self.saves.has_first_saves();
         self.activator.may_end(self.link.now, is_writing)
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
         let frame = self.link.egress.pop_frame().map(|(to, datagram)| Output::Send { to, datagram });
-        frame.or_else(|| self.out.pop())
+        // A save comes last, so that it takes all that there is, and shore has added its notes.
+        frame.or_else(|| self.out.pop()).or_else(|| self.saves.next_job(self.link.now).map(Output::Job))
     }
 
     pub fn poll_timeout(&self) -> Time {
@@ -380,19 +386,26 @@ impl Node {
     fn review(&mut self) {
         self.review_at = self.link.now + REVIEW;
         self.try_the_disk_again();
+        self.review_saves();
         self.tend_second();
         self.gossip.try_to_wake(&self.link);
         self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));
         // A release on its way in may need as an ingredient what would now be cleared away.
-        let publishing = self.link.id == BoatId::SHORE && !self.submissions.is_idle();
-        if self.first_saves.is_empty() && !publishing {
+        let publishing = self.link.id == BoatId::SHORE && self.is_publishing();
+        if self.saves.has_first_saves() {
+            self.fall_back_if_need_be();
+        } else if !publishing {
             self.retries.review(self.link.now, &mut self.out, &mut self.installed, &self.activator);
             self.review_versions();
             self.forget_the_past();
         }
         self.poll_strategy();
         self.review_health();
+    }
+
+    fn is_publishing(&self) -> bool {
+        self.submissions.is_saving() || self.saves.undecided().any(|save| save.delta.is_some())
     }
 
     fn review_versions(&mut self) {

@@ -11,11 +11,12 @@ use crate::{
     install::is_at_hand,
     ledger::LedgerError,
     output::{Event, Notice, Outputs, Ticket},
-    submissions::BundlePart,
+    saves::{Save, Urgency},
+    submissions::{BundlePart, Submission},
 };
 
-/// How long to wait after the disk refuses a record or a removal.
-const SAVE_AGAIN: Duration = seconds(10);
+/// How long to wait after the disk refuses a removal.
+const REMOVE_AGAIN: Duration = seconds(10);
 
 impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
@@ -25,10 +26,7 @@ impl Node {
         if bundle.records.iter().any(|record| matches!(record.content, Content::Stage(_))) {
             self.gossip.waking.note_import();
         }
-        let pending =
-            |record: &Verified<Record>| self.first_saves.contains(record) || self.unsaved.contains(record);
-        let saved =
-            |record: &Verified<Record>| self.ledger.record(record.id.into()).is_some() && !pending(record);
+        let ticket = self.ticket();
         // If shore lacks a base, perhaps nobody has it, and a release on it could never be built.
         let is_kept = |base: &Release| {
             base.version == Version::FACTORY || is_at_hand(base, &self.ledger, &self.installed, &self.table)
@@ -47,39 +45,46 @@ impl Node {
                 }
             }
         };
-        let ticket = self.submissions.submit(&mut self.out, &self.ledger, bundle, saved, vet);
-        // A boat's disk may hang, and the time for a revert runs from now.
-        if !at_shore {
-            self.admit_urgent_submissions();
+        let (submissions, out, ledger, saves) =
+            (&mut self.submissions, &mut self.out, &self.ledger, &self.saves);
+        if let Some(submission) = submissions.submit((now, ticket), out, ledger, saves, bundle, vet) {
+            self.save_submission(submission);
         }
         ticket
     }
 
-    /// For shore, when its disk seems to hang: the rollbacks and amendments that wait for it spread now. Whoever gave
-    /// them is still answered only once they are saved.
-    pub fn spread_unsaved(&mut self) {
-        for record in self.admit_urgent_submissions() {
-            announce(&mut self.out, self.link.id, &record);
+    pub(super) fn save_submission(&mut self, Submission { ticket, records, delta }: Submission) {
+        let urgency =
+            if records.iter().any(|it| is_urgent(it)) { Urgency::Urgent } else { Urgency::Refusable };
+        let is_known = |record: &Verified<Record>| {
+            self.ledger.record(record.id.into()).is_some() || self.saves.will_bring(record)
+        };
+        let (known, new): (Vec<_>, Vec<_>) = records.into_iter().partition(is_known);
+        let mut save = Save::new(self.link.now, urgency, new.iter().cloned().map(Into::into).collect());
+        (save.known, save.ticket, save.delta) = (known, Some(ticket), delta);
+        // A boat's disk may hang, and the time for a revert runs from now.
+        if self.link.id != BoatId::SHORE {
+            save.news = new.iter().filter(|it| is_urgent(it) && self.admit(it)).cloned().collect();
         }
-    }
-
-    /// Returns those that were new.
-    fn admit_urgent_submissions(&mut self) -> Vec<Verified<Record>> {
-        let mut urgent: Vec<_> = self.submissions.records().filter(|it| is_urgent(it)).cloned().collect();
-        urgent.retain(|record| self.admit(record));
-        urgent
+        self.saves.push(save);
+        self.out.notice(Notice::Saving(new, Some(ticket)));
     }
 
     /// Takes a record from a neighbour.
     pub(super) fn hear(&mut self, record: Verified<Record>) {
-        if self.admit(&record) {
-            self.out.notice(Notice::Received(record.clone()));
-            self.out.job(Job::SaveRecords(vec![record]));
+        let urgency = if is_urgent(&record) { Urgency::Urgent } else { Urgency::Routine };
+        if (urgency == Urgency::Urgent || !self.saves.is_full()) && self.admit(&record) {
+            if !self.saves.will_bring(&record) {
+                self.out.notice(Notice::Saving(vec![record.clone()], None));
+            }
+            let mut save = Save::new(self.link.now, urgency, vec![record.clone().into()]);
+            save.news.push(record);
+            self.saves.push(save);
         }
     }
 
     /// A verified record counts, and spreads, at once. Returns whether it is new.
-    fn admit(&mut self, record: &Verified<Record>) -> bool {
+    pub(super) fn admit(&mut self, record: &Verified<Record>) -> bool {
         let may_close =
             matches!(&record.content, Content::Amendment(next) if next.change.rotation().is_some());
         let mut before: Vec<_> =
@@ -99,7 +104,6 @@ impl Node {
             }
             self.gossip.learnt(&mut self.link, &self.ledger, record);
             self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
-            self.first_saves.push(record.clone());
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);
             }
@@ -118,35 +122,6 @@ impl Node {
         self.link.egress.sealer.keyring.follow(self.ledger.trust(), self.link.id, &self.key);
         if self.keyring().generation() != before {
             self.link.neighbours.rekeyed();
-        }
-    }
-
-    pub(super) fn handle_saved(&mut self, records: Vec<Verified<Record>>, result: Result<(), JobError>) {
-        let claim = self.submissions.claim(&records);
-        let mut admitted = Vec::new();
-        for record in records {
-            if claim.is_some() && (result.is_ok() || is_urgent(&record)) {
-                self.admit(&record);
-            }
-            if let Some(at) = self.first_saves.iter().position(|saving| saving.id == record.id) {
-                announce(&mut self.out, self.link.id, &record);
-                admitted.push(self.first_saves.swap_remove(at));
-            }
-            if result.is_err() && self.ledger.record(record.id.into()).is_some() {
-                self.unsaved.push(record);
-                self.disk_retry_at = self.link.now + SAVE_AGAIN;
-            }
-        }
-        let result = result.inspect_err(|error| self.out.disk_error(error));
-        if let Some((ticket, delta, handed_in)) = claim {
-            if let Some(release) = delta.filter(|_| result.is_ok()) {
-                self.table.add(&mut self.out, &release, 0..release.layout(Part::Delta).chunks());
-            }
-            let result = result.map_err(|error| format!("could not save the record: {error}"));
-            if handed_in && !admitted.is_empty() {
-                self.out.notice(Notice::HandedIn(admitted, result.is_ok().then_some(ticket)));
-            }
-            self.out.answer(ticket, result);
         }
     }
 
@@ -179,16 +154,13 @@ impl Node {
         if let Err(error) = result {
             self.out.disk_error(&error);
             self.unremoved.push((release, part));
-            self.disk_retry_at = self.link.now + SAVE_AGAIN;
+            self.disk_retry_at = self.link.now + REMOVE_AGAIN;
         }
     }
 
     pub(super) fn try_the_disk_again(&mut self) {
         if self.link.now < self.disk_retry_at {
             return;
-        }
-        if !self.unsaved.is_empty() {
-            self.out.job(Job::SaveRecords(std::mem::take(&mut self.unsaved)));
         }
         // It may be wanted again by now. So it is only counted as begun, and the review clears it away if it is not.
         for (release, part) in self.unremoved.drain(..) {

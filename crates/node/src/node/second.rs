@@ -22,6 +22,8 @@ const HUNG_AFTER: Duration = seconds(30);
 pub(super) struct Second {
     /// False if the driver gave this station none.
     exists: bool,
+    /// Shore keeps every record here, so that no note tells of one that an old data folder lacks.
+    keeps_all: bool,
     waiting: SecondChange,
     /// What the job under way adds, and when it began.
     saving: Option<(Vec<Kept>, Time)>,
@@ -33,15 +35,19 @@ pub(super) struct Second {
 }
 
 impl Second {
-    pub fn new(contents: &Contents) -> Self {
-        let mut second = Self { exists: contents.from_second.is_some(), ..Self::default() };
+    pub fn new(contents: &Contents, keeps_all: bool) -> Self {
+        let mut second = Self { exists: contents.from_second.is_some(), keeps_all, ..Self::default() };
         contents.records.iter().for_each(|record| second.add_record(record));
         contents.notes.iter().for_each(|note| second.add(Kept::Note(note.clone())));
         second
     }
 
     fn add_record(&mut self, record: &Record) {
-        Kept::of(record).into_iter().for_each(|entry| self.add(entry));
+        self.entry_for(record).into_iter().for_each(|entry| self.add(entry));
+    }
+
+    fn entry_for(&self, record: &Record) -> Option<Kept> {
+        if self.keeps_all { Some(Kept::Record(record.bytes.clone())) } else { Kept::of(record) }
     }
 
     fn add(&mut self, entry: Kept) {
@@ -58,10 +64,17 @@ impl Second {
 }
 
 impl Node {
-    /// Has an entry of shore's audit log saved in the second place. [`Notice::SecondSaved`] follows.
-    pub fn keep_note(&mut self, note: Bytes) {
-        self.second.add(Kept::Note(note));
-        self.tend_second();
+    /// Has shore's records saved in the second place by the same write as their notes.
+    pub(super) fn keep_together_in_second<'a>(
+        &mut self,
+        records: impl Iterator<Item = &'a Verified<Record>>,
+        notes: impl Iterator<Item = &'a Bytes>,
+    ) {
+        if self.second.keeps_all {
+            records.for_each(|record| self.second.add_record(record));
+            notes.for_each(|note| self.second.add(Kept::Note(note.clone())));
+            self.tend_second();
+        }
     }
 
     /// For notes that are archived.
@@ -69,19 +82,20 @@ impl Node {
         self.second.remove(notes.into_iter().map(Kept::Note));
     }
 
-    pub fn is_synced_in_second(&self, entry: &Kept) -> bool {
+    pub(super) fn is_synced_in_second(&self, entry: &Kept) -> bool {
         self.second.synced.contains(entry)
     }
 
     /// Whether a [`Notice::SecondSaved`] is still to come, unless the place hangs.
-    pub fn is_saving_second(&self) -> bool {
+    pub(super) fn is_saving_second(&self) -> bool {
         self.second.saving.is_some()
     }
 
     /// Call when a record has entered the ledger. `lapsed` are those that it has put out.
     pub(super) fn keep_in_second(&mut self, record: &Record, lapsed: &[Verified<Record>]) {
         self.second.add_record(record);
-        self.second.remove(lapsed.iter().filter_map(|record| Kept::of(record)));
+        let spent: Vec<_> = lapsed.iter().filter_map(|record| self.second.entry_for(record)).collect();
+        self.second.remove(spent);
         self.tend_second();
     }
 

@@ -25,6 +25,9 @@ pub struct Status {
     #[serde(default)]
     pub second_place_error: Option<String>,
     pub neighbours: u32,
+    /// How many of them have said that they hold the same records as this station.
+    #[serde(default)]
+    pub neighbours_in_step: u32,
     /// `None` without a recent fix.
     pub position: Option<Coordinates>,
     pub records: usize,
@@ -85,6 +88,7 @@ impl Node {
         let counter = |(&(event, reason), &count): (&(&str, &str), &u64)| {
             (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
         };
+        let digest = self.ledger.digest().0;
         Status {
             id: self.link.id,
             running: self.activator.running().map(|release| release.version),
@@ -93,6 +97,8 @@ impl Node {
             awake: self.gossip.awake(),
             second_place_error: self.second.trouble.clone(),
             neighbours: self.link.neighbours.count() as u32,
+            neighbours_in_step: self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
+                as u32,
             position: self.link.position().map(|position| position.coordinates()),
             records: self.ledger.records().len(),
             amendments: self.ledger.trust().changes().count(),

@@ -67,7 +67,7 @@ pub fn upgrade(version: &Published, base: &Published) -> Vec<Job> {
 pub fn outcome(done: Done) -> Result<(), JobError> {
     match done {
         Done::Encode(_, result) => result.map(drop),
-        Done::SaveNote(result)
+        Done::SaveOrders(result)
         | Done::SaveCheckpoint(result)
         | Done::SaveRecords(_, result)
         | Done::Assemble(_, result)

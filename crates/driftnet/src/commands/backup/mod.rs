@@ -21,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Part, role};
-use driftnet_store::{Done, Job, Kept, RECORDS, Remembered, Scrub};
+use driftnet_store::{Done, Job, Kept, Noted, RECORDS, Remembered, Scrub};
 use serde_json::json;
 
 use super::{
@@ -97,7 +97,8 @@ impl Restore {
         let data = check().context("nothing was restored; try another backup")?;
 
         let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s());
-        notes.into_iter().try_for_each(|note| carry_out(&data, Job::SaveNote(note)))?;
+        let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
+        carry_out(&data, Job::SaveOrders { sure, refusable: Vec::new() })?;
         draft.finish()?;
         let mut text =
             format!("Restored {}. Stop any other shore, then run `driftnet shore` there.", summary(&data));
@@ -161,7 +162,7 @@ fn is_new(data: &Path) -> bool {
 
 fn carry_out(data: &Data, job: Job) -> Result<()> {
     match data.store.run(job) {
-        Done::SaveRecords(_, result) | Done::SaveNote(result) => Ok(result?),
+        Done::SaveRecords(_, result) | Done::SaveOrders(result) => Ok(result?),
         Done::Verify(_, result) | Done::Scrub(_, result) => Ok(result.map(drop)?),
         _ => unreachable!("a job is answered in kind"),
     }

@@ -1,0 +1,243 @@
+//! Whatever shore's disks do, an order is done and synced, refused for good, or said to be in force but synced nowhere.
+//! Its exit code, the status and the audit log agree on which, and still do after a restart.
+
+use std::{collections::BTreeSet, fs};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    faulty_disk::{Calls, EIO, Effect, FaultyDisk},
+    harbour::Harbour,
+};
+
+const LOG: &str = "shore/data/records";
+const SECOND: &str = "shore/second";
+/// A save writes and syncs one copy of the log, and then the other.
+const CALLS_IN_A_SAVE: u32 = 4;
+
+/// In its lines, V is the version.
+struct Order {
+    before: &'static [&'static str],
+    line: &'static str,
+    /// What the status says of its effect.
+    shows: fn(&Value, u32) -> Value,
+}
+
+const PUBLISH: &str = "publish model2 --version V --base 1 --yes --key fleet/release.key";
+const BEGIN: &str = "rollout V --stages 50,100 --gate";
+const ORDERS: [Order; 9] = [
+    Order {
+        before: &[],
+        line: PUBLISH,
+        shows: |status, version| release(status, version)["version"].clone(),
+    },
+    Order { before: &[PUBLISH], line: "rollback V", shows: is_rolled_back },
+    Order { before: &[PUBLISH], line: "rollout V abort", shows: is_rolled_back },
+    Order { before: &[PUBLISH], line: "stage V --percent 100", shows: percent },
+    Order {
+        before: &[PUBLISH, "stage V --percent 100"],
+        line: "retry V ada",
+        shows: |it, _| it["records"].clone(),
+    },
+    Order {
+        before: &[PUBLISH],
+        line: BEGIN,
+        shows: |it, version| json!(it["fleet"]["rollout"]["version"] == version),
+    },
+    Order { before: &[PUBLISH, BEGIN], line: "rollout V promote", shows: percent },
+    Order { before: &[PUBLISH, BEGIN], line: "rollout V pause", shows: is_paused },
+    Order { before: &[PUBLISH, BEGIN, "rollout V pause"], line: "rollout V resume", shows: is_paused },
+];
+
+fn release(status: &Value, version: u32) -> &Value {
+    status["releases"].as_array().unwrap().iter().find(|it| it["version"] == version).unwrap_or(&Value::Null)
+}
+
+fn is_rolled_back(status: &Value, version: u32) -> Value {
+    json!(release(status, version)["rolled_back"] == true)
+}
+
+fn percent(status: &Value, version: u32) -> Value {
+    release(status, version)["staged_percent"].clone()
+}
+
+fn is_paused(status: &Value, _: u32) -> Value {
+    status["fleet"]["rollout"]["paused"].clone()
+}
+
+/// The entries of the audit log that are in the operator's name.
+fn audited(status: &Value) -> Vec<&Value> {
+    status["fleet"]["audit"].as_array().unwrap().iter().filter(|entry| entry["who"] == "tester").collect()
+}
+
+/// All that the orders so far have done.
+fn effects(harbour: &Harbour) -> Value {
+    let status = harbour.status("shore");
+    let releases = status["releases"].as_array().unwrap().iter();
+    let releases: Vec<_> =
+        releases.map(|it| [&it["id"], &it["staged_percent"], &it["rolled_back"]]).collect();
+    json!([releases, status["records"], audited(&status)])
+}
+
+fn harbour_on(disk: &FaultyDisk) -> Harbour {
+    let mut harbour = Harbour::new(&["ada"]);
+    harbour.write_model_with_head(2, 100);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("ada");
+    harbour
+}
+
+fn prepare(harbour: &Harbour, order: &Order, version: u32) {
+    for &line in order.before {
+        harbour.at_shore(&line.replace('V', &version.to_string()));
+        let is_staged = || percent(&harbour.status("shore"), version) == 50.0;
+        harbour.wait_until("the rollout has its first stage", || line != BEGIN || is_staged());
+    }
+}
+
+fn give(harbour: &Harbour, order: &Order, version: u32) -> (i32, String) {
+    let output = harbour
+        .run(&format!("{} --config shore/driftnet.toml", order.line.replace('V', &version.to_string())));
+    (output.status.code().unwrap(), String::from_utf8(output.stderr).unwrap())
+}
+
+/// Whether it has taken effect since `before`. The audit log must say the same.
+fn took_effect(harbour: &Harbour, order: &Order, version: u32, before: &Value) -> bool {
+    let after = harbour.status("shore");
+    let shows = (order.shows)(&after, version) != (order.shows)(before, version);
+    assert_eq!(audited(&after).len(), audited(before).len() + usize::from(shows), "`{}`", order.line);
+    shows
+}
+
+/// Fails `lasting` calls from each in turn, and returns the exit codes that this brought.
+fn fail_each_call(orders: &[Order], path: &str, lasting: u32, second_works: bool) -> BTreeSet<i32> {
+    let disk = FaultyDisk::new();
+    let (mut harbour, mut codes) = (harbour_on(&disk), BTreeSet::new());
+    let _second = (!second_works).then(|| disk.fault(Calls::CHANGE, SECOND, EIO));
+    harbour.wait_until("shore has met a boat", || harbour.status("shore")["fleet"]["recovered"] == true);
+    let cases = orders.iter().flat_map(|order| (1..=CALLS_IN_A_SAVE).map(move |nth| (order, nth)));
+    for (version, (order, nth)) in (2..).zip(cases) {
+        prepare(&harbour, order, version);
+        let before = harbour.status("shore");
+        let fault = disk.fault_at(nth..=nth.saturating_add(lasting - 1), Calls::CHANGE, path, EIO);
+        let (code, said) = give(&harbour, order, version);
+        let case = format!("`{}` exited {code} when call {nth} failed: {said}", order.line);
+        assert_eq!(took_effect(&harbour, order, version, &before), code != 1, "{case}");
+        assert_eq!(said.contains("in force, but synced nowhere"), code == 6, "{case}");
+        harbour.wait_until(&format!("the fault strikes; {case}"), || fault.struck() > 0);
+        drop(fault);
+        codes.insert(code);
+        // It ends any rollout, and is saved only with all that came before.
+        if !release(&harbour.status("shore"), version).is_null() {
+            harbour.at_shore(&format!("rollout {version} abort"));
+        }
+    }
+    prepare(&harbour, &ORDERS[1], 1000);
+    let before = effects(&harbour);
+    harbour.stop("ada", Signal::KILL);
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    assert_eq!(effects(&harbour), before);
+    codes
+}
+
+#[test]
+fn one_call_that_fails_leaves_the_order_synced_in_the_other_copy() {
+    assert_eq!(fail_each_call(&ORDERS, LOG, 1, false), [0].into());
+}
+
+#[test]
+fn when_the_data_folder_fails_an_order_is_refused_or_synced_in_the_second_place() {
+    assert_eq!(fail_each_call(&ORDERS, LOG, u32::MAX, true), [0, 1].into());
+}
+
+#[test]
+fn when_both_places_fail_an_order_that_cannot_be_refused_exits_6() {
+    assert_eq!(fail_each_call(&ORDERS, LOG, u32::MAX, false), [0, 1, 6].into());
+}
+
+#[test]
+fn a_release_whose_delta_is_not_saved_is_refused() {
+    assert_eq!(fail_each_call(&ORDERS[..1], "shore/data/chunks", u32::MAX, true), [1].into());
+}
+
+#[test]
+fn a_kill_never_parts_a_record_from_its_entry() {
+    let disk = FaultyDisk::new();
+    let mut harbour = harbour_on(&disk);
+    harbour.stop("ada", Signal::KILL);
+    let cases = ORDERS[..3].iter().flat_map(|order| (1..=CALLS_IN_A_SAVE).map(move |nth| (order, nth)));
+    for (version, (order, nth)) in (2..).zip(cases) {
+        prepare(&harbour, order, version);
+        let before = harbour.status("shore");
+        let fault = disk.fault_at(nth..=nth, Calls::CHANGE, LOG, Effect::Kill);
+        let (code, _) = give(&harbour, order, version);
+        harbour.wait_until("shore is killed", || fault.struck() > 0);
+        harbour.stop("shore", Signal::KILL);
+        harbour.start_with("shore", disk.driftnet());
+        assert!(took_effect(&harbour, order, version, &before) || code != 0);
+    }
+}
+
+#[test]
+fn a_rollback_on_a_hung_disk_is_confirmed_by_the_second_place_and_keeps_its_name() {
+    let disk = FaultyDisk::new();
+    let mut harbour = harbour_on(&disk);
+    prepare(&harbour, &ORDERS[1], 2);
+    let before = harbour.status("shore");
+    let fault = disk.fault(Calls::WRITE, LOG, Effect::Hang);
+    assert_eq!(give(&harbour, &ORDERS[1], 2).0, 0);
+    assert!(fault.struck() > 0);
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    assert!(took_effect(&harbour, &ORDERS[1], 2, &before));
+}
+
+#[test]
+fn an_old_data_folder_loses_no_order_that_the_second_place_has() {
+    let mut harbour = Harbour::with_boats_away(&["ada"]);
+    harbour.copy("shore/data", "old");
+    harbour.write_model(2);
+    prepare(&harbour, &ORDERS[1], 2);
+    harbour.at_shore("rollout 2 abort");
+    prepare(&harbour, &ORDERS[8], 3);
+    let before = effects(&harbour);
+    harbour.wait_until("the second place has every order", || {
+        let held = fs::read(harbour.path(SECOND).join("records")).unwrap();
+        held.windows(6).filter(|bytes| bytes == b"tester").count() == before[2].as_array().unwrap().len()
+    });
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore/data")).unwrap();
+    harbour.copy("old", "shore/data");
+    harbour.start("shore");
+    assert_eq!((effects(&harbour), is_paused(&harbour.status("shore"), 3)), (before, true.into()));
+}
+
+#[test]
+fn a_rollback_says_if_no_other_station_has_it() {
+    let mut harbour = Harbour::with_boats_away(&["ada"]);
+    harbour.publish(2);
+    let warns = |harbour: &Harbour, line| {
+        harbour.warnings(&format!("{line} --config shore/driftnet.toml")).contains("no other station")
+    };
+    assert!(warns(&harbour, "rollback 2") && warns(&harbour, "rollout 2 abort"));
+    harbour.start("ada");
+    harbour.wait_for("ada", "heard_rollback", 2);
+    harbour.wait_until("shore knows that the boat has it", || !warns(&harbour, "rollback 2"));
+}
+
+#[test]
+fn a_boat_whose_log_hangs_takes_a_rollback_and_goes_back_to_its_last_version() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    harbour.start("shore");
+    harbour.start_with("ada", disk.driftnet());
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_for("ada", "activated", version);
+    }
+    let fault = disk.fault(Calls::WRITE, "ada/data/records", Effect::Hang);
+    harbour.ok("rollback 3 --key fleet/rollout.key --config ada/driftnet.toml");
+    harbour.wait_until("`current` is version 2", || harbour.is_current("ada", 2));
+    assert!(fault.struck() > 0);
+}

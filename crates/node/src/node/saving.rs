@@ -1,0 +1,116 @@
+//! How each save ends: done and synced, refused for good, or in force and synced nowhere.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::{BoatId, Part, Release};
+use driftnet_store::{JobError, Kept};
+
+use super::{Node, records::announce};
+use crate::{
+    output::{Notice, Output, Unconfirmed},
+    saves::{Progress, SILENT, Save, Urgency},
+};
+
+/// A revert gives its own rollback this long to be synced, so that a power cut does not bring the version back.
+const HEAD_START: Duration = seconds(1);
+
+impl Node {
+    pub(super) fn handle_saved(&mut self, result: Result<(), JobError>) {
+        self.saves.handle_done(self.link.now, result.inspect_err(|error| self.out.disk_error(error)));
+    }
+
+    /// Takes each save as far as the disks, and the time that it has waited, allow.
+    pub(super) fn review_saves(&mut self) {
+        self.submissions.refuse_overdue(self.link.now, &mut self.out);
+        for (mut save, is_due) in self.saves.take(self.link.now) {
+            if is_due {
+                save.is_accepted = true;
+                self.keep_together_in_second(save.records(), save.notes());
+            }
+            if save.is_accepted
+                && save.in_force_at.is_none()
+                && (save.urgency != Urgency::Guarded || self.is_synced(&save))
+            {
+                self.put_in_force(&mut save);
+            }
+            // Shore's records are out at sea from now on, whether or not its disk ever answers.
+            let is_out = self.link.id == BoatId::SHORE && save.in_force_at.is_some();
+            if !save.announced && (save.has_ended() || is_out) {
+                save.news.iter().for_each(|record| announce(&mut self.out, self.link.id, record));
+                save.announced = true;
+            }
+            if let Some((ticket, result)) = save.ticket.and_then(|it| Some((it, self.outcome(&save)?))) {
+                self.out.push(Output::Submitted { ticket, result });
+                save.ticket = None;
+            }
+            if save.ticket.is_some() || !save.has_ended() {
+                self.saves.queue.push(save);
+            }
+        }
+    }
+
+    fn put_in_force(&mut self, save: &mut Save) {
+        save.in_force_at = Some(self.link.now);
+        let news: Vec<_> = save.records().filter(|record| self.admit(record)).cloned().collect();
+        save.news.extend(news);
+        if let Some(release) = &save.delta {
+            self.table.add(&mut self.out, release, 0..release.layout(Part::Delta).chunks());
+        }
+        save.notes().for_each(|note| self.out.notice(Notice::InForce(note.clone())));
+    }
+
+    /// In either place.
+    fn is_synced(&self, save: &Save) -> bool {
+        let records = save.records().chain(&save.known).map(|record| Kept::Record(record.bytes.clone()));
+        let mut entries = records.chain(save.notes().cloned().map(Kept::Note));
+        save.progress == Progress::Synced || entries.all(|entry| self.is_synced_in_second(&entry))
+    }
+
+    /// `None` while it is too soon to say.
+    fn outcome(&self, save: &Save) -> Option<Result<(), Unconfirmed>> {
+        let has_waited = save.has_waited_for_answer(self.link.now);
+        Some(match &save.progress {
+            Progress::Refused(error) => {
+                Err(Unconfirmed::Refused(format!("could not save it, so nothing was done: {error}")))
+            }
+            _ if save.in_force_at.is_none() => return None,
+            _ if self.is_synced(save) => Ok(()),
+            Progress::Failed(error) if has_waited || !self.is_saving_second() => {
+                Err(Unconfirmed::Unsynced(error.clone()))
+            }
+            _ if has_waited => Err(Unconfirmed::Unsynced(SILENT.into())),
+            _ => return None,
+        })
+    }
+
+    /// For while records wait for the disk. Nothing then moves forward or is cleared away, but a detector that has no
+    /// sound, live model gets one.
+    pub(super) fn fall_back_if_need_be(&mut self) {
+        let Self { ledger, installed, activator, .. } = &*self;
+        let is_bad = |release: &Release| ledger.is_rolled_back(release) || installed.is_damaged(release);
+        if self.link.id == BoatId::SHORE
+            || activator.running().and(activator.current()).is_some() && !activator.in_use(ledger).any(is_bad)
+        {
+            return;
+        }
+        if let Some(at) = self.head_start().filter(|&at| self.link.now < at) {
+            return self.review_at = self.review_at.min(at);
+        }
+        if self.gossip.awake() {
+            self.activator.let_load(self.link.now);
+        }
+        self.activator.poll(self.link.now, &mut self.out, &self.ledger, &mut self.installed, None, false);
+    }
+
+    /// When it ends, if the rollback of a version that the detector may have is synced in neither place.
+    fn head_start(&self) -> Option<Time> {
+        let versions: Vec<_> =
+            self.activator.in_use(&self.ledger).map(|release| Some(release.version)).collect();
+        let unsaved = self.saves.unsaved_rollbacks().filter(|(rollback, _)| {
+            versions.contains(&rollback.content.version())
+                && !self.is_synced_in_second(&Kept::Record(rollback.bytes.clone()))
+        });
+        unsaved.map(|(_, since)| since + HEAD_START).min()
+    }
+}

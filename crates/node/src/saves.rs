@@ -1,0 +1,258 @@
+//! The queue of what is on its way to the log: records, shore's notes, and the operator's orders.
+//!
+//! Invariants:
+//! - One job is under way at a time, and takes all that waits. So a rollback waits for that job and no other.
+//! - Saves are accepted, or refused, in the order that they came. Only a guarded one takes effect any later than that.
+//! - A save is refused only if none of it can be on the disk. Any other takes effect, so memory and disk never disagree.
+//! - While something is synced nowhere in the log, nothing that can be refused is written.
+
+use std::{mem, time::Duration};
+
+use bytes::Bytes;
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Content, Record, Release, Verified};
+use driftnet_store::{Fate, Job, JobError, Noted};
+
+use crate::output::Ticket;
+
+/// How long a save waits for a disk that hangs, before it takes effect or is refused.
+const URGENT_PATIENCE: Duration = seconds(2);
+const PATIENCE: Duration = seconds(15);
+/// How much longer its caller waits for it to be synced.
+const ANSWER_PATIENCE: Duration = seconds(8);
+/// How long to wait after the disk has failed.
+const TRY_AGAIN: Duration = seconds(10);
+/// With this much unsaved, a station takes only urgent records from the air. Its neighbours offer the others again.
+const MOST_BACKLOG: usize = 16 << 20;
+/// A record counts as at least this large, so that the backlog is of 2,048 at most.
+const LEAST_SIZE: usize = 8 << 10;
+
+pub(crate) const SILENT: &str = "the disk does not answer";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// It makes the fleet safer, so it takes effect whatever the disk does.
+    Urgent,
+    /// It has happened already, and only remains to be saved.
+    Routine,
+    /// An order that can be given again.
+    Refusable,
+    /// The same, but nobody can be told that it is unsynced. So it takes no effect until it is synced in some place.
+    Guarded,
+}
+
+pub(crate) struct Save {
+    pub entries: Vec<Noted>,
+    /// Records that came with them, and that the ledger had already.
+    pub known: Vec<Verified<Record>>,
+    /// Until its caller is answered.
+    pub ticket: Option<Ticket>,
+    /// The release whose delta is whole once this takes effect.
+    pub delta: Option<Release>,
+    /// The records that it has brought into the ledger, and whether that has been told.
+    pub news: Vec<Verified<Record>>,
+    pub announced: bool,
+    /// It can no longer be refused.
+    pub is_accepted: bool,
+    pub in_force_at: Option<Time>,
+    pub progress: Progress,
+    /// The job under way may take it back.
+    is_on_offer: bool,
+    pub urgency: Urgency,
+    since: Time,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum Progress {
+    Waiting,
+    Saving,
+    Synced,
+    /// The log keeps it, and writes it with the next save.
+    Failed(String),
+    Refused(String),
+}
+
+impl Save {
+    pub fn new(now: Time, urgency: Urgency, entries: Vec<Noted>) -> Self {
+        Self {
+            entries,
+            known: Vec::new(),
+            ticket: None,
+            delta: None,
+            news: Vec::new(),
+            announced: false,
+            is_accepted: false,
+            in_force_at: None,
+            progress: Progress::Waiting,
+            is_on_offer: false,
+            urgency,
+            since: now,
+        }
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &Verified<Record>> {
+        self.entries.iter().flat_map(|entry| &entry.record)
+    }
+
+    pub fn notes(&self) -> impl Iterator<Item = &Bytes> {
+        self.entries.iter().flat_map(|entry| &entry.note)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        !matches!(self.progress, Progress::Waiting | Progress::Saving)
+    }
+
+    pub fn has_waited_for_answer(&self, now: Time) -> bool {
+        self.in_force_at.is_some_and(|at| now - at >= ANSWER_PATIENCE)
+    }
+
+    fn is_refusable(&self) -> bool {
+        matches!(self.urgency, Urgency::Refusable | Urgency::Guarded) && !self.is_accepted
+    }
+
+    fn is_overdue(&self, now: Time) -> bool {
+        let patience = if self.urgency == Urgency::Urgent { URGENT_PATIENCE } else { PATIENCE };
+        !self.is_accepted && now - self.since >= patience
+    }
+
+    fn size(&self) -> usize {
+        self.records().map(|record| record.bytes.len().max(LEAST_SIZE)).sum()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Saves {
+    pub queue: Vec<Save>,
+    /// Of the job under way.
+    began_at: Option<Time>,
+    /// When to write what the log still owes a copy.
+    retry_at: Option<Time>,
+    /// Why the last job left neither copy synced.
+    failure: Option<String>,
+    /// Bytes of records that are synced in neither copy.
+    backlog: usize,
+}
+
+impl Saves {
+    pub fn push(&mut self, save: Save) {
+        self.backlog += save.size();
+        self.queue.push(save);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backlog >= MOST_BACKLOG
+    }
+
+    pub fn failure(&self, now: Time) -> Option<&str> {
+        let hangs = self.began_at.is_some_and(|at| now - at >= PATIENCE);
+        self.failure.as_deref().or(hangs.then_some(SILENT))
+    }
+
+    /// Those that have not yet taken effect.
+    pub fn undecided(&self) -> impl Iterator<Item = &Save> {
+        self.queue.iter().filter(|save| save.in_force_at.is_none())
+    }
+
+    /// Whether the record is sure to take effect.
+    pub fn will_bring(&self, record: &Record) -> bool {
+        let sure = self.undecided().filter(|save| !save.is_refusable());
+        sure.flat_map(Save::records).any(|other| other.id == record.id)
+    }
+
+    /// Whether the ledger has a record whose first save has not ended.
+    pub fn has_first_saves(&self) -> bool {
+        self.first_saves().next().is_some()
+    }
+
+    /// Those rollbacks, with when each came.
+    pub fn unsaved_rollbacks(&self) -> impl Iterator<Item = (&Verified<Record>, Time)> {
+        let news = self.first_saves().flat_map(|save| save.news.iter().map(|record| (record, save.since)));
+        news.filter(|(record, _)| matches!(record.content, Content::Rollback(_)))
+    }
+
+    fn first_saves(&self) -> impl Iterator<Item = &Save> {
+        self.queue.iter().filter(|save| !save.has_ended() && !save.news.is_empty())
+    }
+
+    pub fn annotate(&mut self, ticket: Option<Ticket>, notes: Vec<(Verified<Record>, Bytes)>) {
+        let is_it = |save: &&mut Save| {
+            save.ticket == ticket
+                && notes.first().is_some_and(|(it, _)| save.records().any(|own| own.id == it.id))
+        };
+        let Some(save) = self.queue.iter_mut().rfind(is_it) else { return };
+        let mut entries = save.entries.iter_mut();
+        for (record, note) in notes {
+            let entry = entries.find(|entry| entry.record.as_ref().is_some_and(|own| own.id == record.id));
+            entry.expect("the notes come in the order of their records").note = Some(note);
+        }
+    }
+
+    pub fn next_job(&mut self, now: Time) -> Option<Job> {
+        let is_due = self.retry_at.is_some_and(|at| now >= at);
+        if self.began_at.is_some()
+            || !is_due && self.queue.iter().all(|save| save.progress != Progress::Waiting)
+        {
+            return None;
+        }
+        (self.began_at, self.retry_at) = (Some(now), None);
+        let (mut sure, mut refusable) = (Vec::new(), Vec::new());
+        for save in self.queue.iter_mut().filter(|save| save.progress == Progress::Waiting) {
+            // The job then shows whether the disk works again.
+            if save.is_refusable() && self.failure.is_some() {
+                break;
+            }
+            save.is_on_offer = save.is_refusable();
+            if save.is_on_offer { &mut refusable } else { &mut sure }.extend(save.entries.iter().cloned());
+            save.progress = Progress::Saving;
+        }
+        Some(if refusable.is_empty() && sure.iter().all(|entry| entry.note.is_none()) {
+            Job::SaveRecords(sure.into_iter().flat_map(|entry| entry.record).collect())
+        } else {
+            Job::SaveOrders { sure, refusable }
+        })
+    }
+
+    pub fn handle_done(&mut self, now: Time, result: Result<(), JobError>) {
+        (self.began_at, self.retry_at) = (None, result.is_err().then_some(now + TRY_AGAIN));
+        let is_taken_back = matches!(result, Err(JobError::Unsaved(Fate::TakenBack, _)));
+        let was_failing = self.failure.is_some();
+        self.failure = match result {
+            // A start reads both copies, so one is enough.
+            Ok(()) | Err(JobError::Unsaved(Fate::InOneCopy, _)) => None,
+            Err(error) => Some(error.to_string()),
+        };
+        for save in &mut self.queue {
+            save.progress = match (&save.progress, self.failure.clone()) {
+                (Progress::Saving | Progress::Failed(_), None) => Progress::Synced,
+                (Progress::Saving, Some(error)) if is_taken_back && save.is_refusable() => {
+                    Progress::Refused(error)
+                }
+                // It was accepted while the disk hung, so it must be written after all.
+                (Progress::Saving, _) if is_taken_back && save.is_on_offer => Progress::Waiting,
+                (Progress::Saving, Some(error)) => Progress::Failed(error),
+                (Progress::Waiting, Some(error)) if was_failing && save.is_refusable() => {
+                    Progress::Refused(error)
+                }
+                _ => continue,
+            };
+        }
+        if self.failure.is_none() {
+            self.backlog = self.queue.iter().filter(|save| !save.has_ended()).map(Save::size).sum();
+        }
+    }
+
+    /// Takes the saves out, each with whether it is to be accepted now. The caller puts back those that it is not done with.
+    pub fn take(&mut self, now: Time) -> Vec<(Save, bool)> {
+        let overdue = self.queue.iter().rposition(|save| save.is_overdue(now)).map_or(0, |last| last + 1);
+        let decide = |(at, mut save): (usize, Save)| {
+            if at < overdue && save.is_refusable() && save.progress == Progress::Waiting {
+                save.progress = Progress::Refused(SILENT.into());
+            }
+            let is_refused = matches!(save.progress, Progress::Refused(_));
+            self.backlog = self.backlog.saturating_sub(if is_refused { save.size() } else { 0 });
+            let is_due = !save.is_accepted && !is_refused && (at < overdue || save.has_ended());
+            (save, is_due)
+        };
+        mem::take(&mut self.queue).into_iter().enumerate().map(decide).collect()
+    }
+}
