@@ -61,6 +61,9 @@ enum Command {
         rollouts: u64,
         #[arg(long, default_value_t = 1)]
         seed: u64,
+        /// Only the kinds with this text in their names
+        #[arg(long, default_value = "")]
+        only: String,
     },
     /// The detector that the rig gives its boats
     #[command(hide = true)]
@@ -90,8 +93,8 @@ fn main() -> ExitCode {
         }),
         Command::Race(options) => run::exit_code(race::run(&options)),
         Command::Attack(options) => run::exit_code(attack::run(&options)),
-        Command::Verdicts { rollouts, seed } => {
-            println!("{}", verdicts::table(rollouts, seed));
+        Command::Verdicts { rollouts, seed, only } => {
+            println!("{}", verdicts::table_of(&only, rollouts, seed));
             ExitCode::SUCCESS
         }
         Command::StandIn(stand_in) => run::exit_code(stand_in.load()),

@@ -49,7 +49,9 @@ impl Stage {
 
     /// Whether a boat that says this has run the version for a whole soak.
     pub fn is_soaked(&self, state: &State, health: &Health) -> bool {
-        state.running == Some(self.version) && health.watched_s >= self.watch.soak_s
+        state.running == Some(self.version)
+            && health.watched_s >= self.watch.soak_s
+            && !self.watch.is_sagging(health)
     }
 }
 

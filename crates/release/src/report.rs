@@ -68,14 +68,15 @@ pub enum Waiting {
 pub struct Health {
     /// The mean of its latest samples of the running version. If it is unhealthy, only of those since the fall began.
     pub score: Option<Score>,
-    /// The newest staged version that it knows of. The rest is about that version's rollout.
+    /// The newest staged version in whose trial its score has fallen, or else the newest that it knows of. The rest is
+    /// about that version's rollout.
     pub trial: Option<Version>,
-    /// Its mean on an older version, when the trial began.
+    /// Its mean on an older version, when the trial began or since it last rose.
     pub baseline: Option<Score>,
     /// How long its samples of the running version cover.
     pub watched_s: u32,
-    /// If its score has fallen: what `watched_s` was when it fell, or just more than a soak that it had ended well
-    /// before a restart. Zero if it fell on an earlier version.
+    /// If its score has fallen, and is low still: what `watched_s` was when it fell, or just more than a soak that it had ended well
+    /// before a restart. Zero if it fell on an earlier version; see also [`Health::carried_over`].
     pub fell_at_s: Option<u32>,
 }
 
@@ -114,6 +115,17 @@ impl Watch {
     pub fn soak(&self) -> Duration {
         Duration::from_secs(self.soak_s.into())
     }
+
+    /// Whether the second score is more than the drop below the first.
+    pub fn is_drop(&self, from: Score, to: Score) -> bool {
+        from.0.saturating_sub(to.0) > self.drop.0
+    }
+
+    /// Whether a fall may be under way, though it has not yet added up to one.
+    pub fn is_sagging(&self, health: &Health) -> bool {
+        let is_low = health.baseline.zip(health.score).is_some_and(|(from, to)| self.is_drop(from, to));
+        is_low && health.fell_at_s.is_none()
+    }
 }
 
 impl Default for Watch {
@@ -133,6 +145,25 @@ impl Health {
     /// Its score has fallen, or the version on trial would not load.
     pub fn is_unhealthy(&self, state: &State) -> bool {
         self.fell_at_s.is_some() || state.refused.is_some()
+    }
+
+    /// The form of a fall that the running version cannot be blamed for, because the boat has not been well since a
+    /// revert or a restart: from before the version, and from no baseline.
+    pub fn carried_over(self) -> Self {
+        Self { baseline: None, fell_at_s: Some(0), ..self }
+    }
+
+    pub fn is_carried_over(&self) -> bool {
+        *self == self.carried_over()
+    }
+
+    /// What it says of one version's trial. A fall since a newer one was staged is also a fall since this one was.
+    pub fn about(self, version: Version) -> Self {
+        if self.trial >= Some(version) {
+            Self { trial: Some(version), ..self }
+        } else {
+            Self { fell_at_s: None, ..self }
+        }
     }
 }
 

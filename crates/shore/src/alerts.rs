@@ -24,6 +24,8 @@ pub enum Alert {
     StageVoided(Version),
     /// The version on trial has long been neither at shore nor running on any boat.
     BytesLost(Version),
+    /// Boats still run this version, though a newer one is staged, and shore's doubt about it needs the operator.
+    OlderInDoubt(Version),
 }
 
 impl Shore {
@@ -44,7 +46,12 @@ impl Shore {
         let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());
         let cloned =
             self.reports.cloned(now).filter_map(|boat| Some(Alert::Cloned { boat, name: name(boat)? }));
-        of_fleet.into_iter().flatten().chain(cloned).collect()
+        of_fleet
+            .into_iter()
+            .flatten()
+            .chain(self.older_in_doubt().map(Alert::OlderInDoubt))
+            .chain(cloned)
+            .collect()
     }
 
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.

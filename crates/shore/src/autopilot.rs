@@ -1,4 +1,4 @@
-//! Shore with nobody awake: it judges the newest staged version, widens its stages, and rolls it back.
+//! Shore with nobody awake: it judges the staged versions, widens the newest one's stages, and rolls back the sick.
 //!
 //! - It signs one stage at a time, and only when all that it did before has taken effect. One of its own spreads only
 //!   once it is synced in some place, so no crash can leave two of them at sea that are not nested.
@@ -15,9 +15,8 @@ use driftnet_node::Ticket;
 use driftnet_release::{Content, Stage, Version};
 
 use crate::{
-    AuditAction, Author, Doubt, Ending, Event, Refusal, Shore, Staging, Verdict, Widening,
+    AuditAction, Author, Doubt, Ending, Event, Refusal, Shore, Staging, Verdict,
     signing::{self, has_twin},
-    trial::{self, Trial},
 };
 
 const LOOK_EVERY: Duration = seconds(1);
@@ -66,14 +65,14 @@ impl Shore {
         }
     }
 
-    /// Judges the version on trial, and asks for the reports that are missing. Returns whether that was due.
+    /// Judges the staged versions, and asks for the reports that are missing. Returns whether that was due.
     fn watch_if_due(&mut self) -> bool {
         if self.now < self.look_at {
             return false;
         }
         self.look_at = self.now + LOOK_EVERY;
         if self.stands_by() {
-            self.trial = None;
+            (self.trial, self.other_trials) = (None, Vec::new());
             self.repeat_missing_list();
         } else {
             self.judge();
@@ -83,40 +82,13 @@ impl Shore {
         true
     }
 
-    fn judge(&mut self) {
-        let ledger = self.node.ledger();
-        let Some((release, stage)) = ledger.on_trial() else { return self.trial = None };
-        let roster = self.credentials.roster(ledger);
-        let mut observations = trial::observations(&roster, ledger.stages(release), &self.reports, self.now);
-        let before = self.trial.take_if(|trial| !trial.is_of(stage));
-        let trial = self.trial.get_or_insert_with(|| Trial::new(stage, before));
-        let rollout = self.writer.audit.rollout.as_ref();
-        let widening =
-            rollout.map_or(Widening::Manual, |rollout| rollout.widening(stage, roster.boats.len()));
-        let (version, stamp) = (release.version, self.missing_lists.stamp());
-        if let Some(action) =
-            trial.look(self.now, self.node.rng(), &mut observations, &self.reports, stamp, widening)
-        {
-            self.audit(version, action, None);
-        }
-    }
-
-    /// The verdict on the stage that is on trial.
-    fn verdict(&self) -> Option<Verdict> {
-        let (_, stage) = self.node.ledger().on_trial()?;
-        self.trial.as_ref().filter(|trial| trial.is_of(stage))?.verdict()
-    }
-
-    /// Returns whether it is sick.
+    /// Returns whether any version is sick.
     fn recall_if_sick(&mut self) -> bool {
-        let is_sick = self.verdict() == Some(Verdict::Sick);
-        // Should signing fail, it is judged afresh before the next try.
-        if let Some(trial) = self.trial.take_if(|_| is_sick) {
-            let ticket = self.node.ticket();
-            self.roll_back(ticket, trial.stage.version, Author::Shore)
-                .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
-        }
-        is_sick
+        let Some(version) = self.take_sick() else { return false };
+        let ticket = self.node.ticket();
+        self.roll_back(ticket, version, Author::Shore)
+            .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
+        true
     }
 
     /// Takes the one step, if any, that the verdict and the plan call for.

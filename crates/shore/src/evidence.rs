@@ -3,13 +3,15 @@
 //! Each boat has one vote, however loud its numbers. Boats inside and outside the stage are counted by the same
 //! rule, and those whose bad news is still on its way dilute both sides alike.
 
+use std::time::Duration;
+
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Heard, Restarting};
+use crate::{Heard, LATELY, Restarting};
 
 /// Boats named in the evidence, of each kind.
-const NAMED: usize = 32;
+pub(crate) const NAMED: usize = 32;
 /// The fewest boats whose scores can stand in for another's missing baseline: a tenth of them is then one liar.
 const FEWEST_PEERS: usize = 10;
 
@@ -19,13 +21,19 @@ pub struct Observation {
     pub boat: BoatId,
     pub membership: Membership,
     pub heard: Heard,
+    /// How long ago that was.
+    pub quiet: Duration,
     /// From its latest report.
     pub report: Option<(State, Health)>,
     /// It has said that it is unhealthy since before any stage included it.
     pub unhealthy_already: bool,
     pub restarting: Restarting,
+    /// How often it has restarted on the version, up to a few.
+    pub restarts: usize,
     /// Shore has asked it for a report, and had none.
     pub silent: bool,
+    /// It runs a newer version, and so has nothing to say of this one.
+    pub has_left: bool,
 }
 
 impl Observation {
@@ -35,13 +43,26 @@ impl Observation {
             || self.report.is_some_and(|(state, health)| health.is_unhealthy(&state))
     }
 
+    pub(crate) fn is_staged(&self) -> bool {
+        self.membership != Membership::Outside && !self.has_left
+    }
+
+    pub(crate) fn runs(&self, version: Version) -> bool {
+        self.report.is_some_and(|(state, _)| state.running == Some(version))
+    }
+
+    /// When it was last heard, it had run the version for a whole soak.
+    pub(crate) fn has_covered(&self, version: Version, watch: Watch) -> bool {
+        self.runs(version) && self.report.is_some_and(|(_, health)| health.watched_s >= watch.soak_s)
+    }
+
     /// Other boats' scores can show that one without a baseline has fallen, but not that it has not.
     fn has_soaked(&self, version: Version, watch: Watch) -> bool {
-        let covers = |(state, health): (State, Health)| {
-            let telling = health.score.is_some() && health.baseline.is_some();
-            state.running == Some(version) && telling && health.watched_s >= watch.soak_s
+        let is_telling = |(_, health): (State, Health)| {
+            health.score.is_some() && health.baseline.is_some() && !watch.is_sagging(&health)
         };
-        self.heard == Heard::Lately && !self.silent && self.report.is_some_and(covers)
+        let is_in_touch = self.heard == Heard::Lately && !self.silent;
+        is_in_touch && self.has_covered(version, watch) && self.report.is_some_and(is_telling)
     }
 }
 
@@ -99,7 +120,7 @@ pub struct Group {
     /// Only those that have been heard from.
     pub boats: usize,
     pub unhealthy: usize,
-    /// Medians, for people. The verdict does not use them.
+    /// Medians, for people.
     pub score: Option<Score>,
     pub baseline: Option<Score>,
 }
@@ -110,6 +131,7 @@ impl Evidence {
             observations.iter().filter(|observation| observation.membership == Membership::Outside).count();
         let mut evidence = Self { included: observations.len() - outside, outside, ..Self::default() };
         let floor = floor(watch, earlier_scores(version, observations), observations.len());
+        let alarms_last = LATELY.saturating_add(age_of_accusations(observations));
         let (mut staged, mut others) = (Vec::new(), Vec::new());
         for observation in observations {
             let report = observation.report.filter(|_| observation.heard != Heard::Never);
@@ -121,15 +143,15 @@ impl Evidence {
             });
             if observation.membership == Membership::Outside {
                 // A boat that is unhealthy keeps saying so. Once it has stopped, it cannot make a storm of a sick
-                // version.
-                let report = report.filter(|_| !unhealthy || observation.heard == Heard::Lately);
+                // version, unless the accusers stopped with it.
+                let report = report.filter(|_| !unhealthy || observation.quiet < alarms_last);
                 report.inspect(|_| evidence.others.count(unhealthy));
                 others.extend(report.map(|(_, health)| health));
                 continue;
             }
             let blamed = report
                 .is_some_and(|report| evidence.count_staged(version, watch, observation, report, unhealthy));
-            let answered = blamed || observation.has_soaked(version, watch);
+            let answered = blamed || observation.has_left || observation.has_soaked(version, watch);
             evidence.count_answer(observation, answered);
             let is_silent = observation.silent && !blamed;
             evidence.silent += usize::from(is_silent);
@@ -200,6 +222,29 @@ impl Group {
         self.score = quantile(healths.iter().filter_map(|health| health.score).collect(), 2);
         self.baseline = quantile(healths.iter().filter_map(|health| health.baseline).collect(), 2);
     }
+}
+
+/// How many staged boats fell in a soak that began after most of the others had ended theirs.
+pub(crate) fn fell_in_a_late_soak(version: Version, watch: Watch, observations: &[Observation]) -> usize {
+    let running = observations.iter().filter(|it| it.is_staged() && it.runs(version));
+    let healths = running.filter_map(|it| it.report).map(|(_, health)| health);
+    let fell = healths.clone().filter(|it| it.fell_at_s.is_some_and(|at| (1..=watch.soak_s).contains(&at)));
+    let usual = fell.clone().next().and_then(|_| median(healths.map(|it| it.watched_s)));
+    fell.filter(|it| Some(it.watched_s.saturating_add(watch.soak_s)) <= usual).count()
+}
+
+/// How long ago the middle one of the staged boats that are unhealthy said so.
+fn age_of_accusations(observations: &[Observation]) -> Duration {
+    let accusers =
+        observations.iter().filter(|it| it.is_staged() && it.heard != Heard::Never && it.is_unhealthy());
+    median(accusers.map(|it| it.quiet)).unwrap_or_default()
+}
+
+/// Of an even number, the lower of the two in the middle.
+pub(crate) fn median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(middle).1)
 }
 
 /// What the boats scored on older versions.

@@ -7,12 +7,14 @@
 //! - `signing`, `refusal`: what may be signed, and why not.
 //! - `report_table`, `boots`, `restarts`, `missing_lists`, `cohort`: what the boats have reported, telling them so, and
 //!   which of them a stage includes.
-//! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether the newest staged version is healthy.
+//! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether a staged version is healthy.
+//! - `accusers`, `promotion`, `watch`: what more a recall needs, what more a promotion needs, and which stages are judged.
 //! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
 //! - `orders`, `retry`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `audit_writer`, `restore`, `scores`, `view`: the record of it all, and the picture for the operator.
 //! - `alerts`, `stranded`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
+mod accusers;
 mod alerts;
 mod audit;
 mod audit_writer;
@@ -27,6 +29,7 @@ mod missing_lists;
 mod orders;
 mod pace;
 mod poll;
+mod promotion;
 mod refusal;
 mod report_table;
 mod restarts;
@@ -44,6 +47,7 @@ mod tally;
 mod trial;
 mod verdict;
 mod view;
+mod watch;
 
 use self::report_table::ReportTable;
 pub use self::{

@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftnet_base::{backoff, seconds};
 use driftnet_release::{BoatId, MAX_LISTED, MissingList, Report, Roster, Stage, Stamp};
 
-use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY};
+use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY, trial::Trial};
 use driftnet_node::{HEARTBEAT, Time};
 
 /// The least time between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
@@ -13,7 +13,8 @@ const SOONEST: Duration = seconds(10);
 /// A boat floods its report once for each missing-report list, so shore signs one even with no news: after this, then
 /// ever more rarely.
 const FIRST_REPEAT: Duration = seconds(60);
-/// Boats that are polled at once in case they have a clone. A missing-report list must fit in one frame.
+/// Boats that are polled at once, and of them those that may have a clone. A missing-report list must fit in one frame.
+const MOST_POLLED: usize = 20;
 const MOST_RESTARTED: usize = 8;
 
 pub(crate) struct MissingLists {
@@ -66,10 +67,14 @@ impl Shore {
         if standing.is_some() && waited < SOONEST {
             return;
         }
-        let stage = ledger.on_trial().map(|(_, stage)| stage);
-        let mut list = draw_up(&self.credentials.roster(ledger), stage, &self.reports, self.now);
-        list.polled = self.trial.iter().flat_map(|trial| trial.polled(&self.reports)).collect();
-        list.polled.extend(self.reports.restarted(self.now).take(MOST_RESTARTED));
+        let stages: Vec<_> = ledger.staged().map(|(_, stage)| stage).collect();
+        let mut list = draw_up(&self.credentials.roster(ledger), &stages, &self.reports, self.now);
+        let trials = || self.trial.iter().chain(&self.other_trials);
+        let called = || trials().flat_map(Trial::called).copied().filter(|&boat| boat < MAX_LISTED);
+        called().for_each(|boat| _ = list.awaited.insert(boat.0));
+        let for_a_recall = trials().flat_map(|trial| trial.polled(&self.reports));
+        let restarted = self.reports.restarted(self.now).take(MOST_RESTARTED);
+        list.polled = for_a_recall.chain(restarted).chain(called()).take(MOST_POLLED).collect();
         (list.stamp, list.signer) = (at_sea, self.second_shore.signer());
         lists.repeat = match standing {
             Some(last) if *last == list && waited < lists.repeat => return,
@@ -83,10 +88,13 @@ impl Shore {
     }
 }
 
-fn draw_up(roster: &Roster, stage: Option<&Stage>, reports: &ReportTable, now: Time) -> MissingList {
+/// `stages` are the widest of each staged version, newest first.
+fn draw_up(roster: &Roster, stages: &[&Stage], reports: &ReportTable, now: Time) -> MissingList {
     let boats = || roster.boats.iter().map(|member| member.id).filter(|&boat| boat < MAX_LISTED);
-    let is_unhealthy =
-        |report: &Report| report.is_unhealthy() && report.health.trial == stage.map(|stage| stage.version);
+    let stage = stages.first();
+    let is_current =
+        |trial| trial == stage.map(|it| it.version) || stages.iter().any(|it| trial == Some(it.version));
+    let is_unhealthy = |report: &Report| report.is_unhealthy() && is_current(report.health.trial);
     let is_awaited = |&boat: &BoatId| {
         let Some(report) = reports.current(boat) else { return true };
         reports.heard(boat, now) != Heard::Lately

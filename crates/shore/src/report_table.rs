@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Report, Verified};
+use driftnet_release::{BoatId, Report, Verified, Version};
 
 use crate::{Restarting, Restarts, boots::Boots};
 use driftnet_node::{HEARTBEAT, Time};
@@ -110,6 +110,10 @@ impl ReportTable {
 
     pub fn restarting(&self, boat: BoatId, now: Time) -> Restarting {
         self.rows.get(&boat).map_or(Restarting::No, |row| row.restarts.at(now))
+    }
+
+    pub fn restarts_on(&self, boat: BoatId, version: Version) -> usize {
+        self.rows.get(&boat).map_or(0, |row| row.restarts.on(version))
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {

@@ -2,7 +2,7 @@
 //!
 //! A boat does not count its restarts, so shore keeps this count, from the boot that each report names.
 //! Boats do lose power. So it takes several restarts in a row, much faster than on the boat's last version, and
-//! it counts against the version only as any other boat that is unhealthy does.
+//! even then it only makes for doubt, until boats that are staged later restart too.
 
 use std::time::Duration;
 
@@ -12,7 +12,9 @@ use driftnet_release::{Health, State, Version};
 const IN_A_ROW: usize = 4;
 /// A boat that runs for this long between restarts is not restarting all the time.
 const STEADY: Duration = seconds(900);
-/// How many times as often as on its last version a boat must restart.
+/// However fast it restarts, one that has never run for longer than this has not run steadily.
+const BRIEFLY: Duration = seconds(120);
+/// How many times as often as before a boat must restart.
 const FASTER: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,7 +34,8 @@ pub struct Restarts {
     seen: Recent<Time, IN_A_ROW>,
     /// The mean time between restarts on the version before, if there were several.
     usual: Option<Duration>,
-    was_steady: bool,
+    /// The longest that it has run on that version at a stretch.
+    longest: Duration,
 }
 
 impl Restarts {
@@ -47,7 +50,12 @@ impl Restarts {
         } else if restarted {
             self.seen.push(now);
         }
-        self.was_steady |= u64::from(health.watched_s) >= STEADY.as_secs();
+        self.longest = self.longest.max(seconds(health.watched_s.into()));
+    }
+
+    /// How many restarts it has had on this version, up to the few that are remembered.
+    pub fn on(&self, version: Version) -> usize {
+        if self.version == Some(version) { self.seen.len() } else { 0 }
     }
 
     /// It is over once the boat has kept running for as long as those restarts took.
@@ -57,9 +65,11 @@ impl Restarts {
         };
         let took = latest - oldest;
         let limit = self.usual.map_or(STEADY, |usual| STEADY.min(usual / FASTER));
-        match took / (IN_A_ROW as u32 - 1) < limit && now - latest <= took {
+        let apart = took / (IN_A_ROW as u32 - 1);
+        let was_steady = self.longest >= (apart * FASTER).clamp(BRIEFLY, STEADY);
+        match apart < limit && now - latest <= took {
             false => Restarting::No,
-            true if self.was_steady => Restarting::OfLate,
+            true if was_steady => Restarting::OfLate,
             true => Restarting::FromTheStart,
         }
     }

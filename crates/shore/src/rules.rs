@@ -9,11 +9,11 @@ use crate::{Doubt, Evidence, Verdict, Widening, tally::Tally};
 
 /// The test is looked at every second, so it uses the Haybittle-Peto boundary: a strict level for every look during
 /// the soak, and a milder one at its end.
-const DURING_SOAK: f64 = 0.001;
+pub(crate) const DURING_SOAK: f64 = 0.001;
 const AFTER_SOAK: f64 = 0.005;
 /// Up to this many staged boats may be lying when they say that they are unhealthy, and are not counted. In a small
 /// stage it is fewer: under one in `FORGIVEN`.
-const LIARS: usize = 2;
+pub(crate) const LIARS: usize = 2;
 const FORGIVEN: usize = 4;
 pub const FEWEST_CANARIES: usize = LIARS * FORGIVEN + 1;
 /// One boat in this many may be missing at the end of a soak. Over twice the 5% that may be captured.
@@ -22,14 +22,23 @@ const MISSING: usize = 6;
 const USUALLY_UNHEALTHY: usize = 20;
 /// It is weather if more than one in so many are unhealthy, of the staged boats and of the others.
 const STAGED_IN_STORM: usize = 4;
-const OTHERS_IN_STORM: usize = 8;
+pub(crate) const OTHERS_IN_STORM: usize = 8;
 /// A stage of a fifth of the fleet is the last word before 100%. In a small fleet it has too few of an island's
 /// boats for any test, so there it is enough that one staged boat in 25 is unhealthy, and no other at all.
 const LAST_WORD: usize = 5;
 const ISLAND: usize = 25;
+/// At 100%, it is suspect if one boat in this many fell in its own soak, and hardly any at other times.
+const FEW: usize = 100;
 
+#[derive(Clone, Copy)]
 pub(crate) struct Rules<'a> {
     pub evidence: &'a Evidence,
+    /// The same, from only the accusers that a recall may rest on.
+    pub firm: &'a Evidence,
+    /// Staged boats that have gone on to a newer version.
+    pub left: usize,
+    /// Those that fell in a soak that began after most boats' had ended.
+    pub fell_late: usize,
     pub widening: Widening,
     /// Shore has waited long enough for the stage's own boats to settle it.
     pub overdue: bool,
@@ -42,10 +51,10 @@ impl Rules<'_> {
         let believed = self.staged().forgiving(self.liars());
         let is_weather = believed.exceeds_one_in(STAGED_IN_STORM) && self.others_are_in_a_storm();
         Verdict::NotEnoughEvidence(match () {
-            () if self.is_sick() => return Verdict::Sick,
+            () if self.is_sick() && Self { evidence: self.firm, ..*self }.is_sick() => return Verdict::Sick,
             () if self.is_alone() && self.is_worse_than_usual(self.staged()) => Doubt::FleetWideDrop,
             () if is_weather => Doubt::Weather,
-            () if self.is_suspect() => Doubt::Suspect,
+            () if self.is_suspect() || self.is_sick() => Doubt::Suspect,
             () if !self.is_soak_over(0) => Doubt::Soaking,
             () => return Verdict::Healthy,
         })
@@ -68,7 +77,8 @@ impl Rules<'_> {
         self.evidence.staged.unhealthy >= LIARS && self.exceeds_the_captured(self.evidence.staged.unhealthy)
     }
 
-    fn is_sick(&self) -> bool {
+    /// It would be, if every accuser's word were enough.
+    pub fn is_sick(&self) -> bool {
         let (staged, others) = (self.staged(), self.others());
         let level = if self.is_soak_over(self.evidence.silent) { AFTER_SOAK } else { DURING_SOAK };
         let beyond_chance = self.is_quorum(staged) && self.chance(staged, others) <= level;
@@ -89,7 +99,9 @@ impl Rules<'_> {
     /// Hardly a boat is left on an old version, but some have run the new one much longer than the rest. Weather
     /// harms both kinds alike, so it is the version if either kind is worse off.
     fn is_sick_when_alone(&self) -> bool {
-        self.earlier_stages_fell() || self.last_stage_fell()
+        let is_island =
+            self.exceeds_the_captured(self.evidence.unhealthy_in_soak) && self.only_the_soak_harms();
+        self.earlier_stages_fell() || self.last_stage_fell() || is_island
     }
 
     /// A sickness that takes its time shows in the canaries first, however long that is. But any test would be passed
@@ -117,13 +129,36 @@ impl Rules<'_> {
         is_the_version && self.is_worse_than_usual(Tally::new(unhealthy_in_soak, self.staged().boats))
     }
 
+    /// Boats fell in their own soak, whenever that was, far more often than they are measured to at other times: the
+    /// proven ones after it, or any before it. An island that was away has its soak late, whatever its boats' stages,
+    /// and then no proven boat is near enough to tell of its weather.
+    fn only_the_soak_harms(&self) -> bool {
+        let Evidence { staged, unhealthy_in_soak, unhealthy_before, proven, proven_fell_later, .. } =
+            *self.evidence;
+        let in_soak = Tally::new(unhealthy_in_soak, staged.boats);
+        let otherwise = Tally::new(staged.unhealthy + unhealthy_before - unhealthy_in_soak, staged.boats);
+        self.chance(in_soak, otherwise) <= DURING_SOAK
+            && (self.fell_late * 2 > unhealthy_in_soak
+                || self.chance(in_soak, Tally::new(proven_fell_later, proven)) <= DURING_SOAK)
+    }
+
+    /// The same, with too few boats to tell from liars or from chance.
+    fn a_few_fell_in_soak(&self) -> bool {
+        let Evidence { staged, unhealthy_in_soak, unhealthy_before, .. } = *self.evidence;
+        let in_soak = Tally::new(unhealthy_in_soak, staged.boats).forgiving(self.liars());
+        let otherwise = Tally::new(staged.unhealthy + unhealthy_before - unhealthy_in_soak, staged.boats);
+        self.is_quorum(in_soak) && in_soak.exceeds_one_in(FEW) && in_soak.stands_out(otherwise)
+    }
+
     /// More are unhealthy than the others' rate explains. Only boats that have answered earn a margin for liars.
     fn is_suspect(&self) -> bool {
         let Evidence { included, answered, unhealthy_already, .. } = *self.evidence;
         let forgiven = liars(answered).max(self.lone_dissenter().saturating_sub(included - answered));
         let others = if self.is_alone() { self.usual() } else { self.others() };
         let staged = self.staged();
-        staged.exceeds_one_in(2) || staged.forgiving(forgiven + unhealthy_already).stands_out(others)
+        staged.exceeds_one_in(2)
+            || staged.forgiving(forgiven + unhealthy_already).stands_out(others)
+            || self.is_alone() && self.a_few_fell_in_soak()
     }
 
     /// Nearly all have answered, of the new boats and of the whole stage. So many `more` may be missing too.
@@ -132,7 +167,8 @@ impl Rules<'_> {
         let lacks = |boats: usize, answered, margin: usize| {
             boats - answered > margin.max(self.lone_dissenter()) + more
         };
-        !lacks(newcomers, soaked, excused(newcomers))
+        answered > 0
+            && !lacks(newcomers, soaked, excused(newcomers))
             && !lacks(included, answered, excused(included).max(self.liars()))
     }
 
@@ -142,7 +178,8 @@ impl Rules<'_> {
     }
 
     fn is_worse_than_usual(&self, staged: Tally) -> bool {
-        self.is_quorum(staged) && self.chance(staged, self.usual()) <= DURING_SOAK || self.is_majority(staged)
+        let are_enough = self.is_quorum(staged) && self.exceeds_the_captured(staged.unhealthy);
+        are_enough && self.chance(staged, self.usual()) <= DURING_SOAK || self.is_majority(staged)
     }
 
     /// One more than the liars, or the whole of a smaller stage.
@@ -188,7 +225,7 @@ impl Rules<'_> {
 
     /// A boat that has not reported yet is not unhealthy.
     fn staged(&self) -> Tally {
-        Tally::new(self.evidence.staged.unhealthy, self.evidence.included - self.evidence.silent)
+        Tally::new(self.evidence.staged.unhealthy, self.evidence.included - self.evidence.silent - self.left)
     }
 
     /// The staged boats that have been heard and are not proven, whether or not they have switched.
@@ -212,6 +249,6 @@ fn liars(boats: usize) -> usize {
 }
 
 /// How many of so many boats a soak does not wait for.
-fn excused(boats: usize) -> usize {
+pub(crate) fn excused(boats: usize) -> usize {
     if boats >= FEWEST_CANARIES { LIARS.max(boats / MISSING) } else { 0 }
 }

@@ -21,6 +21,8 @@ pub struct Shore {
     pub(crate) writer: AuditWriter,
     pub(crate) reports: ReportTable,
     pub(crate) trial: Option<Trial>,
+    /// Of older versions that boats still run, and of narrower stages whose recall is pending.
+    pub(crate) other_trials: Vec<Trial>,
     pub(crate) tracker: Option<Tracker>,
     pub(crate) scores: Scores,
     /// Who is waiting for the answer to each ticket.
@@ -62,6 +64,7 @@ impl Shore {
             credentials,
             writer,
             trial: None,
+            other_trials: Vec::new(),
             tracker: None,
             scores: Scores::default(),
             callers: BTreeMap::new(),

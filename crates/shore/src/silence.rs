@@ -8,12 +8,12 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, MAX_LISTED};
 
-use crate::{Membership, Observation, ReportTable, poll::ASKED, verdict::FLOODED};
+use crate::{Observation, ReportTable, poll::ASKED, verdict::FLOODED};
 
 /// A boat is asked once it has not been heard for this long. Canaries report more often unasked.
-const ASK_AFTER: Duration = seconds(90);
+pub(crate) const ASK_AFTER: Duration = seconds(90);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Silence {
     /// The boats that have not answered, and when each was first asked.
     asked: BTreeMap<BoatId, Time>,
@@ -31,8 +31,7 @@ impl Silence {
         go_on: bool,
     ) {
         let quiet = |boat| reports.silence(boat, now).unwrap_or(Duration::MAX);
-        let mut staged: Vec<_> =
-            observations.iter_mut().filter(|it| it.membership != Membership::Outside).collect();
+        let mut staged: Vec<_> = observations.iter_mut().filter(|it| it.is_staged()).collect();
         let last_alarm = staged.iter().filter(|it| it.is_unhealthy()).map(|it| quiet(it.boat)).min();
         let gets_through = last_alarm.is_some_and(|quiet| quiet < FLOODED);
         self.asked.retain(|&boat, &mut at| gets_through && quiet(boat) > now - at);

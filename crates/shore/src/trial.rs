@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use driftnet_base::{Rng, Time, seconds};
-use driftnet_release::{BoatId, Roster, Stage, Stamp};
+use driftnet_node::Ledger;
+use driftnet_release::{BoatId, Release, Roster, Stage, Stamp};
 
 use crate::{
-    AuditAction, Circumstances, Doubt, Evidence, Finding, Judge, Membership, Observation, ReportTable,
+    AuditAction, Circumstances, Doubt, Finding, Judge, Membership, Observation, ReportTable, Restarting,
     Verdict, Widening,
     poll::{ASKED, Poll},
     silence::Silence,
@@ -21,56 +22,89 @@ pub(crate) struct Trial {
     judge: Judge,
     /// While the version looks sick.
     poll: Option<Poll>,
+    /// So long too: the last that was seen of the boats outside the stage, should a wider one bring them the version.
+    outside: Vec<Observation>,
     silence: Silence,
     /// The verdict and the alert that were last written down.
     logged: Option<((Verdict, bool), Time)>,
 }
 
+/// What shore brings to one look.
+pub(crate) struct Sight<'a> {
+    pub now: Time,
+    pub reports: &'a ReportTable,
+    /// The latest missing-report list's.
+    pub stamp: Stamp,
+    pub widening: Widening,
+    /// It is the widest stage of the newest staged version.
+    pub is_on_trial: bool,
+}
+
 impl Trial {
     /// It takes over the doubt of the trial `before`, if this stage is there to settle that.
-    pub fn new(stage: &Stage, before: Option<Self>) -> Self {
+    pub fn new(stage: &Stage, before: Option<&Self>) -> Self {
         let doubtful = Some(Verdict::NotEnoughEvidence(Doubt::Inconclusive));
-        let before = before.filter(|it| it.stage.release == stage.release && it.verdict() == doubtful);
-        let (judge, silence) = before.map(|it| (it.judge.widened(), it.silence)).unwrap_or_default();
-        Self { stage: stage.clone(), finding: None, judge, poll: None, silence, logged: None }
+        let before = before.filter(|it| it.verdict() == doubtful);
+        let (judge, silence) = before.map(|it| (it.judge.widened(), it.silence.clone())).unwrap_or_default();
+        let (stage, outside) = (stage.clone(), Vec::new());
+        Self { stage, finding: None, judge, poll: None, outside, silence, logged: None }
     }
 
     pub fn is_of(&self, stage: &Stage) -> bool {
         self.stage == *stage
     }
 
-    /// The boats that should report at once.
-    pub fn polled(&self, reports: &ReportTable) -> impl Iterator<Item = BoatId> {
-        let others = self.poll.iter().flat_map(|poll| poll.unanswered(reports));
-        others.chain(self.silence.asking.iter().copied()).take(ASKED)
+    pub fn looks_sick(&self) -> bool {
+        let verdict = self.finding.as_ref().map(|finding| finding.verdict);
+        matches!(verdict, Some(Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)))
     }
 
-    /// `stamp` is the latest missing-report list's. Returns an entry for the log if the verdict has changed.
+    /// The boats that a recall waits for.
+    pub fn polled(&self, reports: &ReportTable) -> impl Iterator<Item = BoatId> {
+        let others = self.poll.iter().flat_map(|poll| poll.unanswered(reports));
+        let others = others.chain(self.silence.asking.iter().copied()).take(ASKED);
+        self.judge.unconfirmed_accusers().chain(others)
+    }
+
+    /// The boats that a promotion would wait for.
+    pub fn called(&self) -> &[BoatId] {
+        self.judge.called()
+    }
+
+    /// Returns an entry for the log if the verdict has changed.
     pub fn look(
         &mut self,
-        now: Time,
         rng: &mut Rng,
-        observations: &mut [Observation],
-        reports: &ReportTable,
-        stamp: Stamp,
-        widening: Widening,
+        mut observations: Vec<Observation>,
+        sight: Sight,
     ) -> Option<AuditAction> {
+        let Sight { now, reports, stamp, widening, is_on_trial } = sight;
         let Stage { version, percent, watch, .. } = self.stage;
-        let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(reports));
-        self.silence.review(now, observations, reports, self.judge.needs_answers());
-        let evidence = Evidence::gather(version, watch, observations);
-        let finding = self.judge.look(now, watch, evidence, Circumstances { checked, widening });
-        let finding = self.finding.insert(finding);
-        if matches!(finding.verdict, Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)) {
-            self.poll.get_or_insert_with(|| Poll::begin(observations, &finding.evidence, stamp, rng));
-        } else {
-            self.poll = None;
+        for earlier in &self.outside {
+            let has_switched = |it: &&mut Observation| it.boat == earlier.boat && it.runs(version);
+            observations.iter_mut().find(has_switched).into_iter().for_each(|it| *it = *earlier);
         }
+        let checked = self.poll.as_ref().is_some_and(|poll| poll.has_passed(reports));
+        self.silence.review(now, &mut observations, reports, self.judge.needs_answers());
+        let may_promote = is_on_trial && (percent < 100.0 || widening != Widening::Manual);
+        let circumstances = Circumstances { checked, widening, may_promote };
+        let finding = self.judge.look(now, version, watch, &observations, circumstances);
         let news = (finding.verdict, finding.alert);
-        let is_news = |(logged, at)| news != logged && (finding.verdict == Verdict::Sick || now - at >= REST);
-        self.logged.is_none_or(is_news).then(|| {
+        self.finding = Some(finding.clone());
+        if self.looks_sick() {
+            self.poll.get_or_insert_with(|| Poll::begin(&observations, &finding.evidence, stamp, rng));
+            self.outside =
+                observations.into_iter().filter(|it| it.membership == Membership::Outside).collect();
+        } else {
+            (self.poll, self.outside) = (None, Vec::new());
+        }
+        let is_sick = finding.verdict == Verdict::Sick;
+        let is_news = self.logged.is_none_or(|(logged, at)| news != logged && (is_sick || now - at >= REST));
+        // Of any other stage, only trouble and its end are news.
+        let was_alert = self.logged.is_some_and(|((_, alert), _)| alert);
+        (is_news && (is_on_trial || is_sick || finding.alert || was_alert)).then(|| {
             self.logged = Some((news, now));
-            AuditAction::Judged { percent, finding: Box::new(finding.clone()) }
+            AuditAction::Judged { percent, finding: Box::new(finding) }
         })
     }
 
@@ -81,32 +115,46 @@ impl Trial {
     }
 }
 
+/// The fleet as it stands to this stage and the narrower ones.
 pub(crate) fn observations(
     roster: &Roster,
-    stages: &[Stage],
+    ledger: &Ledger,
+    release: &Release,
+    widest: &Stage,
     reports: &ReportTable,
     now: Time,
 ) -> Vec<Observation> {
     let boats = || roster.boats.iter().map(|member| member.id);
     let joined_at = |boat| {
-        let including = stages.iter().filter(|stage| stage.includes(boat));
-        including.map(|stage| stage.percent).min_by(f64::total_cmp)
+        let including = ledger.stages(release).iter().filter(|stage| stage.includes(boat));
+        including.map(|stage| stage.percent).filter(|&it| it <= widest.percent).min_by(f64::total_cmp)
     };
     let first = boats().filter_map(joined_at).min_by(f64::total_cmp);
     let last = boats().filter_map(joined_at).max_by(f64::total_cmp);
-    let observation = |boat| Observation {
-        boat,
-        membership: match joined_at(boat) {
-            None => Membership::Outside,
-            joined if joined == last => Membership::Newcomer,
-            joined if joined == first => Membership::Canary,
-            Some(_) => Membership::Earlier,
-        },
-        heard: reports.heard(boat, now),
-        report: reports.current(boat).map(|report| (report.state, report.health)),
-        unhealthy_already: reports.was_unhealthy_already(boat),
-        restarting: reports.restarting(boat, now),
-        silent: false,
+    let newer: Vec<_> =
+        ledger.staged().map(|(it, _)| it.version).filter(|&it| it > release.version).collect();
+    let observation = |boat| {
+        let report = reports.current(boat).map(|report| (report.state, report.health));
+        let has_left = report.and_then(|(state, _)| state.running).is_some_and(|it| newer.contains(&it));
+        Observation {
+            boat,
+            membership: match joined_at(boat) {
+                None => Membership::Outside,
+                joined if joined == last => Membership::Newcomer,
+                joined if joined == first => Membership::Canary,
+                Some(_) => Membership::Earlier,
+            },
+            heard: reports.heard(boat, now),
+            quiet: report.and(reports.silence(boat, now)).unwrap_or(Duration::MAX),
+            report: report
+                .filter(|_| !has_left)
+                .map(|(state, health)| (state, health.about(release.version))),
+            unhealthy_already: newer.is_empty() && reports.was_unhealthy_already(boat),
+            restarting: if has_left { Restarting::No } else { reports.restarting(boat, now) },
+            restarts: reports.restarts_on(boat, release.version),
+            silent: false,
+            has_left,
+        }
     };
     boats().map(observation).collect()
 }

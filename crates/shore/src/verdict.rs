@@ -6,13 +6,22 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::Watch;
+use driftnet_release::{BoatId, Version, Watch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, rules::Rules};
+use self::{Doubt::*, Verdict::NotEnoughEvidence as Unsure};
+use crate::{
+    Evidence, Membership, Observation,
+    accusers::{Accusation, Restarters, sift},
+    evidence::{NAMED, fell_in_a_late_soak},
+    promotion::{Comparison, RollCall, more_may_fall, reports_get_through},
+    rules::Rules,
+};
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
+/// Time for every score that a boat's reported one is the mean of to be new.
+const SECOND_LOOK: Duration = seconds(60);
 /// After a storm, boats recover one by one. The last of them are not the version's victims either.
 const CLEARING: Duration = seconds(120);
 /// Time for a report that was swallowed to be missed, flooded, and carried home. A guess; see journal/34.
@@ -46,6 +55,10 @@ pub enum Doubt {
     Confirming,
     /// Scores fell with no boat left to compare with.
     FleetWideDrop,
+    /// Too many boats of one stage have stopped reporting since their soak.
+    Absent,
+    /// The staged boats say that they are well, but score less than the others.
+    Lower,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +77,8 @@ pub struct Circumstances {
     /// Some of the other boats have just confirmed that they are well.
     pub checked: bool,
     pub widening: Widening,
+    /// A healthy verdict may lead to a wider stage, or end a rollout.
+    pub may_promote: bool,
 }
 
 /// Whether shore can stage a few more boats to settle a doubt.
@@ -80,7 +95,8 @@ pub enum Widening {
 #[derive(Default)]
 pub struct Judge {
     began: Since,
-    sick: Since,
+    /// While the version looks sick.
+    accusation: Option<Accusation>,
     /// The stage's own boats should have settled it by now, and have not.
     stalled: Spell,
     /// It has had no verdict though one was due, here or at the stage that this one widens.
@@ -89,12 +105,17 @@ pub struct Judge {
     clear_at: Option<Time>,
     /// Enough boats are unhealthy that the verdict may turn on which of the rest are silent.
     accused: bool,
+    /// The staged boats have scored less than the others, here or at the stage that this one widens.
+    were_lower: bool,
+    /// They pass, but only just.
+    close: Since,
+    called: Vec<BoatId>,
 }
 
 impl Judge {
     /// The judge of a stage that adds a few boats to this one. The doubt is no younger for that.
     pub fn widened(&self) -> Self {
-        Self { undecided: self.undecided, ..Self::default() }
+        Self { undecided: self.undecided, were_lower: self.were_lower, ..Self::default() }
     }
 
     /// Whether shore should find out which of the staged boats are silent.
@@ -102,50 +123,152 @@ impl Judge {
         self.accused
     }
 
+    /// The accusers that have yet to say so again.
+    pub(crate) fn unconfirmed_accusers(&self) -> impl Iterator<Item = BoatId> {
+        self.accusation.iter().flat_map(|accusation| &accusation.unconfirmed).copied()
+    }
+
+    /// The boats that must report soon to count for a promotion.
+    pub(crate) fn called(&self) -> &[BoatId] {
+        &self.called
+    }
+
     pub fn look(
         &mut self,
         now: Time,
+        version: Version,
         watch: Watch,
-        evidence: Evidence,
+        observations: &[Observation],
         circumstances: Circumstances,
     ) -> Finding {
-        use {Doubt::*, Verdict::NotEnoughEvidence as Unsure};
-
-        let Circumstances { checked, widening } = circumstances;
+        let Circumstances { checked, widening, may_promote } = circumstances;
         let looked = self.began.lasted(true, now);
-        let is_due = evidence.soaked > 0 || looked >= watch.soak();
         let has_lasted = self.undecided.since.is_some_and(|since| now - since >= LASTING);
-        // Judged without the leniency that waiting brings, or the wait would begin again once it had paid off.
-        let strict = Rules { evidence: &evidence, widening, overdue: false, has_lasted };
-        let at_once = strict.verdict();
-        // A version that looks sick by turns is stalled too, or one boat could put off every verdict by wavering.
-        let is_stalled = matches!(at_once, Verdict::Sick | Unsure(Suspect))
-            || at_once == Unsure(Soaking) && strict.is_short_handed();
-        let overdue = self.stalled.lasted(is_due && is_stalled, now) >= FLOODED;
-        self.accused = (at_once == Unsure(Suspect) || evidence.silent > 0) && strict.silence_matters();
+        let mut evidence = Evidence::gather(version, watch, observations);
+        let is_due = evidence.soaked > 0 || looked >= watch.soak();
 
-        let verdict = if overdue { Rules { overdue, ..strict }.verdict() } else { at_once };
-        if matches!(verdict, Unsure(Weather | FleetWideDrop)) {
-            self.clear_at = Some(now + CLEARING);
-        }
-        let sick = self.sick.lasted(verdict == Verdict::Sick, now);
-        let confirm = if checked { CONFIRM.min(watch.soak() / 2) } else { FLOODED };
+        let restarters = Restarters::count(observations);
+        let none_to_add = evidence.outside == 0
+            || widening == Widening::NoRoom
+            || widening == Widening::Manual && has_lasted;
+        let sifted = sift(watch, observations, restarters.blame_the_version(none_to_add));
+        let firm = sifted.as_ref().map(|sifted| Evidence::gather(version, watch, sifted));
+        let firm = firm.as_ref().unwrap_or(&evidence);
+        let left =
+            observations.iter().filter(|it| it.has_left && it.membership != Membership::Outside).count();
+        let fell_late = fell_in_a_late_soak(version, watch, observations);
+        let strict =
+            Rules { evidence: &evidence, firm, left, fell_late, widening, overdue: false, has_lasted };
+
+        let roll = match may_promote {
+            true => RollCall::before_promotion(version, watch, observations, looked),
+            false => RollCall::afterwards(observations),
+        };
+        let comparison = is_due.then(|| Comparison::of(version, watch, observations)).flatten();
+        let is_lower = comparison.as_ref().is_some_and(|it| it.is_lower(self.were_lower, has_lasted));
+        let is_close =
+            comparison.is_some_and(|it| it.is_close()) || more_may_fall(version, watch, observations);
+        let weigh = |rules: Rules| match rules.verdict() {
+            Verdict::Healthy | Unsure(Soaking) if is_lower => Unsure(Lower),
+            Verdict::Healthy if !roll.absent.is_empty() => {
+                Unsure(if reports_get_through(observations) { Absent } else { Soaking })
+            }
+            verdict => verdict,
+        };
+        let (verdict, overdue) = self.allow_for_waiting(now, is_due, strict, weigh);
+        // Waiting settles neither restarts that may be the version's, nor a stage whose boats are all revoked.
+        let needs_boats = evidence.included == 0
+            || verdict == Unsure(Suspect) && restarters.need_company() && strict.is_sick();
         // After a restart, the boats that have not been heard again may be just the sick ones.
-        let gathering = evidence.staged.boats < evidence.included && evidence.outside > 0;
-        let verdict = match verdict {
-            Verdict::Sick if sick < confirm || Some(now) < self.clear_at => Unsure(Confirming),
-            Verdict::Healthy if gathering && looked < watch.soak().min(FLOODED) => Unsure(Soaking),
-            Unsure(Suspect | Soaking) if overdue => Unsure(Inconclusive),
+        let gathering = evidence.staged.boats + left < evidence.included && evidence.outside > 0;
+        let second_look =
+            if may_promote && is_close { watch.soak().min(SECOND_LOOK) } else { Duration::ZERO };
+        let is_too_close = self.close.lasted(is_close && verdict == Verdict::Healthy, now) < second_look;
+        let accusers = sifted.as_deref().unwrap_or(observations);
+        let verdict = match self.confirmed(now, verdict, firm, accusers, watch, checked) {
+            Verdict::Healthy if is_too_close || gathering && looked < watch.soak().min(FLOODED) => {
+                Unsure(Soaking)
+            }
+            Unsure(Suspect | Soaking) if overdue || needs_boats => Unsure(Inconclusive),
+            Unsure(Absent | Lower) if overdue && widening == Widening::Possible => Unsure(Inconclusive),
             verdict => verdict,
         };
 
+        let alert = self.alerts(now, verdict, is_due, overdue, widening);
+        self.were_lower = verdict == Unsure(Lower) || self.were_lower && verdict != Verdict::Healthy;
+        let p_value = strict.p_value();
+        if verdict == Unsure(Absent) {
+            evidence.awaited = roll.absent.into_iter().take(NAMED).collect();
+        }
+        self.called = roll.asking;
+        Finding { verdict, alert, p_value, evidence }
+    }
+
+    /// Whether the doubt has lasted, or wants more boats and cannot have them.
+    fn alerts(
+        &mut self,
+        now: Time,
+        verdict: Verdict,
+        is_due: bool,
+        overdue: bool,
+        widening: Widening,
+    ) -> bool {
         // A late soak is no news to an operator who signs the stages.
         let is_late = (is_due || self.undecided.since.is_some()) && widening != Widening::Manual;
         let is_undecided = matches!(verdict, Unsure(doubt) if doubt != Soaking || is_late);
-        let alert = self.undecided.lasted(is_undecided, now) >= LASTING
+        let wants_boats =
+            verdict == Unsure(Inconclusive) || overdue && matches!(verdict, Unsure(Absent | Lower));
+        self.undecided.lasted(is_undecided, now) >= LASTING
             || verdict == Unsure(FleetWideDrop)
-            || verdict == Unsure(Inconclusive) && widening != Widening::Possible;
-        Finding { verdict, alert, p_value: strict.p_value(), evidence }
+            || wants_boats && widening != Widening::Possible
+    }
+
+    /// The verdict, and whether the stage's own boats should have settled it by now.
+    fn allow_for_waiting(
+        &mut self,
+        now: Time,
+        is_due: bool,
+        strict: Rules,
+        weigh: impl Fn(Rules) -> Verdict,
+    ) -> (Verdict, bool) {
+        // Judged without the leniency that waiting brings, or the wait would begin again once it had paid off.
+        let at_once = weigh(strict);
+        // A version that looks sick by turns is stalled too, or one boat could put off every verdict by wavering.
+        // A soak that only seems unfinished, because shore hears nobody, is not.
+        let is_stalled = matches!(at_once, Verdict::Sick | Unsure(Suspect | Absent | Lower))
+            || at_once == Unsure(Soaking) && strict.is_short_handed() && strict.verdict() == at_once;
+        let overdue = self.stalled.lasted(is_due && is_stalled, now) >= FLOODED;
+        self.accused = (at_once == Unsure(Suspect) || strict.evidence.silent > 0) && strict.silence_matters();
+        (if overdue { weigh(Rules { overdue, ..strict }) } else { at_once }, overdue)
+    }
+
+    /// A version is sick only once it has looked so for a while, on the word of the same boats.
+    fn confirmed(
+        &mut self,
+        now: Time,
+        verdict: Verdict,
+        firm: &Evidence,
+        observations: &[Observation],
+        watch: Watch,
+        checked: bool,
+    ) -> Verdict {
+        if matches!(verdict, Unsure(Weather | FleetWideDrop)) {
+            self.clear_at = Some(now + CLEARING);
+        }
+        if verdict != Verdict::Sick {
+            self.accusation = None;
+            return verdict;
+        }
+        let standing = self.accusation.take().filter(|accusation| accusation.stands(observations));
+        let accusation = standing.unwrap_or_else(|| Accusation::new(now, firm, observations));
+        let accusation = self.accusation.insert(accusation);
+        let confirm = CONFIRM.min(watch.soak() / 2);
+        let wait = if accusation.is_repeated(now, watch, confirm, observations) && checked {
+            confirm
+        } else {
+            FLOODED
+        };
+        if now - accusation.since < wait || Some(now) < self.clear_at { Unsure(Confirming) } else { verdict }
     }
 }
 

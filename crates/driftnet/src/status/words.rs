@@ -64,6 +64,7 @@ pub fn alert(alert: &Alert) -> String {
         Alert::BytesLost(_) => {
             "Import its bundle and those of its bases, or roll it back and publish its model again"
         }
+        Alert::OlderInDoubt(_) => "The audit log has the verdict. Roll it back, or move its boats on",
         Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
         Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
@@ -78,6 +79,7 @@ fn trouble(alert: &Alert) -> String {
             "a rotation has voided a stage of version {version}, so boats that lack it will not get it"
         ),
         Alert::BytesLost(version) => format!("shore lacks some of version {version}, and no boat runs it"),
+        Alert::OlderInDoubt(version) => format!("version {version}, which boats still run, may be sick"),
         Alert::Twins(version) => format!("two releases are numbered {version}"),
         Alert::SecondShore { standing_by: false } => "a second shore is running".into(),
         Alert::SecondShore { standing_by: true } => {
@@ -95,6 +97,8 @@ pub fn verdict(finding: &Finding) -> String {
         Verdict::NotEnoughEvidence(Doubt::Soaking) => "the soak is not covered yet",
         Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are unhealthy than others",
         Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "a few staged boats stay unhealthy or silent",
+        Verdict::NotEnoughEvidence(Doubt::Absent) => "boats have stopped reporting since their soak",
+        Verdict::NotEnoughEvidence(Doubt::Lower) => "the staged boats score less than the others",
         Verdict::NotEnoughEvidence(Doubt::Weather) => "scores have fallen on every version",
         Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
         Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {

@@ -97,6 +97,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("recalled", count(|alert| matches!(alert, Alert::Recalled(_)))),
         ("stage_voided", count(|alert| matches!(alert, Alert::StageVoided(_)))),
         ("bytes_lost", count(|alert| matches!(alert, Alert::BytesLost(_)))),
+        ("older_in_doubt", count(|alert| matches!(alert, Alert::OlderInDoubt(_)))),
         ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),
         ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),

@@ -5,7 +5,10 @@ use std::ops::Range;
 use driftnet_release::{Health, State};
 use rand::RngExt;
 
-use super::{Boat, NEW, OLD, SAMPLE_EVERY, state};
+use super::{
+    Boat, NEW, OLD, SAMPLE_EVERY, state,
+    stories::{NEWER, Story},
+};
 use crate::{
     seed::Dice,
     sickness::{NOISE, noisy},
@@ -40,6 +43,7 @@ pub struct Kind {
     restarts_after: u64,
     /// The mean time between a boat's losses of power, on any version.
     power_lasts: f64,
+    pub(super) story: Story,
 }
 
 /// Storms begin during the first two stages, where there are boats to compare with.
@@ -59,6 +63,7 @@ const GOOD: Kind = Kind {
     cut_off: |_| false,
     restarts_after: u64::MAX,
     power_lasts: f64::INFINITY,
+    story: Story::Plain,
 };
 const SLANDERED: Kind =
     Kind { name: "Good; 5% slander from the start", lie_in_wait: false, storm_begins: 0..1, ..GOOD };
@@ -90,6 +95,28 @@ const fn of_3(kind: Kind) -> Kind {
 const fn at_once(kind: Kind) -> Kind {
     Kind { stages: &[100.0], ..kind }
 }
+
+const fn good(name: &'static str, story: Story) -> Kind {
+    Kind { name, story, ..GOOD }
+}
+const fn bad(name: &'static str, story: Story) -> Kind {
+    Kind { name, story, ..BAD }
+}
+const STORM_CLEARS: Kind = bad("Drop of 0.05; a storm at signing clears at once", Story::BeginsInAStorm(10));
+const STORM_LINGERS: Kind =
+    bad("Drop of 0.05; a storm at signing outlasts the switch", Story::BeginsInAStorm(220));
+const GOOD_IN_STORM: Kind = good("Good; a storm at signing outlasts the switch", Story::BeginsInAStorm(220));
+const STORM_RETURNS: Kind = Kind {
+    name: "Good; a storm at signing returns in the last soak",
+    storm: (0.25, ALL),
+    storm_begins: 600..1100,
+    ..GOOD_IN_STORM
+};
+const HURRIED: Kind = bad("Drop of 0.05; it follows a rollback", Story::FollowsARollback);
+const GOOD_HURRIED: Kind = good("Good; it follows a rollback", Story::FollowsARollback);
+const KILLS: Kind = good("Kills its boat a minute after the soak", Story::Kills(360));
+const COLD: Kind = good("Good; its first score is low", Story::Cold(1));
+const COLDER: Kind = good("Good; its first three scores are low", Story::Cold(3));
 
 pub const KINDS: &[Kind] = &[
     GOOD,
@@ -175,6 +202,47 @@ pub const KINDS: &[Kind] = &[
     at_once(of_12(CRASHES)),
     of_30(Kind { name: "Restarts its boat after 4 minutes", restarts_after: 240, ..GOOD }),
     of_30(Kind { name: "Restarts its boat after 6 minutes", restarts_after: 360, ..GOOD }),
+    STORM_CLEARS,
+    of_12(STORM_CLEARS),
+    STORM_LINGERS,
+    of_12(STORM_LINGERS),
+    GOOD_IN_STORM,
+    of_12(GOOD_IN_STORM),
+    STORM_RETURNS,
+    of_30(STORM_RETURNS),
+    HURRIED,
+    of_12(HURRIED),
+    GOOD_HURRIED,
+    of_12(GOOD_HURRIED),
+    bad("Drop of 0.05; the boats were just switched on", Story::JustSwitchedOn),
+    of_12(bad("Drop of 0.05; the boats were just switched on", Story::JustSwitchedOn)),
+    good("Good; the boats were just switched on", Story::JustSwitchedOn),
+    of_12(good("Good; the boats were just switched on", Story::JustSwitchedOn)),
+    KILLS,
+    Kind { boats: 100, ..KILLS },
+    good("Good; later, an eighth restart with slow detectors", Story::SlowBoot(125)),
+    of_12(good("Good; later, the canaries restart with slow detectors", Story::SlowBoot(3))),
+    COLD,
+    of_12(COLD),
+    COLDER,
+    of_12(COLDER),
+    good("Good; later, its canaries revert to it and recover slowly", Story::Detour(30)),
+    of_12(good("Good; later, its canaries revert to it and recover slowly", Story::Detour(3))),
+    bad("Drop of 0.05 once a newer version is staged", Story::Overtaken),
+    of_30(bad("Drop of 0.05 once a newer version is staged", Story::Overtaken)),
+    Kind { drop: (0.45, 57), ..good("Drop of 0.45 on an island of 57 that was away", Story::Away(57)) },
+    Kind { drop: (0.05, 57), ..good("Drop of 0.05 on an island of 57 that was away", Story::Away(57)) },
+    Kind { drop: (0.05, 36), ..good("Drop of 0.05 on an island of 36 that was away", Story::Away(36)) },
+    good("Good; an island of 57 was away", Story::Away(57)),
+    Kind { boats: 100, ..bad("Drop of 0.05; a score every two minutes", Story::SeldomSampled) },
+    Kind { boats: 100, ..good("Good; a score every two minutes", Story::SeldomSampled) },
+    Kind { boats: 30, ..bad("Drop of 0.05; the only canary is revoked", Story::Revoked) },
+    Kind {
+        stages: &[25.0, 100.0],
+        ..good("Good; at a gate, a storm and then an outage over 57 boats", Story::StormThenOutage(57))
+    },
+    good("Good; the canaries' daemons are restarted five times", Story::Restarted(30)),
+    of_12(good("Good; the canaries' daemons are restarted five times", Story::Restarted(3))),
 ];
 
 impl Kind {
@@ -189,6 +257,7 @@ impl Kind {
         let offered = now >= boat.switch_at;
         let runs = offered && self.loads;
         let crashes = runs && now - boat.up_since.max(boat.switch_at) >= self.restarts_after;
+        let crashes = crashes || self.story.restarts(boat, now);
         if crashes || self.power_lasts.is_finite() && dice.random_bool(SAMPLE_EVERY as f64 / self.power_lasts)
         {
             boat.restart(now);
@@ -196,14 +265,20 @@ impl Kind {
         let felt = |(depth, boats), when| if when && boat.number < boats { depth } else { 0.0 };
         let storm = felt(self.storm, (storm_at..storm_at + STORM_LASTS).contains(&now));
         let lying = if self.lie_in_wait { runs } else { now >= storm_at };
+        let harms = runs && (self.story != Story::Overtaken || self.story.is_overtaken(now));
+        let lowered = self.story.lowers(boat, now);
         let mean = match lying && (self.liar)(boat.rank, boat.number) {
             true if self.drop.1 == 0 => 0.0,
             true => 1.0,
-            false => boat.level - felt(self.drop, runs) - storm,
+            false => boat.level - felt(self.drop, harms) - storm - lowered.unwrap_or(0.0),
         };
-        let failed = dice.random_bool(self.failures[usize::from(runs)]);
-        let running = if runs { NEW } else { OLD };
-        boat.sample(running, (!failed).then(|| noisy(mean, self.noise, dice)));
+        let failed = dice.random_bool(self.failures[usize::from(runs)]) || lowered.is_none();
+        let running = match self.story.runs_newer(boat, now) {
+            true => NEWER,
+            false if runs => NEW,
+            false => OLD,
+        };
+        boat.sample(running, (!failed).then(|| noisy(mean, self.noise, dice)), self.story.sample_every());
         (state(running, (offered && !runs).then_some(NEW)), boat.cusum.health())
     }
 }

@@ -10,23 +10,27 @@ use std::{collections::VecDeque, fmt::Write, mem::take, ops::Range, time::Durati
 use driftnet_node::{Cusum, Time};
 use driftnet_release::{BoatId, Health, State, Version, Watch};
 use driftnet_shore::{
-    Circumstances, Doubt, Evidence, Heard, Judge, LATELY, Membership, Observation, Restarting, Restarts,
-    Verdict, Widening, a_few_more, cohort_size,
+    Circumstances, Doubt, Heard, Judge, LATELY, Membership, Observation, Restarting, Restarts, Verdict,
+    Widening, a_few_more, cohort_size,
 };
 use rand::{RngExt, seq::SliceRandom};
 use rayon::prelude::*;
 
-use self::kinds::{KINDS, Kind};
+use self::{
+    kinds::{KINDS, Kind},
+    stories::NEWER,
+};
 use crate::{
     seed::{Dice, dice},
-    sickness::{WELL, noisy},
+    sickness::WELL,
     units::SECOND,
 };
 
 mod kinds;
+mod stories;
 
 const OLD: Version = Version(1);
-const NEW: Version = Version(2);
+const NEW: Version = Version(3);
 
 /// All times here are seconds from the first stage.
 const SAMPLE_EVERY: u64 = 10;
@@ -55,25 +59,33 @@ enum Outcome {
     Held {
         alert: bool,
     },
-    ReachedAll,
+    ReachedAll {
+        alert: bool,
+    },
 }
 
 /// A Markdown table, with a row for each kind of rollout.
 pub fn table(rollouts: u64, seed: u64) -> String {
+    table_of("", rollouts, seed)
+}
+
+/// The same, of the kinds that have this text in their names.
+pub fn table_of(named: &str, rollouts: u64, seed: u64) -> String {
     let mut table = "| Release | Boats | Stages | Rolled back at the first | at one between | at 100% \
-        | Held, with an alert | Held, without | Reached all |\n|---|--:|---|--:|--:|--:|--:|--:|--:|"
+        | Held, with an alert | Held, without | Reached all | of those, with an alert |\n\
+        |---|--:|---|--:|--:|--:|--:|--:|--:|--:|"
         .to_owned();
-    for kind in KINDS {
+    for kind in KINDS.iter().filter(|kind| kind.name.contains(named)) {
         let play = |number| Rollout::new(kind, dice(seed, kind.name, number)).play();
         let outcomes: Vec<_> = (0..rollouts).into_par_iter().map(play).collect();
+        let count = |wanted| outcomes.iter().filter(|&&outcome| outcome == wanted).count();
+        let [alerted, quiet] = [true, false].map(|alert| count(Outcome::ReachedAll { alert }));
         let held = [true, false].map(|alert| Outcome::Held { alert });
-        let columns =
-            (0..3).map(|stage| Outcome::RolledBack { stage }).chain(held).chain([Outcome::ReachedAll]);
-        let counts =
-            columns.map(|column| outcomes.iter().filter(|&&outcome| outcome == column).count().to_string());
-        let counts = counts.collect::<Vec<_>>().join(" | ");
+        let counts = (0..3).map(|stage| Outcome::RolledBack { stage }).chain(held).map(count);
+        let counts: Vec<_> =
+            counts.chain([alerted + quiet, alerted]).map(|count| count.to_string()).collect();
         let stages = kind.stages.iter().map(f64::to_string).collect::<Vec<_>>().join(", ");
-        write!(table, "\n| {} | {} | {stages} | {counts} |", kind.name, kind.boats)
+        write!(table, "\n| {} | {} | {stages} | {} |", kind.name, kind.boats, counts.join(" | "))
             .expect("a String always has room");
     }
     table
@@ -98,6 +110,7 @@ struct Boat {
     switch_at: u64,
     /// Shore hears nothing that it sends from then on.
     cut_off_at: u64,
+    heard_at: u64,
     cusum: Cusum,
     /// When it last started, and whether it has restarted since its last report.
     up_since: u64,
@@ -125,19 +138,23 @@ impl Rollout {
             boat: BoatId(boat.number as u16),
             membership: Membership::Outside,
             heard: Heard::Lately,
+            quiet: Duration::ZERO,
             report: Some((state(OLD, None), Health { trial: None, ..boat.cusum.health() })),
             unhealthy_already: false,
             restarting: Restarting::No,
+            restarts: 0,
             silent: false,
+            has_left: false,
         };
         let storm_at = dice.random_range(kind.storm_begins.clone());
         Self { kind, dice, observations: boats.iter().map(observation).collect(), boats, storm_at }
     }
 
     fn play(mut self) -> Outcome {
-        let Kind { boats, stages, .. } = *self.kind;
+        let Kind { stages, story, .. } = *self.kind;
         let (watch, mut judge) = (Watch::default(), Judge::default());
         let (mut stage, mut percent, mut alert, mut asked_at) = (0, stages[0], false, None);
+        let mut is_complete = false;
         self.stage(0, percent, CANARY_SWITCH);
         let mut end = if stages.len() > 1 { LIMIT } else { WATCHED };
         for now in (0..).step_by(LOOK_EVERY as usize) {
@@ -146,20 +163,26 @@ impl Rollout {
             }
             asked_at = asked_at.or(judge.needs_answers().then_some(now));
             self.sail(now, asked_at);
+            if story.is_revoked(now) && self.boats[0].rank == 0 {
+                self.boats.remove(0);
+                self.observations.remove(0);
+            }
             let next = stages.get(stage + 1).copied();
-            let wider = next.and_then(|next| a_few_more(boats, percent, stages[stage], next));
-            let widening = if wider.is_some() { Widening::Possible } else { Widening::NoRoom };
-            let evidence = Evidence::gather(NEW, watch, &self.observations);
-            let finding = judge.look(
-                Time(now * SECOND),
-                watch,
-                evidence,
-                Circumstances { checked: self.others_confirm(), widening },
-            );
+            let wider = next.and_then(|next| a_few_more(self.boats.len(), percent, stages[stage], next));
+            let widening = match wider {
+                _ if story.is_manual(now) => Widening::Manual,
+                Some(_) => Widening::Possible,
+                None => Widening::NoRoom,
+            };
+            let may_promote = !story.is_overtaken(now) && !is_complete;
+            let circumstances = Circumstances { checked: self.others_confirm(), widening, may_promote };
+            let finding = judge.look(Time(now * SECOND), NEW, watch, &self.observations, circumstances);
+            is_complete |= next.is_none() && finding.verdict == Verdict::Healthy;
             alert = finding.alert;
             match (finding.verdict, wider, next) {
                 (Verdict::Sick, _, None) => return Outcome::RolledBack { stage: 2 },
                 (Verdict::Sick, ..) => return Outcome::RolledBack { stage: stage.min(1) },
+                _ if widening == Widening::Manual => continue,
                 (Verdict::Healthy, _, Some(next)) => {
                     (stage, percent, judge) = (stage + 1, next, Judge::default())
                 }
@@ -173,7 +196,7 @@ impl Rollout {
                 end = now + WATCHED;
             }
         }
-        if percent < 100.0 { Outcome::Held { alert } } else { Outcome::ReachedAll }
+        if percent < 100.0 { Outcome::Held { alert } } else { Outcome::ReachedAll { alert } }
     }
 
     /// Whether three in four of the other boats that shore takes for well would say so now.
@@ -191,11 +214,12 @@ impl Rollout {
     }
 
     fn stage(&mut self, now: u64, percent: f64, switch: Range<u64>) {
-        let cohort =
-            self.boats.iter_mut().zip(&mut self.observations).take(cohort_size(self.kind.boats, percent));
-        for (boat, observation) in cohort {
+        let size = cohort_size(self.boats.len(), percent);
+        for (boat, observation) in self.boats.iter_mut().zip(&mut self.observations).take(size) {
             if observation.membership == Membership::Outside {
-                boat.switch_at = now + self.dice.random_range(switch.clone());
+                let away = self.kind.story.away(boat);
+                let hears_at = if away.contains(&now) { away.end } else { now };
+                boat.switch_at = hears_at.saturating_add(self.dice.random_range(switch.clone()));
                 observation.membership = Membership::Newcomer;
             } else if boat.rank < cohort_size(self.kind.boats, self.kind.stages[0]) {
                 observation.membership = Membership::Canary;
@@ -207,9 +231,11 @@ impl Rollout {
 
     /// Shore has been asking the staged boats to report since `asked_at`.
     fn sail(&mut self, now: u64, asked_at: Option<u64>) {
+        let story = self.kind.story;
         for (boat, observation) in self.boats.iter_mut().zip(&mut self.observations) {
-            if (now / LOOK_EVERY + boat.number as u64).is_multiple_of(SAMPLE_EVERY / LOOK_EVERY)
+            if (now / LOOK_EVERY + boat.number as u64).is_multiple_of(story.sample_every() / LOOK_EVERY)
                 && now < boat.cut_off_at
+                && !story.away(boat).contains(&now)
             {
                 let report = self.kind.sample(boat, now, self.storm_at, &mut self.dice);
                 let arrives_at = now + self.dice.random_range(REPORT_DELAY);
@@ -222,16 +248,17 @@ impl Rollout {
             while let Some(&sent) = boat.reports.front().filter(|sent| sent.arrives_at <= now) {
                 boat.reports.pop_front();
                 let (state, health) = sent.report;
-                observation.report = Some(sent.report);
+                (boat.heard_at, observation.has_left) = (now, state.running == Some(NEWER));
+                observation.report = (!observation.has_left).then(|| (state, health.about(NEW)));
                 observation.unhealthy_already = health.is_unhealthy(&state)
                     && (observation.unhealthy_already || observation.membership == Membership::Outside);
                 boat.restarts.note(Time(now * SECOND), &state, &health, sent.restarted);
             }
             observation.restarting = boat.restarts.at(Time(now * SECOND));
-            let quiet_since = |since: u64| now.saturating_sub(since.max(boat.cut_off_at));
-            observation.silent = asked_at.is_some_and(|at| quiet_since(at) >= FOUND_SILENT);
-            observation.heard =
-                if quiet_since(0) < LATELY.as_secs() { Heard::Lately } else { Heard::AWhileAgo };
+            observation.restarts = boat.restarts.on(NEW);
+            observation.quiet = Duration::from_secs(now - boat.heard_at);
+            observation.silent = asked_at.is_some_and(|at| now - at.max(boat.heard_at) >= FOUND_SILENT);
+            observation.heard = if observation.quiet < LATELY { Heard::Lately } else { Heard::AWhileAgo };
         }
     }
 }
@@ -245,26 +272,27 @@ impl Boat {
             level,
             switch_at: u64::MAX,
             cut_off_at: if (kind.cut_off)(rank) { dice.random_range(CANARY_SWITCH) } else { u64::MAX },
+            heard_at: 0,
             cusum: Cusum::default(),
             up_since: 0,
             restarted: false,
             reports: VecDeque::new(),
             restarts: Restarts::default(),
         };
-        (0..WARM_UP).for_each(|_| boat.sample(OLD, Some(noisy(level, kind.noise, dice))));
+        kind.story.warm_up(&mut boat, kind.noise, dice);
         boat.cusum.set_trial(NEW, Watch::default(), None);
         boat
     }
 
     fn restart(&mut self, now: u64) {
-        let saved = self.cusum.checkpoint();
+        let saved = self.cusum.checkpoint(NEW);
         (self.cusum, self.up_since, self.restarted) = (Cusum::default(), now, true);
         self.cusum.set_trial(NEW, Watch::default(), saved);
     }
 
-    fn sample(&mut self, running: Version, score: Option<f64>) {
+    fn sample(&mut self, running: Version, score: Option<f64>, covers_s: u64) {
         self.cusum.set_running(running);
-        self.cusum.sample(score, Duration::from_secs(SAMPLE_EVERY));
+        self.cusum.sample(score, Duration::from_secs(covers_s));
     }
 }
 

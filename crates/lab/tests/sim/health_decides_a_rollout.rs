@@ -89,3 +89,27 @@ fn the_table_of_verdicts_tells_good_from_bad() {
         assert!(table.contains(with_silent_canaries), "{table}");
     }
 }
+
+#[test]
+fn the_table_has_the_stories_of_old_evidence() {
+    let (recalled, held, complete) =
+        ("8 | 0 | 0 | 0 | 0 | 0", "0 | 0 | 0 | 8 | 0 | 0", "0 | 0 | 0 | 0 | 0 | 8");
+    for (named, counts) in [
+        ("the only canary is revoked", recalled),
+        ("Drop of 0.05; a score every two minutes", recalled),
+        ("Drop of 0.05; it follows a rollback", recalled),
+        ("Restarts its boat after 4 minutes", recalled),
+        ("Kills its boat", held),
+        ("scores are low", complete),
+        ("slow detectors", complete),
+        ("recover slowly", complete),
+        ("returns in the last soak", complete),
+    ] {
+        let table = verdicts::table_of(named, 8, 1);
+        let rows: Vec<_> = table.lines().skip(2).collect();
+        assert!(
+            !rows.is_empty() && rows.iter().all(|row| row.contains(&format!("100 | {counts} |"))),
+            "{table}"
+        );
+    }
+}

@@ -1,9 +1,10 @@
+use std::time::Duration;
+
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::Time;
 use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 use driftnet_shore::{
-    Circumstances, Doubt, Evidence, Finding, Heard, Judge, Membership, Observation, Restarting, Verdict,
-    Widening,
+    Circumstances, Doubt, Finding, Heard, Judge, Membership, Observation, Restarting, Verdict, Widening,
 };
 
 use crate::common;
@@ -44,21 +45,19 @@ fn observation(boat: usize, membership: Membership, report: Word) -> Observation
         boat: BoatId(boat as u16 + 1),
         membership,
         heard: Heard::Lately,
+        quiet: Duration::ZERO,
         report,
         unhealthy_already: false,
         restarting: Restarting::No,
+        restarts: 0,
         silent: report.is_none(),
+        has_left: false,
     }
 }
 
 fn look(judge: &mut Judge, seconds: u64, observations: &[Observation], widening: Widening) -> Finding {
-    let evidence = Evidence::gather(NEW, Watch::default(), observations);
-    judge.look(
-        Time(seconds * 1_000_000),
-        Watch::default(),
-        evidence,
-        Circumstances { checked: true, widening },
-    )
+    let circumstances = Circumstances { checked: true, widening, may_promote: true };
+    judge.look(Time(seconds * 1_000_000), NEW, Watch::default(), observations, circumstances)
 }
 
 fn is_recalled(observations: &[Observation]) -> bool {
@@ -81,7 +80,8 @@ fn whatever_it_says_and_whoever_else_is_heard() {
                 let mut fleet: Vec<_> =
                     (0..boats).map(|boat| observation(boat, membership(boat), honest(boat))).collect();
                 for restarting in [Restarting::No, Restarting::FromTheStart, Restarting::OfLate] {
-                    fleet[liar] = Observation { restarting, ..observation(liar, membership(liar), lie) };
+                    fleet[liar] =
+                        Observation { restarting, restarts: 4, ..observation(liar, membership(liar), lie) };
                     assert!(
                         !is_recalled(&fleet),
                         "boat {liar} of {boats}, with {staged} staged: {lie:?}, {restarting:?}"

@@ -4,7 +4,8 @@ use driftnet_lab::{
     scenario::{Point, Scenario},
     sim,
 };
-use driftnet_shore::{AuditAction, Verdict};
+use driftnet_release::Version;
+use driftnet_shore::{Alert, AuditAction, Verdict};
 
 use crate::{common, simulated::event};
 
@@ -154,4 +155,83 @@ fn canaries_that_sicken_after_the_last_soak_recall_the_release() {
         let outcome = harbour(boats, "health = 0.5\nsick_after = '12m'", &rollout(stages), RECALLED);
         assert!(recalled_at(&outcome) < 900.0, "{}", recalled_at(&outcome));
     }
+}
+
+fn publish_3(trigger: &str, keys: &str) -> String {
+    event(trigger, "publish", &format!("version = 3\ndelta = '50kB'\n{keys}"))
+}
+
+fn has_alerted(outcome: &Outcome) -> bool {
+    let is_alert =
+        |action: &AuditAction| matches!(action, AuditAction::Judged { finding, .. } if finding.alert);
+    outcome
+        .history
+        .iter()
+        .any(|line| matches!(&line.event, Happening::Audit { action, .. } if is_alert(action)))
+}
+
+#[test]
+fn a_rolled_back_version_sets_no_baseline_for_the_next() {
+    for (health, expect) in [
+        (0.5, "rolled_back = [2, 3]\never_ran_at_most = { version = 3, boats = 6 }"),
+        (0.95, "rolled_back = [2]\nrunning = 3"),
+    ] {
+        let events = rollout("[100]")
+            + &publish_3("at = '14m'", &format!("health = {health}"))
+            + &event("after = '30s'", "rollout", "version = 3\nstages = [25, 100]\nsoak = '1m'")
+            + &event("after = '5s'", "rollback", "version = 2");
+        harbour(12, "health = 0.5\nsick_after = '7m'", &events, expect);
+    }
+}
+
+#[test]
+fn a_release_whose_canaries_die_after_their_soak_goes_no_further_and_alerts() {
+    let kill = event("at = '7m'", "kill", "boats = 'canaries'");
+    let expect = "rolled_back = []\never_ran_at_most = { version = 2, boats = 29 }";
+    assert!(has_alerted(&harbour(30, "", &(rollout("[10, 70, 100]") + &kill), expect)));
+}
+
+#[test]
+fn detectors_that_are_slow_to_come_up_recall_no_proven_version() {
+    let events = rollout("[25, 100]")
+        + &event("at = '14m'", "power-cut", "boats = 'all'")
+        + &event("after = '0s'", "detector", "boats = 'same'\nmisbehaviour = 'refuses'")
+        + &event("after = '5s'", "start", "boats = 'same'")
+        + &event("after = '90s'", "detector", "boats = 'same'\nmisbehaviour = 'none'");
+    harbour(12, "", &events, EVERYWHERE);
+}
+
+#[test]
+fn a_version_is_watched_though_a_newer_one_is_staged() {
+    let events = event("after = '0s'", "stage", "version = 2\npercent = 50")
+        + &publish_3("at = '2m'", "")
+        + &event("after = '0s'", "stage", "version = 3\npercent = 3");
+    harbour(16, "health = 0.5\nsick_after = '3m'", &events, RECALLED);
+}
+
+#[test]
+fn restarts_of_the_canaries_alone_cost_a_few_more_boats_and_recall_nothing() {
+    let events = rollout("[25, 100]") + &restarts("canaries", 20, 6);
+    harbour(12, "", &events, EVERYWHERE);
+}
+
+#[test]
+fn a_stage_whose_only_canary_is_revoked_gets_new_ones() {
+    let events = rollout("[3, 100]") + &event("after = '1s'", "revoke", "boats = 'canaries'");
+    let expect = format!("{RECALLED}\never_ran_at_most = {{ version = 2, boats = 4 }}");
+    harbour(12, "health = 0.5\nsick_after = '30s'", &events, &expect);
+}
+
+#[test]
+fn doubt_about_a_version_that_is_not_the_newest_raises_an_alert() {
+    let events = rollout("[100]")
+        + &publish_3("at = '7m'", "")
+        + &event("after = '0s'", "stage", "version = 3\npercent = 3");
+    let history = harbour(12, "health = 0.5\nsick_after = '9m'", &events, "rolled_back = []").history;
+    let raised = AuditAction::Alerted(Alert::OlderInDoubt(Version(2)));
+    assert!(
+        history
+            .iter()
+            .any(|line| matches!(&line.event, Happening::Audit { action, .. } if *action == raised))
+    );
 }

@@ -204,11 +204,17 @@ impl Ledger {
         self.stages(release).iter().map(|stage| stage.percent).fold(0.0, f64::max)
     }
 
-    /// The newest live release that has a stage, and its widest. This is the one whose health is watched.
-    pub fn on_trial(&self) -> Option<(&Release, &Stage)> {
+    /// The live releases that have a stage, newest first, each with its widest. Their health is watched.
+    pub fn staged(&self) -> impl Iterator<Item = (&Release, &Stage)> {
         let rank =
             |stage: &Stage| (stage.retry == 0, stage.percent.to_bits(), stage.watch.soak_s, stage.watch.drop);
-        self.live().find_map(|release| Some((release, self.stages(release).iter().max_by_key(|s| rank(s))?)))
+        self.live()
+            .filter_map(move |release| Some((release, self.stages(release).iter().max_by_key(|s| rank(s))?)))
+    }
+
+    /// The newest of those.
+    pub fn on_trial(&self) -> Option<(&Release, &Stage)> {
+        self.staged().next()
     }
 
     /// Whether the records let `boat` activate the release.

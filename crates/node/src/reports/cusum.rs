@@ -1,55 +1,49 @@
-//! Turns a boat's samples into one fact: has its score fallen since the newest version was first staged?
+//! Turns a boat's samples into one fact for each staged version: has its score fallen since that was first staged?
 //!
-//! This is Page's CUSUM test, which is made to be looked at after every sample. Every boat runs the same one
-//! from the same moment, whether or not the stage includes it. So weather lowers old and new versions alike,
-//! and only the version can set them apart.
+//! Every boat runs the same [`Trial`] from the same moment, whether or not the stage includes it. So weather lowers old
+//! and new versions alike, and only the version can set them apart. A newer stage ends no trial: the boat keeps one
+//! for the version that it runs, and for each that is newer.
 //!
 //! The baseline cannot be measured again once the boat has switched, so it outlives a restart in a [`Checkpoint`].
 //! A fall need not: the next few samples show it again.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{Recent, seconds};
 use driftnet_release::{Health, Score, Version, Watch};
 use driftnet_store::Checkpoint;
 
+use super::trial::{Baseline, RECENT, Source, Trial};
+
 /// Samples in a baseline, at most: five minutes of them.
 const KEPT: usize = 30;
-/// Samples in a reported score; and in the baseline of a boat that had none when the trial began.
-const RECENT: usize = 6;
-/// The boat is unhealthy once the shortfalls add up to this many drops. With noise of two thirds of a drop, that
-/// happens by chance about once in 100,000 samples.
-const LIMIT: f64 = 3.0;
+/// How long a detector may take to come up after a restart, or to forget a rolled-back version on a newer one. A guess.
+const GRACE: Duration = seconds(300);
 
 #[derive(Default)]
 pub struct Cusum {
     samples: Recent<f64, KEPT>,
     running: Option<Version>,
+    /// That version is rolled back, so what it scores is no measure for any other.
+    is_rolled_back: bool,
     /// How many of the samples are of that version.
     of_running: usize,
     watched: Duration,
-    trial: Option<Trial>,
+    trials: BTreeMap<Version, Trial>,
+    /// The baseline of a rolled-back version, for a boat that goes on to the next before it has scored an older one.
+    inherited: Option<Baseline>,
+    upset: Option<Upset>,
+    /// How often a baseline has risen.
+    rises: u32,
 }
 
-struct Trial {
-    version: Version,
-    watch: Watch,
-    baseline: Option<Baseline>,
-    /// How long the boat had run the version when it first ended a soak in good health, or zero.
-    soaked: Duration,
-    /// The cumulative sum, in units of the watch's drop.
-    shortfall: f64,
-    /// How many scores there have been since the shortfall was last nil.
-    falling_for: usize,
-    fell_at: Option<Duration>,
-}
-
+/// A revert or a restart, since which the boat has not been well. A fall may be its doing, and not the version's.
 #[derive(Clone, Copy)]
-struct Baseline {
-    mean: f64,
-    samples: usize,
-    /// Whether it was measured on a version older than the one on trial.
-    earlier: bool,
+struct Upset {
+    is_revert: bool,
+    /// It explains a fall until the running version has been watched for this long.
+    until: Duration,
+    well_for: usize,
 }
 
 impl Cusum {
@@ -58,123 +52,129 @@ impl Cusum {
         if self.running == Some(version) {
             return false;
         }
-        self.fix_baseline();
-        // What a rolled-back version scored is no measure for any other.
-        if self.running > Some(version) {
+        self.fix_baselines();
+        let is_back = self.running > Some(version);
+        if is_back || self.is_rolled_back {
             self.samples.clear();
+            self.trials.values_mut().for_each(Trial::forget_fall);
+            self.upset = Some(Upset { is_revert: true, until: Duration::MAX, well_for: 0 });
         }
-        if let Some(trial) = &mut self.trial {
-            // Nor is its fall held against the older version that is now on trial again.
-            if self.running > Some(trial.version) {
-                (trial.shortfall, trial.falling_for, trial.fell_at) = (0.0, 0, None);
-            }
-            trial.fell_at = trial.fell_at.and(Some(Duration::ZERO));
+        if self.running.is_some() && !is_back {
+            let upset = self.upset.filter(|upset| upset.is_revert);
+            self.upset = upset.map(|upset| Upset { until: GRACE, ..upset });
         }
-        (self.running, self.of_running, self.watched) = (Some(version), 0, Duration::ZERO);
+        self.trials.values_mut().for_each(Trial::switch);
+        if let Some(trial) = self.trials.get_mut(&version).filter(|trial| trial.baseline.is_none()) {
+            trial.baseline = self.inherited;
+        }
+        (self.running, self.is_rolled_back) = (Some(version), false);
+        (self.of_running, self.watched) = (0, Duration::ZERO);
         true
     }
 
-    /// The newest staged version, how it is judged, and the last checkpoint that was saved for it.
+    /// A staged version, how it is judged, and the last checkpoint that was saved for it.
     pub fn set_trial(&mut self, version: Version, watch: Watch, saved: Option<Checkpoint>) {
-        match &mut self.trial {
-            Some(trial) if trial.version == version => trial.watch = watch,
-            trial => {
-                *trial = Some(Trial::new(version, watch, saved));
-                self.fix_baseline();
+        if let Some(trial) = self.trials.get_mut(&version) {
+            return trial.watch = watch;
+        }
+        if self.watched.is_zero() && saved.is_some_and(|saved| saved.soaked_s > 0) {
+            self.upset.get_or_insert(Upset { is_revert: false, until: GRACE, well_for: 0 });
+        }
+        self.trials.insert(version, Trial::new(watch, saved));
+        self.fix_baselines();
+    }
+
+    /// Forgets the trials of versions that are no longer staged, and whatever was measured on one that is not live.
+    pub fn keep_to(&mut self, is_live: impl Fn(Version) -> bool, is_staged: impl Fn(Version) -> bool) {
+        self.is_rolled_back = self.running.is_some_and(|running| !is_live(running));
+        let is_sound =
+            |baseline: &Baseline| !matches!(baseline.source, Source::Older(Some(on)) if !is_live(on));
+        for (_, trial) in self.trials.iter().filter(|&(&version, _)| !is_live(version)) {
+            let baseline = trial.baseline.filter(|it| it.is_of_older() && is_sound(it));
+            self.inherited =
+                baseline.map(|it| Baseline { source: Source::Inherited, ..it }).or(self.inherited);
+        }
+        self.trials.retain(|&version, _| is_staged(version));
+        for (&version, trial) in &mut self.trials {
+            if trial.baseline.is_some_and(|baseline| !is_sound(&baseline)) {
+                trial.forget_fall();
+                trial.baseline = self.inherited.filter(|_| self.running == Some(version));
             }
         }
     }
 
-    /// No version is staged any longer.
-    pub fn end_trial(&mut self) {
-        self.trial = None;
-    }
-
-    /// It changes twice in a trial: when the baseline is taken, and when the first soak ends well.
-    pub fn checkpoint(&self) -> Option<Checkpoint> {
-        let trial = self.trial.as_ref()?;
-        let Baseline { mean, samples, .. } = trial.baseline.filter(|baseline| baseline.earlier)?;
-        let soaked_s = trial.soaked.as_secs() as u32;
-        Some(Checkpoint { soaked_s, baseline: Score::new(mean), samples: samples as u8 })
+    /// It changes a few times in a trial: when the baseline is taken or rises, and when the first soak ends well.
+    pub fn checkpoint(&self, version: Version) -> Option<Checkpoint> {
+        self.trials.get(&version)?.checkpoint()
     }
 
     /// One run of the `health` command, which stands for this much time. `None` if it failed or hung.
     pub fn sample(&mut self, score: Option<f64>, covers: Duration) {
         self.watched += covers;
-        if let Some(trial) = &mut self.trial {
-            trial.sample(score, self.watched);
-            let has_soaked = self.running == Some(trial.version) && self.watched >= trial.watch.soak();
-            if has_soaked && trial.fell_at.is_none() && trial.soaked.is_zero() {
-                trial.soaked = self.watched;
-            }
-        }
         if let Some(score) = score {
             self.samples.push(score);
             self.of_running += 1;
         }
+        let Some(running) = self.running.filter(|_| !self.is_rolled_back) else { return };
+        let mut is_well = score.is_some();
+        for (&version, trial) in self.trials.range_mut(running..) {
+            trial.sample(score, self.watched, version == running);
+            if let Some(score) = score.filter(|_| running < version) {
+                self.rises += u32::from(trial.improve_baseline(score, running));
+            }
+            is_well &= trial.is_level();
+        }
+        self.upset = self.upset.and_then(|upset| {
+            let well_for = if is_well { upset.well_for + 1 } else { 0 };
+            (well_for < RECENT && self.watched < upset.until).then_some(Upset { well_for, ..upset })
+        });
         if self.samples.len() >= RECENT {
-            self.fix_baseline();
+            self.inherited = None;
+            self.fix_baselines();
         }
     }
 
+    /// Shore compares the boats' scores, so it is news when this changes.
+    pub fn rises(&self) -> u32 {
+        self.rises
+    }
+
+    /// It tells of the newest trial in which the boat has fallen, or else of the newest.
     pub fn health(&self) -> Health {
-        let trial = self.trial.as_ref();
-        let baseline = trial.and_then(|trial| trial.baseline).filter(|baseline| baseline.earlier);
-        // A score from another version, or from before a fall, would make the fall look smaller than it is.
-        let since_fall =
-            trial.filter(|trial| trial.fell_at.is_some()).map_or(RECENT, |trial| trial.falling_for);
-        Health {
-            score: self.mean(RECENT.min(self.of_running).min(since_fall)).map(Score::new),
-            trial: trial.map(|trial| trial.version),
+        let open = self.trials.iter().rev().take_while(|&(&version, _)| Some(version) >= self.running);
+        let fallen = open.into_iter().find(|(_, trial)| trial.fell_at().is_some());
+        let (version, trial) = fallen.or(self.trials.last_key_value()).unzip();
+        let baseline = trial.and_then(|trial| trial.baseline).filter(Baseline::is_of_older);
+        let scores = trial.map_or(RECENT, Trial::scores_to_report).min(self.of_running);
+        let health = Health {
+            score: self.mean(scores).map(Score::new),
+            trial: version.copied(),
             baseline: baseline.map(|baseline| Score::new(baseline.mean)),
             watched_s: self.watched.as_secs() as u32,
-            fell_at_s: trial.and_then(|trial| trial.fell_at).map(|at| at.as_secs() as u32),
+            fell_at_s: fallen.and_then(|(_, trial)| trial.fell_at()).map(|at| at.as_secs() as u32),
+        };
+        let is_inherited = baseline.is_some_and(|baseline| baseline.source == Source::Inherited);
+        match health.fell_at_s {
+            Some(_) if self.upset.is_some() => health.carried_over(),
+            // That baseline may be weeks old, so shore is left to go by the other boats' scores.
+            Some(_) if is_inherited && health.score.is_some() && !trial.is_some_and(Trial::has_failed) => {
+                Health { baseline: None, fell_at_s: None, ..health }
+            }
+            _ => health,
         }
     }
 
-    fn fix_baseline(&mut self) {
-        if self.trial.as_ref().is_some_and(|trial| trial.baseline.is_none())
-            && let Some(mean) = self.mean(KEPT)
-            && let Some(trial) = &mut self.trial
-        {
-            let earlier = self.running < Some(trial.version);
-            trial.baseline = Some(Baseline { mean, samples: self.samples.len(), earlier });
+    fn fix_baselines(&mut self) {
+        let Some(mean) = self.mean(KEPT).filter(|_| !self.is_rolled_back) else { return };
+        for (&version, trial) in &mut self.trials {
+            let source =
+                if self.running < Some(version) { Source::Older(self.running) } else { Source::Itself };
+            trial.baseline.get_or_insert(Baseline { mean, samples: self.samples.len(), source });
         }
     }
 
     fn mean(&self, most: usize) -> Option<f64> {
         let count = self.samples.len().min(most);
         (count > 0).then(|| self.samples.iter().take(count).sum::<f64>() / count as f64)
-    }
-}
-
-impl Trial {
-    fn new(version: Version, watch: Watch, saved: Option<Checkpoint>) -> Self {
-        let baseline =
-            saved.map(|it| Baseline { mean: it.baseline.value(), samples: it.samples.into(), earlier: true });
-        let soaked = seconds(saved.map_or(0, |it| it.soaked_s.into()));
-        Self { version, watch, baseline, soaked, shortfall: 0.0, falling_for: 0, fell_at: None }
-    }
-
-    fn sample(&mut self, score: Option<f64>, watched: Duration) {
-        let drop = self.watch.drop.value().max(f64::EPSILON);
-        self.shortfall += match (score, self.baseline) {
-            // Two failures in a row make a boat unhealthy.
-            (None, _) => LIMIT / 2.0,
-            // A baseline of few samples is itself noisy, so it is given more slack.
-            (Some(score), Some(Baseline { mean, samples, .. })) => {
-                (mean - score) / drop - (1.0 + 1.0 / samples as f64)
-            }
-            (Some(_), None) => -1.0,
-        };
-        // The ceiling lets a boat recover within a few samples, however long the storm was.
-        self.shortfall = self.shortfall.clamp(0.0, 2.0 * LIMIT);
-        self.falling_for += usize::from(score.is_some());
-        if self.shortfall >= LIMIT {
-            // A restart sets `watched` back, but cannot move a fall into a soak that ended well, or before the switch.
-            self.fell_at.get_or_insert(watched.max(self.soaked + seconds(1)));
-        } else if self.shortfall == 0.0 {
-            (self.falling_for, self.fell_at) = (0, None);
-        }
     }
 }

@@ -7,6 +7,7 @@ mod cusum;
 mod flood_timer;
 mod progress;
 mod state;
+mod trial;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -87,7 +88,10 @@ struct News {
     /// A report may leave before the first sample of a version, and a score may lapse.
     scored: bool,
     soaked: bool,
-    prompts: u32,
+    /// While shore asks whether its score is low still, every few seconds of samples are news.
+    low_until: Option<u32>,
+    /// The router's prompts, and the rises of its baselines.
+    counts: [u32; 2],
 }
 
 impl Reporter {
@@ -130,7 +134,7 @@ impl Reporter {
 
     /// Runs the `health` command if it is due, and the detector is settled on a version.
     pub fn sample(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
-        self.follow_trial(out, ledger, activator);
+        self.follow_trials(out, ledger, activator);
         let Some(release) = activator.running() else { return };
         if self.cusum.set_running(release.version) {
             self.covered_until = now;
@@ -152,17 +156,29 @@ impl Reporter {
         }
     }
 
-    /// Tells the test which version is on trial, and saves what a restart must not cost it.
-    fn follow_trial(&mut self, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
-        let Some((release, stage)) = ledger.on_trial() else { return self.cusum.end_trial() };
-        let saved = self.checkpoints.get(&release.id()).copied();
-        self.cusum.set_trial(release.version, stage.watch, saved);
-        if let Some(checkpoint) = self.cusum.checkpoint().filter(|&checkpoint| Some(checkpoint) > saved)
-            && !activator.is_verifying()
-        {
-            self.checkpoints.retain(|&id, _| ledger.live().any(|live| live.id() == id));
-            self.checkpoints.insert(release.id(), checkpoint);
-            out.job(Job::SaveCheckpoint(release.clone(), checkpoint));
+    /// Tells the test which versions are staged, and saves what a restart must not cost it.
+    fn follow_trials(&mut self, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
+        let (live, staged): (Vec<_>, Vec<_>) = (ledger.live().collect(), ledger.staged().collect());
+        self.cusum.keep_to(
+            |version| live.iter().any(|release| release.version == version),
+            |version| staged.iter().any(|(release, _)| release.version == version),
+        );
+        let running = activator.running().map(|release| release.version);
+        for (place, &(release, stage)) in staged.iter().enumerate() {
+            let is_past = running.is_none_or(|running| release.version < running);
+            // Of two releases with one number, only the first is followed.
+            if place > 0 && (is_past || staged[place - 1].0.version == release.version) {
+                continue;
+            }
+            let saved = self.checkpoints.get(&release.id()).copied();
+            self.cusum.set_trial(release.version, stage.watch, saved);
+            if let Some(checkpoint) = self.cusum.checkpoint(release.version).filter(|&it| Some(it) > saved)
+                && !activator.is_verifying()
+            {
+                self.checkpoints.retain(|&id, _| live.iter().any(|live| live.id() == id));
+                self.checkpoints.insert(release.id(), checkpoint);
+                out.job(Job::SaveCheckpoint(release.clone(), checkpoint));
+            }
         }
     }
 
@@ -185,9 +201,10 @@ impl Reporter {
     pub fn report(&mut self, link: &mut Link, ledger: &Ledger, state: State, router: &mut Router) {
         let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
-        let news = News::new(state, &self.health(link.now, &state), stage, router.prompts());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
         let polled = router.flood.list().is_some_and(|list| list.polled.contains(&link.id));
+        let health = self.health(link.now, &state);
+        let news = News::new(state, &health, stage, polled, [router.prompts(), self.cusum.rises()]);
         // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
         let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
         let priority = match () {
@@ -195,11 +212,11 @@ impl Reporter {
             _ if canary || polled || restarted => Priority::Urgent,
             _ => Priority::Soon,
         };
-        // Shore awaits a staged boat from the start, but has no use for it until it has soaked, or is unhealthy.
+        // Shore awaits a staged boat from the start, but has no use for it until it has soaked, is unhealthy or is polled.
         let unheard = router.flood.list().filter(|list| {
             let early =
                 stage.is_some() && !news.soaked && news.unhealthy == list.unhealthy.contains(link.id.0);
-            list.misses(link.id, news.unhealthy) && !early
+            list.misses(link.id, news.unhealthy) && (polled || !early)
         });
         let missed = self.flood_timer.notice(link.now, unheard.map(|list| list.stamp));
         if self.news.replace(news) != Some(news) || missed {
@@ -288,14 +305,15 @@ fn named_neighbours(link: &mut Link) -> Vec<BoatId> {
 }
 
 impl News {
-    fn new(state: State, health: &Health, stage: Option<&Stage>, prompts: u32) -> Self {
+    fn new(state: State, health: &Health, stage: Option<&Stage>, polled: bool, counts: [u32; 2]) -> Self {
         // A download is news by the quarter.
         Self {
             state: State { held_percent: state.held_percent / 25, ..state },
             unhealthy: health.is_unhealthy(&state),
             scored: health.score.is_some(),
             soaked: stage.is_some_and(|stage| stage.is_soaked(&state, health)),
-            prompts,
+            low_until: health.fell_at_s.filter(|_| polled).map(|_| health.watched_s / 5),
+            counts,
         }
     }
 }

@@ -32,9 +32,12 @@ pub(crate) fn state(
         () if !activator.held_for(now).is_zero() => Some(Waiting::Held),
         () => Some(Waiting::Installing),
     };
-    let keeps_crashing =
-        |release| installed.times_tried(release) >= SUSPICIOUS_TRIES && !installed.has_loaded(release);
-    let refused = ledger.on_trial().filter(|(release, _)| is_refused(release) || keeps_crashing(release));
+    let keeps_crashing = |release| installed.times_tried(release) >= SUSPICIOUS_TRIES;
+    // If a version that has run here does not load again, that is the detector's trouble, and says nothing of the version.
+    let is_blamed = |release| {
+        !installed.has_loaded(release) && (installed.has_failed(release) || keeps_crashing(release))
+    };
+    let refused = ledger.on_trial().filter(|(release, _)| is_blamed(release));
     let refused = refused.map(|(release, _)| release.version);
     State { running, newest: newest.version, held_percent, waiting, refused }
 }

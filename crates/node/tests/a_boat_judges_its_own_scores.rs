@@ -1,0 +1,87 @@
+//! What a boat says of its health, sample by sample.
+
+use std::time::Duration;
+
+use driftnet_node::Cusum;
+use driftnet_release::{Health, Score, Version, Watch};
+
+/// It runs `version`, and scores this so many times.
+fn score(boat: &mut Cusum, version: u32, score: impl Into<Option<f64>> + Copy, times: usize) -> Health {
+    boat.set_running(Version(version));
+    (0..times).for_each(|_| boat.sample(score.into(), Duration::from_secs(10)));
+    boat.health()
+}
+
+fn stage(boat: &mut Cusum, version: u32) {
+    boat.set_trial(Version(version), Watch::default(), None);
+}
+
+/// Version 2 is staged after it has scored this so many times on version 1.
+fn staged_after(usual: f64, times: usize) -> Cusum {
+    let mut boat = Cusum::default();
+    score(&mut boat, 1, usual, times);
+    stage(&mut boat, 2);
+    boat
+}
+
+fn accuses(health: Health) -> bool {
+    health.fell_at_s.is_some() && health.baseline.is_some()
+}
+
+#[test]
+fn a_baseline_from_bad_weather_rises_when_that_clears() {
+    let mut boat = staged_after(0.70, 30);
+    score(&mut boat, 1, 0.95, 3);
+    let health = score(&mut boat, 2, 0.75, 2);
+    assert!(accuses(health) && health.baseline == Some(Score::new(0.95)));
+}
+
+#[test]
+fn but_no_storm_lowers_one() {
+    for samples in [1, 30] {
+        assert!(accuses(score(&mut staged_after(0.95, samples), 1, 0.70, 100)));
+    }
+}
+
+#[test]
+fn a_baseline_of_one_sample_fills() {
+    let mut boat = staged_after(0.90, 1);
+    score(&mut boat, 1, 0.90, 5);
+    assert!(accuses(score(&mut boat, 2, 0.85, 10)));
+}
+
+#[test]
+fn one_low_score_is_no_fall() {
+    assert_eq!(score(&mut staged_after(0.90, 30), 2, 0.0, 1).fell_at_s, None);
+}
+
+#[test]
+fn a_boat_whose_latest_score_is_good_accuses_nobody() {
+    for low in [Some(0.5), None] {
+        let mut boat = staged_after(0.90, 30);
+        assert!(accuses(score(&mut boat, 2, low, 20)));
+        assert!(!accuses(score(&mut boat, 2, 0.90, 1)));
+        assert!(accuses(score(&mut boat, 2, low, 1)));
+    }
+}
+
+#[test]
+fn a_fall_after_a_revert_counts_only_once_the_boat_has_been_well_again() {
+    let mut boat = staged_after(0.90, 30);
+    score(&mut boat, 2, 0.90, 40);
+    stage(&mut boat, 3);
+    score(&mut boat, 3, 0.30, 5);
+    let health = score(&mut boat, 2, 0.60, 100);
+    assert!(health.fell_at_s.is_some() && !accuses(health));
+    score(&mut boat, 2, 0.90, 15);
+    assert!(accuses(score(&mut boat, 2, 0.60, 2)));
+}
+
+#[test]
+fn a_newer_stage_hides_no_fall_on_the_version_that_runs() {
+    let mut boat = staged_after(0.90, 30);
+    score(&mut boat, 2, 0.50, 40);
+    stage(&mut boat, 3);
+    let health = score(&mut boat, 2, 0.50, 10);
+    assert!(accuses(health) && health.trial == Some(Version(2)));
+}

@@ -1,0 +1,155 @@
+//! Which boats' word a recall may rest on. A recall cannot be undone, so any other word only makes for doubt.
+//!
+//! A boat's word is not enough if it is old, if its fall may have come from a revert or a restart, if it has only come
+//! down to where the canaries began, or if all that ails it is restarts that the version has not been shown to cause.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::{BoatId, Health, Score, State, Watch};
+
+use crate::{Evidence, Heard, Membership, Observation, Restarting, evidence::median};
+
+/// The restarts that show a boat to have caught them from the version, once earlier boats keep restarting.
+const CAUGHT: usize = 2;
+
+/// The accusers that are asked to say so again.
+const ASKED: usize = 6;
+
+impl Observation {
+    /// Of a boat that has been counted against the version. With no baseline, shore alone can tell that it is well again.
+    fn accuses(&self) -> bool {
+        self.is_unhealthy() || self.report.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some())
+    }
+}
+
+/// The boats that made a version look sick. Detectors that are cold one after another never add up to a recall.
+pub(crate) struct Accusation {
+    pub since: Time,
+    /// The one that had been heard last comes first.
+    boats: Vec<BoatId>,
+    /// Those of the first few that have not reported since.
+    pub unconfirmed: Vec<BoatId>,
+}
+
+impl Accusation {
+    pub fn new(now: Time, firm: &Evidence, observations: &[Observation]) -> Self {
+        let mut accusers: Vec<_> =
+            observations.iter().filter(|it| firm.unhealthy.contains(&it.boat)).collect();
+        accusers.sort_by_key(|it| it.quiet);
+        Self { since: now, boats: accusers.iter().map(|it| it.boat).collect(), unconfirmed: Vec::new() }
+    }
+
+    /// At least half of them accuse it still.
+    pub fn stands(&self, observations: &[Observation]) -> bool {
+        let still = observations.iter().filter(|it| self.boats.contains(&it.boat) && it.accuses());
+        still.count() * 2 >= self.boats.len()
+    }
+
+    /// At least half of those that are asked have reported since, and have scored low for most of the time to `confirm`.
+    pub fn is_repeated(
+        &mut self,
+        now: Time,
+        watch: Watch,
+        confirm: Duration,
+        observations: &[Observation],
+    ) -> bool {
+        // By the boat's own clock, since its word that it is well again may be slow to come.
+        let may_be_cold = |(_, health): (State, Health)| {
+            let in_soak = health.fell_at_s.filter(|at| (1..=watch.soak_s).contains(at));
+            let low_for = in_soak.and_then(|at| health.watched_s.checked_sub(at));
+            low_for.is_some_and(|low_for| seconds(low_for.into()) < confirm * 3 / 4)
+        };
+        let has_repeated = |it: &Observation| {
+            let is_lasting = it.restarting != Restarting::No || !it.report.is_some_and(may_be_cold);
+            it.quiet < now - self.since && it.accuses() && is_lasting
+        };
+        let asked = &self.boats[..self.boats.len().min(ASKED)];
+        let unconfirmed = observations.iter().filter(|it| asked.contains(&it.boat) && !has_repeated(it));
+        self.unconfirmed = unconfirmed.map(|it| it.boat).collect();
+        self.unconfirmed.len() * 2 <= asked.len()
+    }
+}
+
+/// The staged boats that have kept restarting since the version came to them.
+#[derive(Default)]
+pub(crate) struct Restarters {
+    earlier: (usize, usize),
+    newcomers: (usize, usize),
+    /// Newcomers that have begun to.
+    caught: usize,
+}
+
+impl Restarters {
+    pub fn count(observations: &[Observation]) -> Self {
+        let mut count = Self::default();
+        for observation in observations.iter().filter(|it| it.is_staged()) {
+            let is_new = observation.membership == Membership::Newcomer;
+            let (restarting, boats) = if is_new { &mut count.newcomers } else { &mut count.earlier };
+            *restarting += usize::from(observation.restarting == Restarting::FromTheStart);
+            *boats += 1;
+            count.caught += usize::from(is_new && observation.restarts >= CAUGHT);
+        }
+        count
+    }
+
+    /// Only the last boats to be staged restart, so it takes more boats to tell whether the version does it.
+    pub fn need_company(&self) -> bool {
+        self.newcomers.0 > 0 && self.earlier.0 == 0
+    }
+
+    /// The boats that came later restart too, at half the rate or more; or shore has none to add.
+    pub fn blame_the_version(&self, none_to_add: bool) -> bool {
+        let ((restarting, earlier), (_, newcomers)) = (self.earlier, self.newcomers);
+        let has_spread =
+            restarting > 0 && self.caught > 0 && 2 * self.caught * earlier >= restarting * newcomers;
+        has_spread || none_to_add && self.need_company()
+    }
+}
+
+/// The same fleet without the word that is not enough for a recall. `None` if there is no such word.
+pub(crate) fn sift(
+    watch: Watch,
+    observations: &[Observation],
+    restarts_count: bool,
+) -> Option<Vec<Observation>> {
+    let is_accuser = |it: &Observation| it.is_staged() && it.is_unhealthy();
+    let canaries = observations.iter().any(is_accuser).then(|| canaries_baseline(observations))?;
+    let falls_short = |it: &Observation| {
+        let has_levelled = |health| canaries.is_some_and(|level| has_come_down_to(level, health, watch));
+        let is_weak = |(_, health): (State, Health)| health.is_carried_over() || has_levelled(health);
+        it.heard != Heard::Lately || it.report.is_some_and(is_weak)
+    };
+    let mut sifted = None;
+    for (place, it) in observations.iter().enumerate().filter(|(_, it)| is_accuser(it)) {
+        let counts = restarts_count && it.restarting == Restarting::FromTheStart && it.heard == Heard::Lately;
+        let restarting = if counts { it.restarting } else { Restarting::No };
+        let report = if falls_short(it) { it.report.map(withdrawn) } else { it.report };
+        if (restarting, report) != (it.restarting, it.report) {
+            sifted.get_or_insert_with(|| observations.to_vec())[place] =
+                Observation { restarting, report, ..*it };
+        }
+    }
+    sifted
+}
+
+/// It neither accuses the version nor vouches for it.
+fn withdrawn((state, health): (State, Health)) -> (State, Health) {
+    (State { refused: None, ..state }, Health { score: None, fell_at_s: None, ..health })
+}
+
+/// The middle baseline of the canaries that are well, once no boat is left outside to compare with.
+fn canaries_baseline(observations: &[Observation]) -> Option<Score> {
+    if observations.iter().any(|it| it.membership == Membership::Outside) {
+        return None;
+    }
+    let well = observations.iter().filter(|it| it.membership == Membership::Canary && !it.is_unhealthy());
+    median(well.filter_map(|it| it.report?.1.baseline))
+}
+
+/// A baseline may rise until its boat switches. So if the canaries switched in bad weather, and it returns, only the
+/// later boats fall, and no further than to where the canaries began.
+fn has_come_down_to(canaries: Score, health: Health, watch: Watch) -> bool {
+    let was_higher = health.baseline.is_some_and(|baseline| watch.is_drop(baseline, canaries));
+    was_higher && health.score.is_some_and(|score| !watch.is_drop(canaries, score))
+}

@@ -1,0 +1,93 @@
+//! Which stages shore judges: the widest of every live version that boats run, and any whose recall is pending.
+
+use driftnet_node::Ledger;
+use driftnet_release::{Release, Stage, Version};
+
+use crate::{
+    Heard, Shore, Verdict, Widening,
+    trial::{self, Sight, Trial},
+};
+
+impl Shore {
+    pub(crate) fn judge(&mut self) {
+        let mut before: Vec<_> = self.trial.take().into_iter().chain(self.other_trials.drain(..)).collect();
+        let mut judged = Vec::new();
+        for (place, stage) in self.watched_stages(&before).into_iter().enumerate() {
+            let mut trial = match before.iter().position(|trial| trial.is_of(&stage)) {
+                Some(at) => before.remove(at),
+                None => Trial::new(&stage, before.iter().find(|it| it.stage.release == stage.release)),
+            };
+            self.look(&mut trial, place == 0);
+            judged.push(trial);
+        }
+        let mut judged = judged.into_iter();
+        (self.trial, self.other_trials) = (judged.next(), judged.collect());
+    }
+
+    /// The one on trial comes first.
+    fn watched_stages(&self, before: &[Trial]) -> Vec<Stage> {
+        let ledger = self.node.ledger();
+        let roster = self.credentials.roster(ledger);
+        let is_run = |version| {
+            let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
+            heard.filter_map(|it| self.reports.current(it.id)).any(|it| it.state.running == Some(version))
+        };
+        let widest = ledger.staged().enumerate().filter(|(place, (it, _))| *place == 0 || is_run(it.version));
+        let mut stages: Vec<_> = widest.map(|(_, (_, stage))| stage.clone()).collect();
+        // A wider stage dilutes the evidence, and the last leaves no boat to compare with.
+        for trial in
+            before.iter().filter(|trial| trial.looks_sick() && release_of(ledger, &trial.stage).is_some())
+        {
+            if !stages.contains(&trial.stage) {
+                stages.push(trial.stage.clone());
+            }
+        }
+        stages
+    }
+
+    fn look(&mut self, trial: &mut Trial, is_on_trial: bool) {
+        let (ledger, stage) = (self.node.ledger(), &trial.stage);
+        let Some(release) = release_of(ledger, stage) else { return };
+        let roster = self.credentials.roster(ledger);
+        let observations = trial::observations(&roster, ledger, release, stage, &self.reports, self.now);
+        let rollout = self.writer.audit.rollout.as_ref().filter(|_| is_on_trial);
+        let widening = rollout.map_or(Widening::Manual, |it| it.widening(stage, roster.boats.len()));
+        let (version, stamp) = (release.version, self.missing_lists.stamp());
+        let sight = Sight { now: self.now, reports: &self.reports, stamp, widening, is_on_trial };
+        if let Some(action) = trial.look(self.node.rng(), observations, sight) {
+            self.audit(version, action, None);
+        }
+    }
+
+    fn trials(&self) -> impl Iterator<Item = &Trial> {
+        self.trial.iter().chain(&self.other_trials)
+    }
+
+    /// The verdict on the stage that is on trial. There is none while a narrower stage of it looks sick.
+    pub(crate) fn verdict(&self) -> Option<Verdict> {
+        let (_, stage) = self.node.ledger().on_trial()?;
+        let is_pending = self.other_trials.iter().any(|trial| trial.stage.release == stage.release);
+        self.trial.as_ref().filter(|trial| trial.is_of(stage) && !is_pending)?.verdict()
+    }
+
+    pub(crate) fn older_in_doubt(&self) -> impl Iterator<Item = Version> {
+        let newest = self.trial.as_ref().map(|trial| trial.stage.version);
+        let in_doubt = self.other_trials.iter().filter(|it| it.finding.as_ref().is_some_and(|it| it.alert));
+        in_doubt.map(|trial| trial.stage.version).filter(move |&version| Some(version) < newest)
+    }
+
+    /// A live version that has been found sick. Its trials end, so it is judged afresh should signing fail.
+    pub(crate) fn take_sick(&mut self) -> Option<Version> {
+        let is_live = |trial: &Trial| release_of(self.node.ledger(), &trial.stage).is_some();
+        let sick = self.trials().find(|trial| trial.verdict() == Some(Verdict::Sick) && is_live(trial))?;
+        let version = sick.stage.version;
+        self.trial.take_if(|trial| trial.stage.version == version);
+        self.other_trials.retain(|trial| trial.stage.version != version);
+        Some(version)
+    }
+}
+
+/// If it is live.
+fn release_of<'a>(ledger: &'a Ledger, stage: &Stage) -> Option<&'a Release> {
+    ledger.live().find(|release| release.id() == stage.release)
+}

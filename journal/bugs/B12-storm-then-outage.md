@@ -1,0 +1,11 @@
+# B12: a storm and then an outage recalled a good release
+
+**How it showed.** An island fell on both versions, and lost contact. Fifteen minutes later shore recalled.
+
+**Cause.** It forgot the other boats' alarms after 15 minutes, and kept the staged boats' for an hour.
+
+**Fix.** The others' alarms are kept 15 minutes longer than the accusers' are old, and an accuser that has not been heard for 15 minutes makes only for doubt.
+
+**Test.** `a_storm_and_then_an_outage_recall_nothing`.
+
+**Cost.** None measured.

@@ -1,0 +1,11 @@
+# B13: restarting the canaries' daemons recalled a good release
+
+**How it showed.** Five restarts of three daemons, with sound detectors, and shore rolled back.
+
+**Cause.** Restarts counted as any other fall does.
+
+**Fix.** Restarts alone are doubt. If they began with the version, shore adds boats at once, and recalls when those have restarted twice, or if it has none to add. Where the operator signs the stages it alerts at once, and recalls after 15 minutes.
+
+**Test.** `restarts_of_the_canaries_alone_cost_a_few_more_boats_and_recall_nothing`. That a model which reboots its boats is still recalled: `a_release_that_keeps_restarting_its_boats_is_recalled`, and the table's rows.
+
+**Cost.** Such a model reaches up to 8 more boats at first, and is recalled two restarts later. A stage with no room to grow is still recalled for restarts from the start, whoever causes them.

@@ -1,0 +1,11 @@
+# B2: all the canaries died, and the release went to everyone
+
+**How it showed.** Thirty canaries died a minute after their soak. Shore signed 100%, and never alerted.
+
+**Cause.** A soak counted for 15 minutes after the last report, and a sixth of the whole stage was excused, which is more than all the canaries.
+
+**Fix.** A promotion needs a quorum of each stage apart, heard in the last 3 minutes. Shore asks through the missing-report list. A stage without one is doubt.
+
+**Test.** `a_release_whose_canaries_die_after_their_soak_goes_no_further_and_alerts`, `a_rollout_that_is_resumed_does_not_go_on_on_the_word_of_canaries_that_have_since_died`.
+
+**Cost.** Up to 96 more reports every 90 s while a version is staged short of 100%, or its rollout is under way. [The costs of the whole design](B-old-evidence.md).

@@ -1,0 +1,13 @@
+# B6: staging a newer version ended the watch on a sick one
+
+**How it showed.** With 3 staged to one boat, all 8 canaries of 2 fell to 0.50, and shore said "healthy".
+
+**Cause.** Boats and shore each kept one trial, of the newest staged version.
+
+**Fix.** A boat keeps a trial for the version that it runs and each newer one, and reports the newest in which it has fallen. Shore judges every live staged version that a boat in contact runs. Boats that have moved on still count
+towards the quorums, so that a few stragglers cannot recall the fleet's fallback. A stage that looks sick is also judged to the end when a wider one is signed (part of B20).
+
+**Test.** `a_version_is_watched_though_a_newer_one_is_staged`, `a_newer_stage_hides_no_fall_on_the_version_that_runs`, `doubt_about_a_version_that_is_not_the_newest_raises_an_alert`,
+`a_wider_stage_does_not_wipe_out_a_pending_recall`.
+
+**Cost.** One more judgement a second for each such version, and a new alert, `older_in_doubt`. The report's format is the same.

@@ -1,0 +1,11 @@
+# B8: a sick island that was away was "healthy"
+
+**How it showed.** 57 boats of 1,000 came back after the rollout, switched, and fell to 0.50. Shore neither recalled nor alerted.
+
+**Cause.** At 100%, one boat in 20 was assumed to be unhealthy whatever was measured, and the island's boats of earlier stages counted as proven ones that had fallen too.
+
+**Fix.** Falls in a boat's own soak are compared with the falls measured at other times. More than the 5% that may be captured is a recall, and from 1% it is doubt, which alerts.
+
+**Test.** `an_island_that_falls_in_a_late_soak_is_recalled_for_or_alerts_if_it_is_too_few`.
+
+**Cost.** A storm that begins over such an island in its late soak cannot be told from the version.
