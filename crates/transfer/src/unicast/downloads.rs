@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Promises, StreamId, Time, millis};
+use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, millis};
 
-use super::{Config, Message, Offer, Receipt, latest_end, needs::Needs, send, to_read};
+use super::{
+    Config, Message, Offer, Receipt, latest_end, needs::Needs, round_trip::RoundTrip, send, to_read,
+};
 use crate::Context;
 
 /// With those in their tail.
@@ -22,6 +24,10 @@ pub(super) struct Downloads {
     /// Complete, but not yet verified.
     decoding: Vec<ChunkId>,
     promises: Promises,
+    /// From taking an offer to its first symbol.
+    round_trip: RoundTrip,
+    /// Offers that brought nothing in time, and when they were taken.
+    given_up: Recent<(BoatId, ChunkId, Time), MAX_DOWNLOADS>,
     /// A download has failed, and the neighbours still believe that its chunk is on the way.
     let_down: bool,
 }
@@ -87,12 +93,13 @@ impl Downloads {
             receipt_at: cx.now + millis(self.config.repeat_ms),
             offer: Some(offer.serial),
             heard_at: cx.now,
-            ends_at: latest_end(cx, missing),
+            ends_at: latest_end(cx, missing, &self.round_trip),
         });
         Some(Receipt { chunk, next, missing })
     }
 
     pub fn handle_symbol(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, number: u16) {
+        self.time_first_symbol(cx.now, provider, chunk);
         let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
         else {
             // It has not heard that we are done with the chunk, or with its whole stream.
@@ -106,7 +113,7 @@ impl Downloads {
         }
         if cx.now >= download.receipt_at + millis(self.config.download_timeout_ms) {
             // Our own timer is long overdue, so it is we who were held up.
-            download.ends_at = latest_end(cx, cx.chunks.missing(chunk));
+            download.ends_at = latest_end(cx, cx.chunks.missing(chunk), &self.round_trip);
         }
         let due = download.untold >= self.config.receipt_symbols || cx.chunks.missing(chunk) == 0;
         (download.offer, download.heard_at) = (None, cx.now);
@@ -139,7 +146,8 @@ impl Downloads {
             let download = &mut self.active[at];
             let Download { provider, chunk, next, offer, heard_at, ends_at, owed, .. } = *download;
             let timeout = millis(self.config.download_timeout_ms);
-            let patience = cx.chunks.code(chunk).map_or(timeout, |code| to_read(timeout, code));
+            let patience = cx.chunks.code(chunk).map_or(timeout, |code| to_read(timeout, code))
+                + 2 * self.round_trip.excess();
             let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
             let missing = if silent || slow { 0 } else { cx.chunks.missing(chunk) };
             let receipt = Receipt { chunk, next, missing };
@@ -148,6 +156,9 @@ impl Downloads {
             (download.untold, download.receipt_at) = (0, cx.now + millis(self.config.repeat_ms));
             if missing == 0 {
                 self.active.remove(at);
+                if offer.is_some() {
+                    self.given_up.push((provider, chunk, heard_at));
+                }
                 // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
                 let refuse_ms = match slow && !silent {
                     true if owed > 0 => Some(self.config.refuse_slow_ms),
@@ -156,6 +167,15 @@ impl Downloads {
                 };
                 self.end(cx, provider, chunk, refuse_ms.map(millis));
             }
+        }
+    }
+
+    fn time_first_symbol(&mut self, now: Time, provider: BoatId, chunk: ChunkId) {
+        let late = self.given_up.take(|it| (it.0, it.1) == (provider, chunk)).map(|it| it.2);
+        let awaited =
+            self.active.iter().find(|d| (d.provider, d.chunk) == (provider, chunk) && d.offer.is_some());
+        if let Some(taken_at) = late.or(awaited.map(|download| download.heard_at)) {
+            self.round_trip.add(now - taken_at);
         }
     }
 

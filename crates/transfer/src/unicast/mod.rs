@@ -17,6 +17,7 @@ mod downloads;
 mod messages;
 mod needs;
 mod offers;
+mod round_trip;
 mod uploads;
 
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub use self::{
     config::Config,
     messages::{Message, Offer, Receipt},
 };
-use self::{downloads::Downloads, needs::Needs, offers::Offers, uploads::Uploads};
+use self::{downloads::Downloads, needs::Needs, offers::Offers, round_trip::RoundTrip, uploads::Uploads};
 use crate::{Class, Code, Context, Input, Payload, Strategy};
 
 /// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
@@ -39,6 +40,8 @@ const MAX_CALLED: usize = 4;
 /// a quarter of a radio at 80% loss. So a neighbour that drips symbols or receipts holds nothing for long.
 const GRACE: Duration = millis(1500);
 const SLOWEST: u32 = 25;
+/// Each round trip makes up for most of the last one's losses, so a chunk seldom takes more than this many.
+const MOST_TRIPS: u32 = 12;
 
 /// More than any chunk of a 45 MB delta, and a quarter of a block.
 const SYMBOLS_PER_PATIENCE: u16 = 174;
@@ -94,7 +97,7 @@ impl Strategy for Unicast {
             note!(cx, "offer", "", to = to.0);
             send(cx, to, &[self.downloads.needs(cx, offer.stream), Message::Offer(offer)]);
         }
-        self.uploads.poll(cx, self.offers.round_trip());
+        self.uploads.poll(cx, &self.offers.round_trip);
     }
 
     fn deadline(&self) -> Time {
@@ -115,7 +118,7 @@ impl Unicast {
                     (true, Some(receipt)) => {
                         note!(cx, "upload", "", to = from.0, chunk = receipt.chunk.number);
                         self.needs.met(from, receipt.chunk);
-                        self.uploads.begin(cx, from, receipt);
+                        self.uploads.begin(cx, from, receipt, &self.offers.round_trip);
                     }
                     (true, None) => note!(cx, "not_sent", "offer_declined", to = from.0),
                     (false, _) => {}
@@ -154,8 +157,11 @@ fn send(cx: &mut Context, to: BoatId, messages: &[Message]) {
     cx.air.send(Class::Control, Some(to), messages.iter().map(Payload::new).collect());
 }
 
-fn latest_end(cx: &Context, missing: u16) -> Time {
-    cx.now + GRACE + cx.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
+fn latest_end(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
+    cx.now
+        + GRACE
+        + round_trip.excess() * MOST_TRIPS
+        + cx.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
 }
 
 /// A provider must read and encode a whole chunk before it can send any of it, so a large one, such as a block of a

@@ -8,23 +8,25 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, Recent, StreamId, Time, millis, seconds};
 
-use super::{Config, Offer, needs::Needs, uploads::Uploads};
+use super::{Config, Offer, needs::Needs, round_trip::RoundTrip, uploads::Uploads};
 use crate::{Class, Context};
 
 /// How long an offer can be taken up: several tries on a slow radio.
 const OPEN_FOR: Duration = seconds(1);
 /// Of the frame that carries an offer.
 const USUAL_SIZE: usize = 64;
-/// The round trip is the least of this many.
-const TRIPS_KEPT: usize = 32;
+/// So many offers are remembered after they have lapsed, to time a late answer.
+const MOST_KEPT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Offers {
     config: Config,
     open: Vec<Open>,
     serial: u8,
-    round_trips: Recent<Duration, TRIPS_KEPT>,
-    round_trip: Duration,
+    /// Those that went unanswered.
+    lapsed: Recent<Open, MOST_KEPT>,
+    /// From an offer to its answer.
+    pub round_trip: RoundTrip,
     offer_at: Time,
     rested_at: Time,
     /// When the next offer may go to a boat that is far ahead of one that we serve.
@@ -44,11 +46,6 @@ impl Offers {
         Self { config, ..Self::default() }
     }
 
-    /// From an offer to its answer, at best: the radio's latency without its queues.
-    pub fn round_trip(&self) -> Duration {
-        self.round_trip
-    }
-
     /// There may be something new to offer.
     pub fn wake(&mut self, now: Time) {
         self.offer_at = self.offer_at.min(now + millis(self.config.offer_gap_ms));
@@ -58,10 +55,10 @@ impl Offers {
     pub fn answered(&mut self, now: Time, boat: BoatId, serial: u8, taken: bool) -> bool {
         let is_it = |open: &Open| (open.to, open.serial, open.declined) == (boat, serial, false);
         let Some(at) = self.open.iter().position(is_it) else {
+            self.lapsed.take(is_it).into_iter().for_each(|late| self.round_trip.add(now - late.made_at));
             return false;
         };
-        self.round_trips.push(now - self.open[at].made_at);
-        self.round_trip = self.round_trips.iter().copied().min().unwrap_or_default();
+        self.round_trip.add(now - self.open[at].made_at);
         if taken {
             self.open.swap_remove(at);
         } else {
@@ -83,8 +80,10 @@ impl Offers {
         if cx.now < self.offer_at {
             return None;
         }
-        self.open.retain(|open| cx.now - open.made_at < OPEN_FOR);
-        let patience = self.round_trip + millis(self.config.offer_slack_ms);
+        let open_for = OPEN_FOR + self.round_trip.excess();
+        let lapsed = self.open.extract_if(.., |open| cx.now - open.made_at >= open_for);
+        lapsed.filter(|open| !open.declined).for_each(|open| self.lapsed.push(open));
+        let patience = self.round_trip.get() + millis(self.config.offer_slack_ms);
         let awaited =
             self.open.iter().filter(|open| !open.declined && cx.now - open.made_at < patience).count();
         let load = uploads.busy(cx.now).count();
@@ -110,6 +109,7 @@ impl Offers {
         self.rested_at = cx.now + cx.air.period(Class::Advert, USUAL_SIZE);
         let serial = self.serial;
         self.serial = serial.wrapping_add(1);
+        self.lapsed.retain(|open| open.serial != serial);
         self.open.push(Open { to, serial, made_at: cx.now, declined: false });
         // Every neighbour may be making offers to the same boat, which they would drown.
         let round_of_offers = cx.radio.bare_airtime(USUAL_SIZE) * cx.neighbours.crowd() as u32;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, StreamId, Time, millis};
 
-use super::{Config, Receipt, latest_end, to_read};
+use super::{Config, Receipt, latest_end, round_trip::RoundTrip, to_read};
 use crate::{Code, Context, SymbolId};
 
 /// No new upload is offered beyond these, stalled or not: symbols are kept ready for no more.
@@ -65,10 +65,16 @@ impl Uploads {
         self.active.iter().filter(is_busy).map(|upload| (upload.to, upload.chunk.stream))
     }
 
-    pub fn begin(&mut self, cx: &Context, to: BoatId, Receipt { chunk, next, missing }: Receipt) {
+    pub fn begin(
+        &mut self,
+        cx: &Context,
+        to: BoatId,
+        Receipt { chunk, next, missing }: Receipt,
+        round_trip: &RoundTrip,
+    ) {
         let Some(code) = cx.chunks.code(chunk) else { return };
         let (next, missing) = (next % code.length, missing.min(code.needed));
-        let (now, ends_at) = (cx.now, latest_end(cx, missing));
+        let (now, ends_at) = (cx.now, latest_end(cx, missing, round_trip));
         self.active.retain(|upload| (upload.to, upload.chunk) != (to, chunk));
         self.active.push(Upload {
             to,
@@ -102,9 +108,10 @@ impl Uploads {
         self.send_at
     }
 
-    pub fn poll(&mut self, cx: &mut Context, round_trip: Duration) {
-        let (now, timeout, repeat) =
-            (cx.now, millis(self.config.upload_timeout_ms), millis(self.config.repeat_ms));
+    pub fn poll(&mut self, cx: &mut Context, round_trip: &RoundTrip) {
+        // If the last symbols in flight are lost, it takes a second round trip to draw a receipt.
+        let timeout = millis(self.config.upload_timeout_ms) + 2 * round_trip.excess();
+        let (now, round_trip, repeat) = (cx.now, round_trip.get(), millis(self.config.repeat_ms));
         self.active.retain(|upload| upload.goes_on(now, timeout) && cx.chunks.offers(upload.chunk));
         let airtime = cx.radio.airtime(MAX_DATAGRAM);
         let pipe = round_trip.div_duration_f64(airtime);

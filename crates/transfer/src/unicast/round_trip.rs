@@ -1,0 +1,37 @@
+//! A link's round trip without its queues, and how much longer than usual that makes everything take.
+
+use std::time::Duration;
+
+use driftnet_base::{Recent, millis, seconds};
+
+/// The round trip is the least of this many.
+const KEPT: usize = 32;
+/// The timeouts have room for a round trip this long.
+const ALLOWED_FOR: Duration = millis(500);
+/// An answer that takes longer is not believed, which bounds how long a liar can hold a place.
+pub(super) const LONGEST: Duration = seconds(10);
+
+#[derive(Default)]
+pub(super) struct RoundTrip {
+    trips: Recent<Duration, KEPT>,
+    least: Duration,
+}
+
+impl RoundTrip {
+    /// An answer counts even if it came too late to be of use. Otherwise a slow link would never be found out.
+    pub fn add(&mut self, trip: Duration) {
+        if trip <= LONGEST {
+            self.trips.push(trip);
+            self.least = self.trips.iter().copied().min().unwrap_or_default();
+        }
+    }
+
+    pub fn get(&self) -> Duration {
+        self.least
+    }
+
+    /// What to add to a timeout, for each round trip that it waits for.
+    pub fn excess(&self) -> Duration {
+        self.least.saturating_sub(ALLOWED_FOR)
+    }
+}
