@@ -13,10 +13,26 @@ use crate::{
     wire::stream_id,
 };
 
-/// After the disk refuses a chunk, asking for more at once would only waste air.
+/// How often a chunk that the disk has refused is offered to it again.
 const DISK_REST: Duration = seconds(10);
 
+/// A chunk that the disk would not take. Its symbols are kept, and no more of its stream is asked for until it is
+/// saved, since all that came would be thrown away too.
+pub(super) struct Refused {
+    number: u16,
+    again_at: Time,
+}
+
 impl ChunkTable {
+    pub(super) fn retry_refused(&mut self, now: Time, out: &mut Outputs) {
+        self.refused.retain(|id, refused| self.reassembly.is_full(id.chunk(refused.number)));
+        for (id, refused) in self.refused.iter_mut().filter(|(_, refused)| now >= refused.again_at) {
+            let symbols = self.reassembly.symbols(id.chunk(refused.number));
+            out.job(Job::Assemble(self.streams[id].chunk(refused.number), symbols));
+            refused.again_at = Time::NEVER;
+        }
+    }
+
     /// Returns the chunk that the symbol helps this boat with, which is none while it waits for a voucher.
     pub fn handle_symbol(
         &mut self,
@@ -73,7 +89,7 @@ impl ChunkTable {
             self.sort_out(stream, chunk, symbol.xor)?
         };
         let chunk = ChunkId { number, ..chunk };
-        if stream.state.want.contains(number) {
+        if stream.state.want.contains(number) && !self.refused.contains_key(&chunk.stream) {
             self.priority.received(now, chunk.stream);
             if let Some(symbols) =
                 self.reassembly.add(chunk, symbol, xor, signer, || stream.layout.code(number))
@@ -107,7 +123,12 @@ impl ChunkTable {
     ) {
         let id = stream_id(chunk.release.id(), chunk.part).chunk(chunk.number);
         let shares = self.reassembly.shares(id);
+        self.refused.retain(|&stream, refused| stream.chunk(refused.number) != id);
         let guilty = match result {
+            Err(JobError::Disk(_)) if !self.refused.contains_key(&id.stream) => {
+                self.refused.insert(id.stream, Refused { number: id.number, again_at: link.now + DISK_REST });
+                None
+            }
             Err(JobError::Damaged) => {
                 self.start_verifying(link);
                 let suspect = self.verifying.blame(link.now, out, &shares);
@@ -132,10 +153,7 @@ impl ChunkTable {
                 self.add(out, &chunk.release, [chunk.number]);
             }
             Ok(()) => {}
-            Err(JobError::Disk(error)) => {
-                out.disk_error(error);
-                self.rest_until = link.now + DISK_REST;
-            }
+            Err(JobError::Disk(error)) => out.disk_error(error),
             Err(JobError::Lacks(Lacks::Delta(chunks))) => {
                 self.lose(out, &chunk.release, Part::Delta, chunks.iter())
             }

@@ -16,7 +16,7 @@ mod vouching;
 
 use std::collections::BTreeMap;
 
-use driftnet_base::{BitSet, StreamId, Time};
+use driftnet_base::{BitSet, StreamId};
 use driftnet_release::{Layout, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job};
 use driftnet_transfer as transfer;
@@ -62,7 +62,7 @@ pub(crate) struct ChunkTable {
     owners: BTreeMap<StreamId, ReleaseId>,
     priority: Priority,
     is_serving: bool,
-    rest_until: Time,
+    refused: BTreeMap<StreamId, intake::Refused>,
     reassembly: Reassembly,
     verifying: Verifying,
 }
@@ -161,10 +161,12 @@ impl ChunkTable {
                 wanted.push(Item { stream: id, lacking: !stream.state.want.is_empty(), can_wait });
             }
         }
-        self.priority.set(link.now, if link.now < self.rest_until { &[] } else { &wanted });
         let streams = &self.streams;
         self.reassembly
             .retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.state.want.contains(chunk.number)));
+        self.retry_refused(link.now, out);
+        wanted.retain(|item| !self.refused.contains_key(&item.stream));
+        self.priority.set(link.now, &wanted);
         if !self.priority.streams().is_empty() {
             self.verifying.remind(link);
         }

@@ -59,7 +59,12 @@ impl Reassembly {
         self.total -= partial.make_room_for(xor);
         partial.symbols.push((signer, Symbol { xor, ..symbol.clone() }));
         self.total += 1;
-        partial.is_full().then(|| partial.symbols.iter().map(|(_, symbol)| symbol.clone()).collect())
+        partial.is_full().then(|| self.symbols(chunk))
+    }
+
+    pub fn symbols(&self, chunk: ChunkId) -> Vec<Symbol> {
+        let symbols = self.partials.get(&chunk).into_iter().flat_map(|partial| &partial.symbols);
+        symbols.map(|(_, symbol)| symbol.clone()).collect()
     }
 
     /// How many of the chunk's symbols each signer vouched for.
