@@ -89,6 +89,7 @@ impl Config {
     }
 
     pub fn strategy(&self) -> Result<Box<dyn transfer::Strategy>> {
+        self.transfer.check_cap(self.radio.nominal()).map_err(anyhow::Error::msg)?;
         self.transfer.build(self.radio.kind).map_err(anyhow::Error::msg)
     }
 

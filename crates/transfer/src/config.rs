@@ -7,6 +7,8 @@ use serde_json::Value;
 const WIDEST_FACTOR: f64 = 100.0;
 /// Keys that make no sense below a value of their own. A relay cannot have less of a say than a usual boat.
 const FLOORS: [(&str, &str, f64); 1] = [("tdma", "loudest_voice", 1.0)];
+/// A cap must leave this many bits a second. With fewer, the talk that cannot be paced breaks it alone.
+const LEAST_UNDER_A_CAP: f64 = 20e3;
 
 /// Declares a strategy's `Config`, with each field's default beside it. Any field can then be set in the table
 /// `[transfer.NAME]`, in a boat's config or in a scenario.
@@ -52,6 +54,25 @@ macro_rules! strategies {
     };
 }
 
+impl crate::Config {
+    /// Refuses a cap on the air that could not be kept.
+    pub fn check_cap(&self, radio: driftnet_base::Radio) -> Result<(), String> {
+        let left = radio.share * radio.bits_per_second as f64;
+        if !radio.is_capped() {
+            Ok(())
+        } else if self.strategy.as_deref() == Some("pull") {
+            Err("the strategy `pull` cannot keep a cap on the air: leave out `strategy` or `share`".into())
+        } else if left < LEAST_UNDER_A_CAP {
+            let [left, least] = [left, LEAST_UNDER_A_CAP].map(|bits| (bits / 1e3) as f32);
+            Err(format!(
+                "`share` leaves {left} kbps of `rate`, and a cap under {least} kbps cannot be kept: raise `share`"
+            ))
+        } else {
+            Ok(())
+        }
+    }
+}
+
 pub(crate) fn default_strategy(radio: driftnet_base::RadioKind) -> &'static str {
     match radio {
         driftnet_base::RadioKind::Channel => "tdma",
@@ -84,6 +105,18 @@ mod tests {
 
     fn error(json: &str) -> Option<String> {
         serde_json::from_str::<crate::Config>(json).unwrap().build(RadioKind::Channel).err()
+    }
+
+    #[test]
+    fn a_cap_that_could_not_be_kept_is_refused() {
+        let is_taken = |strategy: Option<&str>, bits_per_second, share| {
+            let config = crate::Config { strategy: strategy.map(Into::into), ..Default::default() };
+            config
+                .check_cap(driftnet_base::Radio { kind: RadioKind::Channel, bits_per_second, share })
+                .is_ok()
+        };
+        assert!(is_taken(Some("pull"), 2_000_000, 1.0) && !is_taken(Some("pull"), 2_000_000, 0.9));
+        assert!(is_taken(None, 10_000, 1.0) && is_taken(None, 100_000, 0.2) && !is_taken(None, 99_000, 0.2));
     }
 
     #[test]

@@ -59,6 +59,7 @@ impl Scenario {
             ensure!(radio.interference == 0.0, "radio.interference cannot go with physical propagation");
         }
         ensure!(radio.as_told().share >= LEAST_SHARE, "radio.share must be {LEAST_SHARE} or more");
+        self.transfer.check_cap(radio.as_told()).map_err(anyhow::Error::msg)?;
         ensure!(fleet.sample_every.0 >= SECOND, "fleet.sample_every must be a second or more");
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event, &self.events[..index]).with_context(|| format!("event {}", index + 1))?;

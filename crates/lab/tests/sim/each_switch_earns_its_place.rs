@@ -126,9 +126,11 @@ fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
 
 #[test]
 fn pulls_under_a_cap_leave_room_for_senders_that_nobody_can_hear() {
+    // A delta this small has no schedule.
     let share = |setting| {
-        let (settings, radio) = (format!("strategy = 'pull'\n{setting}"), "share = 0.2\nsense = 3.0");
-        mean(&settings, &square(), "250kB", radio, |report| report.air.busiest_share.unwrap())
+        mean(setting, &square(), "60kB", "share = 0.2\nsense = 3.0", |report| {
+            report.air.busiest_share.unwrap()
+        })
     };
     assert_costs(1.25, share("pull.slowdown_under_a_cap = 1.0") / share(""));
 }

@@ -27,6 +27,8 @@ fn mistakes_are_named_with_their_place() {
         ("[radio]\nlatency = '3 parsecs'", "us, ms, s, m, h"),
         ("[radio]\npropagation = 'physical'\nkind = 'links'", "only a channel"),
         ("[radio]\npropagation = 'physical'\ninterference = 1.3", "cannot go with"),
+        ("[radio]\nshare = 0.2\nsense = 3.0\n[transfer]\nstrategy = 'pull'", "`pull` cannot keep a cap"),
+        ("[radio]\nshare = 0.2\nrate = '50kbps'", "a cap under 20 kbps cannot be kept"),
         ("[expect]\nrunning_within = { version = 2, time = '1s', x = 1 }", "line 6"),
         ("[[event]]\nat = '0s'\ndo = 'kill'\nboats = 'all'\npercent = 3", "line 9"),
         ("[[event]]\nwhen = { version = 2, boat = 'all' }\ndo = 'heal'", "line 6"),
