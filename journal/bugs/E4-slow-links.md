@@ -10,4 +10,4 @@ The round trip is the least of 32, so a neighbour that answers late on purpose g
 
 **Test.** `on_links_with_a_round_trip_of_seconds`. 1 MB takes 40 s at 550 ms each way, 90 s at 1.5 s, and 240 s at 4 s.
 
-**Cost.** None with a round trip under half a second. A boat whose only provider is slow on purpose waits longer before it gives a chunk up.
+**Cost.** None with a round trip under half a second: `kestrel-links` takes 337 s. A boat whose only provider is slow on purpose waits longer before it gives a chunk up.

@@ -4,6 +4,7 @@ use driftnet_lab::{history::Happening, report::Report, scenario::Scenario, sim};
 
 use crate::{
     common,
+    seeds::any_fails,
     simulated::{RADIOS, Run, event, release},
 };
 
@@ -153,4 +154,35 @@ fn a_cap_holds_through_a_long_release_with_poor_clocks_and_wide_sense() {
     let scenario = Scenario::parse(&text, common::chart(&boats)).unwrap();
     let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
     assert!(report.passed() && report.settled_s.is_some(), "{report:#?}");
+}
+
+/// A boat returns for the release that it missed, just as shore publishes the next. Each end begins a schedule.
+fn share_with_two_releases(seed: u64) -> f64 {
+    let events = [
+        event("at = '0s'", "cut", "boats = 'boat5'"),
+        small_release("8MB"),
+        event("at = '60m'", "heal", ""),
+        release("at = '3602s'", 3, "").replace("2MB", "8MB"),
+    ];
+    let head =
+        format!("seed = {seed}\nwarm_up = '6m'\nlimit = '90m'\n[fleet]\npositions = ''\nmodel = '40MB'");
+    let text = format!("{head}\n[radio]\nkind = 'channel'\nshare = 0.5\n{}", events.concat());
+    let line: Vec<_> = (1..=5).map(|hop| [0.9 * f64::from(hop), 0.0]).collect();
+    let report =
+        sim::run(&Scenario::parse(&text, common::chart(&line)).unwrap(), Default::default()).unwrap().report;
+    assert!(report.violations.is_empty() && report.running[&3] == 5, "seed {seed}: {report}");
+    report.air.busiest_share.unwrap()
+}
+
+#[test]
+fn two_schedules_that_meet_do_not_run_side_by_side() {
+    let over = (1..=12).filter(|&seed| share_with_two_releases(seed) > 0.5).count();
+    assert!(over <= 3, "{over} of 12 were over the cap");
+}
+
+/// An open bug, on about one seed in thirty: see journal/bugs/E3-two-schedules.md.
+#[test]
+#[should_panic(expected = "over the cap")]
+fn a_cap_holds_even_in_the_round_in_which_two_schedules_meet() {
+    assert!(!any_fails(400, |seed| share_with_two_releases(seed) > 0.5), "over the cap");
 }

@@ -7,7 +7,10 @@ use driftnet_lab::{
     sim::{self, Options},
 };
 
-use crate::{common, seeds::Figures};
+use crate::{
+    common,
+    seeds::{Figures, any_fails},
+};
 
 /// Three times the air that the delta below takes at 2 Mbps and 20% loss: a relay hears, sends and keeps quiet.
 const FLOOR_S: f64 = 98.0;
@@ -77,7 +80,7 @@ fn bad_weather_far_from_the_coordinator_costs_little_more_than_its_loss() {
 #[test]
 #[should_panic(expected = "bad weather cost too much")]
 fn bad_weather_far_from_the_coordinator_never_costs_more() {
-    (1..=400).for_each(|seed| assert!(in_bad_weather(seed) < IN_BAD_WEATHER, "bad weather cost too much"));
+    assert!(!any_fails(600, |seed| in_bad_weather(seed) >= IN_BAD_WEATHER), "bad weather cost too much");
 }
 
 #[test]

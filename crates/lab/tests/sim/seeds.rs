@@ -1,5 +1,11 @@
 //! A figure that varies with the dice is judged over many seeds, so that no change to the protocol fails by bad luck.
 
+use std::{
+    iter,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    thread,
+};
+
 /// One figure from each seed, in rising order.
 #[derive(Debug)]
 pub struct Figures(Vec<f64>);
@@ -24,4 +30,17 @@ impl Figures {
     pub fn worst(&self) -> f64 {
         self.0[self.0.len() - 1]
     }
+}
+
+/// For an open bug that few seeds show: plays up to so many, a few at a time, and stops at the first that `fails`.
+pub fn any_fails(seeds: u64, fails: impl Fn(u64) -> bool + Sync) -> bool {
+    let (next, has_failed) = (AtomicU64::new(1), AtomicBool::new(false));
+    let play = || {
+        let seeds = iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&seed| seed <= seeds);
+        seeds
+            .take_while(|_| !has_failed.load(Relaxed))
+            .for_each(|seed| _ = has_failed.fetch_or(fails(seed), Relaxed));
+    };
+    thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(play)));
+    has_failed.into_inner()
 }

@@ -9,7 +9,7 @@ use driftnet_lab::{
     units::Size,
 };
 
-use crate::{common, simulated::event};
+use crate::{common, seeds::any_fails, simulated::event};
 
 const SIGNED: &str = "transfer.tdma.signed_talk=true";
 
@@ -108,12 +108,12 @@ fn one_boat_does_not_push_the_clock_out_of_the_next_hops_reach() {
 #[should_panic(expected = "false records slowed the fleet")]
 fn false_records_do_not_make_honest_boats_jam_their_relay() {
     let scheme = "{ moment = 'early-steps', lies = { clock = 5, echo = 5, records = 1, withdraw = 2 } }";
-    for seed in 1..=80 {
+    let is_slowed = |seed| {
         let changes = [SIGNED.into(), format!("seed={seed}")].map(|change| change.parse().unwrap());
         let place = Place::draw(11002, 60, Size(9_000_000), &changes).unwrap();
-        let harm = place.harm(attack::parse(scheme).unwrap()).unwrap();
-        assert!(harm <= LIMIT, "false records slowed the fleet by {harm:.2} on seed {seed}");
-    }
+        place.harm(attack::parse(scheme).unwrap()).unwrap() > LIMIT
+    };
+    assert!(!any_fails(100, is_slowed), "false records slowed the fleet");
 }
 
 #[test]

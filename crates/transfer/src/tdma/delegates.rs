@@ -3,6 +3,8 @@
 //!
 //! - A boat is a **delegate** if few delegates around it have a lower rank. That makes them an even sample of a crowd.
 //! - It is one too while a delegate further from shore names it as a parent. That keeps a crowd's only relay in.
+//! - And it is one while it is a **bridge**: the delegates around it fall into groups that do not hear each other. That keeps
+//!   a relay in where chunks do not flow away from shore, as on an island, or round a boat that can pass none on.
 //! - Any other boat **volunteers** while its needs are not those of a boat that speaks, and are among the greatest.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
@@ -16,11 +18,17 @@ use crate::Context;
 const STICKINESS: usize = 4;
 /// A few hellos in a row.
 const NAMED_FOR: Duration = seconds(90);
+/// The longer a gap lasts, the likelier it is that few boats can bridge it. So the chance that one does doubles this often,
+/// which gives the rest about a round to hear of it.
+const CHANCE_DOUBLES: Duration = seconds(4);
 
 #[derive(Default)]
 pub(super) struct Role {
     pub is_delegate: bool,
     named_until: Time,
+    bridges_until: Time,
+    /// Since when there has been a gap that this boat could bridge.
+    gap_since: Option<Time>,
     /// The reach of each neighbour that is nearer to shore.
     reaches: BTreeMap<BoatId, u16>,
 }
@@ -52,8 +60,42 @@ impl Role {
         self.reaches.retain(|&boat, _| neighbours.is_nearer(boat));
         let lower = delegates.filter(|&other| rank(other) < rank(id)).count();
         let most = config.delegates + if self.is_delegate { config.delegates / STICKINESS } else { 0 };
-        self.is_delegate = lower < most || now < self.named_until || id == BoatId::SHORE;
+        self.is_delegate =
+            lower < most || now < self.named_until.max(self.bridges_until) || id == BoatId::SHORE;
     }
+
+    /// Call after each review. Returns whether this boat has just become a bridge.
+    pub fn consider_bridging(&mut self, cx: &mut Context, delegates: &[&Peer]) -> bool {
+        if cx.now < self.bridges_until {
+            // Of two that bridge the same gap, the one of lower rank stays.
+            if has_a_gap(delegates, |boat| rank(boat) < rank(cx.id)) {
+                self.bridges_until = cx.now + NAMED_FOR;
+            }
+            return false;
+        }
+        let is_needed = !self.is_delegate && has_a_gap(delegates, |_| true);
+        self.gap_since = is_needed.then(|| self.gap_since.unwrap_or(cx.now));
+        let odds = |since: Time| (cx.now - since).div_duration_f64(CHANCE_DOUBLES).exp2();
+        let chance = self.gap_since.map(|since| odds(since) / cx.neighbours.crowd() as f64);
+        let steps_in = chance.is_some_and(|chance| cx.rng.f64() < chance);
+        if steps_in {
+            (self.is_delegate, self.bridges_until, self.gap_since) = (true, cx.now + NAMED_FOR, None);
+        }
+        steps_in
+    }
+}
+
+/// Whether some of these delegates cannot reach the others, through those that `may_relay`. One whose list has not come
+/// yet is left out.
+fn has_a_gap(delegates: &[&Peer], may_relay: impl Fn(BoatId) -> bool) -> bool {
+    let mut unreached: Vec<_> = delegates.iter().copied().filter(|peer| !peer.hears.is_empty()).collect();
+    let mut relays = Vec::from_iter(unreached.iter().copied().min_by_key(|peer| rank(peer.id)));
+    while let Some(relay) = relays.pop() {
+        let is_reached =
+            |peer: &mut &Peer| peer.id == relay.id || relay.hears(peer.id) || peer.hears(relay.id);
+        relays.extend(unreached.extract_if(.., is_reached).filter(|peer| may_relay(peer.id)));
+    }
+    !unreached.is_empty()
 }
 
 /// The chance that a boat which `needs` these chunks begins to volunteer, or `None` if it has no reason to. `speakers`
@@ -166,6 +208,22 @@ mod tests {
         assert!(review(&mut role, &mut world, 100));
         world.now += NAMED_FOR;
         assert!(!review(&mut role, &mut world, 100));
+    }
+
+    #[test]
+    fn a_boat_bridges_two_groups_until_another_does() {
+        let (mut role, mut world) = (Role::default(), World::new(1));
+        let apart = [peer(2, &[3], &[]), peer(3, &[2], &[]), peer(4, &[9], &[])];
+        let joined = [peer(2, &[3], &[]), peer(3, &[2], &[]), peer(4, &[9], &[]), peer(5, &[2, 3, 4], &[])];
+        let roles = [&joined[..], &apart, &apart, &joined].map(|delegates| {
+            for _ in 0..2 * NAMED_FOR.as_secs() {
+                world.now += seconds(1);
+                review(&mut role, &mut world, 100);
+                role.consider_bridging(&mut world.cx(), &Vec::from_iter(delegates));
+            }
+            role.is_delegate
+        });
+        assert_eq!(roles, [false, true, true, false]);
     }
 
     #[test]

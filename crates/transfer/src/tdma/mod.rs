@@ -10,11 +10,12 @@
 //! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to
 //!   the worst place.
 //! - **Backlogs and caps.** Other streams ride in the same rounds as `guests`. Under a cap all keep the same `rests`, and each
-//!   turn has a `slow_start`.
+//!   turn has a `slow_start`, which a few listeners give `answers` to.
 //! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`] moves whatever no schedule does.
 
+mod answers;
 mod arrivals;
 mod beacons;
 mod clock;
@@ -281,7 +282,7 @@ impl Tdma {
                 if let Some(timing) =
                     self.other.as_mut().and_then(|other| other.catch_up(cx.now).then_some(other))
                 {
-                    transmit::answer(cx, timing, from, slot);
+                    self.topology.answers.hear_question(cx, timing, from, slot);
                 }
             }
             Message::Backlog { sender, .. }
@@ -341,8 +342,12 @@ impl Tdma {
         let is_small = |stream| limits::host(cx, stream).is_some_and(|host| !host.is_large_delta());
         let is_better = self.member.as_ref().is_none_or(|member| {
             let takes_guests = cx.radio.is_capped() || is_small(schedule.stream);
+            // Two would rest at different times, so a cap has room for one. The other's host waits, unless it can be a guest.
+            let is_one_too_many =
+                cx.radio.is_capped() && member.is_live() && beacon.idle < member::IDLE_BUT_FOR_GUESTS;
             // Where either would do, the older goes on. Otherwise a host that is moving displaces one that is done.
-            let would_do = member.stream() == schedule.stream
+            let would_do = is_one_too_many
+                || member.stream() == schedule.stream
                 || is_small(member.stream()) && is_small(schedule.stream)
                 || takes_guests && beacon.ttl == 0 && !member.is_engaged();
             match would_do {

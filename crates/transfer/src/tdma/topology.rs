@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd, seconds};
 
-use super::{Config, Delegate, Message, Subtree, delegates::Role, interferers::Interferers, peer::Peer};
+use super::{
+    Config, Delegate, Message, Subtree, answers::Answers, delegates::Role, interferers::Interferers,
+    peer::Peer,
+};
 use crate::{Class, Context, Payload};
 
 /// Several times the boats that should be speaking. It bounds a list's length.
@@ -30,6 +33,7 @@ const REFRESH_AFTER: u8 = 16;
 pub(super) struct Topology {
     pub role: Role,
     pub interferers: Interferers,
+    pub answers: Answers,
     /// This boat's own.
     subtree: Subtree,
     /// This boat's part of all that the speakers around it say.
@@ -125,6 +129,9 @@ impl Topology {
                 }
             }
             (Message::Greeting { delegate: None, .. }, Some(at)) => self.peers[at].is_delegate = false,
+            (&(Message::OnTime { sender, .. } | Message::Backlog { sender, .. }), _) => {
+                self.answers.hear_answer(sender)
+            }
             _ => {}
         }
     }
@@ -149,6 +156,17 @@ impl Topology {
         self.voice = own / (others + own);
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
         self.role.review(cx, config, list.iter().map(BoatId));
+        let delegates: Vec<_> =
+            self.peers.iter().filter(|peer| peer.is_delegate && !peer.is_gone()).collect();
+        if self.role.consider_bridging(cx, &delegates) {
+            note!(cx, "bridge", "");
+            // At once, so that others which could bridge the same gap need not.
+            cx.air.send(
+                Class::Advert,
+                None,
+                vec![Payload::new(&self.greeting(config, cx.neighbours)), self.list()],
+            );
+        }
         if cx.now >= self.list_at && self.role.is_delegate {
             self.send_list(cx, list, in_schedule);
         }

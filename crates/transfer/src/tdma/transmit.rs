@@ -30,8 +30,6 @@ const UNHEARD: f64 = 1.3;
 const BACKLOG: u32 = 4;
 const MAX_BACKLOG: u32 = 128;
 const COMPLAINERS: f64 = 0.5;
-/// About this many listeners answer a sender that asks whether it is late.
-const ANSWERERS: f64 = 3.0;
 
 pub(super) struct Turn {
     stream: StreamId,
@@ -198,21 +196,8 @@ pub(super) fn check_pace(
         .then_some(late.is_some_and(|late| is_shared(late.into(), slot)))
 }
 
-/// A listener's answer to a sender in its [slow start](super::slow_start). Returns whether it is late.
-pub(super) fn answer(cx: &mut Context, timing: &Timing, sender: BoatId, slot: u16) -> bool {
-    let (_, late) = lateness(cx, timing, slot.into());
-    if cx.speaks(ANSWERERS) {
-        cx.broadcast(&late.map_or(Message::OnTime { sender, slot }, |late| Message::Backlog {
-            sender,
-            slot,
-            late,
-        }));
-    }
-    late.is_some()
-}
-
 /// For a frame that arrives now: the slot in which it left the air, and how many slots that is after its own, if too many.
-fn lateness(cx: &Context, timing: &Timing, slot: u32) -> (u32, Option<u8>) {
+pub(super) fn lateness(cx: &Context, timing: &Timing, slot: u32) -> (u32, Option<u8>) {
     let round = &timing.round;
     let left_the_air = timing.clock.read(cx.now).saturating_sub(round.params.delay.into());
     let due = round.slot_at(left_the_air);

@@ -65,7 +65,7 @@ impl Member {
             }
             Message::Guests(ref named) => self.hear_guests(cx, topology.entry(from), named),
             Message::AmILate { slot } if cx.radio.is_capped() => {
-                let is_late = transmit::answer(cx, &self.timing, from, slot);
+                let is_late = topology.answers.hear_question(cx, &self.timing, from, slot);
                 self.slow_sender = self.slow_sender.or(is_late.then_some(from));
             }
             Message::OnTime { sender, slot } if sender == cx.id => {

@@ -34,7 +34,7 @@ const ANNOUNCEMENTS: u64 = 4;
 /// many rounds. That news travels at least a hop a round.
 pub(super) const IDLE_AFTER: u8 = 20;
 /// A boat that has only a guest to give counts as having been idle for this many.
-const IDLE_BUT_FOR_GUESTS: u8 = IDLE_AFTER / 2;
+pub(super) const IDLE_BUT_FOR_GUESTS: u8 = IDLE_AFTER / 2;
 /// A boat is starved after this many rounds without any symbol, or this many leases without a useful one. The second
 /// is long, since a schedule that is busy with needier boats is doing right.
 const DESERTED_AFTER: u8 = 12;

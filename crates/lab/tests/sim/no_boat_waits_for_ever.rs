@@ -1,0 +1,119 @@
+//! Fleets in which a release used to stand still, or to be sent again and again, though every boat had a sound way to it.
+
+use driftnet_lab::{
+    report::Report,
+    scenario::{Point, Scenario},
+    sim,
+};
+
+use crate::{
+    common,
+    simulated::{RADIOS, event},
+};
+
+/// So many boats that lie close together.
+fn crowd(boats: u16, [x, y]: Point) -> Vec<Point> {
+    (0..boats).map(|n| [x + f64::from(n % 10) / 100.0 - 0.05, y + f64::from(n / 10) / 100.0 - 0.02]).collect()
+}
+
+fn publish(delta: &str) -> String {
+    event("at = '0s'", "publish", &format!("version = 2\ndelta = '{delta}'"))
+}
+
+/// `rest` carries on from inside `[radio]`.
+fn play(seed: u64, boats: &[Point], rest: &str) -> Report {
+    let fleet = "[fleet]\npositions = ''\nmodel = '50MB'";
+    let text = format!("seed = {seed}\nwarm_up = '4m'\nlimit = '40m'\n{fleet}\n[radio]\n{rest}");
+    sim::run(&Scenario::parse(&text, common::chart(boats)).unwrap(), sim::Options::default()).unwrap().report
+}
+
+#[track_caller]
+fn assert_delivered_within(limit_s: f64, boats: &[Point], rest: &str) {
+    for seed in 1..=2 {
+        let report = play(seed, boats, rest);
+        let took = report.releases[0].last_s.unwrap_or(f64::INFINITY);
+        assert!(report.passed() && took < limit_s, "seed {seed}: {report}");
+    }
+}
+
+#[test]
+fn on_links_with_a_round_trip_of_seconds() {
+    for latency in ["550ms", "900ms", "1500ms", "4s"] {
+        let rest = format!("kind = 'links'\nlatency = '{latency}'\n{}", publish("1MB"));
+        assert_delivered_within(900.0, &[[0.5, 0.0]], &rest);
+    }
+}
+
+#[test]
+fn a_boat_whose_disk_is_full_is_sent_the_delta_only_once() {
+    let disk = |at, action| event(at, action, "boats = 'boat1'");
+    let events = disk("at = '0s'", "fill-disk") + &publish("9MB") + &disk("at = '30m'", "free-disk");
+    for radio in RADIOS {
+        let rest = format!("{radio}\n{events}[expect]\nbusiest_link = 2.0");
+        assert_delivered_within(1800.0 + 120.0, &[[0.5, 0.0]], &rest);
+    }
+}
+
+/// The southern crowd's short way to shore is through boat 2. Its sound way is through boat 3, which lies further out.
+#[test]
+fn behind_a_boat_whose_disk_is_full() {
+    let relays = vec![[0.5, 0.75], [0.5, -0.75], [1.7, 0.0]];
+    let boats = [relays, crowd(30, [1.3, 0.8]), crowd(30, [1.3, -0.8])].concat();
+    let full = |at, action| event(at, action, "boats = 'boat2'");
+    let events = full("at = '0s'", "fill-disk") + &publish("20MB") + &full("at = '15m'", "kill");
+    assert_delivered_within(560.0, &boats, &format!("kind = 'channel'\n{events}"));
+}
+
+/// Boat 1 takes the release from shore to two crowds with one relay, where nobody is nearer to shore than another.
+#[test]
+fn on_an_island_of_two_crowds() {
+    let boats = [vec![[0.9, 0.0]], crowd(30, [1.7, 0.0]), vec![[2.5, 0.0]], crowd(30, [3.3, 0.0])].concat();
+    let events = [
+        event("at = '0s'", "cut", "boats = 'group:east'"),
+        publish("45MB"),
+        event("at = '10m'", "move", "boats = 'boat1'\nby = [0.2, 0]\nover = '10s'"),
+        event("at = '20m'", "heal", ""),
+    ];
+    assert_delivered_within(1200.0 + 900.0, &boats, &format!("kind = 'channel'\n{}", events.concat()));
+}
+
+#[test]
+fn under_a_cap_behind_a_crowds_only_relay() {
+    let boats = [vec![[0.9, 0.0]], crowd(100, [1.7, 0.0])].concat();
+    assert_delivered_within(300.0, &boats, &format!("kind = 'channel'\nshare = 0.8\n{}", publish("9MB")));
+}
+
+#[test]
+fn under_a_cap_when_a_crowd_has_gone() {
+    let boats = [vec![[0.8, 0.0], [1.6, 0.0]], crowd(100, [0.4, 0.3])].concat();
+    let names: Vec<_> = (3..=102).map(|number| format!("boat{number}")).collect();
+    let events = publish("9MB") + &event("at = '60s'", "kill", &format!("boats = {names:?}"));
+    assert_delivered_within(500.0, &boats, &format!("kind = 'channel'\nshare = 0.5\n{events}"));
+}
+
+#[test]
+fn under_a_cap_when_a_crowd_was_made_up() {
+    let events = [
+        event("at = '0s'", "hostile", "boats = 'boat3'\ntactic = { scheme = { names = 'aliases' } }"),
+        publish("9MB"),
+        event("at = '90s'", "kill", "boats = 'boat3'"),
+    ];
+    let rest = format!("kind = 'channel'\nshare = 0.5\n{}", events.concat());
+    assert_delivered_within(700.0, &[[0.8, 0.0], [1.6, 0.0], [0.4, 0.3]], &rest);
+}
+
+/// An open bug: see docs/results.md. Nothing stalls, but three hops in a row must take turns.
+#[test]
+#[should_panic(expected = "45 MB took over 15 minutes")]
+fn a_release_takes_15_minutes_at_most_on_harsh_air_or_under_a_cap() {
+    let is_in_time = |radio: &str| {
+        let text = format!(
+            "limit = '16m'\n[fleet]\npositions = ''\nmodel = '50MB'\n[radio]\nkind = 'channel'\n{radio}\n{}",
+            publish("45MB")
+        );
+        let scenario = Scenario::parse(&text, common::chart(&[[0.9, 0.0], [1.8, 0.0], [2.7, 0.0]])).unwrap();
+        let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+        report.releases[0].last_s.is_some_and(|took| took <= 900.0)
+    };
+    assert!(is_in_time("loss = 0.4") && is_in_time("share = 0.8"), "45 MB took over 15 minutes");
+}

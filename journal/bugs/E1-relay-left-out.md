@@ -1,0 +1,16 @@
+# E1: a relay that nobody named as a parent never sent
+
+**Seen.** A crowd's short way to shore led through a boat with a full disk, and it lacked 45 MB after 50 minutes, though it had a sound way too.
+On an island of two crowds the release took up to four times as long as with shore in touch.
+
+**Cause.** A boat in a crowd was a delegate only by rank, or if one further from shore named it. That assumes that chunks flow away from shore.
+
+**Fix.** A boat is also a delegate while it is a *bridge*: by their own lists, the delegates around it fall into groups that do not hear each other.
+It steps in by lot, with odds that double every four seconds, and says so at once, so few of those that could do. Of two, the one of lower rank stays.
+
+**Tests.** `behind_a_boat_whose_disk_is_full`, `on_an_island_of_two_crowds`, and a unit test in `delegates.rs`. The two first cases take 830 and 805 s.
+
+**Cost.** None that shows: `kestrel-channel` takes 812 s, for 826. A liar's false list can draw a few more delegates, until one of them lists the liar.
+Two crowds that touch at a single pair of boats, neither of them a delegate, are still not bridged.
+
+**Tried before.** Letting any boat with something to give volunteer. A volunteer's needs and neighbours cannot be followed, and the cases still took 1,124 to 1,649 s.
