@@ -126,6 +126,11 @@ impl Egress {
         }
     }
 
+    /// Call for each piece of a record that is already here.
+    pub fn overheard_piece(&mut self, piece: &Message) {
+        self.rollback.iter_mut().for_each(|rollback| rollback.overhear(piece));
+    }
+
     pub fn pop_frame(&mut self) -> Option<(Option<BoatId>, Unsealed)> {
         self.frames.pop_front().map(|(_, to, datagram)| (to, datagram))
     }
@@ -137,7 +142,9 @@ impl Egress {
     pub(super) fn poll(&mut self, now: Time, neighbours: &Neighbours) {
         if let Some(mut rollback) = self.rollback.take_if(|rollback| now >= rollback.deadline()) {
             let next_slot = self.next_slot(now, true);
-            if rollback.poll(now, &mut self.rng, self.crowd, self.radio.slowdown(), next_slot) {
+            // A crowd cannot speak for its only relay, which is nearer to shore or further out.
+            let rivals = self.crowd.saturating_sub(neighbours.count()) + neighbours.abreast();
+            if rollback.poll(now, &mut self.rng, rivals, self.radio.slowdown(), next_slot) {
                 self.send(now, Class::Rollback, None, std::slice::from_ref(&rollback.message));
             }
             self.rollback = Some(rollback).filter(|rollback| now < rollback.ends_at);

@@ -16,6 +16,11 @@ const REPEATED_FOR: Duration = seconds(6);
 /// A neighbourhood repeats it about this many times in each control slot, and in each period.
 const SPEAKERS: f64 = 5.0;
 const PERIOD: Duration = millis(50);
+/// A true crowd repeats it five times as often as this in so many periods. Otherwise its names may be made up, so a boat
+/// then believes in only a few rivals, and speaks in every control slot.
+const PROOF_OF_A_CROWD: u32 = 10;
+const PERIODS_TO_PROVE: f64 = 10.0;
+const UNPROVEN_RIVALS: usize = 25;
 
 pub(super) struct Rollback {
     pub message: Message,
@@ -23,6 +28,8 @@ pub(super) struct Rollback {
     pub ends_at: Time,
     repeat_at: Time,
     slot_at: Time,
+    began_at: Time,
+    overheard: u32,
 }
 
 impl Rollback {
@@ -34,6 +41,8 @@ impl Rollback {
             ends_at: now + REPEATED_FOR,
             repeat_at,
             slot_at: now,
+            began_at: now,
+            overheard: 0,
         }
     }
 
@@ -41,17 +50,25 @@ impl Rollback {
         self.repeat_at.min(self.slot_at)
     }
 
-    /// Whether to send it now. `next_slot` is `now` if none is known, and `slowdown` is the cap's.
-    pub fn poll(&mut self, now: Time, rng: &mut Rng, crowd: usize, slowdown: f64, next_slot: Time) -> bool {
-        let mut is_due = now >= self.repeat_at;
+    pub fn overhear(&mut self, message: &Message) {
+        self.overheard = self.overheard.saturating_add((*message == self.message).into());
+    }
+
+    /// Whether to send it now. `rivals` could do so in this boat's place. `next_slot` is `now` if none is known, and
+    /// `slowdown` is the cap's.
+    pub fn poll(&mut self, now: Time, rng: &mut Rng, rivals: usize, slowdown: f64, next_slot: Time) -> bool {
+        let is_disproven = self.overheard < PROOF_OF_A_CROWD
+            && now - self.began_at > PERIOD.mul_f64(PERIODS_TO_PROVE * slowdown);
+        let crowd = if is_disproven { rivals.min(UNPROVEN_RIVALS) } else { rivals };
+        let is_in_a_slot = now >= self.slot_at && next_slot > now;
+        let is_due = now >= self.repeat_at;
         if is_due {
             let period = PERIOD.mul_f64(slowdown / crowd::share(SPEAKERS, crowd).max(1.0));
             self.repeat_at = now.between(rng, period / 2, period * 3 / 2);
         }
         if now >= self.slot_at {
-            is_due |= next_slot > now;
             self.slot_at = if next_slot > now { next_slot } else { self.repeat_at };
         }
-        is_due && crowd::speaks(rng, SPEAKERS, crowd)
+        is_in_a_slot && is_disproven || (is_due || is_in_a_slot) && crowd::speaks(rng, SPEAKERS, crowd)
     }
 }

@@ -201,7 +201,10 @@ impl Gossip {
                 }
             },
             Message::Piece(piece) => match ledger.record(piece.record) {
-                Some(record) => self.replies.overheard(ledger, record, piece),
+                Some(record) => {
+                    link.egress.overheard_piece(message);
+                    self.replies.overheard(ledger, record, piece);
+                }
                 None => return self.take_piece(link, ledger, sender, piece),
             },
             _ => {}
