@@ -132,6 +132,11 @@ impl Downloads {
         }
     }
 
+    /// One that is sending a chunk.
+    pub fn provider(&self) -> Option<BoatId> {
+        self.active.iter().find(|download| download.offer.is_none()).map(|download| download.provider)
+    }
+
     /// True once, when a failure has left nothing coming.
     pub fn stranded(&mut self) -> bool {
         self.active.is_empty() && std::mem::take(&mut self.let_down)

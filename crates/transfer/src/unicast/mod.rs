@@ -17,6 +17,7 @@ mod downloads;
 mod messages;
 mod needs;
 mod offers;
+mod prompts;
 mod round_trip;
 mod uploads;
 
@@ -28,7 +29,10 @@ pub use self::{
     config::Config,
     messages::{Message, Offer, Receipt},
 };
-use self::{downloads::Downloads, needs::Needs, offers::Offers, round_trip::RoundTrip, uploads::Uploads};
+use self::{
+    downloads::Downloads, needs::Needs, offers::Offers, prompts::Prompts, round_trip::RoundTrip,
+    uploads::Uploads,
+};
 use crate::{Class, Code, Context, Input, Payload, Strategy};
 
 /// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
@@ -54,6 +58,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         uploads: Uploads::new(config),
         downloads: Downloads::new(config),
         call_at: Time::default(),
+        prompts: Prompts::default(),
     })
 }
 
@@ -63,6 +68,7 @@ struct Unicast {
     uploads: Uploads,
     downloads: Downloads,
     call_at: Time,
+    prompts: Prompts,
 }
 
 impl Strategy for Unicast {
@@ -93,6 +99,11 @@ impl Strategy for Unicast {
         if self.downloads.stranded() || cx.now >= self.call_at {
             self.call(cx);
         }
+        for to in self.prompts.poll(cx, self.downloads.provider()) {
+            for &stream in cx.chunks.wanted().iter().take(MAX_CALLED) {
+                send(cx, to, &[self.downloads.needs(cx, stream)]);
+            }
+        }
         if let Some((to, offer)) = self.offers.poll(cx, &mut self.needs, &self.uploads) {
             note!(cx, "offer", "", to = to.0);
             send(cx, to, &[self.downloads.needs(cx, offer.stream), Message::Offer(offer)]);
@@ -101,7 +112,11 @@ impl Strategy for Unicast {
     }
 
     fn deadline(&self) -> Time {
-        self.call_at.min(self.downloads.deadline()).min(self.offers.deadline()).min(self.uploads.deadline())
+        self.call_at
+            .min(self.prompts.deadline())
+            .min(self.downloads.deadline())
+            .min(self.offers.deadline())
+            .min(self.uploads.deadline())
     }
 }
 
@@ -139,6 +154,7 @@ impl Unicast {
         let period = period.max(SHORTEST_CALL);
         let is_done = cx.chunks.wanted().is_empty();
         self.call_at = if is_done { Time::NEVER } else { cx.between(period * 3 / 4, period * 5 / 4) };
+        self.prompts.called(cx, period);
     }
 
     fn answer(&mut self, cx: &mut Context, provider: BoatId, offer: &Offer) {

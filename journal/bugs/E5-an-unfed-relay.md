@@ -1,0 +1,11 @@
+# E5: on links, a crowd's only relay went unfed
+
+**How it showed.** Before a crowd of 250 under a cap, a five-second restart of its provider left the relay unfed for up to ten minutes.
+
+**Cause.** A boat told its needs only in a call to every neighbour. In a crowd those are minutes apart, and a provider forgets one after a minute, or at a restart.
+
+**Fix.** `unicast/prompts.rs`: where calls are rare, a boat that nobody is feeding tells its needs every 5 s to its last provider, to one neighbour at random, and by lot to one that is nearer to shore.
+
+**Test.** `a_needy_boat_keeps_calling_in_a_crowd`, which had been deleted when [an earlier fix](../57-what-a-run-costs.md) was taken back.
+
+**Cost.** Up to three small frames every 5 s from such a boat, among more than about 85 neighbours.
