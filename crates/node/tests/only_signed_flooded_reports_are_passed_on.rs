@@ -3,7 +3,7 @@ mod bench;
 use std::collections::BTreeMap;
 
 use bench::{Bench, FLEET};
-use driftnet_node::wire::*;
+use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::*;
 
 const HONEST: u8 = 5;
@@ -28,6 +28,17 @@ fn missing_list(number: u32, awaited: &[u8], key: &Secret<role::Rollout>) -> Mes
 fn flooded_report(boat: u8, signer: u8, number: u32, serial: u32) -> Message {
     let state = State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
     let report = Report { serial, stamp: stamp(number), ..Report::new(BoatId(boat.into()), state) };
+    signed_by(signer, &report)
+}
+
+fn alarm(boat: u8) -> Message {
+    let state = State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
+    let mut report = Report { stamp: stamp(1), ..Report::new(BoatId(boat.into()), state) };
+    report.health.fell_at_s = Some(1);
+    signed_by(boat, &report)
+}
+
+fn signed_by(signer: u8, report: &Report) -> Message {
     let licence = Licence { station: BoatId(signer.into()), key: key(signer).public() };
     Message::FloodedReport(FloodedReport {
         licence: licence.sign(&FLEET.root, &FLEET.trust),
@@ -77,5 +88,47 @@ fn only_a_later_missing_list_from_shore_stops_a_flooded_report() {
             missing_list(number, &[], key),
         ];
         assert_eq!(repeats(messages, 0.0).values().sum::<usize>(), expected);
+    }
+}
+
+/// The liar keeps the flood's pool empty with a true list, and its names stretch the boat's equal part to minutes.
+#[test]
+fn a_made_up_crowd_holds_back_no_alarm() {
+    let list = missing_list(1, &[], &FLEET.rollout_key);
+    for kind in [RadioKind::Channel, RadioKind::Links] {
+        let (mut bench, mut sent) = (Bench::on(kind), 0);
+        for tenth in 0..1000 {
+            for name in (tenth % 100..1000).step_by(100) {
+                let hello = Message::Hello(bench.node.ledger().digest());
+                let advert = Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 0 });
+                bench.receive(BoatId(100 + name), Body::Messages(vec![hello, advert, list.clone()]));
+            }
+            if tenth == 600 {
+                bench.receive(BoatId(2), Body::Messages(vec![alarm(HONEST)]));
+            }
+            bench.wait(0.1);
+            sent += bench.take_said().iter().filter(|said| matches!(said, Message::FloodedReport(_))).count();
+            assert!(tenth != 705 || sent > 0, "{kind:?}");
+        }
+        assert!(sent >= 3, "{kind:?}: {sent}");
+    }
+}
+
+/// A boat floods nothing until it has a list.
+#[test]
+fn nor_the_list_from_a_neighbour_that_lacks_it() {
+    let (mut bench, list) = (Bench::on(RadioKind::Channel), missing_list(1, &[], &FLEET.rollout_key));
+    let greet = |bench: &mut Bench, name, missing_list| {
+        let advert = Message::GradientAdvert(GradientAdvert { hops: 1, missing_list });
+        let hello = Message::Hello(bench.node.ledger().digest());
+        bench.receive(BoatId(name), Body::Messages(vec![hello, advert, list.clone()]));
+    };
+    for _ in 0..5 {
+        for second in 0..80 {
+            (second % 20..1000).step_by(20).for_each(|name| greet(&mut bench, 100 + name, 0));
+            greet(&mut bench, 2, 7);
+            bench.wait(1.0);
+        }
+        assert!(bench.take_said().contains(&list));
     }
 }

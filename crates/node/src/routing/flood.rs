@@ -4,14 +4,16 @@
 //! - Only what is signed is passed on, and nothing unsigned can stop it: there is no route to lie about, and no
 //!   ack to fake. So one honest path is enough.
 //! - A neighbourhood spends a fixed share of its air on it at most, and none on reports while shore hears all.
+//! - Made-up names can stretch a boat's part of that share to minutes. So it saves up a few frames for alarms, and
+//!   a neighbour that lacks the list is sent it about once a minute at the least.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{Time, crowd};
+use driftnet_base::{Time, TokenBucket, crowd, seconds};
 use driftnet_release::{BoatId, Epoch, MissingList, Stamp, Trust, Verified};
 
-use super::{flooded_reports::FloodedReports, room};
+use super::{flooded_reports::FloodedReports, is_downloading, room};
 use crate::{
     link::{Class, Link, Turn, Wait},
     wire::{self, FloodedReport, Message},
@@ -21,8 +23,17 @@ use crate::{
 const ANSWERERS: f64 = 4.0;
 /// Of a neighbourhood, about this many repeat a flooded frame as soon as they can.
 const PROMPT: f64 = 4.0;
+/// A hurried alarm waits no longer than this for the share. The largest crowd then takes a quarter of the air, until
+/// shore's next list shows that it has heard, or the savings are gone.
+const HURRIED_WITHIN: Duration = seconds(10);
+/// In the long run, hurried frames take under 2% of that crowd's air.
+const HURRIED_APART: Duration = seconds(180);
+const HURRIED_SAVED: Duration = seconds(7 * 180);
+/// A list that is needed goes within the first of these, once the second has passed since the last. That is half of the
+/// share in the largest crowd.
+const LIST_WITHIN: Duration = seconds(30);
+const LISTS_APART: Duration = seconds(45);
 
-#[derive(Default)]
 pub(crate) struct Flood {
     held: Option<Held>,
     /// How many lists have come from a shore that has just started, or have polled this boat.
@@ -32,6 +43,31 @@ pub(crate) struct Flood {
     list_went_last: bool,
     reports: FloodedReports,
     turn: Turn,
+    /// When to send the hurried alarms, if the turn has not come by then.
+    hurry_at: Option<Time>,
+    savings: TokenBucket,
+    /// When to send the list, if the turn has not come by then, and when that may next be planned from.
+    list_at: Option<Time>,
+    list_rests_until: Time,
+}
+
+impl Default for Flood {
+    fn default() -> Self {
+        let (held, prompts, owes_list, list_went_last, reports, turn, hurry_at) = Default::default();
+        let savings = TokenBucket::new(HURRIED_SAVED);
+        Self {
+            held,
+            prompts,
+            owes_list,
+            list_went_last,
+            reports,
+            turn,
+            hurry_at,
+            savings,
+            list_at: None,
+            list_rests_until: Time(0),
+        }
+    }
 }
 
 struct Held {
@@ -64,6 +100,9 @@ impl Flood {
             self.hesitate(link);
             self.owes_list = true;
         }
+        if differs {
+            self.plan_list(link);
+        }
     }
 
     pub fn handle_list(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) {
@@ -80,6 +119,7 @@ impl Flood {
         self.hesitate(link);
         self.reports.follow(&list);
         (self.held, self.owes_list) = (Some(Held { epoch, list, bytes: bytes.clone() }), true);
+        self.plan_list(link);
     }
 
     pub fn handle_report(&mut self, link: &mut Link, trust: &Trust, flooded: &FloodedReport) {
@@ -89,25 +129,67 @@ impl Flood {
                 self.turn = Turn::after(link.egress.spread(link.now, Class::Flood));
             }
             self.reports.add(link, flooded, report);
+            self.plan_to_hurry(link);
         }
     }
 
     pub fn deadline(&self) -> Time {
-        if self.is_quiet() { Time::NEVER } else { self.turn.deadline() }
+        let turn = if self.is_quiet() { Time::NEVER } else { self.turn.deadline() };
+        [self.hurry_at, self.list_at].into_iter().flatten().fold(turn, Time::min)
     }
 
     pub fn poll(&mut self, link: &mut Link) {
+        if self.hurry_at.take_if(|at| link.now >= *at).is_some() {
+            self.hurry(link);
+        }
+        // A download, which no liar can feign, needs the air more.
+        if self.list_at.take_if(|at| link.now >= *at).is_some() && !is_downloading(link) {
+            self.send_list(link);
+        }
         if self.is_quiet() || !self.turn.has_come(link, Class::Flood, Wait::ForSlot) {
             return;
         }
         self.list_went_last = self.owes_list && (self.reports.is_empty() || !self.list_went_last);
-        self.owes_list &= !self.list_went_last;
-        let messages = match &self.held {
-            Some(held) if self.list_went_last => vec![Message::MissingList(held.bytes.clone())],
-            _ => self.reports.next(room(link)).into_iter().map(Message::FloodedReport).collect(),
-        };
-        link.send(Class::Flood, None, &messages);
+        if self.list_went_last {
+            self.send_list(link);
+        } else {
+            let reports = self.reports.next(room(link), false).into_iter().map(Message::FloodedReport);
+            link.send(Class::Flood, None, &Vec::from_iter(reports));
+        }
         self.turn = next_turn(link, link.now);
+    }
+
+    fn plan_list(&mut self, link: &mut Link) {
+        if self.list_at.is_none() {
+            let (from, within) = (self.list_rests_until.max(link.now), link.radio.patience(LIST_WITHIN));
+            self.list_at = Some(from.between(&mut link.rng, within / 3, within));
+        }
+    }
+
+    fn send_list(&mut self, link: &mut Link) {
+        let held = self.held.as_ref().expect("only a list that is held is owed");
+        link.send(Class::Flood, None, &[Message::MissingList(held.bytes.clone())]);
+        (self.owes_list, self.list_at) = (false, None);
+        self.list_rests_until = link.now + link.radio.patience(LISTS_APART);
+    }
+
+    fn plan_to_hurry(&mut self, link: &mut Link) {
+        if self.hurry_at.is_none() && self.reports.has_hurried() {
+            let within = link.radio.patience(HURRIED_WITHIN).min(HURRIED_WITHIN * 2);
+            let from = self.savings.ready_at().max(link.now);
+            self.hurry_at = Some(from.between(&mut link.rng, within / 5, within));
+        }
+    }
+
+    /// It waits for no control slot, since a liar can say where those are.
+    fn hurry(&mut self, link: &mut Link) {
+        let alarms =
+            Vec::from_iter(self.reports.next(room(link), true).into_iter().map(Message::FloodedReport));
+        if !alarms.is_empty() {
+            self.savings.overdraw(link.now, HURRIED_APART);
+            link.send(Class::Alarm, None, &alarms);
+        }
+        self.plan_to_hurry(link);
     }
 
     fn is_quiet(&self) -> bool {

@@ -4,8 +4,9 @@
 //!   captured boat can neither crowd out another's flooded report, nor get more than its turn.
 //! - A flooded report is dropped as soon as a missing-report list shows that shore has no more need of it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
+use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, MissingList, Report, Trust, Verified};
 
 use crate::{link::Link, wire::FloodedReport};
@@ -15,12 +16,16 @@ const REPEATS: u8 = 4;
 /// A flooded report may be overtaken by this many missing-report lists on its way: some minutes of them, at their
 /// fastest.
 const OVERTAKEN: u32 = 32;
+/// A captured boat can raise an alarm under every list, and must not use up the haste that others' need.
+const HURRIED_EVERY: Duration = seconds(600);
 
 #[derive(Default)]
 pub(super) struct FloodedReports {
     /// For each boat, the number of the missing-report list under which it last flooded a report.
     heard: BTreeMap<BoatId, u32>,
     waiting: BTreeMap<BoatId, Waiting>,
+    /// For each boat, when an alarm of its own last began to be hurried.
+    hurried_at: BTreeMap<BoatId, Time>,
 }
 
 struct Waiting {
@@ -28,6 +33,7 @@ struct Waiting {
     report: Verified<Report>,
     /// Times sent, then a random number. Neighbours that each go in their own order cover all the reports sooner.
     turn: (u8, u32),
+    is_hurried: bool,
 }
 
 impl FloodedReports {
@@ -50,7 +56,11 @@ impl FloodedReports {
     pub fn add(&mut self, link: &mut Link, flooded: &FloodedReport, report: Verified<Report>) {
         self.heard.insert(report.boat, report.stamp.number);
         let turn = (0, link.rng.u32(..));
-        self.waiting.insert(report.boat, Waiting { flooded: flooded.clone(), report, turn });
+        self.hurried_at.retain(|_, at| link.now - *at < HURRIED_EVERY);
+        let is_first = report.is_unhealthy() && !self.hurried_at.contains_key(&report.boat);
+        self.hurried_at.extend(is_first.then_some((report.boat, link.now)));
+        let is_hurried = is_first || self.waiting.get(&report.boat).is_some_and(|old| old.is_hurried);
+        self.waiting.insert(report.boat, Waiting { flooded: flooded.clone(), report, turn, is_hurried });
     }
 
     pub fn follow(&mut self, list: &MissingList) {
@@ -62,9 +72,15 @@ impl FloodedReports {
         self.waiting.is_empty()
     }
 
+    /// Whether a boat's first alarm for a while is among them.
+    pub fn has_hurried(&self) -> bool {
+        self.waiting.values().any(|waiting| waiting.is_hurried)
+    }
+
     /// Those whose turn it is, as many as fit in `room` bytes.
-    pub fn next(&mut self, mut room: usize) -> Vec<FloodedReport> {
-        let mut queue: Vec<_> = self.waiting.values_mut().collect();
+    pub fn next(&mut self, mut room: usize, only_hurried: bool) -> Vec<FloodedReport> {
+        let mut queue: Vec<_> =
+            self.waiting.values_mut().filter(|it| it.is_hurried || !only_hurried).collect();
         queue.sort_by_key(|waiting| waiting.turn);
         let take = |waiting: &mut Waiting| {
             room = room.checked_sub(waiting.flooded.size())?;

@@ -1,0 +1,16 @@
+# D7: a made-up crowd held back a canary's alarm
+
+**How it showed.** A captured boat swallowed a canary's reports and made up a thousand names. The flooded report that should go round it took up to eight minutes over three hops.
+
+**Cause.** The liar kept the flood's pool empty, and its names stretched each relay's equal part, and its first wait, to minutes.
+
+**Fix.** A boat's first alarm in ten minutes is *hurried*: each repeat waits 10 s at most. Only that boat's signature can cause it. A station has eight frames saved up for this, and earns one every
+three minutes, so a true crowd's air stays bounded. A boat floods nothing without a missing-report list, so one that a neighbour lacks goes about once a minute at the least. With only the alarms hurried, one run of four still failed.
+
+**Test.** `a_made_up_crowd_holds_back_no_alarm`, and `nor_the_list_from_a_neighbour_that_lacks_it`. On real daemons, shore now heard after 41 to 86 s in four runs.
+
+**Cost.** In a true crowd of 900, a flooded alarm can take a quarter of the air until shore's next list ends it, and for about 50 s at most. In the long run it is under 2%. Lists that differ for long take up to 2.5% more.
+
+**What is left.** Flooded reports that are no alarm still wait for the stretched share.
+
+**Not chosen.** Charging the pool only for what verifies: a liar can replay a true list.
