@@ -121,7 +121,7 @@ impl Search {
             if self
                 .routes
                 .get_mut(&key(release))
-                .is_some_and(|route| route.hear(link, &self.promises, sender, advert))
+                .is_some_and(|route| route.hear(link, &mut self.promises, sender, advert))
             {
                 self.trickle.disagree(link.now, &mut link.rng);
             }

@@ -29,6 +29,12 @@ const TO_FETCH: Duration = seconds(300);
 const TO_FETCH_A_HOP: Duration = seconds(30);
 /// How long a broken promise is held against a neighbour.
 const AVOIDED_FOR: Duration = seconds(900);
+/// A route by such a neighbour is advertised as at least this long, which few true ones are. Otherwise the boats on a
+/// true route would go on pointing at this one, and never offer their own.
+const AVOIDED_HOPS: u8 = 16;
+/// What such an advert counts for against this boat's own next hop. Each of a liar's neighbours would otherwise take
+/// minutes to find it out, one after another. It may be a lie too, so it counts for less than a broken promise.
+const HEARSAY: f64 = 0.5;
 /// An asker that is crowded out soon asks again.
 const MAX_ASKERS: usize = 8;
 
@@ -37,6 +43,8 @@ pub(super) struct Route {
     pub ends_at: Time,
     at_hand: Option<AtHand>,
     next_hop: Option<NextHop>,
+    /// Whether the next hop is used only for want of another.
+    is_doubted: bool,
     broken_promises: u32,
     /// Whether asking has brought nothing for long, since a block last came.
     pub in_vain: bool,
@@ -84,6 +92,7 @@ impl Route {
             ends_at,
             at_hand: None,
             next_hop: None,
+            is_doubted: false,
             broken_promises: 0,
             in_vain: false,
             asking: None,
@@ -99,7 +108,13 @@ impl Route {
     }
 
     /// Takes in a neighbour's advert. Returns whether this boat's own should go soon.
-    pub fn hear(&mut self, link: &Link, promises: &Promises, sender: BoatId, advert: &RouteAdvert) -> bool {
+    pub fn hear(
+        &mut self,
+        link: &Link,
+        promises: &mut Promises,
+        sender: BoatId,
+        advert: &RouteAdvert,
+    ) -> bool {
         let (now, before) = (link.now, self.news());
         let through_us = advert.next_hop == Some(link.id);
         self.askers.retain(|&(asker, _)| asker != sender);
@@ -110,15 +125,26 @@ impl Route {
         if through_us && advert.asks || advert.lasts_s > 0 && now < self.kept_until {
             self.kept_until = now + ADVERT_LASTS;
         }
+        let is_accused = |next: &NextHop| {
+            advert.next_hop == Some(next.boat)
+                && advert.hops == Some(AVOIDED_HOPS)
+                && next.hops + 1 < AVOIDED_HOPS
+        };
+        if let Some(next) = self.next_hop.filter(|next| is_accused(next) && promises.is_clean(now, next.boat))
+        {
+            promises.broken(now, next.boat, HEARSAY, AVOIDED_FOR);
+        }
         let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us);
         let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.next_hop, heard_at: now });
         let present = self.next_hop.filter(|next| next.boat != sender);
-        let is_avoided = |boat| !promises.is_clean(now, boat);
+        // The boats on the way to a liar break promises too, so it is the count that tells them from it.
+        let strikes = |boat| (promises.strikes(now, boat) / HEARSAY) as u32;
         // Every count changes as each relay finishes. So a next hop that is at work gives way only to one twice as near.
         let is_at_work = |next: &NextHop| self.asking.is_some() && next.boat != sender;
         let hops = |next: &NextHop| if is_at_work(next) { next.hops.div_ceil(2) } else { next.hops };
-        let rank = |next: &NextHop| (is_avoided(next.boat), next.via.is_some_and(is_avoided), hops(next));
+        let rank = |next: &NextHop| (strikes(next.boat), next.via.map_or(0, strikes), hops(next));
         self.next_hop = present.into_iter().chain(offer).min_by_key(rank);
+        self.doubt(now, promises);
         let is_excused = |next: NextHop| {
             let allowed = if next.via == Some(next.boat) {
                 TO_BUILD
@@ -160,9 +186,16 @@ impl Route {
             self.broken_promises += 1;
             self.wait = Wait { length, at_break: length, at_excuse: length };
         }
+        self.doubt(now, promises);
         self.in_vain |= !at_break.is_zero() && length > link.radio.patience(IN_VAIN_AFTER);
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked(now)
+    }
+
+    fn doubt(&mut self, now: Time, promises: &Promises) {
+        let is_avoided = |boat| !promises.is_clean(now, boat);
+        self.is_doubted =
+            self.next_hop.is_some_and(|next| is_avoided(next.boat) || next.via.is_some_and(is_avoided));
     }
 
     fn patience(&self) -> Duration {
@@ -187,6 +220,9 @@ impl Route {
         let (hops, next_hop) = match self.at_hand {
             Some(AtHand::Built) => (Some(0), None),
             Some(AtHand::ToBeBuiltBy(us)) => (Some(1), Some(us)),
+            None if self.is_doubted => {
+                (self.hops().max(Some(AVOIDED_HOPS)), self.next_hop.map(|next| next.boat))
+            }
             None => (self.hops(), self.next_hop.map(|next| next.boat)),
         };
         RouteAdvert {

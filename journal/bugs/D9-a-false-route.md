@@ -1,0 +1,16 @@
+# D9: a false route kept a model from a boat
+
+**How it showed.** A captured boat said that it was one hop from every model. A boat whose deltas were gone, five hops from shore, had not got the model after two hours.
+
+**Cause.** A boat that had given the liar up went on advertising the short route through it, for want of another. So the boats on the true route went on pointing at that boat, and never offered their own.
+Honest boats on the way to the liar broke promises too, and then looked no better than it.
+
+**Fix.** A route through a next hop that has been given up is advertised as 16 hops long. The liar's other neighbours take that as half a broken promise. Next hops are ranked by how many they have broken.
+
+**Test.** `a_false_way_to_a_model_is_passed_by`. Over ten seeds the slowest now takes 798 s, against 157 s with no lie. When the liar claims two hops, one seed of ten takes 39 minutes.
+
+**Cost.** No format changed. After a fade has broken an honest boat's promise, its neighbours prefer other routes for a quarter of an hour.
+
+**Still open.** A liar that changes its name is never given up, and `nor_does_one_that_keeps_changing_its_name` is expected to fail. Route adverts would have to be signed.
+
+**Not chosen.** Having every station fetch the model once a route has failed: any captured boat could then make the whole fleet fetch 600 MB.
