@@ -1,29 +1,86 @@
 //! A fixed share of the swarm's seeds. `driftnet-lab swarm` runs ten thousand.
 
-use std::fs;
+use std::{
+    fs,
+    io::{self, Write},
+    ops::Range,
+};
 
 use driftnet_lab::{scenario::Scenario, sim, swarm};
 use rayon::prelude::*;
 
+/// The stories that are expected to fail, each a seed or a file in `found/`, with the open bug that it shows.
+///
+/// A few stories in a thousand show one on any dice, and which they are changes with the protocol. So one of these that
+/// passes is only pointed out.
+const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[];
+
+/// Only these can be expected. A broken promise about what a boat runs never is.
+#[derive(Clone, Copy, Debug)]
+enum OpenBug {
+    /// E7.
+    SettlesLate,
+    /// E8.
+    BreaksTheCap,
+}
+
+impl OpenBug {
+    fn explains(self, complaint: &str) -> bool {
+        complaint.starts_with(match self {
+            Self::SettlesLate => "settled_within: ",
+            Self::BreaksTheCap => "radio.share: ",
+        })
+    }
+}
+
+/// Whether the story has no complaint but those that are expected of it.
+fn is_as_expected(expected: &[(&str, OpenBug)], story: &str, complaints: &[String]) -> bool {
+    let bugs = || expected.iter().filter(|it| it.0 == story).map(|it| it.1);
+    for bug in bugs().filter(|bug| !complaints.iter().any(|complaint| bug.explains(complaint))) {
+        // Past the test runner, which hides what a passing test prints.
+        _ = writeln!(io::stderr(), "{story} no longer shows {bug:?}: take it out of EXPECTED_TO_FAIL");
+    }
+    complaints.iter().all(|complaint| bugs().any(|bug| bug.explains(complaint)))
+}
+
+fn play(seeds: Range<u64>) {
+    let failures = swarm::search(seeds.clone(), std::thread::available_parallelism().unwrap()).unwrap();
+    let unexpected = seeds.filter_map(|seed| {
+        let failure = failures.iter().find(|failure| failure.seed() == seed);
+        let complaints = failure.map_or(&[][..], |failure| &failure.complaints);
+        if is_as_expected(EXPECTED_TO_FAIL, &seed.to_string(), complaints) { None } else { failure }
+    });
+    let unexpected: Vec<_> = unexpected.collect();
+    let seeds: Vec<_> = unexpected.iter().map(|failure| (failure.seed(), &failure.complaints)).collect();
+    assert!(unexpected.is_empty(), "{seeds:#?}\nThe first is\n{}", unexpected[0]);
+}
+
 #[test]
 fn in_its_first_seeds() {
-    let failures = swarm::search(0..300, std::thread::available_parallelism().unwrap()).unwrap();
-    assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
+    play(0..300);
 }
 
 /// Only these can have a pirate that usurps or spoils.
 #[test]
 fn in_the_seeds_after_those() {
-    let seeds = swarm::PINNED..swarm::PINNED + 60;
-    let failures = swarm::search(seeds, std::thread::available_parallelism().unwrap()).unwrap();
-    assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
+    play(swarm::PINNED..swarm::PINNED + 60);
 }
 
 #[test]
 fn in_its_first_wide_seeds() {
-    let failures =
-        swarm::search(swarm::WIDE..swarm::WIDE + 100, std::thread::available_parallelism().unwrap()).unwrap();
-    assert!(failures.is_empty(), "{} failed, and the first is\n{}", failures.len(), failures[0]);
+    play(swarm::WIDE..swarm::WIDE + 100);
+}
+
+#[test]
+fn and_a_story_that_is_expected_to_fail_is_excused_nothing_else() {
+    let expected = [("7", OpenBug::SettlesLate), ("8", OpenBug::BreaksTheCap)];
+    let passes = |story, complaint: &str| {
+        is_as_expected(&expected, story, &["settled_within: never, against 30m".into(), complaint.into()])
+    };
+    assert!(passes("7", "settled_within: 1900 s, against 30m"));
+    assert!(!passes("7", "radio.share: 0.4 of one station's air, over 0.3"));
+    assert!(!passes("7", "running: 2 of 3 boats end on version 2"));
+    assert!(!passes("9", "settled_within: 1900 s, against 30m"));
 }
 
 #[test]
@@ -48,8 +105,11 @@ fn though_it_draws_all_of_these() {
 fn in_the_scenarios_that_once_failed() {
     let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found")).unwrap();
     let paths = files.map(|file| file.unwrap().path());
-    paths.filter(|path| path.extension() == Some("toml".as_ref())).par_bridge().for_each(|path| {
+    let stories = paths.filter(|path| path.extension() == Some("toml".as_ref())).par_bridge().map(|path| {
         let outcome = sim::run(&Scenario::load(&path, &[]).unwrap(), Default::default()).unwrap();
-        assert_eq!(swarm::complaints(&outcome), [""; 0], "{}", path.display());
+        (path.file_stem().unwrap().to_string_lossy().into_owned(), swarm::complaints(&outcome))
     });
+    let unexpected: Vec<_> =
+        stories.filter(|(story, complaints)| !is_as_expected(EXPECTED_TO_FAIL, story, complaints)).collect();
+    assert!(unexpected.is_empty(), "{unexpected:#?}");
 }

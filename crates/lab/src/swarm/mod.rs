@@ -165,7 +165,13 @@ pub fn complaints(Outcome { report, history }: &Outcome) -> Vec<String> {
 
 pub struct Failure {
     draw: Draw,
-    complaints: Vec<String>,
+    pub complaints: Vec<String>,
+}
+
+impl Failure {
+    pub fn seed(&self) -> u64 {
+        self.draw.seed
+    }
 }
 
 impl fmt::Display for Failure {
