@@ -42,6 +42,10 @@ use crate::{
 const HELLO_PERIOD: Duration = seconds(4);
 /// So a boat in doubt hears one before its 20 s are up.
 const HELLOS_TO_A_ROLLBACK: u8 = 3;
+/// With no more than these, every hello does: this station may be the only one that such a boat hears.
+const FEW_NEIGHBOURS: usize = 4;
+/// As many as there is time for in those 20 s.
+const OLDER_ROLLBACKS: usize = 3;
 
 /// Trickle's settings. The shortest interval is a few radio latencies; a guess.
 const SHORTEST: Duration = millis(200);
@@ -90,6 +94,7 @@ pub(crate) struct Gossip {
     hello_at: Time,
     hello: Turn,
     hellos: u8,
+    next_older: usize,
     pub waking: Waking,
 }
 
@@ -117,6 +122,7 @@ impl Gossip {
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD),
             hello: Turn::default(),
             hellos: 0,
+            next_older: 0,
             waking: Waking::new(link.now),
         }
     }
@@ -316,7 +322,7 @@ impl Gossip {
             // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
             let bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
             let mut messages: Vec<_> = [hello].into_iter().chain(greetings.filter(|_| !bare)).collect();
-            self.add_a_rollback(ledger, &mut messages);
+            self.add_rollbacks(link, ledger, &mut messages);
             link.send(Class::Hello, None, &messages);
             self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
         }
@@ -327,10 +333,17 @@ impl Gossip {
     }
 
     /// A boat may never hear that a neighbour's records differ: a link can work one way, and a thief with a signing key
-    /// can make two digests alike. So some hellos carry the newest rollback regardless.
-    fn add_a_rollback(&mut self, ledger: &Ledger, hello: &mut Vec<Message>) {
+    /// can make two digests alike. So some hellos carry the newest rollback regardless, and an older one in turn.
+    fn add_rollbacks(&mut self, link: &Link, ledger: &Ledger, hello: &mut Vec<Message>) {
         self.hellos = (self.hellos + 1) % HELLOS_TO_A_ROLLBACK;
-        if let Some(record) = ledger.newest_rollback().filter(|_| self.hellos == 0) {
+        if self.hellos > 0 && link.neighbours.count() > FEW_NEIGHBOURS {
+            return;
+        }
+        let versions: Vec<_> = ledger.rolled_back_versions().take(1 + OLDER_ROLLBACKS).collect();
+        self.next_older = if self.next_older + 1 < versions.len() { self.next_older + 1 } else { 1 };
+        let carried =
+            [0, self.next_older].into_iter().filter_map(|at| ledger.rollback_of(*versions.get(at)?));
+        for record in carried {
             hello.push(replies::piece(ledger, record, 0));
             if !wire::fits(hello) {
                 hello.pop();

@@ -185,6 +185,8 @@ impl Activator {
     pub(super) fn verify_again_if_due(&mut self, now: Time, out: &mut Outputs) {
         if self.verifying.is_empty()
             && now >= self.verify_again_at
+            && (self.change.as_ref().is_none_or(|it| it.step != Step::VerifyAgain { passed: true })
+                || self.waits.may_swap(now))
             && let Some(change) = self.change.take_if(|change| change.step.verifies())
         {
             let step = change.step;
@@ -226,6 +228,8 @@ impl Activator {
             _ if self.gives_way(now, ledger, installed, &change) => {
                 self.take_back_try(out, installed, &change)
             }
+            // It is verified once more when the wait has ended.
+            Step::VerifyAgain { .. } if !self.waits.may_swap(now) => self.change = Some(change),
             Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
             _ => self.go_on(now, out, change, Step::Swap),
         }

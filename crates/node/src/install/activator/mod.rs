@@ -228,6 +228,7 @@ impl Activator {
         next: Option<&Release>,
         in_doubt: bool,
     ) {
+        self.waits.in_doubt = in_doubt;
         self.verify_again_if_due(now, out);
         if self.change.is_some() || self.ending.is_some() && !self.detector.is_owed_a_stop() {
             return;
@@ -250,7 +251,7 @@ impl Activator {
         // While a fallback waits to be tried again, the detector may as well be offered the new version.
         if self.change.is_none() && self.may_move_forward(now, ledger, installed) {
             let target = self.target(now, ledger, installed, next);
-            self.advance(now, out, installed, target, in_doubt);
+            self.advance(now, out, installed, target);
         }
         self.unlink_if_due(now, out);
         self.command(now, out, ledger, installed);
@@ -299,19 +300,12 @@ impl Activator {
             .or(passed_over.filter(|_| self.owes_a_try || has_no_model))
     }
 
-    fn advance(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        target: Option<&Release>,
-        in_doubt: bool,
-    ) {
+    fn advance(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, target: Option<&Release>) {
         let Some(target) = target else {
             self.waits.ready_since = None;
             return;
         };
-        if self.waits.may_advance(now, installed.times_tried(target), in_doubt) {
+        if self.waits.may_advance(now, installed.times_tried(target)) {
             installed.save_tries(out, target, true);
             let fresh = installed.made_at(target).is_some_and(|at| now - at < FRESH);
             self.begin(now, out, target, true, if fresh { Step::Check } else { Step::Verify });

@@ -36,6 +36,11 @@ pub(super) struct Waits {
     pub held_until: Time,
     /// Since when there has been a version to move forward to.
     pub ready_since: Option<Time>,
+    /// Whether a neighbour may hold a record that this boat lacks.
+    pub in_doubt: bool,
+    /// What the move forward that is under way has left of its wait for such records, and when that ends once it is used.
+    doubt_left: Duration,
+    doubt_ends: Option<Time>,
     /// Tries that have failed since the detector last loaded a version.
     pub failures: u32,
     /// Moves forward in a row whose command did not run.
@@ -72,11 +77,17 @@ impl Waits {
     }
 
     /// Call while a version is ready and no hold is on. `tries` runs of the daemon have ended as they loaded it.
-    pub fn may_advance(&mut self, now: Time, tries: u8, in_doubt: bool) -> bool {
+    pub fn may_advance(&mut self, now: Time, tries: u8) -> bool {
         let waited = now - *self.ready_since.get_or_insert(now);
         let put_off =
             tries.checked_sub(SUSPICIOUS_TRIES).map(|more| backoff(PUT_OFF, more.into(), LONGEST_PUT_OFF));
         let due = self.advance_at.max(self.started + put_off.unwrap_or_default());
-        now >= due && (!in_doubt || waited >= DOUBT_LIMIT)
+        (self.doubt_left, self.doubt_ends) = (DOUBT_LIMIT.saturating_sub(waited), None);
+        now >= due && (!self.in_doubt || waited >= DOUBT_LIMIT)
+    }
+
+    /// `check` may take minutes, in which the boat can come within range of a station that knows more.
+    pub fn may_swap(&mut self, now: Time) -> bool {
+        !self.in_doubt || now >= *self.doubt_ends.get_or_insert(now + self.doubt_left)
     }
 }

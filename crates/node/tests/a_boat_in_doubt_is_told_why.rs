@@ -1,0 +1,83 @@
+//! A boat hears a station that has a rollback, and that cannot hear it. It must not activate that version.
+
+mod bench;
+
+use std::time::Duration;
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use driftnet_node::{Hook, wire::*};
+use driftnet_release::BoatId;
+use driftnet_store::{CURRENT, Lane};
+
+/// It has built version 2, which is staged, and waits for a hold to end.
+fn ready() -> (Bench, Published) {
+    let (mut boat, second) = (Bench::new(), publish(2, &FLEET.factory));
+    boat.node.hold(boat.now, Duration::from_secs(3600)).unwrap();
+    boat.deliver(&second);
+    boat.pass(60);
+    (boat, second)
+}
+
+fn begin_check(boat: &mut Bench) {
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.wait(1.0);
+    boat.work(&Lane::ALL);
+    assert_eq!(boat.call.as_ref().map(|call| call.hook), Some(Hook::Check));
+}
+
+/// Passes on the station's regular hellos for this long, but for every other one.
+fn listen(boat: &mut Bench, station: &mut Bench, seconds: u32) {
+    let mut is_lost = true;
+    for _ in 0..seconds {
+        station.wait(1.0);
+        let said = station.take_said();
+        if said.iter().any(|message| matches!(message, Message::GradientAdvert(_))) {
+            is_lost = !is_lost;
+            if !is_lost {
+                boat.receive(BoatId(3), Body::Messages(said));
+            }
+        }
+        boat.pass(1);
+    }
+}
+
+#[test]
+fn the_hello_that_raises_a_doubt_brings_the_rollback_though_it_is_not_the_newest() {
+    let ((mut boat, second), mut station) = (ready(), Bench::new());
+    for version in [&second, &publish(3, &second)] {
+        station.hear(&FLEET.rollback(&version.release));
+    }
+    station.pass(600);
+    station.take_said();
+    boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(station.node.ledger().digest())]));
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    listen(&mut boat, &mut station, 10);
+    assert!(boat.node.ledger().is_rolled_back(&second.release) && boat.runs(&FLEET.factory));
+}
+
+#[test]
+fn a_doubt_that_arises_during_check_delays_the_swap_by_twenty_seconds_and_no_more() {
+    let (mut boat, second) = ready();
+    begin_check(&mut boat);
+    boat.wait(100.0);
+    let mut waited = 0;
+    while !boat.holds(CURRENT, &second) {
+        boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+        boat.pass(1);
+        waited += 1;
+        assert!(waited <= 21);
+    }
+    assert_eq!(waited, 21);
+}
+
+#[test]
+fn a_rollback_that_comes_meanwhile_ends_the_move() {
+    let (mut boat, second) = ready();
+    begin_check(&mut boat);
+    boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+    boat.pass(5);
+    assert!(boat.runs(&FLEET.factory));
+    boat.hear(&FLEET.rollback(&second.release));
+    boat.pass(60);
+    assert!(boat.runs(&FLEET.factory));
+}
