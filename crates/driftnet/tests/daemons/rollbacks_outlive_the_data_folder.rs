@@ -1,11 +1,14 @@
 //! The second place: what a station still knows when its data folder comes back old.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use driftnet_store::{Kept, RealDisk, Remembered};
 use rustix::process::Signal;
 
-use crate::harbour::Harbour;
+use crate::{
+    faulty_disk::{Calls, Effect, FaultyDisk},
+    harbour::Harbour,
+};
 
 fn remembered(harbour: &Harbour, station: &str) -> Vec<Kept> {
     Remembered::read(&RealDisk::new(harbour.path(station).join("second"))).unwrap().entries
@@ -50,6 +53,16 @@ fn an_old_data_folder_does_not_bring_a_rolled_back_version_back() {
     assert_eq!(harbour.status("a")["releases"][0]["rolled_back"], true);
     harbour.wait_running("a", 1);
     assert_eq!(harbour.count("a", "activated", 2), 0);
+}
+
+#[test]
+fn a_second_place_that_answers_late_is_heeded_all_the_same() {
+    let (mut harbour, disk) = (after_a_rollback(), FaultyDisk::new());
+    bring_back(&harbour, "a");
+    let _slow = disk.fault(Calls::READ, "a/second/records", Effect::Slow(Duration::from_secs(1)));
+    harbour.start_with("a", disk.driftnet());
+    harbour.wait_for("a", "heard_rollback", 2);
+    harbour.wait_running("a", 1);
 }
 
 #[test]
