@@ -11,7 +11,8 @@ The lab strikes each place or both, and its checker now lets a boat forget only 
 
 **Tests.** `rollbacks_outlive_the_data_folder` on real daemons, `a_rollback_outlives_either_place` in `sim`, `a_boat_that_has_just_started_asks_first`.
 
-**Cost.** The first load after a start comes about 2 s later with a station in range, and 20 s later alone. A detector that starts by itself on `current` does not wait.
+**Cost.** On real daemons, from a start until the detector has its model: 0.1 s before; now 2.1 to 7.1 s with shore in range at 20% loss (median 2.6 s, ten starts), and 20.1 s alone.
+A detector that starts by itself on `current` does not wait.
 A boat that restarts alone stays on its version until it meets a station, even if a newer one is built and staged.
 
 **What failed.** At first a restarted canary loaded its old version and left it in the same moment, with no score to hold the new one against, and
