@@ -4,7 +4,7 @@
 //!
 //! - `output`, `retention`: what a node asks of the world, and how much it keeps on its disk.
 //! - `wire`, `link`: frames and messages, who is in range, and the way onto the air.
-//! - `ledger`, `submissions`: the signed records, and those that an operator hands in.
+//! - `ledger`, `saves`, `submissions`: the signed records, their way to the disk, and those that an operator hands in.
 //! - `chunks`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `install`: building, activating and reverting versions, and the slow search for corruption.
 //! - `sync`: how neighbours come to hold the same records.

@@ -46,3 +46,25 @@ fn a_data_folder_after_one_release() {
     let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
     assert_eq!(store.recover(&contents, || false).unwrap(), release());
 }
+
+#[test]
+fn a_record_and_its_note_are_one_entry_and_the_record_outlasts_the_note() {
+    let (fleet, folder) = (delta::fleet(), tempfile::tempdir().unwrap());
+    let disk = Arc::new(RealDisk::new(folder.path()));
+    Store::provision(&*disk, &fleet.trust, &fleet.factory.model).unwrap();
+    let open = || Store::open(disk.clone(), Arc::new(Direct)).unwrap();
+    let (rollback, note) = (fleet.rollback(&delta::second(&fleet).release), bytes::Bytes::from("note"));
+    let sure = vec![Noted { record: Some(rollback.clone()), note: Some(note.clone()) }];
+    open().0.run(Job::SaveOrders { sure, refusable: Vec::new() });
+
+    let mut found = Vec::new();
+    list(folder.path(), folder.path(), &mut found);
+    found.retain(|(name, _)| name.starts_with(RECORDS[0]));
+    expect_vectors("noted.txt", found);
+
+    let (store, contents) = open();
+    assert_eq!((&contents.records, &contents.notes), (&vec![rollback], &vec![note.clone()]));
+    store.run(Job::Archive(Volume { number: 1, notes: vec![note.clone()], text: note, oldest_kept: 1 }));
+    let archived = open().1;
+    assert_eq!((archived.records, archived.notes), (contents.records, Vec::new()));
+}
