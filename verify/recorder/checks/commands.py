@@ -240,18 +240,28 @@ def no_running_station_is_said_to_be_down(r):
             )
 
 
-def is_new_again(r, t):
-    """A shore with both places blank cannot tell that it is not a new fleet's, until it has met a boat."""
-    swaps = [swap for swap in r.all("disk", "shore") if swap.t < t][-1:]
-    met = any(v.sure and swaps[0].t < v.t and v.end < t for v in r.views["shore"] if swaps)
-    return swaps and swaps[0].how == "blank" and not met and excuses.shore_forgot(r, swaps[0].t - 20, t)
+def could_not_know(r, c):
+    """Shore had lost both places since that number was published, and no boat in range had it to tell."""
+    published = [d.end for d in r.orders("publish", version=getattr(c, "about", 0)) if d.end < c.end]
+    if not published or not excuses.shore_forgot(r, published[-1], c.end, confirmed=True):
+        return None
+    swap = [swap for swap in r.all("disk", "shore") if swap.t < c.end][-1:]
+    # With both places blank it cannot even tell that it is not a new fleet's, which must work at once.
+    since = c.end - 10 if swap and swap[0].how == "blank" else c.end - SLACK
+    has_it = lambda boat: any(
+        c.about in v.releases and v.end < since and r.on_disk(boat, v.t, c.end) for v in r.views[boat]
+    )
+    told = any(
+        has_it(boat) and r.in_touch("shore", boat, since, c.end) for boat in r.setup.neighbours["shore"]
+    )
+    return not told and excuses.SHORE_FORGOT
 
 
 @check(60, 63, 64, 67, 102)
 def refusals_are_real(r):
     for c in r.commands:
         if hasattr(c, "forbidden"):
-            yield c.rc != 0, f"{r.said(c)} was accepted: {c.forbidden}", c.rc == 0 and is_new_again(r, c.end)
+            yield c.rc != 0, f"{r.said(c)} was accepted: {c.forbidden}", c.rc == 0 and could_not_know(r, c)
         if r.was_refused(c):
             done = [a for a in r.audit if a.who == c.who]
             yield (

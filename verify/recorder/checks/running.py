@@ -130,7 +130,7 @@ def the_detector_is_stopped_only_for_a_bad_model_and_commands_take_turns(r):
                 cause = (
                     r.forbidden[c.version] < c.t if c.version else r.faults(boat, UNWRITABLE, c.t - 25, c.t)
                 )
-                cause = cause or r.may_be_corrupt(boat, c.version, c.t)
+                cause = cause or r.may_be_corrupt(boat, c.version, c.t) or r.is_empty(boat, c.t)
                 yield bool(cause), f"{boat}'s detector was stopped at {r.when(c.t)} for version {c.version}"
         for load in r.all("load", boat):
             later = [c for c in calls if load.began < c.t < load.t and c.pid != load.pid]
