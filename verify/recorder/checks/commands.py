@@ -179,9 +179,15 @@ def the_audit_log_tells_who_did_it(r):
             )
         elif a.action == "rolled_back" and a.by == "elsewhere":
             elsewhere = any(c.at != "shore" and c.t < a.t for c in r.orders("rollback", version=a.version))
+            # That is all that a shore can say of its own rollback, if it has forgotten it.
+            own = [x for x in r.saw_rollbacks("shore").get(a.version, []) if x < a.t - SLACK]
+            forgot = excuses.forgot_rollback(
+                r, "shore", a.version, own or [r.forbidden[a.version]], a.t, has_radio=False
+            )
             yield (
                 elsewhere,
-                f"at {r.when(a.t)} shore said that another station had rolled back {a.version}, and none had",
+                f"at {r.when(a.t)} shore could not name who had rolled back {a.version}, and it was shore",
+                forgot,
             )
 
 
