@@ -12,9 +12,10 @@ loop read one datagram between two reviews.
 - A search keeps 128 routes for neighbours at most, and an advert finds its release without a pass over them all.
 - `ledger/quota.rs` bounds what is taken from the air under the keys in force. [Earlier](../52-records-under-attack.md#recovery) we saw no safe order in which to drop records. None
   is dropped: a full station refuses, and its digest differs from its neighbours' until the rotation. One that has refused a rollback takes no new manifest, which that may forbid.
+- A stream's number was its first owner's until a restart. So the table of them only grew, and a withdrawn manifest that clashed with an honest one still kept that from the boat. A number is now given up after ten minutes of no use.
 - The loop reads up to 64 datagrams in a turn.
 
-**Tests.** `a_thiefs_records_cost_bounded_work`. A review of a chain of 1,000 took 96 ms, against 1.4 ms for as many manifests with no chain.
+**Tests.** `a_thiefs_records_cost_bounded_work`, and `a_withdrawn_release_gives_its_stream_number_up`. A review of a chain of 1,000 took 96 ms, against 1.4 ms for as many manifests with no chain.
 
 **Cost.** No format changed. A thief who fills a quota keeps honest records of that kind from the station until the rotation. It could already use up the version numbers, or roll
 everything back. An `import` is not bound by the quota.

@@ -11,6 +11,6 @@ three minutes, so a true crowd's air stays bounded. A boat floods nothing withou
 
 **Cost.** In a true crowd of 900, a flooded alarm can take a quarter of the air until shore's next list ends it, and for about 50 s at most. In the long run it is under 2%. Lists that differ for long take up to 2.5% more.
 
-**What is left.** Flooded reports that are no alarm still wait for the stretched share.
+**What is left.** Flooded reports that are no alarm still wait for the stretched share, up to three minutes a hop. `nor_a_report_that_is_no_alarm` is expected to fail.
 
 **Not chosen.** Charging the pool only for what verifies: a liar can replay a true list.

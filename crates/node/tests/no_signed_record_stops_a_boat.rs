@@ -2,6 +2,7 @@
 //! made it panic would do so again at every start.
 
 mod bench;
+mod office;
 
 use std::collections::BTreeMap;
 
@@ -45,6 +46,23 @@ fn two_releases_with_one_stream_number_are_kept_apart() {
         bench.pass(30);
         assert!(bench.runs(&honest));
     }
+}
+
+#[test]
+fn a_withdrawn_release_gives_its_stream_number_up() {
+    let [(_, thiefs), (honest, record)] = clashing_releases();
+    let (mut bench, mut office) = (Bench::on(RadioKind::Links), office::Office::new());
+    office.records.push(record.clone());
+    for record in [thiefs, record, office.rotate()] {
+        bench.hear(&record);
+        bench.pass(1);
+    }
+    bench.pass(620);
+    bench.take_said();
+    bench.pass(10);
+    let (stream, chunks) = (stream_id(honest.id(), Part::Delta), honest.layout(Part::Delta).all());
+    let needs = unicast::Message::Needs { stream, chunks };
+    assert!(bench.take_said().iter().any(|said| said.decode() == Some(&needs)));
 }
 
 /// Or a thief could have a model of their own built over the one that is running.

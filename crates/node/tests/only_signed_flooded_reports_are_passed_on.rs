@@ -91,27 +91,41 @@ fn only_a_later_missing_list_from_shore_stops_a_flooded_report() {
     }
 }
 
-/// The liar keeps the flood's pool empty with a true list, and its names stretch the boat's equal part to minutes.
+/// How often the report has been repeated after 10.5 s and after 40. The liar keeps the flood's pool empty with a true
+/// list, and its names stretch the boat's equal part to minutes.
+fn repeats_in_a_made_up_crowd(kind: RadioKind, report: &Message) -> [usize; 2] {
+    let list = missing_list(1, &[HONEST], &FLEET.rollout_key);
+    let (mut bench, mut sent) = (Bench::on(kind), [0; 2]);
+    for tenth in 0..1000 {
+        for name in (tenth % 100..1000).step_by(100) {
+            let hello = Message::Hello(bench.node.ledger().digest());
+            let advert = Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 0 });
+            bench.receive(BoatId(100 + name), Body::Messages(vec![hello, advert, list.clone()]));
+        }
+        if tenth == 600 {
+            bench.receive(BoatId(2), Body::Messages(vec![report.clone()]));
+        }
+        bench.wait(0.1);
+        let repeats = bench.take_said().iter().filter(|&said| said == report).count();
+        sent = [sent[0] + if tenth <= 705 { repeats } else { 0 }, sent[1] + repeats];
+    }
+    sent
+}
+
 #[test]
 fn a_made_up_crowd_holds_back_no_alarm() {
-    let list = missing_list(1, &[], &FLEET.rollout_key);
     for kind in [RadioKind::Channel, RadioKind::Links] {
-        let (mut bench, mut sent) = (Bench::on(kind), 0);
-        for tenth in 0..1000 {
-            for name in (tenth % 100..1000).step_by(100) {
-                let hello = Message::Hello(bench.node.ledger().digest());
-                let advert = Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 0 });
-                bench.receive(BoatId(100 + name), Body::Messages(vec![hello, advert, list.clone()]));
-            }
-            if tenth == 600 {
-                bench.receive(BoatId(2), Body::Messages(vec![alarm(HONEST)]));
-            }
-            bench.wait(0.1);
-            sent += bench.take_said().iter().filter(|said| matches!(said, Message::FloodedReport(_))).count();
-            assert!(tenth != 705 || sent > 0, "{kind:?}");
-        }
-        assert!(sent >= 3, "{kind:?}: {sent}");
+        let [soon, later] = repeats_in_a_made_up_crowd(kind, &alarm(HONEST));
+        assert!(soon > 0 && later >= 3, "{kind:?}: {soon} and {later}");
     }
+}
+
+/// A known bug. Hurrying these too would use up, in a true crowd, the frames that are saved for alarms.
+#[test]
+#[should_panic(expected = "held back")]
+fn nor_a_report_that_is_no_alarm() {
+    let [soon, later] = repeats_in_a_made_up_crowd(RadioKind::Links, &flooded_report(HONEST, HONEST, 1, 1));
+    assert!(soon > 0 && later >= 3, "it was held back");
 }
 
 /// A boat floods nothing until it has a list.

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
-use driftnet_base::{ChunkId, Time, seconds};
+use driftnet_base::{ChunkId, StreamId, Time, seconds};
 use driftnet_release::{SYMBOL_SIZE, Symbol, Verified, XorSet};
 use driftnet_store::Job;
 use driftnet_transfer::SymbolId;
@@ -79,6 +79,11 @@ impl EncodeCache {
         } else {
             self.batches[at].symbols = symbols;
         }
+    }
+
+    /// A batch whose job has not ended stays regardless.
+    pub fn keep_only(&mut self, keeps: impl Fn(StreamId) -> bool) {
+        self.batches.retain(|batch| batch.symbols.is_empty() || keeps(batch.chunk.stream));
     }
 
     pub fn rest(&mut self, now: Time) {

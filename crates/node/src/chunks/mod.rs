@@ -8,6 +8,7 @@
 
 mod encode_cache;
 mod intake;
+mod owners;
 mod priority;
 mod reassembly;
 mod sending;
@@ -17,11 +18,12 @@ mod vouching;
 use std::collections::BTreeMap;
 
 use driftnet_base::{BitSet, StreamId};
-use driftnet_release::{Layout, Part, Release, ReleaseId};
+use driftnet_release::{Layout, Part, Release};
 use driftnet_store::{ChunkRef, Job};
 use driftnet_transfer as transfer;
 
 use self::{
+    owners::Owners,
     priority::{Item, Priority},
     reassembly::Reassembly,
     verifying::Verifying,
@@ -57,9 +59,7 @@ pub(crate) struct Want {
 #[derive(Default)]
 pub(crate) struct ChunkTable {
     streams: BTreeMap<StreamId, Stream>,
-    /// A thief with the release key can make two releases share a stream's number. The first keeps it for good,
-    /// since whatever is remembered under a number assumes one layout. It grows only as the ledger does.
-    owners: BTreeMap<StreamId, ReleaseId>,
+    owners: Owners,
     priority: Priority,
     is_serving: bool,
     refused: BTreeMap<StreamId, intake::Refused>,
@@ -170,7 +170,13 @@ impl ChunkTable {
         if !self.priority.streams().is_empty() {
             self.verifying.remind(link);
         }
+        self.owners.review(link.now, |id| self.streams.contains_key(&id));
         self.is_serving = is_serving;
+    }
+
+    /// Whether the stream's number still means the release that it did.
+    pub fn is_owned(&self, stream: StreamId) -> bool {
+        self.owners.has(stream)
     }
 
     fn offer_whole(&mut self, release: &Release, part: Part) {
@@ -182,7 +188,7 @@ impl ChunkTable {
     /// `None` if the stream's number is another release's.
     fn open(&mut self, release: &Release, part: Part) -> Option<&mut Stream> {
         let id = stream_id(release.id(), part);
-        if *self.owners.entry(id).or_insert(release.id()) != release.id() {
+        if !self.owners.claim(id, release.id()) {
             return None;
         }
         Some(self.streams.entry(id).or_insert_with(|| Stream::new(release, part)))

@@ -447,6 +447,7 @@ impl Node {
             installed.clear_out(out, ledger, &in_use, &plan.ingredients);
         }
         table.arrange(link, out, plan.wants, &installed.servable(ledger), gossip.awake());
+        self.transfer.cache.keep_only(|stream| table.is_owned(stream));
         self.transfer.handle(link, out, table, Input::Changed);
         let busy = link.symbols_within(BUSY_FOR);
         self.scrubber.poll(link.now, out, installed, table, activator.running(), busy);
