@@ -6,6 +6,6 @@
 
 **Fix.** Each question has a thread. `stop` and `activate` break off the old model's work, a load that a later order has overtaken is dropped, and `health` does not queue.
 
-**Tests.** The recipe's own run.
+**Tests.** `examples/onnx-detector/test_detector.py`, which the recipe's run begins with.
 
 **Cost.** None.
