@@ -56,8 +56,8 @@ class Question(socketserver.StreamRequestHandler):
     def handle(self):
         """An exception leaves the question unanswered, which ask.py reports."""
         word, _, folder = self.rfile.readline().decode().strip().partition(" ")
-        answer = {"activate": self.server.activate, "stop": self.server.stop, "health": self.server.health}[word]
-        self.wfile.write(f"{answer(folder)}\n".encode())
+        answers = {"activate": self.server.activate, "stop": self.server.stop, "health": self.server.health}
+        self.wfile.write(f"{answers[word](folder)}\n".encode())
 
 
 class Detector(socketserver.ThreadingUnixStreamServer):

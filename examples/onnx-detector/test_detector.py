@@ -27,7 +27,9 @@ class NeverFinishes:
 
 
 options = types.SimpleNamespace
-sys.modules["onnxruntime"] = options(InferenceSession=NeverFinishes, SessionOptions=options, RunOptions=options)
+sys.modules["onnxruntime"] = options(
+    InferenceSession=NeverFinishes, SessionOptions=options, RunOptions=options
+)
 
 
 def ask(question):

@@ -143,7 +143,7 @@ impl Aboard {
             if self.current_is_stuck {
                 self.bench.fail_swaps();
             }
-            let lanes = if self.writes_hang { &[Lane::Verifies, Lane::Records][..] } else { &Lane::ALL };
+            let lanes = if self.writes_hang { &[Lane::Verifies][..] } else { &Lane::ALL };
             if !lanes.iter().copied().any(|lane| self.bench.run_job(lane)) {
                 return self.bench.report_jobs();
             }
