@@ -76,7 +76,7 @@ fn restarted_unsaved(violation: &Violation, history: &[Line], log: &Log, before:
 }
 
 /// The checker allows a swap two seconds, but it does not count until the detector has confirmed it and that is synced.
-/// Until then a restart undoes it, and so does a revert from the version before. The log ends with the step back.
+/// Until then a restart undoes it. The log ends with the step back.
 fn swap_never_counted(whole: &Log, log: &[Entry], passed: Version) -> bool {
     let was_unwritable = |from, to| whole.was_read_only(from, to) || whole.disk_failed(from, to);
     let is_load =
@@ -88,12 +88,8 @@ fn swap_never_counted(whole: &Log, log: &[Entry], passed: Version) -> bool {
         log[load..].iter().any(|entry| *entry.event == Happening::WillConfirmLate && entry.awake == loaded);
     let was_unsynced =
         was_unwritable(loaded, end.min(loaded + late)) && was_unwritable(end - MARKS_AGAIN, end);
-    let is_cut_short = |entry: &Entry| match *entry.event {
-        Happening::HeardRollback { version } => version < passed,
-        _ => entry.event.stops(),
-    };
     log.iter().all(|entry| *entry.event != Happening::Activated { version: passed })
-        && log.iter().any(|entry| entry.awake >= loaded - late && is_cut_short(entry))
+        && log.iter().any(|entry| entry.awake >= loaded - late && entry.event.stops())
         && (was_late && end - loaded <= late || was_unsynced)
 }
 
@@ -199,6 +195,9 @@ mod tests {
         assert!(is_excused(&story("1 will_confirm_late", 9)));
         assert!(!is_excused(&story("1 will_confirm_late", 20)));
         assert!(!is_excused(&story("1 will_confirm_late; 8 activated 2", 9)));
+        let older =
+            "0 running 2; 0 activated 2; 1 running 3; 1 will_confirm_late; 4 rollback 2; 5 heard_rollback 2";
+        assert!(!is_excused(&format!("{older}; 9 running 1")));
         // That command began too early to be slow.
         assert!(!is_excused(&story("1 detector confirms-late", 9)));
     }
