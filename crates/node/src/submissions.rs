@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// More than can be handed over at once. It bounds what abandoned imports leave in memory.
-const MAX_PARTIAL: usize = 8;
+pub(crate) const MAX_PARTIAL: usize = 8;
 /// A few megabytes that are not saved by then are refused, so that no release goes out after its command has given up.
 const PATIENCE: Duration = seconds(120);
 
@@ -67,6 +67,11 @@ impl Submissions {
             Err(error) => out.answer(ticket, Err(error)),
         }
         None
+    }
+
+    /// They are being removed from the disk.
+    pub fn forget_chunks(&mut self, release: &Release) {
+        self.partial.retain(|(other, _)| other != release);
     }
 
     pub fn ticket(&mut self) -> Ticket {

@@ -1,10 +1,10 @@
 //! Clears away the past: old records, and files whose manifest is no longer known.
 
-use std::{io, path::Path};
+use std::{collections::BTreeSet, io, path::Path};
 
 use driftnet_release::{Record, Release, Verified, Version};
 
-use crate::{CHUNKS, Store, VERSIONS, paths};
+use crate::{CHUNKS, Disk, Store, VERSIONS, durable::or_later, paths};
 
 /// What a boat has no more use for.
 #[derive(Clone, Debug)]
@@ -31,5 +31,22 @@ impl Store {
             names.iter().filter(is_stray).try_for_each(|name| self.disk.remove(&folder.join(name)))
         });
         self.records().forget(&past.records, &self.drafts).and(swept)
+    }
+}
+
+/// At a start: removes the chunks of deltas that were being handed in at a crash, and so have no manifest. If a version
+/// has none either, it is records that were lost. They will come back, and these chunks may be the only copy.
+pub(crate) fn sweep_unclaimed<'a>(
+    disk: &dyn Disk,
+    known: impl Iterator<Item = &'a Release>,
+    chunks: &[String],
+    versions: &[String],
+) {
+    let known: BTreeSet<_> = known.map(paths::name).collect();
+    let is_known = |name: &String| name.split('.').next().is_some_and(|release| known.contains(release));
+    if versions.iter().all(is_known) {
+        for name in chunks.iter().filter(|name| name.contains(".delta.") && !is_known(name)) {
+            or_later(disk.remove(&Path::new(CHUNKS).join(name)));
+        }
     }
 }

@@ -13,6 +13,7 @@ use crate::{
     Contents, Disk, Done, Job, Mark, Remembered,
     chunks::numbers,
     durable::{Drafts, file_len, or_later, tidy},
+    forget::sweep_unclaimed,
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
     records::{Fallbacks, Found, Records},
     second::Second,
@@ -84,7 +85,9 @@ impl Store {
             notes,
             from_second: second.is_some().then_some(from_second),
         };
-        for release in releases(&contents.records, withdrawn) {
+        let releases = releases(&contents.records, withdrawn);
+        sweep_unclaimed(&*disk, releases.iter().chain([&factory]), &chunks, &folders);
+        for release in releases {
             let held = numbers(&chunks, &release, Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
             if folders.contains(&paths::name(&release)) {

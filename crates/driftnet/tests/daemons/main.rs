@@ -7,6 +7,7 @@ mod harbour;
 mod a_backup_is_whole;
 mod a_boat_needs_little_to_start;
 mod a_clone_starves_nobody;
+mod a_failed_publish_leaves_nothing;
 mod a_hold_delays_activation;
 mod a_local_user_holds_nothing_up;
 mod a_pipeline_can_release;

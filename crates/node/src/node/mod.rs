@@ -2,6 +2,7 @@
 
 mod corruption;
 mod for_shore;
+mod leftovers;
 mod records;
 mod saving;
 mod second;
@@ -78,6 +79,7 @@ pub struct Node {
     read_errors: ReadErrors,
     retention: Retention,
     submissions: Submissions,
+    leftovers: leftovers::Leftovers,
     router: Router,
     /// Shore has none.
     reporter: Option<Reporter>,
@@ -135,6 +137,7 @@ impl Node {
             unremoved: Vec::new(),
             disk_retry_at: now,
             lapsed: Vec::new(),
+            leftovers: Default::default(),
             second,
             review_at: now,
             key: settings.key,
@@ -252,6 +255,7 @@ impl Node {
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::SaveDelta(release, result) => {
+                self.leftovers.handle_saved(now, &release, result.is_ok());
                 if let Some(submission) = self.submissions.handle_delta_saved(out, release, result) {
                     self.save_submission(submission);
                 }
@@ -386,6 +390,7 @@ impl Node {
     fn review(&mut self) {
         self.review_at = self.link.now + REVIEW;
         self.try_the_disk_again();
+        self.clear_leftovers();
         self.review_saves();
         self.tend_second();
         self.gossip.try_to_wake(&self.link);

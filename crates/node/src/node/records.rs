@@ -22,6 +22,9 @@ impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
     pub fn submit(&mut self, now: Time, bundle: BundlePart) -> Ticket {
         self.link.now = now;
+        if self.leftovers.lacks_the_start_of(&bundle) {
+            return self.refuse("the start of its delta has been cleared away meanwhile; try again".into());
+        }
         // A lone rollback says nothing of what else the boat has missed.
         if bundle.records.iter().any(|record| matches!(record.content, Content::Stage(_))) {
             self.gossip.waking.note_import();

@@ -1,0 +1,51 @@
+//! Clears away the chunks of a release that was being handed in, and was refused or abandoned. They are saved before
+//! their manifest, so nothing else knows of them.
+
+use std::time::Duration;
+
+use driftnet_base::{Recent, Time, seconds};
+use driftnet_release::Release;
+use driftnet_store::Job;
+
+use super::Node;
+use crate::submissions::{BundlePart, MAX_PARTIAL};
+
+/// Well beyond the time that the daemon waits for a command's next bytes.
+const ABANDONED_AFTER: Duration = seconds(30);
+
+/// Releases that the ledger lacks, and when each one's chunks go. `None` once they have.
+#[derive(Default)]
+pub(super) struct Leftovers(Recent<(Release, Option<Time>), MAX_PARTIAL>);
+
+impl Leftovers {
+    /// Call when a save of its chunks has ended. If that failed, the disk may be full of them.
+    pub fn handle_saved(&mut self, now: Time, release: &Release, is_saved: bool) {
+        self.0.take(|(other, _)| other == release);
+        self.0.push((release.clone(), Some(if is_saved { now + ABANDONED_AFTER } else { now })));
+    }
+
+    /// Whether this part goes on from chunks that have been cleared away. Its release could never be whole.
+    pub fn lacks_the_start_of(&self, BundlePart { records, chunks }: &BundlePart) -> bool {
+        let is_cleared = |release: &&Release| self.0.iter().any(|(it, at)| it == *release && at.is_none());
+        let release = records.iter().find_map(|record| record.content.release()).filter(is_cleared);
+        release
+            .zip(chunks.first())
+            .is_some_and(|(release, first)| release.places_of(first.hash).all(|at| at != 0))
+    }
+}
+
+impl Node {
+    pub(super) fn clear_leftovers(&mut self) {
+        if self.leftovers.0.is_empty() || self.is_publishing() {
+            return;
+        }
+        let known = self.ledger.releases();
+        self.leftovers.0.retain(|(release, _)| !known.contains(&release));
+        for (release, at) in self.leftovers.0.iter_mut() {
+            if at.take_if(|at| *at <= self.link.now).is_some() {
+                self.submissions.forget_chunks(release);
+                self.out.job(Job::RemoveDelta(release.clone()));
+            }
+        }
+    }
+}

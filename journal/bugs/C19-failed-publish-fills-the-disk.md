@@ -1,0 +1,10 @@
+# C19: a `publish` that met a full disk kept it full
+
+**Seen.** A delta that did not fit was refused, and left no byte free. A restart did not help, and no later release fitted. An interrupted `publish` leaked in the same way.
+
+**Cause.** Chunks are saved before their manifest, and only releases with a manifest were ever cleared away.
+
+**Fix.** The node notes each release whose chunks it saves (`node/leftovers.rs`). If no manifest follows, they go at once after a failed save, and otherwise after 30 s. A later part of
+that bundle is then refused, so that no command can confirm half a delta. After a crash the store removes such chunks when it opens, unless a version without a manifest shows that records were lost.
+
+**Tests.** `a_failed_publish_leaves_nothing`. **Cost.** None.
