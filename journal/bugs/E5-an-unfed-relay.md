@@ -9,4 +9,4 @@
 **Test.** `a_needy_boat_keeps_calling_in_a_crowd`, which had been deleted when [an earlier fix](../57-what-a-run-costs.md) was taken back.
 
 **Cost.** Up to three small frames every 5 s from such a boat, among more than about 85 neighbours. One run of sixteen of the story above took 20.9% of the air under its cap of 20%, which was not traced.
-With this and the fixes for D1 to D13, `kestrel-channel` took 823 s, against 826 s before.
+With this and the other defences of the mesh, `kestrel-links` took 342 s. `kestrel-channel` took 823 s, and 838 s with the fixes for E1 to E3 as well, against 826 s before. Each is one run.
