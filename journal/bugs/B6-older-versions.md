@@ -5,7 +5,7 @@
 **Cause.** Boats and shore each kept one trial, of the newest staged version.
 
 **Fix.** A boat keeps a trial for the version that it runs and each newer one, and reports the newest in which it has fallen. Shore judges every live staged version that a boat in contact runs. Boats that have moved on still count
-towards the quorums, so that a few stragglers cannot recall the fleet's fallback. A stage that looks sick is also judged to the end when a wider one is signed (part of B20).
+towards the quorums, so that a few stragglers cannot recall the fleet's fallback. Nor do restarts on a newer version count against it, which they did in the first form of this fix. A stage that looks sick is also judged to the end when a wider one is signed (part of B20).
 
 **Test.** `a_version_is_watched_though_a_newer_one_is_staged`, `a_newer_stage_hides_no_fall_on_the_version_that_runs`, `doubt_about_a_version_that_is_not_the_newest_raises_an_alert`,
 `a_wider_stage_does_not_wipe_out_a_pending_recall`.

@@ -4,7 +4,10 @@ mod shore_alone;
 
 use driftnet_release::*;
 use driftnet_shore::*;
-use shore_alone::*;
+use shore_alone::{
+    fleet::{noise, one_file},
+    *,
+};
 
 fn well(_: &mut Report) {}
 
@@ -135,4 +138,22 @@ fn a_wider_stage_does_not_wipe_out_a_pending_recall() {
         shore.wait(20);
         assert!(shore.is_rolled_back(), "{percent}");
     }
+}
+
+/// They restart too soon to say again what they run.
+#[test]
+fn restarts_on_a_newer_version_are_not_held_against_its_fallback() {
+    let (mut shore, _) = rolling_out(false);
+    (0..3).for_each(|_| shore.hear(1..=BOATS, well));
+    let newer = FLEET.publish(&RELEASE, one_file(&noise(2, 2000)));
+    shore.publish(&newer);
+    shore.submit(&FLEET.stage(&newer.release, 100.0));
+    let boats = Vec::from_iter((1..=BOATS / 2).filter(|&boat| !shore.cohorts[1].1.contains(&BoatId(boat))));
+    for boot in 0..12 {
+        shore.hear(boats.clone(), |report| {
+            (report.boot, report.health) = (boot, Health::default());
+            report.state.running = (boot == 0).then_some(newer.release.version);
+        });
+    }
+    assert!(!shore.is_rolled_back());
 }

@@ -11,7 +11,7 @@ use driftnet_release::{BoatId, Score, Version, Watch};
 use crate::{
     Heard, LATELY, Membership, Observation,
     evidence::median,
-    rules::{DURING_SOAK, LIARS, OTHERS_IN_STORM, excused},
+    rules::{DURING_SOAK, LIARS, excused},
     silence::ASK_AFTER,
     tally::Tally,
 };
@@ -21,6 +21,8 @@ const FRESH: Duration = seconds(2 * ASK_AFTER.as_secs());
 /// The most boats of one stage that are called. Of a sample, one in `OF_A_SAMPLE` may be missing, to allow for chance.
 const CALLED: usize = 32;
 const OF_A_SAMPLE: usize = 3;
+/// Boats differ anyway by this many median deviations, which is two standard ones.
+const DEVIATIONS: f64 = 3.0;
 
 /// Whether the boats of each stage are still there.
 #[derive(Default)]
@@ -89,8 +91,10 @@ pub(crate) struct Comparison {
     /// Those that are a drop below the others' median.
     staged: Tally,
     others: Tally,
+    /// Those that are also further below it than boats differ anyway.
+    far: Tally,
     /// Those that are half as far below, or unhealthy.
-    staged_by_half: Tally,
+    half_as_far: Tally,
 }
 
 impl Comparison {
@@ -102,32 +106,40 @@ impl Comparison {
         let present = || observations.iter().filter(|it| !it.has_left);
         let others: Vec<_> = present().filter(|it| !is_judged(it)).filter_map(score).collect();
         let usual = median(others.iter().copied())?;
-        let well =
-            present().filter(is_judged).filter(|it| it.has_covered(version, watch) && !it.is_unhealthy());
-        let (staged, judged): (Vec<_>, _) =
-            (well.filter_map(score).collect(), present().filter(is_judged).count());
-        let low =
-            |scores: &[Score], by: Watch| scores.iter().filter(|&&score| by.is_drop(usual, score)).count();
-        let unhealthy = present().filter(is_judged).filter(|it| it.is_unhealthy()).count();
-        let half = Watch { drop: Score::new(watch.drop.value() / 2.0), ..watch };
+        let judged = || present().filter(is_judged);
+        let well = judged().filter(|it| it.has_covered(version, watch) && !it.is_unhealthy());
+        let staged: Vec<_> = well.filter_map(score).collect();
+        let (boats, unhealthy) = (judged().count(), judged().filter(|it| it.is_unhealthy()).count());
+        let below = |scores: &[Score], gap: f64| {
+            let watch = Watch { drop: Score::new(gap), ..watch };
+            scores.iter().filter(|&&score| watch.is_drop(usual, score)).count()
+        };
+        let drop = watch.drop.value();
+        let far = drop.max(DEVIATIONS * deviation(&staged).max(deviation(&others)));
         Some(Self {
-            staged: Tally::new(low(&staged, watch), judged),
-            others: Tally::new(low(&others, watch), others.len()),
-            staged_by_half: Tally::new(low(&staged, half) + unhealthy, judged),
+            staged: Tally::new(below(&staged, drop), boats),
+            others: Tally::new(below(&others, drop), others.len()),
+            far: Tally::new(below(&staged, far), boats),
+            half_as_far: Tally::new(below(&staged, far / 2.0) + unhealthy, boats),
         })
     }
 
     /// Most of them are so nearly lower that it is worth a few more scores to be sure.
     pub fn is_close(&self) -> bool {
-        self.staged_by_half.exceeds_one_in(2)
+        self.half_as_far.exceeds_one_in(2)
     }
 
     /// Most of them are lower, or more than chance explains. If they `were`, noise alone must not clear them. One other
     /// boat may be lying, so it is believed only until the doubt `has_lasted`.
     pub fn is_lower(&self, were: bool, has_lasted: bool) -> bool {
-        let are_most = if were { self.staged_by_half } else { self.staged }.exceeds_one_in(2);
-        let are_others_alike = self.others.unhealthy < 2 || !self.others.exceeds_one_in(OTHERS_IN_STORM);
-        are_most && are_others_alike && (self.others.boats > 1 || !has_lasted)
+        let are_most = if were { self.half_as_far } else { self.far }.exceeds_one_in(2);
+        are_most && (self.others.boats > 1 || !has_lasted)
             || self.staged.forgiving(LIARS).chance(self.others) <= DURING_SOAK
     }
+}
+
+/// How far the middle boat is from the median, which a few liars cannot stretch.
+fn deviation(scores: &[Score]) -> f64 {
+    let middle = median(scores.iter().copied()).map_or(0.0, Score::value);
+    median(scores.iter().map(|score| Score::new((score.value() - middle).abs()))).map_or(0.0, Score::value)
 }

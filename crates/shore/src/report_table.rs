@@ -112,6 +112,11 @@ impl ReportTable {
         self.rows.get(&boat).map_or(Restarting::No, |row| row.restarts.at(now))
     }
 
+    /// A boat that has just started may not know what it runs.
+    pub fn last_ran(&self, boat: BoatId) -> Option<Version> {
+        self.rows.get(&boat)?.restarts.version()
+    }
+
     pub fn restarts_on(&self, boat: BoatId, version: Version) -> usize {
         self.rows.get(&boat).map_or(0, |row| row.restarts.on(version))
     }

@@ -53,6 +53,11 @@ impl Restarts {
         self.longest = self.longest.max(seconds(health.watched_s.into()));
     }
 
+    /// The last version that it said that it ran, which its restarts are counted on.
+    pub fn version(&self) -> Option<Version> {
+        self.version
+    }
+
     /// How many restarts it has had on this version, up to the few that are remembered.
     pub fn on(&self, version: Version) -> usize {
         if self.version == Some(version) { self.seen.len() } else { 0 }

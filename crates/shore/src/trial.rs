@@ -135,7 +135,9 @@ pub(crate) fn observations(
         ledger.staged().map(|(it, _)| it.version).filter(|&it| it > release.version).collect();
     let observation = |boat| {
         let report = reports.current(boat).map(|report| (report.state, report.health));
-        let has_left = report.and_then(|(state, _)| state.running).is_some_and(|it| newer.contains(&it));
+        let last_ran = reports.last_ran(boat);
+        let has_left = last_ran.is_some_and(|it| newer.contains(&it));
+        let is_on_newer = last_ran > Some(release.version);
         Observation {
             boat,
             membership: match joined_at(boat) {
@@ -150,7 +152,7 @@ pub(crate) fn observations(
                 .filter(|_| !has_left)
                 .map(|(state, health)| (state, health.about(release.version))),
             unhealthy_already: newer.is_empty() && reports.was_unhealthy_already(boat),
-            restarting: if has_left { Restarting::No } else { reports.restarting(boat, now) },
+            restarting: if is_on_newer { Restarting::No } else { reports.restarting(boat, now) },
             restarts: reports.restarts_on(boat, release.version),
             silent: false,
             has_left,

@@ -202,6 +202,8 @@ pub const KINDS: &[Kind] = &[
     at_once(of_12(CRASHES)),
     of_30(Kind { name: "Restarts its boat after 4 minutes", restarts_after: 240, ..GOOD }),
     of_30(Kind { name: "Restarts its boat after 6 minutes", restarts_after: 360, ..GOOD }),
+    of_30(Kind { name: "Good; boats differ by up to 0.2", spread: 0.2, ..GOOD }),
+    of_12(Kind { name: "Good; boats differ by up to 0.2", spread: 0.2, ..GOOD }),
     STORM_CLEARS,
     of_12(STORM_CLEARS),
     STORM_LINGERS,
