@@ -31,3 +31,8 @@ Each has a test that plays seeds until one is over the old limit, and is marked 
 | The forecast for a nearly deaf last boat is over a tenth too early | 1 in 8 | It moves only in steps, when a report from that boat gets through |
 | Bad weather far from the coordinator costs up to 2% more than its limit | 1 in 20 | The spread of the election: see [71](../71-elections-in-fades-and-wide-sense.md#two-tests-that-failed), where several cures were tried |
 | One liar slows a fleet by 45%, even with signed talk | 1 in 8 | Not its false clock, as was thought, but its false records. Each neighbour answers them with nine frames a second. They have not joined the schedule, so they keep no slots, and jam the lone relay that they are waiting for |
+
+## Found since
+
+**An honest boat was banned for 45 s,** where `a_polluter_is_banned_and_the_boats_whose_names_it_uses_are_not_for_long` allows 3, on 3 seeds of 150. A spoilt chunk had symbols from two
+strangers, and the one that had sent more got the long ban. That is now only for a chunk's sole stranger. None of 150 is over, and the release takes as long. The test is `of_two_strangers_neither_is_banned_for_long`.

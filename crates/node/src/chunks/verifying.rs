@@ -27,7 +27,7 @@ const MAX_WAITING: usize = 128;
 /// Each ban is four times the last. It may fall on an honest signer, so it never outlasts the polluter by long.
 const FIRST_BAN: Duration = seconds(3);
 const LONGEST_BAN: Duration = seconds(100);
-/// A stranger that shared the chunk with a credible signer is not missed, and stays out until the chunk is whole.
+/// The only stranger in a chunk with a credible signer is not missed, and stays out until the chunk is whole.
 const STRANGERS_BAN: Duration = seconds(45);
 /// A polluter that is not simply jamming keeps to about a tenth of the air. So a signer is credible once it has sent
 /// for more than this share of the time, by this margin. That only decides who is suspected first.
@@ -161,9 +161,10 @@ impl Verifying {
             let signer = &self.signers[&boat];
             (is_stranger(signer).then_some(count), signer.spoilt, Reverse(signer.bans), Reverse(count))
         };
+        let strangers = signers.iter().filter(|(boat, _)| is_stranger(&self.signers[boat])).count();
         let (boat, _) = signers.into_iter().max_by_key(rank)?;
         let signer = self.signers.get_mut(&boat)?;
-        let first = if is_stranger(signer) { STRANGERS_BAN } else { FIRST_BAN };
+        let first = if is_stranger(signer) && strangers == 1 { STRANGERS_BAN } else { FIRST_BAN };
         let ban = backoff(first, 2 * signer.bans, LONGEST_BAN);
         signer.bans += 1;
         self.ban(now, out, boat, ban);
@@ -174,5 +175,25 @@ impl Verifying {
         let signer = self.signers.entry(boat).or_default();
         signer.banned_until = signer.banned_until.max(now + span);
         out.event(Event::Banned { boat, seconds: span.as_secs() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether boat 2 is still banned a while after a chunk failed, which it shared with these and with a credible boat.
+    fn is_banned_for_long(others: &[u16]) -> bool {
+        let mut verifying = Verifying::default();
+        verifying.acquit([BoatId(1)].into_iter());
+        let shares = [(1, 50), (2, 30)].into_iter().chain(others.iter().map(|&boat| (boat, 10)));
+        let shares = shares.map(|(boat, count)| (Some(BoatId(boat)), count)).collect();
+        assert_eq!(verifying.blame(Time(0), &mut Outputs::default(), &shares), Some(BoatId(2)));
+        verifying.bans(Time(0) + FIRST_BAN, BoatId(2))
+    }
+
+    #[test]
+    fn of_two_strangers_neither_is_banned_for_long() {
+        assert!(is_banned_for_long(&[]) && !is_banned_for_long(&[3]));
     }
 }
