@@ -40,11 +40,13 @@ pub(super) const IDLE_BUT_FOR_GUESTS: u8 = IDLE_AFTER / 2;
 const DESERTED_AFTER: u8 = 12;
 const HUNGRY_AFTER: f64 = 4.0;
 /// After this many turns in a row in which no symbol was ready, the disk is too slow for the schedule. The boat then
-/// takes only one turn in so many, since a boat that has a turn answers no pull.
+/// takes only one in so many of the turns that it is not ready for, since a boat that has a turn answers no pull.
 const EMPTY_TURNS: u8 = 3;
 const TURNS_LET_PASS: u8 = 8;
 /// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
 const STALLED_AFTER: u8 = 3;
+/// The duty cycle waits this many silent rounds for a better one. The claim that it gives way to may be giving way to ours.
+const DUTY_WAITS: u8 = 6;
 /// From this step on few claims change, so a boat that has one gets its symbols ready.
 const PREPARE_FROM: usize = 4;
 /// A round that we reach this late, in microseconds, was slept through.
@@ -99,6 +101,8 @@ struct Since {
     anyone_gave: u8,
     /// This boat had something to give to a neighbour that is not deaf.
     served: u8,
+    /// This boat had a turn.
+    won: u8,
     /// A symbol came; a useful one did.
     heard: u8,
     fed: u8,
@@ -130,6 +134,7 @@ impl Member {
                 neighbour_gave: u8::MAX,
                 anyone_gave,
                 served: 0,
+                won: 0,
                 heard: 0,
                 fed: 0,
             },
@@ -206,11 +211,8 @@ impl Member {
             self.send_beacon(cx, topology);
         }
         // A relay's chunk is decoded about now, and any delay in its first symbols comes out of the next hop's margin.
-        if self.election.step >= PREPARE_FROM
-            && self.election.own.state.is_claimed
-            && let Some(next) = self.timing.next_round()
-        {
-            Turn::new(self.stream(), &self.plan, false).prepare(cx, &next, 0);
+        if self.election.step >= PREPARE_FROM && self.election.own.state.is_claimed {
+            self.prepare_next_turn(cx);
         }
         if let Some(turn) = &mut self.turn {
             let goes_on = turn.poll(cx, &self.timing.round, now);
@@ -223,6 +225,12 @@ impl Member {
             self.turn.take_if(|_| !goes_on);
         }
         self.set_deadline(cx);
+    }
+
+    /// Returns whether the plan's first symbol is ready for the next round. If not, it is made ready.
+    fn prepare_next_turn(&self, cx: &mut Context) -> bool {
+        let turn = Turn::new(self.stream(), &self.plan, false);
+        self.timing.next_round().and_then(|next| turn.prepare(cx, &next, 0)).is_some()
     }
 
     pub fn is_round_over(&self, cx: &Context) -> bool {
@@ -241,6 +249,7 @@ impl Member {
         self.consider_volunteering(cx, topology);
         self.end_round(cx, topology, arrivals);
         self.has_won = self.takes_turn(cx, is_free);
+        self.since.won = if self.has_won { 0 } else { self.since.won };
         let winners: Vec<_> = self.election.winners().collect();
         self.drowned = winners.iter().map(|it| it.0).filter(|&boat| topology.get(boat).is_some()).collect();
         if self.drowned.len() + usize::from(self.has_won) < 2 {
@@ -297,8 +306,8 @@ impl Member {
         }
         self.learn_interferers(&mut topology.interferers, arrivals);
         arrivals.clear();
-        let Since { joined, gave, neighbour_gave, anyone_gave, served, heard, fed } = &mut self.since;
-        for rounds in [joined, gave, neighbour_gave, anyone_gave, served, heard, fed] {
+        let Since { joined, gave, neighbour_gave, anyone_gave, served, won, heard, fed } = &mut self.since;
+        for rounds in [joined, gave, neighbour_gave, anyone_gave, served, won, heard, fed] {
             *rounds = rounds.saturating_add(1);
         }
     }
@@ -336,7 +345,12 @@ impl Member {
             Some(obstacle) => obstacle,
             None if !is_free => "answering_a_pull",
             None if self.timing.clock.read(cx.now) >= self.timing.round.span.end + OVERSLEPT => "overslept",
-            None if self.empty_turns >= EMPTY_TURNS && cx.rng.u8(..TURNS_LET_PASS) > 0 => "slow_disk",
+            None if self.empty_turns >= EMPTY_TURNS
+                && !self.prepare_next_turn(cx)
+                && cx.rng.u8(..TURNS_LET_PASS) > 0 =>
+            {
+                "slow_disk"
+            }
             None => {
                 let Plan { main, top_ups, xor, .. } = &self.plan;
                 note!(

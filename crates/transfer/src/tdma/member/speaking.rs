@@ -2,7 +2,7 @@
 
 use driftnet_base::{Fraction, MAX_DATAGRAM, crowd};
 
-use super::{IDLE_BUT_FOR_GUESTS, Member, STALLED_AFTER};
+use super::{DUTY_WAITS, IDLE_BUT_FOR_GUESTS, Member, STALLED_AFTER};
 use crate::tdma::{
     Beacon, Message,
     arrivals::Arrivals,
@@ -121,7 +121,10 @@ impl Member {
             }
         }
         let (plan, utility) = (&self.plan, &self.utility);
-        let most_jammed = self.duty_cycle.most_jammed(&topology.peers, utility);
+        let most_jammed = self
+            .duty_cycle
+            .most_jammed(&topology.peers, utility)
+            .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
         let had_claimed = self.election.own.state.is_claimed;
         self.election.decide(Situation { topology, plan, utility, most_jammed, may_claim });
         match (had_claimed, self.election.obstacle) {
