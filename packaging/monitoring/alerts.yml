@@ -24,8 +24,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A second shore is running. Stop one, and rotate the rollout key if the other is not yours.
+      - alert: DriftnetShoreCannotGoOn
+        expr: driftnet_alerts{reason=~"no_rollout_key|cannot_save|stuck"} > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Shore cannot go on: `{{ $labels.reason }}`. `driftnet status` says what to do."
       - alert: DriftnetOtherAlert
-        expr: driftnet_alerts{reason!~"recalled|second_shore"} > 0
+        expr: driftnet_alerts{reason!~"recalled|second_shore|no_rollout_key|cannot_save|stuck"} > 0
         labels: { severity: ticket }
         annotations:
           summary: "Shore has raised the alert `{{ $labels.reason }}`. `driftnet status` says more."
@@ -44,19 +49,18 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A boat found no fallback after a rollback, and runs no model. `driftnet status --boats` names it.
-      # Every change of version leaves a boat's model unconfirmed for a moment.
       - alert: DriftnetBoatHasNoModel
         expr: driftnet_fleet_unconfirmed > 0
-        for: 15m
+        for: 10m
         labels: { severity: page }
         annotations:
           summary: A boat's detector confirms no model. `driftnet status --boats` names it.
       - alert: DriftnetBoatCannotLoad
-        expr: driftnet_fleet_waiting{reason="load_failed"} > 0
+        expr: driftnet_fleet_refusing > 0 or on (job) driftnet_fleet_waiting{reason="load_failed"} > 0
         for: 15m
         labels: { severity: ticket }
         annotations:
-          summary: A boat's detector will not load the newest version. `driftnet status --boats` names it.
+          summary: A boat's detector will not load the version on trial. `driftnet status --boats` names it.
       - alert: DriftnetBoatInTrouble
         expr: driftnet_fleet_trouble{reason!="command_failed"} > 0
         for: 30m

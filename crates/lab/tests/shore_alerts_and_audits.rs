@@ -252,3 +252,79 @@ fn a_recall_alerts_below_a_version_that_was_rolled_back_by_hand() {
     shore.wait(2);
     assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
 }
+
+fn with_no_model(waiting: Waiting) -> impl Fn(&mut Report) {
+    move |report| (report.state.running, report.state.waiting) = (None, Some(waiting))
+}
+
+/// Three volumes of entries, so that the first has left shore's mind.
+fn move_the_log_on(shore: &mut ShoreAlone, version: Version) {
+    for _ in 0..160 {
+        (0..10).for_each(|_| assert_eq!(shore.order(Order::Abort(version)), Some(Ok(()))));
+        shore.wait(1);
+    }
+    assert!(shore.view().audit[0].serial > 500);
+}
+
+#[test]
+fn a_boat_that_could_not_revert_is_remembered_until_it_says_otherwise() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([1], well);
+    shore.hear([1], with_no_model(Waiting::StopFailed));
+    shore.reports.clear();
+    move_the_log_on(&mut shore, NEW);
+    shore.restart();
+    shore.wait(10);
+    assert_eq!(shore.view().boats[0].no_fallback, Some(Waiting::StopFailed));
+    shore.hear([1], well);
+    shore.restart();
+    assert_eq!(shore.view().boats[0].no_fallback, None);
+}
+
+#[test]
+fn a_recall_alerts_however_far_the_log_moves_on() {
+    let (mut shore, third) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
+    assert_eq!(shore.publish(&third), Some(Ok(())));
+    hear_record(&mut shore, &FLEET.rollback(&RELEASE.release));
+    shore.wait(2);
+    move_the_log_on(&mut shore, third.release.version);
+    shore.restart();
+    assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
+}
+
+#[test]
+fn only_a_boat_that_goes_on_saying_so_has_no_model() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([1, 2], well);
+    shore.hear([1, 2], with_no_model(Waiting::Installing));
+    // The first has left range, and answers no poll.
+    shore.reports.remove(&BoatId(1));
+    shore.wait(280);
+    assert!(!shore.view().boats[1].no_model);
+    shore.wait(40);
+    assert_eq!([0, 1].map(|boat| shore.view().boats[boat].no_model), [false, true]);
+}
+
+#[test]
+fn a_boat_that_is_never_heard_is_out_of_contact_in_time() {
+    let mut shore = ShoreAlone::new();
+    let is_silent = |shore: &ShoreAlone| shore.view().boats[0].is_silent(None);
+    shore.wait(880);
+    assert!(!is_silent(&shore));
+    shore.wait(30);
+    assert!(is_silent(&shore));
+}
+
+#[test]
+fn a_boat_that_keeps_restarting_is_shown_as_unhealthy() {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, well);
+    assert_eq!(shore.order(Order::Begin(NEW, Plan { stages: vec![100.0], ..Plan::default() })), Some(Ok(())));
+    shore.wait(2);
+    for boot in 1..=6 {
+        shore.hear([1], |report| (report.boot, report.health.watched_s) = (boot, 5));
+    }
+    let view = shore.view();
+    assert_eq!(view.trial.unwrap().finding.unwrap().evidence.unhealthy, [BoatId(1)]);
+    assert!(view.boats[0].unhealthy && !view.boats[1].unhealthy);
+}

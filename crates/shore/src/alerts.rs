@@ -26,6 +26,12 @@ pub enum Alert {
     BytesLost(Version),
     /// Boats still run this version, though a newer one is staged, and shore's doubt about it needs the operator.
     OlderInDoubt(Version),
+    /// Shore lacks the rollout key that is in force, so it can neither stage nor recall.
+    NoRolloutKey,
+    /// The data folder's log takes no writes.
+    CannotSave,
+    /// Shore has paused this version's rollout, since it could not sign the stage that was due.
+    Stuck(Version),
 }
 
 impl Shore {
@@ -41,6 +47,9 @@ impl Shore {
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
             self.lost_bytes(),
+            self.credentials.key(ledger).err().map(|_| Alert::NoRolloutKey),
+            self.node.cannot_save().map(|_| Alert::CannotSave),
+            self.writer.audit.stuck().map(Alert::Stuck),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
         let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());

@@ -12,7 +12,7 @@ use driftnet_release::{Version, Watch};
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Finding, Picks, Sample, Timing};
+use crate::{Alert, Finding, Picks, Sample, Timing, WithoutFallback};
 
 /// Entries in a volume, unless more came at once.
 const VOLUME: usize = 500;
@@ -75,6 +75,9 @@ pub enum AuditAction {
     Restored,
     /// It has since compared records with a boat.
     CaughtUp,
+    /// Why shore could not sign the stage that was due. It then pauses the rollout.
+    CannotSign(String),
+    WithoutFallback(WithoutFallback),
 }
 
 /// The first entry of each volume but the first.
@@ -190,13 +193,6 @@ impl Audit {
     /// What has been done about one version, oldest first.
     pub fn actions(&self, version: Version) -> impl Iterator<Item = &AuditAction> {
         self.entries.iter().filter(move |entry| entry.version == version).map(|entry| &entry.action)
-    }
-
-    /// Whether it was rolled back, and not on an order given here.
-    pub fn was_recalled(&self, version: Version) -> bool {
-        let author =
-            |action: &AuditAction| if let AuditAction::RolledBack { by } = action { Some(*by) } else { None };
-        self.actions(version).find_map(author).is_some_and(|by| by != Author::Operator)
     }
 
     /// The newest version that the operator has had this shore stage, or roll out.

@@ -58,6 +58,7 @@ impl Shore {
             self.log_catching_up();
             self.follow_delivery();
             self.watch_for_lost_bytes();
+            self.log_standing_troubles();
             self.log_alerts();
         }
         if !self.recall_if_sick() {
@@ -127,8 +128,8 @@ impl Shore {
             return;
         }
         let ticket = self.node.ticket();
-        if let Err(why) = self.stage(ticket, staging, Author::Shore) {
-            self.out.event(Event::CannotSign { reason: why.to_string() });
+        if let Err(why) = self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore) {
+            self.audit(staging.version, AuditAction::CannotSign(why.to_string()), None);
             self.audit(staging.version, AuditAction::Paused, None);
         }
     }

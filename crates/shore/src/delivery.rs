@@ -59,10 +59,9 @@ impl Delivery {
 }
 
 impl BoatView {
-    /// Whether it has reported, and is now out of contact.
+    /// Whether it is out of contact.
     pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
-        self.heard_s_ago
-            .is_some_and(|ago_s| delivery.map_or(ago_s >= LATELY.as_secs(), |it| it.is_too_long(ago_s)))
+        delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
     }
 }
 
@@ -173,12 +172,16 @@ mod tests {
 
     #[test]
     fn silence_during_a_release_is_not_held_against_a_boat() {
-        let boat = |ago_s| BoatView {
+        let boat = |quiet_s| BoatView {
             id: driftnet_release::BoatId(1),
             name: "auk".into(),
             staged: false,
             report: None,
-            heard_s_ago: Some(ago_s),
+            heard_s_ago: Some(quiet_s),
+            quiet_s,
+            unhealthy: false,
+            no_fallback: None,
+            no_model: false,
         };
         let after =
             |elapsed_s| Delivery { elapsed_s, moving_s: 800, ..Tracker::new(Version(2), Time(0)).delivery };

@@ -14,7 +14,7 @@ pub enum Event {
     Cohort { version: Version, percent: f64, boats: Vec<BoatId> },
     /// The audit log has a new entry.
     Audit { entry: Box<Entry> },
-    /// Shore could not take the step that was due, and needs the operator.
+    /// Shore could not sign a recall, and needs the operator.
     CannotSign { reason: String },
     #[serde(untagged)]
     Node(node::Event),

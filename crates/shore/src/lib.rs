@@ -12,7 +12,7 @@
 //! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
 //! - `orders`, `retry`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `audit_writer`, `restore`, `scores`, `view`: the record of it all, and the picture for the operator.
-//! - `alerts`, `stranded`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
+//! - `alerts`, `standing`, `stranded`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
 mod accusers;
 mod alerts;
@@ -41,6 +41,7 @@ mod second_shore;
 mod shore;
 mod signing;
 mod silence;
+mod standing;
 mod station;
 mod stranded;
 mod tally;
@@ -67,6 +68,7 @@ pub use self::{
     scores::Sample,
     shore::Shore,
     signing::{Credentials, rollback},
+    standing::WithoutFallback,
     station::Station,
     stranded::staged_here,
     verdict::{Circumstances, Doubt, Finding, Judge, Verdict, Widening},

@@ -74,7 +74,8 @@ impl Shore {
         called().for_each(|boat| _ = list.awaited.insert(boat.0));
         let for_a_recall = trials().flat_map(|trial| trial.polled(&self.reports));
         let restarted = self.reports.restarted(self.now).take(MOST_RESTARTED);
-        list.polled = for_a_recall.chain(restarted).chain(called()).take(MOST_POLLED).collect();
+        let others = restarted.chain(called()).chain(self.reports.to_confirm(self.now));
+        list.polled = for_a_recall.chain(others).take(MOST_POLLED).collect();
         (list.stamp, list.signer) = (at_sea, self.second_shore.signer());
         lists.repeat = match standing {
             Some(last) if *last == list && waited < lists.repeat => return,

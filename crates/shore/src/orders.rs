@@ -148,7 +148,16 @@ impl Shore {
             }
         };
         let next = self.next_stage(version)?;
-        if next.percent == percent { Ok(next) } else { Err(Refusal::NotAsShown) }
+        if next.percent == percent { Ok(self.for_present_fleet(next)) } else { Err(Refusal::NotAsShown) }
+    }
+
+    /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked.
+    pub(crate) fn for_present_fleet(&self, mut staging: Staging) -> Staging {
+        let roster = self.credentials.roster(self.node.ledger());
+        for names in [&mut staging.picks.pin, &mut staging.picks.exclude] {
+            names.retain(|name| roster.boats.iter().any(|boat| boat.name == *name));
+        }
+        staging
     }
 
     fn verdict_shown(&self, version: Version) -> Option<Verdict> {

@@ -15,6 +15,8 @@ use driftnet_node::{HEARTBEAT, Time};
 pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
 /// Routine reports wait while a release moves, so a boat that is silent this long may still be well.
 const A_WHILE: Duration = seconds(3600);
+/// Every change of version leaves a boat's model unconfirmed for a moment. After this long, it has none.
+const UNCONFIRMED_FOR: Duration = seconds(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heard {
@@ -39,6 +41,14 @@ struct Row {
     boots: Boots,
     unhealthy_already: bool,
     restarts: Restarts,
+    /// When the first came of an unbroken run of reports that name no model.
+    unconfirmed_since: Option<Time>,
+}
+
+impl Row {
+    fn is_unconfirmed_until(&self, time: Time) -> bool {
+        self.unconfirmed_since.is_some_and(|since| time - since >= UNCONFIRMED_FOR)
+    }
 }
 
 impl ReportTable {
@@ -68,6 +78,7 @@ impl ReportTable {
             boots: Boots::default(),
             unhealthy_already: false,
             restarts: Restarts::default(),
+            unconfirmed_since: None,
         };
         let row = self.rows.entry(report.boat).or_insert_with(new);
         // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
@@ -81,6 +92,8 @@ impl ReportTable {
         }
         row.restarts.note(now, &report.state, &report.health, restarted);
         row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
+        row.unconfirmed_since =
+            row.unconfirmed_since.or(Some(now)).filter(|_| report.state.running.is_none());
         (row.report, row.heard_at) = (report, now);
     }
 
@@ -106,6 +119,21 @@ impl ReportTable {
     /// The boats that have either just restarted, or been joined by a clone.
     pub(crate) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
         self.rows.iter().filter(move |(_, row)| row.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
+    }
+
+    /// Whether two of its reports, far enough apart, have named no model. One alone may be from a boat that then left range.
+    pub(crate) fn is_long_unconfirmed(&self, boat: BoatId) -> bool {
+        self.rows.get(&boat).is_some_and(|row| row.is_unconfirmed_until(row.heard_at))
+    }
+
+    /// The boats whose next report would settle that.
+    pub(crate) fn to_confirm(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        let is_due = move |row: &Row| {
+            row.is_unconfirmed_until(now)
+                && !row.is_unconfirmed_until(row.heard_at)
+                && now - row.heard_at < LATELY
+        };
+        self.rows.iter().filter(move |(_, row)| is_due(row)).map(|(&boat, _)| boat)
     }
 
     pub fn restarting(&self, boat: BoatId, now: Time) -> Restarting {

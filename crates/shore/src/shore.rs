@@ -40,6 +40,9 @@ pub struct Shore {
     /// The last stage signed, and when. The disk may have refused it.
     pub(crate) signed: Option<(Stage, Time)>,
     pub(crate) look_at: Time,
+    pub(crate) started: Time,
+    /// When a standing trouble may next be written down.
+    pub(crate) standing_at: Time,
     /// The version on trial while no station is known to have it, and since when.
     pub(crate) lacking: Option<(Version, Time)>,
 }
@@ -75,6 +78,8 @@ impl Shore {
             orders: VecDeque::new(),
             signed: None,
             look_at: now,
+            started: now,
+            standing_at: now,
             lacking: None,
         };
         shore.audit_lost_rollbacks();

@@ -1,9 +1,9 @@
 //! All that shore knows of the fleet, as one value for the operator's tools.
 
-use driftnet_release::{BoatId, Report, Version, Watch};
+use driftnet_release::{BoatId, Report, Version, Waiting, Watch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Delivery, Entry, Finding, Rollout, Shore};
+use crate::{Alert, Delivery, Entry, Finding, Restarting, Rollout, Shore};
 use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,18 +42,36 @@ pub struct BoatView {
     /// Its latest report since shore started, and how long ago that arrived.
     pub report: Option<Report>,
     pub heard_s_ago: Option<u64>,
+    /// The same, or with no report the time since shore started.
+    pub quiet_s: u64,
+    /// By its own word, or because it keeps restarting.
+    pub unhealthy: bool,
+    /// [`Waiting::Stopped`] or [`Waiting::StopFailed`], if that was its last word. This outlasts a restart of shore.
+    pub no_fallback: Option<Waiting>,
+    /// That, or its detector has confirmed no model for five minutes.
+    pub no_model: bool,
 }
 
 impl Shore {
     pub(crate) fn view(&self, now: Time) -> FleetView {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
-        let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| BoatView {
-            id: member.id,
-            name: member.name,
-            staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, member.id)),
-            report: self.reports.report(member.id).cloned(),
-            heard_s_ago: self.reports.silence(member.id, now).map(|silence| silence.as_secs()),
+        let logged = self.writer.audit.without_fallback();
+        let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| {
+            let (id, reports) = (member.id, &self.reports);
+            let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id, &logged));
+            BoatView {
+                id,
+                name: member.name,
+                staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
+                report: reports.report(id).cloned(),
+                heard_s_ago: silence.map(|silence| silence.as_secs()),
+                quiet_s: silence.unwrap_or(now - self.started).as_secs(),
+                unhealthy: reports.report(id).is_some_and(Report::is_unhealthy)
+                    || reports.restarting(id, now) != Restarting::No,
+                no_fallback,
+                no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
+            }
         });
         let judged = |stage| self.trial.as_ref().filter(|trial| trial.is_of(stage));
         let trial = on_trial.map(|(_, stage)| TrialView {

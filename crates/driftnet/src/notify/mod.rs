@@ -45,6 +45,7 @@ pub enum Kind {
     SecondShore,
     StageVoided,
     BytesLost,
+    CannotGoOn,
     Twins,
     Cloned,
     Test,

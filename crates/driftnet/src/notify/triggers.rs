@@ -8,15 +8,13 @@ use std::{
 };
 
 use driftnet_node::ReleaseStatus;
-use driftnet_release::{BoatId, State, Waiting};
+use driftnet_release::{BoatId, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification};
 use crate::status::words;
 
-/// Every change of version leaves a boat's model unconfirmed for a moment. For this long, it has none.
-const UNCONFIRMED_FOR: Duration = Duration::from_secs(300);
 /// Boats often fail together. After one notification of a kind, the rest wait this long and go as one.
 const GATHER: Duration = Duration::from_secs(60);
 const NAMES_SHOWN: usize = 10;
@@ -29,8 +27,6 @@ pub struct Triggers {
     /// The boats whose trouble has been told, until they report that it is over.
     told: BTreeSet<(Kind, BoatId)>,
     #[serde(skip)]
-    unconfirmed_since: BTreeMap<BoatId, Instant>,
-    #[serde(skip)]
     told_at: BTreeMap<Kind, Instant>,
 }
 
@@ -41,7 +37,6 @@ impl Triggers {
             serial: None,
             unix_s: unix_s.saturating_sub(1),
             told: BTreeSet::new(),
-            unconfirmed_since: BTreeMap::new(),
             told_at: BTreeMap::new(),
         }
     }
@@ -67,8 +62,7 @@ impl Triggers {
     fn of_boats(&mut self, fleet: &FleetView, now: Instant, unix_s: u64) -> Vec<Notification> {
         let mut untold = BTreeMap::<_, Vec<_>>::new();
         for boat in &fleet.boats {
-            let Some(report) = &boat.report else { continue };
-            if let Some(kind) = self.trouble(boat.id, &report.state, now)
+            if let Some(kind) = self.trouble(boat)
                 && !self.told.contains(&(kind, boat.id))
             {
                 untold.entry(kind).or_default().push(boat);
@@ -91,18 +85,14 @@ impl Triggers {
         untold.into_iter().map(tell).collect()
     }
 
-    fn trouble(&mut self, boat: BoatId, state: &State, now: Instant) -> Option<Kind> {
-        if state.running.is_some() {
-            self.unconfirmed_since.remove(&boat);
-            self.told.retain(|&(_, other)| other != boat);
-            return None;
+    fn trouble(&mut self, boat: &BoatView) -> Option<Kind> {
+        if boat.no_fallback == Some(Waiting::StopFailed) {
+            return Some(Kind::CouldNotRevert);
         }
-        let since = *self.unconfirmed_since.entry(boat).or_insert(now);
-        match state.waiting {
-            Some(Waiting::StopFailed) => Some(Kind::CouldNotRevert),
-            Some(Waiting::Stopped) => Some(Kind::NoModel),
-            _ => (now - since >= UNCONFIRMED_FOR).then_some(Kind::NoModel),
+        if !boat.no_model && boat.report.as_ref()?.state.running.is_some() {
+            self.told.retain(|&(_, other)| other != boat.id);
         }
+        boat.no_model.then_some(Kind::NoModel)
     }
 }
 
@@ -114,6 +104,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Alerted(Alert::SecondShore { .. }) => Kind::SecondShore,
         AuditAction::Alerted(Alert::StageVoided(_)) => Kind::StageVoided,
         AuditAction::Alerted(Alert::BytesLost(_)) => Kind::BytesLost,
+        AuditAction::Alerted(Alert::NoRolloutKey | Alert::CannotSave | Alert::Stuck(_)) => Kind::CannotGoOn,
         AuditAction::Alerted(Alert::Twins(_)) => Kind::Twins,
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,
@@ -138,7 +129,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
 
 #[cfg(test)]
 mod tests {
-    use driftnet_release::{Report, Version};
+    use driftnet_release::{Report, State, Version};
     use driftnet_shore::{Doubt, Evidence, Finding, Verdict};
 
     use super::*;
@@ -157,7 +148,18 @@ mod tests {
             let state = State { running, newest: Version(2), held_percent: 0, waiting, refused: None };
             let report = Report::new(boat, state);
             let name = format!("b{number}");
-            BoatView { id: boat, name, staged: false, report: Some(report), heard_s_ago: Some(0) }
+            let (report, no_model) = (Some(report), waiting.is_some());
+            BoatView {
+                id: boat,
+                name,
+                report,
+                no_fallback: waiting,
+                no_model,
+                staged: false,
+                heard_s_ago: Some(0),
+                quiet_s: 0,
+                unhealthy: false,
+            }
         };
         let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
         FleetView {
@@ -211,6 +213,7 @@ mod tests {
         assert_eq!(kinds(look(202, &[(None, Some(Waiting::StopFailed))])), [Kind::CouldNotRevert]);
         assert_eq!(look(300, &[running]), []);
         assert_eq!(look(400, &[(None, None)]), []);
-        assert_eq!(kinds(look(700, &[(None, None)])), [Kind::NoModel]);
+        assert_eq!(look(700, &[(None, None)]), [], "that is one old report");
+        assert_eq!(kinds(look(702, &[stopped])), [Kind::NoModel]);
     }
 }

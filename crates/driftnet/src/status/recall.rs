@@ -4,7 +4,9 @@ use std::fmt::{self, Display};
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, Version};
-use driftnet_shore::{Alert, AuditAction, Author, Entry, Finding, FleetView, Group, Sample, Verdict};
+use driftnet_shore::{
+    Alert, AuditAction, Author, BoatView, Entry, Finding, FleetView, Group, Sample, Verdict,
+};
 use serde::Serialize;
 
 use super::words;
@@ -41,15 +43,17 @@ impl<'a> Recall<'a> {
             let AuditAction::Judged { percent, finding } = &entry.action else { return None };
             Some((*percent, &**finding))
         });
-        let reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
-        let not_reverted = reports.filter(|report| report.state.running.is_none_or(|runs| runs == version));
+        let may_run = |boat: &&BoatView| {
+            let running = boat.report.as_ref().map(|report| report.state.running);
+            boat.no_fallback.is_some() || running.is_some_and(|it| it.is_none_or(|runs| runs == version))
+        };
         Some(Self {
             version,
             unix_s: rollback.unix_s,
             why: why(rollback, judged),
             finding: judged.map(|(_, finding)| finding),
             scores: &rollback.scores,
-            not_reverted: not_reverted.map(|report| report.boat).collect(),
+            not_reverted: fleet.boats.iter().filter(may_run).map(|boat| boat.id).collect(),
         })
     }
 }

@@ -24,6 +24,12 @@ pub fn action(action: &AuditAction) -> String {
         }
         AuditAction::Restored => "shore restored from a backup, and later entries may be lost".into(),
         AuditAction::CaughtUp => "records compared with a boat, for the first time since the restore".into(),
+        AuditAction::CannotSign(why) => format!("the next stage cannot be signed: {why}"),
+        AuditAction::WithoutFallback(boats) => format!(
+            "boats with no fallback: {} stopped, and {} that may still run a forbidden model",
+            boats.stopped.len(),
+            boats.stop_failed.len()
+        ),
         AuditAction::Paused => "rollout paused".into(),
         AuditAction::Resumed => "rollout resumed".into(),
         AuditAction::Judged { percent, finding } => {
@@ -65,6 +71,9 @@ pub fn alert(alert: &Alert) -> String {
             "Import its bundle and those of its bases, or roll it back and publish its model again"
         }
         Alert::OlderInDoubt(_) => "The audit log has the verdict. Roll it back, or move its boats on",
+        Alert::NoRolloutKey => "Copy the newest rollout key into shore's identity folder, and restart it",
+        Alert::CannotSave => "See to the disk of its data folder",
+        Alert::Stuck(_) => "The audit log says why. Resume it, or begin it again with other picks",
         Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
         Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
@@ -80,6 +89,11 @@ fn trouble(alert: &Alert) -> String {
         ),
         Alert::BytesLost(version) => format!("shore lacks some of version {version}, and no boat runs it"),
         Alert::OlderInDoubt(version) => format!("version {version}, which boats still run, may be sick"),
+        Alert::NoRolloutKey => "shore lacks the rollout key, so it can neither stage nor recall".into(),
+        Alert::CannotSave => "shore cannot save in its data folder".into(),
+        Alert::Stuck(version) => {
+            format!("shore has paused the rollout of version {version}, since it cannot go on")
+        }
         Alert::Twins(version) => format!("two releases are numbered {version}"),
         Alert::SecondShore { standing_by: false } => "a second shore is running".into(),
         Alert::SecondShore { standing_by: true } => {
@@ -137,7 +151,12 @@ fn group(Group { boats, unhealthy, score, baseline }: Group) -> String {
 }
 
 pub fn state(boat: &BoatView) -> String {
-    let Some(report) = &boat.report else { return "not heard from".into() };
+    let report = match (boat.no_fallback, &boat.report) {
+        (Some(Waiting::Stopped), _) => return unconfirmed(Some(Stop::Confirmed)).into(),
+        (Some(_), _) => return unconfirmed(Some(Stop::Failed)).into(),
+        (None, None) => return "not heard from".into(),
+        (None, Some(report)) => report,
+    };
     let State { running, newest, waiting, .. } = report.state;
     let next = match waiting {
         None => String::new(),

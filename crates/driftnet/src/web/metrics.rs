@@ -98,6 +98,9 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("stage_voided", count(|alert| matches!(alert, Alert::StageVoided(_)))),
         ("bytes_lost", count(|alert| matches!(alert, Alert::BytesLost(_)))),
         ("older_in_doubt", count(|alert| matches!(alert, Alert::OlderInDoubt(_)))),
+        ("no_rollout_key", count(|alert| *alert == Alert::NoRolloutKey)),
+        ("cannot_save", count(|alert| *alert == Alert::CannotSave)),
+        ("stuck", count(|alert| matches!(alert, Alert::Stuck(_)))),
         ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),
         ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),
@@ -112,13 +115,23 @@ fn boats(out: &mut Metrics, fleet: &FleetView) {
         .iter()
         .filter(|boat| boat.report.is_none() || boat.is_silent(fleet.delivery.as_ref()))
         .count();
-    let unknown = states().filter(|state| state.running.is_none()).count();
+    let unknown = fleet.boats.iter().filter(|boat| boat.no_model).count();
     let running = tally(states().filter_map(|state| state.running));
-    let reasons = states().filter_map(|state| serde_json::to_value(state.waiting?).ok());
+    let reasons = fleet
+        .boats
+        .iter()
+        .filter_map(|boat| boat.no_fallback.or_else(|| boat.report.as_ref()?.state.waiting));
+    let reasons = reasons.filter_map(|reason| serde_json::to_value(reason).ok());
     let waiting = tally(reasons.filter_map(|reason| reason.as_str().map(String::from)));
     out.gauge("fleet_boats", "Boats enrolled", fleet.boats.len() as u64);
     out.gauge("fleet_silent", "Boats that are out of contact, or were never heard", silent as u64);
-    out.gauge("fleet_unconfirmed", "Boats whose detector had confirmed no version", unknown as u64);
+    out.gauge(
+        "fleet_unconfirmed",
+        "Boats that are stopped, or have long confirmed no version",
+        unknown as u64,
+    );
+    let refusing = states().filter(|state| state.refused.is_some()).count();
+    out.gauge("fleet_refusing", "Boats that cannot load the version on trial", refusing as u64);
     out.gauges("fleet_running", "Boats, by the version that they last reported", "version", running);
     out.gauges("fleet_waiting", "Boats, by why they do not run the newest version", "reason", waiting);
 }

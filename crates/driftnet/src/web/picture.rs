@@ -1,7 +1,7 @@
 //! What the page is sent. Every sentence in it is the one that `driftnet status` prints.
 
 use driftnet_node::{Coordinates, ReleaseStatus, Status};
-use driftnet_release::{BoatId, Score, Version, Waiting};
+use driftnet_release::{BoatId, Score, Version};
 use driftnet_shore::{BoatView, Delivery, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
@@ -34,6 +34,9 @@ struct Boat<'a> {
     daemon: Option<String>,
     heard_s_ago: Option<u64>,
     silent: bool,
+    unhealthy: bool,
+    /// A rollback found no fallback in time.
+    no_fallback: bool,
     #[serde(flatten)]
     said: Option<Said<'a>>,
 }
@@ -44,9 +47,6 @@ struct Said<'a> {
     newest: Version,
     held_percent: u8,
     score: Option<Score>,
-    unhealthy: bool,
-    /// A rollback found no fallback in time.
-    no_fallback: bool,
     hops: u8,
     position: Option<Coordinates>,
     neighbours: &'a [BoatId],
@@ -94,13 +94,13 @@ impl<'a> Boat<'a> {
             daemon: diagnosis::daemon(boat),
             heard_s_ago: boat.heard_s_ago,
             silent: boat.is_silent(delivery),
+            unhealthy: boat.unhealthy,
+            no_fallback: boat.no_fallback.is_some(),
             said: boat.report.as_ref().map(|report| Said {
                 running: report.state.running,
                 newest: report.state.newest,
                 held_percent: report.state.held_percent,
                 score: report.health.score,
-                unhealthy: report.health.fell_at_s.is_some() || report.state.refused.is_some(),
-                no_fallback: matches!(report.state.waiting, Some(Waiting::Stopped | Waiting::StopFailed)),
                 hops: report.hops,
                 position: report.position.map(|position| position.coordinates()),
                 neighbours: &report.neighbours,

@@ -164,3 +164,78 @@ fn a_queue_that_cannot_be_saved_is_still_sent() {
     wait_woken(&harbour, "recalled Version 2");
     assert!(hang.struck() > 0);
 }
+
+#[test]
+fn when_shore_lacks_the_rollout_key() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    harbour.start("shore");
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate --fleet fleet --records records rollout");
+    harbour.at_shore("import fleet/amendments");
+    wait_woken(&harbour, "cannot_go_on ALERT: shore lacks the rollout key");
+}
+
+#[test]
+fn when_shores_disk_fails_or_hangs() {
+    for effect in [EIO, Effect::Hang] {
+        let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+        harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+        harbour.start_with("shore", disk.driftnet());
+        harbour.publish(2);
+        let fault = disk.fault(Calls::CHANGE, "shore/data/", effect);
+        harbour.at_shore("rollback 2");
+        wait_woken(&harbour, "cannot_go_on ALERT: shore cannot save");
+        drop(fault);
+        harbour.wait_until("it is over", || !harbour.at_shore("status").contains("cannot save"));
+    }
+}
+
+/// Its first stage is healthy, and some boats are revoked before the next.
+fn revoking_in_a_rollout(picks: &str, revoked: &str) -> Harbour {
+    let boats = ["auk", "brant", "coot", "diver"];
+    let mut harbour = Harbour::new(&boats);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    boats.iter().for_each(|it| harbour.configure(it, "[detector]\nhealth = 'echo 0.9'\nhealth_every = '1s'"));
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.at_shore(&format!("rollout 2 --stages 25,50,100 --soak 10s --pin auk {picks}"));
+    harbour.wait_for("auk", "heard_stage", 2);
+    harbour.at_shore("rollout 2 pause");
+    harbour.ok(&format!("revoke --fleet fleet {revoked}"));
+    harbour.at_shore("import fleet/amendments");
+    harbour.at_shore("rollout 2 resume");
+    harbour
+}
+
+#[test]
+fn a_rollout_goes_on_without_a_pick_that_is_revoked() {
+    let harbour = revoking_in_a_rollout("--exclude diver", "diver");
+    harbour.wait_until("the next stage is signed", || {
+        harbour.at_shore("status --audit").contains("to 50% by shore")
+    });
+}
+
+#[test]
+fn when_shore_has_to_pause_a_rollout() {
+    let mut harbour = revoking_in_a_rollout("--exclude brant,coot", "diver");
+    wait_woken(&harbour, "cannot_go_on ALERT: shore has paused the rollout of version 2");
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    assert_eq!(harbour.status("shore")["fleet"]["alerts"][0]["stuck"], 2);
+    assert!(harbour.at_shore("status --audit").contains("too few boats are left"));
+}
+
+#[test]
+fn publishing_does_not_end_the_count_of_boats_that_cannot_load() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\ncheck = 'false'");
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.publish(3);
+    harbour.wait_for("auk", "heard_release", 3);
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_until("it is counted", || {
+        http(&harbour, "shore", "GET /metrics", "", "").contains("\ndriftnet_fleet_refusing 1")
+    });
+}

@@ -102,3 +102,17 @@ fn publishing_hides_no_alert() {
     );
     page.wait_for("#headline", "Needs you");
 }
+
+#[test]
+fn a_shore_with_no_verdict_does_not_say_that_no_boat_runs_it() {
+    let harbour = Harbour::running(&["auk"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    // As a shore that stands by gives it.
+    page.run(
+        "window.ask = fetch; window.fetch = async (to) => { const fleet = await (await ask(to)).json(); \
+         return Response.json({ ...fleet, trial: fleet.trial && { ...fleet.trial, finding: null }, verdict: null }); }",
+    );
+    harbour.release(2);
+    page.wait_for("#stages", "100%");
+    assert!(!page.text("#headline").contains("No boat runs it"), "{}", page.text("#headline"));
+}

@@ -59,9 +59,10 @@ export function held(boat, fleet) {
 /** A boat's colour. */
 export function tone(boat, fleet) {
   const rolledBack = fleet.releases.some((release) => release.rolled_back && release.version === boat.running);
-  if (boat.heard_s_ago == null) return "unheard";
+  if (boat.no_fallback) return "trouble";
   if (boat.silent) return "silent";
-  if (boat.unhealthy || boat.no_fallback || rolledBack) return "trouble";
+  if (boat.heard_s_ago == null) return "unheard";
+  if (boat.unhealthy || rolledBack) return "trouble";
   if (boat.running === newestLive(fleet)) return "newest";
   if (held(boat, fleet) === 1) return "holding";
   return held(boat, fleet) > 0 ? "fetching" : "older";

@@ -1,0 +1,11 @@
+# B16: a boat that left range was said to run no model
+
+**How it showed.** A canary left range while it loaded. Five minutes later shore sent "Running no model", though it ran the version.
+
+**Cause.** The five minutes were timed on one stale report.
+
+**Fix.** It takes two reports that far apart. Shore polls a boat when the second is due, so the notification comes about as soon as before. `fleet_unconfirmed` counts by the same rule.
+
+**Test.** `only_a_boat_that_goes_on_saying_so_has_no_model`.
+
+**Cost.** A poll. `fleet_unconfirmed` no longer counts a boat in an ordinary change of version, and its rule waits ten minutes in place of fifteen.
