@@ -4,6 +4,6 @@
 
 **Cause.** Only the newest rolled-back release was asked whether it had been recalled.
 
-**Fix.** The newest that was recalled alerts, and is the one that `status` and the dashboard explain.
+**Fix.** The newest that was recalled alerts, and is the one that `status` and the dashboard explain. Since shore now watches every live version (B6), so does its recall of one below the version on trial, until the next stage.
 
-**Test.** `a_recall_alerts_below_a_version_that_was_rolled_back_by_hand`. **Cost.** None.
+**Tests.** `a_recall_alerts_below_a_version_that_was_rolled_back_by_hand` and `a_recall_alerts_below_the_version_on_trial`. **Cost.** None.

@@ -328,3 +328,26 @@ fn a_boat_that_keeps_restarting_is_shown_as_unhealthy() {
     assert_eq!(view.trial.unwrap().finding.unwrap().evidence.unhealthy, [BoatId(1)]);
     assert!(view.boats[0].unhealthy && !view.boats[1].unhealthy);
 }
+
+#[test]
+fn a_recall_alerts_below_the_version_on_trial() {
+    let (mut shore, third) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
+    assert_eq!(shore.publish(&third), Some(Ok(())));
+    shore.hear(1..=BOATS, well);
+    let stage = |version, percent| {
+        Order::Stage(Staging { version, percent, watch: Watch::default(), picks: Picks::default() })
+    };
+    assert_eq!(shore.order(stage(NEW, 25.0)), Some(Ok(())));
+    assert_eq!(shore.order(stage(third.release.version, 0.5)), Some(Ok(())));
+    for _ in 0..10 {
+        shore.hear(1..=BOATS, |report| {
+            if report.state.running == Some(NEW) {
+                (report.health.score, report.health.fell_at_s) = (Some(Score::new(0.5)), Some(30));
+            }
+        });
+    }
+    assert!(shore.is_rolled_back());
+    assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
+    assert_eq!(shore.order(stage(third.release.version, 3.0)), Some(Ok(())));
+    assert_eq!(shore.view().alerts, []);
+}

@@ -39,8 +39,11 @@ impl Shore {
         let ledger = self.node.ledger();
         let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
         let rolled_back = ledger.releases().into_iter().filter(|release| ledger.is_rolled_back(release));
-        let is_recall =
-            |&version: &Version| Some(version) > on_trial && self.writer.audit.was_recalled(version);
+        let audit = &self.writer.audit;
+        let is_recall = |&version: &Version| {
+            Some(version) > on_trial && audit.was_recalled(version)
+                || audit.was_recalled_since_last_stage(version)
+        };
         let standing_by = self.second_shore.leads();
         let of_fleet = [
             rolled_back.map(|release| release.version).find(is_recall).map(Alert::Recalled),

@@ -74,6 +74,16 @@ impl Audit {
         latest == Some(true)
     }
 
+    /// Whether shore recalled it, and no newer version has been staged since. One may have been staged before.
+    pub fn was_recalled_since_last_stage(&self, version: Version) -> bool {
+        let latest = self.entries().rev().find_map(|entry| match entry.action {
+            AuditAction::RolledBack { by } if entry.version == version => Some(by == Author::Shore),
+            AuditAction::Staged { .. } if entry.version > version => Some(false),
+            _ => None,
+        });
+        latest == Some(true)
+    }
+
     /// The version of the rollout under way, if shore paused that by itself.
     pub fn stuck(&self) -> Option<Version> {
         let latest = self.entries().rev().find_map(|entry| match entry.action {

@@ -32,8 +32,9 @@ impl<'a> Recall<'a> {
         // A rotation can withdraw a release, and free its number for another.
         let is_live = |version| releases.iter().any(|it| it.version == version && !it.rolled_back);
         let versions = fleet.audit.iter().filter(|entry| is_rollback(entry)).map(|entry| entry.version);
-        let versions = versions.filter(|&version| Some(version) >= newest && !is_live(version));
-        Self::of(fleet, versions.max_by_key(|&version| fleet.alerts.contains(&Alert::Recalled(version)))?)
+        let alerts = |&version: &Version| fleet.alerts.contains(&Alert::Recalled(version));
+        let versions = versions.filter(|&it| (Some(it) >= newest || alerts(&it)) && !is_live(it));
+        Self::of(fleet, versions.max_by_key(alerts)?)
     }
 
     pub fn of(fleet: &'a FleetView, version: Version) -> Option<Self> {

@@ -17,9 +17,9 @@ pub const TAG: &str = "DRIFTNET_COMMAND";
 /// enforced that limit since 2.4. Unlike the environment, it outlasts `env -i`, and it needs no privilege.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Brand {
-    #[arg(long)]
+    #[arg(long, default_value_t)]
     station: u64,
-    #[arg(long)]
+    #[arg(long, default_value_t)]
     run: u64,
 }
 
