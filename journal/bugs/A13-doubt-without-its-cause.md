@@ -15,3 +15,6 @@ No format changed.
 
 **What is left.** The wait must end, or a liar could hold a boat for ever. So a boat whose every such hello is lost still goes ahead, as does one that needs
 an older rollback than those four. It has then not seen the rollback, and reverts when it does.
+
+**Later.** That doubled what two boats that agree spend, and `comparing_costs_what_is_lacking_of_the_window` failed: 75,709 bytes against 40,000. A station with one to four neighbours, all
+heard to agree, now sends only the newest rollback, in every third hello. A boat that it cannot hear then has one or two chances in its 20 s, and none at an older rollback.

@@ -42,7 +42,8 @@ use crate::{
 const HELLO_PERIOD: Duration = seconds(4);
 /// So a boat in doubt hears one before its 20 s are up.
 const HELLOS_TO_A_ROLLBACK: u8 = 3;
-/// With no more than these, every hello does: this station may be the only one that such a boat hears.
+/// With no more than these, every hello does, until all are heard to agree: this station may be the only one that
+/// such a boat hears.
 const FEW_NEIGHBOURS: usize = 4;
 /// As many as there is time for in those 20 s.
 const OLDER_ROLLBACKS: usize = 3;
@@ -336,10 +337,15 @@ impl Gossip {
     /// can make two digests alike. So some hellos carry the newest rollback regardless, and an older one in turn.
     fn add_rollbacks(&mut self, link: &Link, ledger: &Ledger, hello: &mut Vec<Message>) {
         self.hellos = (self.hellos + 1) % HELLOS_TO_A_ROLLBACK;
-        if self.hellos > 0 && link.neighbours.count() > FEW_NEIGHBOURS {
+        let count = link.neighbours.count();
+        // A few boats that agree may sail together for weeks, and no share of the air holds their hellos back.
+        let is_level = (1..=FEW_NEIGHBOURS).contains(&count)
+            && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledger.digest());
+        if self.hellos > 0 && (is_level || count > FEW_NEIGHBOURS) {
             return;
         }
-        let versions: Vec<_> = ledger.rolled_back_versions().take(1 + OLDER_ROLLBACKS).collect();
+        let older = if is_level { 0 } else { OLDER_ROLLBACKS };
+        let versions: Vec<_> = ledger.rolled_back_versions().take(1 + older).collect();
         self.next_older = if self.next_older + 1 < versions.len() { self.next_older + 1 } else { 1 };
         let carried =
             [0, self.next_older].into_iter().filter_map(|at| ledger.rollback_of(*versions.get(at)?));
