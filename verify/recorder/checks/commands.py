@@ -277,6 +277,13 @@ def refusals_are_real(r):
             )
 
 
+def lacks_the_rollout_key(r, restore):
+    """The runbook asks for a backup from after the last `rotate rollout`, and `restore` may refuse an older one."""
+    taken = next(c.t for c in r.orders("backup") if c.args[1] == restore.args[1])
+    rotated = any("rollout" in c.args and c.rc == 0 and taken < c.t < restore.end for c in r.orders("rotate"))
+    return rotated and "rollout key" in restore.err
+
+
 @check(61, 62, 79)
 def commands_answer_in_time_and_in_form(r):
     for c in r.all("command"):
@@ -288,7 +295,7 @@ def commands_answer_in_time_and_in_form(r):
                 isinstance(c.out, dict) if c.rc in (0, 3, 4, 5) else c.rc in (1, UNSYNCED) and c.err.strip()
             )
             yield bool(formed), f"{r.said(c)} exited {c.rc} with {str(c.out)[:80]!r} and {c.err[-200:]!r}"
-        if c.args[0] == "restore":
+        if c.args[0] == "restore" and not lacks_the_rollout_key(r, c):
             yield c.rc == 0, f"{r.said(c)} could not restore a backup that was confirmed: {c.err}"
 
 
