@@ -15,8 +15,10 @@ def effect_is_shown(r, c, v):
         if v.via != "status" or not release:
             return False if v.via == "status" else None
         spoilt = any(f.file.startswith(f"chunks/{c.version}-") for f in r.faults(c.at, ["corrupt"], 0, v.end))
+        # Bytes that went with a disk come back by air, after the records. The end of the run shows whether they did.
         return (
             spoilt
+            or not r.on_disk(c.at, c.end, v.end)
             or release["rolled_back"]
             or r.is_too_old(c.version, v.end)
             or release["held_bytes"] == release["delta_bytes"]

@@ -102,15 +102,13 @@ def all_agree(r, last, rolled):
 def nothing_confirmed_is_lost(r, last, rolled):
     """A record may go with both of a station's places only if its command warned that no other station had it."""
     for c in [c for c in r.orders("rollback", "publish") if c.rc == 0]:
-        kept = (
-            c.version in rolled
-            if c.verb == "rollback"
-            else any(c.version in v.releases for v in last.values())
-        )
+        copies = [v.releases[c.version] for v in last.values() if c.version in v.releases]
+        whole = any(x["held_bytes"] == x["delta_bytes"] for x in copies) or r.is_too_old(c.version, math.inf)
+        kept = c.version in rolled or c.verb == "publish" and bool(copies) and whole
         gone = not r.on_disk(c.at, c.end, math.inf) and not r.survives(c.at, c.end, math.inf, confirmed=True)
         excuse = (
             gone
             and "no other station" in c.err.lower()
             and (excuses.SHORE_FORGOT if c.at == "shore" else excuses.BOAT_FORGOT)
         )
-        yield kept, f"{r.said(c)} exited 0, and in the end no station knew of it", excuse
+        yield kept, f"{r.said(c)} exited 0, and in the end no station had it", excuse
