@@ -38,6 +38,12 @@ class Record:
         self.by_name = {c.who: c for c in self.commands}
         for c in self.commands:
             c.verb, c.version = self.meaning(c)
+            # A rollback is saved at once, and its command may still be waiting for a neighbour when the disk is taken.
+            c.saved = (
+                c.t
+                if any(c.t < swap.t < c.end for swap in self.all("disk", c.at)) and c.verb == "rollback"
+                else c.end
+            )
         for load in self.all("load"):
             load.version = number(load.tag)
         self.published = [
@@ -340,7 +346,7 @@ class Record:
             seen[e.line["version"]].append(e.t)
         for c in self.orders("rollback"):
             if c.at == at and c.rc in (0, UNSYNCED):
-                seen[c.version].append(c.end)
+                seen[c.version].append(c.saved)
         for v in self.views[at]:
             for version, release in v.releases.items():
                 if release["rolled_back"]:

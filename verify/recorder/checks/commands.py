@@ -18,7 +18,7 @@ def effect_is_shown(r, c, v):
         # Bytes that went with a disk come back by air, after the records. The end of the run shows whether they did.
         return (
             spoilt
-            or not r.on_disk(c.at, c.end, v.end)
+            or not r.on_disk(c.at, c.saved, v.end)
             or release["rolled_back"]
             or r.is_too_old(c.version, v.end)
             or release["held_bytes"] == release["delta_bytes"]
@@ -43,20 +43,20 @@ def what_a_command_confirmed_stays(r):
     for c in [c for c in r.orders("publish", "rollback", "stage", "import", "pause") if c.rc == 0]:
         misses = [v for v in r.views[c.at] if v.t > c.end and effect_is_shown(r, c, v) is False]
         # It is honest to answer from an old disk while saying that it has not caught up.
-        misses = [(v, why_missing(r, c, v)) for v in misses if v.sure or r.on_disk(c.at, c.end, v.end)]
+        misses = [(v, why_missing(r, c, v)) for v in misses if v.sure or r.on_disk(c.at, c.saved, v.end)]
         v, excuse = min(misses, key=lambda miss: bool(miss[1]), default=(None, None))
         yield not v, v and f"{r.said(c)} exited 0, and its {v.via} lacked that at {r.when(v.t)}", excuse
 
 
 def why_missing(r, c, v):
-    if r.on_disk(c.at, c.end, v.end):
+    if r.on_disk(c.at, c.saved, v.end):
         return None
     if c.at == "shore":
-        return excuses.shore_forgot(r, c.end, v.end, confirmed=True)
+        return excuses.shore_forgot(r, c.saved, v.end, confirmed=True)
     lacking = [
         x for x in getattr(c, "carried", [c.version]) if x in v.releases and not v.releases[x]["rolled_back"]
     ]
-    return excuses.forgot_rollback(r, c.at, lacking[0], [c.end], v.end)
+    return excuses.forgot_rollback(r, c.at, lacking[0], [c.saved], v.end)
 
 
 @check(57, 60, 66)
@@ -131,10 +131,10 @@ def every_confirmed_order_is_in_the_audit_log(r):
         later = [v for v in r.views["shore"] if v.via == "status" and v.t > c.end]
         lacking = sorted(
             [v for v in later if not keys & set(v.fleet["audit"]) and len(v.fleet["audit"]) < 500],
-            key=lambda v: not r.survives("shore", c.end, v.t, confirmed=True),
+            key=lambda v: not r.survives("shore", c.saved, v.t, confirmed=True),
         )
         v = lacking and lacking[0]
-        written = min([a.t for a in entries if a.key in keys] + [c.end])
+        written = min([a.t for a in entries if a.key in keys] + [c.saved])
         yield (
             not v,
             v and f"{r.said(c)} exited {c.rc}, and the audit log lacked it at {r.when(v.t)}",

@@ -105,7 +105,9 @@ def nothing_confirmed_is_lost(r, last, rolled):
         copies = [v.releases[c.version] for v in last.values() if c.version in v.releases]
         whole = any(x["held_bytes"] == x["delta_bytes"] for x in copies) or r.is_too_old(c.version, math.inf)
         kept = c.version in rolled or c.verb == "publish" and bool(copies) and whole
-        gone = not r.on_disk(c.at, c.end, math.inf) and not r.survives(c.at, c.end, math.inf, confirmed=True)
+        gone = not r.on_disk(c.at, c.saved, math.inf) and not r.survives(
+            c.at, c.saved, math.inf, confirmed=True
+        )
         excuse = (
             gone
             and "no other station" in c.err.lower()

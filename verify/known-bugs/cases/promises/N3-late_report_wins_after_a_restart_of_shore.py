@@ -1,55 +1,64 @@
 #!/usr/bin/env python3
 """After a restart of shore, a late report from a boat's earlier start replaces its newer one.
 
-A relay holds the report that the boat runs 2. The boat restarts and reverts, and another relay holds that
-report while shore restarts. Neither names a list of this shore's, so the start that shore hears of last is taken for the later. Exits 1 while that shows."""
+The boat runs 2, restarts, and is rolled back. A listener holds its frames, as a relay that is cut off would, and hands
+them to a shore that has restarted: the newer ones first. Neither report names a list of this shore's, so the start that
+it hears of last is taken for the later. Exits 1 while that shows."""
 
+import contextlib
+import socket
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "boats"))
-from h import Fleet, say, until
+from h import Fleet, St, say, until
 
-links = {("shore", "b0"), ("b0", "b1")}
-fleet = Fleet("late", 3, kind="channel", loss=0, adj=lambda a, b: {(a.name, b.name), (b.name, a.name)} & links)
-shore, (_, boat, _) = fleet.start().shore, fleet.boats
+fleet = Fleet("late", 1, kind="channel", loss=0, adj=lambda a, b: b.name != "listener" or a.role == "boat").start()
+shore, boat = fleet.shore, fleet.boats[0]
+listener = socket.socket(type=socket.SOCK_DGRAM)
+listener.bind(("127.0.0.1", fleet.cport(St(fleet, "listener", fleet.d, "boat"))))
+listener.setblocking(False)
 
 
 def shown():
-    report = shore.status()["fleet"]["boats"][1]["report"]
+    report = shore.status()["fleet"]["boats"][0]["report"]
     return report and report["state"]["running"]
 
 
-assert until(lambda: shown() == 1, 90)
-boat.run("hold", "10m")
-fleet.publish(2, quiet=True)
-shore.run("stage", 2, "--percent", 50, "--pin", boat.name, quiet=True)
-assert until(lambda: boat.when("built", 2), 90)
-time.sleep(3)
+def frames_until_shown(version):
+    frames = []
 
-say("the relay loses shore just as it takes the boat's report that it runs 2, and then drifts off alone")
-links.discard(("shore", "b0"))
-boat.run("hold", "0s")
-assert until(lambda: boat.when("activated", 2), 30, 0.05)
-time.sleep(2)
-links.clear()
+    def has_come():
+        is_shown = shown() == version
+        time.sleep(0.1)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                frames.append(listener.recv(2000))
+        return is_shown
 
-say("the boat restarts beside another relay, and is rolled back while shore is down")
-links.update({("shore", "b2"), ("b2", "b1")})
+    assert until(has_come, 90)
+    return frames
+
+
+def hand_over(frames):
+    for frame in frames:
+        listener.sendto(frame, ("127.0.0.1", fleet.cport(shore)))
+        time.sleep(0.01)
+    time.sleep(2)
+
+
+fleet.release(2)
+older = frames_until_shown(2)
 boat.kill()
 boat.start()
-time.sleep(25)
-shore.kill()
-boat.run("rollback", 2, "--key", f"{fleet.d}/fleet/rollout.key")
-assert until(lambda: boat.loaded == "v1", 60)
-time.sleep(2)
-links.discard(("b2", "b1"))
+shore.run("rollback", 2)
+newer = frames_until_shown(1)
+for station in (boat, shore):
+    station.kill()
 shore.start()
-assert until(lambda: shown() == 1, 90, 0.05)
-
-say("the first relay comes back")
-links.add(("shore", "b0"))
-went_back = until(lambda: shown() == 2, 70)
+hand_over(newer)
+assert shown() == 1
+hand_over(older)
 say(f"the boat runs {boat.loaded}; shore had shown 1, and now shows {shown()}")
-sys.exit(bool(went_back))
+sys.exit(shown() != 1)
