@@ -88,3 +88,41 @@ fn an_import_of_stages_lets_it_move_forward_and_a_lone_rollback_does_not() {
         assert_eq!(bench.holds(CURRENT, &second), moves);
     }
 }
+
+/// Just restarted on version 3, it hears the rollback of that from a station that knows more.
+fn reverting_before_it_has_caught_up() -> (Bench, Published) {
+    let (bench, second) = running_second();
+    let (mut bench, third) = (bench.woken(), publish(3, &second));
+    bench.deliver(&third);
+    bench.pass(30);
+    assert!(bench.runs(&third));
+    let mut bench = bench.restart_alone();
+    hear_a_stranger(&mut bench);
+    bench.hear(&FLEET.rollback(&third.release));
+    (bench, second)
+}
+
+#[test]
+fn it_loads_no_fallback_whose_rollback_is_a_moment_behind() {
+    let (mut bench, second) = reverting_before_it_has_caught_up();
+    for _ in 0..2 {
+        bench.work(&Lane::ALL);
+        assert_eq!(bench.call, None);
+        bench.wait(1.0);
+    }
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
+}
+
+#[test]
+fn a_station_that_never_agrees_keeps_no_rolled_back_model_on_and_no_fallback_off() {
+    let (mut bench, second) = reverting_before_it_has_caught_up();
+    bench.pass(4);
+    assert!(bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. })));
+    for _ in 0..6 {
+        hear_a_stranger(&mut bench);
+        bench.pass(1);
+    }
+    assert!(bench.runs(&second));
+}

@@ -191,6 +191,7 @@ impl Node {
 
     /// `is_believed` is false if the strategy's messages should have been signed, and are not.
     fn handle_message(&mut self, from: BoatId, is_believed: bool, message: &Message) {
+        self.activator.note_company();
         let Self { link, out, ledger, .. } = self;
         match message {
             Message::Transfer(_) if !is_believed => {}

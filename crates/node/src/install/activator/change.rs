@@ -24,6 +24,8 @@ use crate::{
     output::{Event, Hook, Outputs},
 };
 
+/// A boat with honest neighbours wakes within this.
+const USUAL_AGREEMENT: Duration = seconds(3);
 /// How long to wait after the disk fails a verification.
 const VERIFY_AGAIN: Duration = seconds(1);
 
@@ -235,6 +237,22 @@ impl Activator {
         }
     }
 
+    fn may_be_rolled_back_too(&self, now: Time, change: &Change) -> bool {
+        let reverting_for = self.detector.time_gone(now).unwrap_or(now - change.began);
+        change.release.version != Version::FACTORY
+            && self.ending.is_none()
+            && self.waits.is_catching_up(reverting_for)
+    }
+
+    /// A neighbour may withhold its agreement, so the rolled-back model does not wait for that to be stopped.
+    fn await_records(&mut self, now: Time, change: Change) {
+        if self.detector.time_gone(now).is_some_and(|gone| gone >= USUAL_AGREEMENT) {
+            self.detector.stop_now(now);
+        }
+        (self.change, self.verify_again_at) =
+            (Some(Change { step: Step::Verify, ..change }), now + VERIFY_AGAIN);
+    }
+
     fn handle_damaged(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: Change) {
         if let Step::VerifyAgain { .. } = change.step {
             if self.relapses.note_damaged_after_check(&change.release) {
@@ -268,6 +286,7 @@ impl Activator {
             }
             (false, true) => self.waits.fall_back_at = self.waits.after_failure(now),
             (true, true) => self.go_on(now, out, change, Step::Mark),
+            (_, false) if self.may_be_rolled_back_too(now, &change) => self.await_records(now, change),
             (_, false) => self.go_on(now, out, change, Step::Activate { swapped }),
         }
     }

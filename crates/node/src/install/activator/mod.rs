@@ -115,6 +115,10 @@ impl Activator {
         self.waits.woke_at.get_or_insert(now);
     }
 
+    pub fn note_company(&mut self) {
+        self.waits.has_company = true;
+    }
+
     /// Whether the first load is under way, and young. A report would only say that nothing is known to run.
     pub fn is_at_first_load(&self, now: Time) -> bool {
         self.chosen.is_none() && self.is_changing() && self.stop().is_none() && self.waits.has_just_woken(now)

@@ -18,6 +18,9 @@ const LONGEST_RETRY: Duration = seconds(120);
 pub(crate) const SUSPICIOUS_TRIES: u8 = 3;
 const PUT_OFF: Duration = seconds(30);
 const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
+/// The longest that a fallback waits for the first agreement after a start. Verifying it once more then still leaves
+/// time to load it.
+const CATCH_UP: Duration = seconds(8);
 /// A little short of the promised 30 seconds.
 const FALL_BACK_BY: Duration = seconds(27);
 /// The least is what the slowest disk that keeps the promise can spare. The most leaves room for a disk that is slower
@@ -30,6 +33,8 @@ pub(super) struct Waits {
     started: Time,
     /// When the first load was let go ahead.
     pub woke_at: Option<Time>,
+    /// Whether it has heard another station since the start.
+    pub has_company: bool,
     /// The earliest times for another try at falling back, and at moving forward.
     pub fall_back_at: Time,
     pub advance_at: Time,
@@ -56,6 +61,11 @@ impl Waits {
 
     pub fn has_just_woken(&self, now: Time) -> bool {
         self.woke_at.is_some_and(|at| now - at < FIRST_LOAD)
+    }
+
+    /// A boat whose disks were old is being told of one rollback after another, and its fallback's may be next.
+    pub fn is_catching_up(&self, reverting_for: Duration) -> bool {
+        self.woke_at.is_none() && self.has_company && reverting_for < CATCH_UP
     }
 
     /// Counts a failure, and returns when to try again.
