@@ -34,6 +34,19 @@ fn a_late_report_from_before_a_restart_does_not_replace_a_newer_one() {
 }
 
 #[test]
+fn nor_does_it_if_shore_has_restarted_since_both_were_written() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([], |_| {});
+    let late = written(&mut shore, 1, NEW);
+    shore.wait(120);
+    let newer = written(&mut shore, 2, Version::FACTORY);
+    shore.restart();
+    shore.deliver(newer);
+    shore.deliver(late);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
+}
+
+#[test]
 fn two_boots_that_are_first_heard_in_the_wrong_order_are_put_right_by_the_poll() {
     let mut shore = ShoreAlone::new();
     shore.hear([], |_| {});

@@ -137,19 +137,21 @@ fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
     let mut bench = bench.restart_sampling(Duration::from_secs(60));
     bench.pass(30);
     bench.node.handle_sample(bench.now, Some(0.9));
-    bench.hear(&FLEET.rollback(&second.release));
-    bench.work(&[Lane::Records]);
+    let (third, fourth) = (publish(3, &second), publish(4, &second));
+    bench.deliver(&third);
+    bench.work(&Lane::ALL);
+    assert_eq!(hook(&bench), Some((Hook::Check, 3)));
+    bench.answer(true);
 
-    // A new trial begins while the fallback is being verified.
-    let third = publish(3, &FLEET.factory);
-    bench.hear(&third.records[0]);
-    bench.hear(&FLEET.stage(&third.release, 100.0));
+    // A new trial begins while the version is being verified.
+    bench.hear(&fourth.records[0]);
+    bench.hear(&FLEET.stage(&fourth.release, 100.0));
     bench.work(&[Lane::Records]);
     for _verify_then_swap in 0..2 {
         assert!(bench.run_job(Lane::Swaps));
         bench.report_jobs();
     }
-    assert_eq!(hook(&bench), Some((Hook::Activate, 1)));
+    assert_eq!(hook(&bench), Some((Hook::Activate, 3)));
     assert!(bench.run_job(Lane::Swaps), "the checkpoint is saved all the same");
 }
 

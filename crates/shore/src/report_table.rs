@@ -84,7 +84,10 @@ impl ReportTable {
         // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
         let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.missing_list;
         let named = if is_dated { report.stamp.number } else { 0 };
-        let is_latest = row.boots.is_later(report.boot, named, row.report.boot);
+        // Reports from before shore's start are put in order by the lists of the shore that ran then.
+        let is_stale = report.stamp.shore_boot != self.boot && report.stamp < row.report.stamp;
+        let is_latest = row.boots.is_later(report.boot, named, row.report.boot)
+            && !(is_stale && report.boot != row.report.boot);
         let restarted = row.boots.is_successor(report.boot);
         // An old boot's report that comes late, or is replayed, serves only the search for clones.
         if !row.boots.enter(now, &report, named, self.missing_list) || !is_latest {
