@@ -29,6 +29,13 @@ impl Drafts {
         work(&draft).inspect_err(|_| or_later(disk.remove(&draft)))
     }
 
+    /// Keeps clear of the names of drafts that could not be removed, as when they hold a folder of root's.
+    pub fn avoid(&self, left: &[String]) {
+        let number = |name: &String| name.strip_suffix(DRAFT)?.rsplit('.').next()?.parse::<u32>().ok();
+        let next = left.iter().filter_map(number).max().map_or(0, |last| u64::from(last) + 1);
+        self.0.fetch_max(next, Ordering::Relaxed);
+    }
+
     /// Puts a read-only file at `path`, whole or not at all. The caller then syncs the folder.
     pub fn place(&self, disk: &dyn Disk, path: &Path, bytes: &Bytes) -> io::Result<()> {
         self.with(disk, path, |draft| {
@@ -49,6 +56,11 @@ impl Drafts {
 /// Removes the drafts that a crash left in `folder`, and returns the other names. A killed process may have
 /// left those unsynced, so they are synced before anything is built on them.
 pub(crate) fn tidy(disk: &dyn Disk, folder: &Path) -> io::Result<Vec<String>> {
+    Ok(tidy_leaving(disk, folder)?.0)
+}
+
+/// The same, and the drafts that could not be removed.
+pub(crate) fn tidy_leaving(disk: &dyn Disk, folder: &Path) -> io::Result<(Vec<String>, Vec<String>)> {
     let names = match disk.list(folder) {
         // What it held is lost, but the boat can fetch that again.
         Err(error) if error.kind() == ErrorKind::NotFound => {
@@ -57,12 +69,10 @@ pub(crate) fn tidy(disk: &dyn Disk, folder: &Path) -> io::Result<Vec<String>> {
         }
         names => names?,
     };
-    let (drafts, names): (Vec<_>, _) = names.into_iter().partition(|name| name.ends_with(DRAFT));
-    for draft in drafts {
-        or_later(disk.remove(&folder.join(draft)));
-    }
+    let (mut drafts, names): (Vec<_>, _) = names.into_iter().partition(|name| name.ends_with(DRAFT));
+    drafts.retain(|draft| disk.remove(&folder.join(draft)).is_err());
     or_later(disk.sync(folder));
-    Ok(names)
+    Ok((names, drafts))
 }
 
 /// For housekeeping that is tried again the next time round. A full or failing disk must not turn it into

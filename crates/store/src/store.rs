@@ -12,7 +12,7 @@ use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified}
 use crate::{
     Contents, Disk, Done, Job, Mark, Remembered,
     chunks::numbers,
-    durable::{Drafts, file_len, or_later, tidy},
+    durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
     records::{Fallbacks, Found, Records},
@@ -67,7 +67,9 @@ impl Store {
         let charter = trust.bytes().clone();
         or_later(repair_charter(&*disk, &drafts, &charter));
         tidy(&*disk, Path::new(""))?;
-        let (chunks, folders) = (tidy(&*disk, Path::new(CHUNKS))?, tidy(&*disk, Path::new(VERSIONS))?);
+        let chunks = tidy(&*disk, Path::new(CHUNKS))?;
+        let (folders, left) = tidy_leaving(&*disk, Path::new(VERSIONS))?;
+        drafts.avoid(&left);
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
         let (log, Found { records, withdrawn, notes, checkpoints, from_second }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
