@@ -122,12 +122,16 @@ pub fn write_station_key(
     )
 }
 
+pub fn frame_key_path(folder: &Path) -> PathBuf {
+    folder.join(FRAME_KEY)
+}
+
 pub fn read_frame_key(folder: &Path) -> Result<FrameKey> {
-    parse_key(&folder.join(FRAME_KEY), "frame", FrameKey::from_text)
+    parse_key(&frame_key_path(folder), "frame", FrameKey::from_text)
 }
 
 pub fn write_frame_key(folder: &Path, key: &FrameKey) -> Result<()> {
-    files::create(&folder.join(FRAME_KEY), key.to_text().as_bytes(), files::SECRET)
+    files::create(&frame_key_path(folder), key.to_text().as_bytes(), files::SECRET)
 }
 
 fn parse_key<K>(path: &Path, role: &str, parse: fn(&str) -> Result<K, KeyError>) -> Result<K> {

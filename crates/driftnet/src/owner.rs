@@ -19,25 +19,28 @@ use rustix::{
 
 use crate::{
     config::{self, Config},
-    files,
+    files, identity, last_config,
 };
 
 /// If this is root, it becomes the user whose station that is, for good. Call it before any thread is started: each
 /// takes its user from the one that starts it.
-pub fn become_owner(config_file: &Path) -> Result<()> {
+pub fn become_owner(config_file: &Path, is_daemon: bool) -> Result<()> {
     if !geteuid().is_root() {
         return Ok(());
     }
     // A boat goes on with a config that cannot be read.
     let usual = path::absolute(config_file)?.with_file_name(config::DATA);
-    let data = Config::load(config_file).map_or(usual, |config| config.data);
+    let config = last_config::load(config_file).ok().map(|(config, _)| config);
+    let data = config.as_ref().map_or(usual, |config| config.data.clone());
     let Some(folder) = data.ancestors().find_map(|folder| fs::metadata(folder).ok()) else { return Ok(()) };
-    let is_closed = |above: &Path| fs::metadata(above).is_ok_and(|above| shuts_out(&above, &folder));
-    if folder.uid() == 0 || data.ancestors().any(is_closed) {
+    let above: Vec<_> = data.ancestors().filter_map(|above| fs::metadata(above).ok()).collect();
+    let is_roots_own = is_daemon && config.is_some_and(|config| has_keys_of_root(&config));
+    if folder.uid() == 0 || is_roots_own || above.iter().any(|above| shuts_out(above, &folder)) {
         return Ok(());
     }
+    let groups: Vec<_> = above.iter().filter_map(|above| group_to_enter(above, &folder)).collect();
     let (user, group) = (Uid::from_raw(folder.uid()), Gid::from_raw(folder.gid()));
-    set_thread_groups(&[])
+    set_thread_groups(&groups)
         .and_then(|()| set_thread_res_gid(group, group, group))
         .and_then(|()| set_thread_res_uid(user, user, user))
         .with_context(|| format!("cannot become the owner of {}; run this as that user", data.display()))
@@ -60,5 +63,17 @@ pub fn take_back(paths: &[PathBuf]) {
 /// owner from another computer.
 fn shuts_out(above: &Metadata, folder: &Metadata) -> bool {
     let may_enter = if above.gid() == folder.gid() { 0o010 } else { 0o001 };
-    above.uid() == 0 && above.mode() & may_enter == 0
+    above.uid() == 0 && above.mode() & may_enter == 0 && group_to_enter(above, folder).is_none()
+}
+
+/// The group that the folder's owner must be in, if only one leads through `above`. Root's own is never taken for it.
+fn group_to_enter(above: &Metadata, folder: &Metadata) -> Option<Gid> {
+    let is_needed = above.uid() != folder.uid() && above.mode() & 0o011 == 0o010;
+    (is_needed && above.gid() != 0).then(|| Gid::from_raw(above.gid()))
+}
+
+/// Then only root can run the station, and its data folder was only copied with its owner.
+fn has_keys_of_root(config: &Config) -> bool {
+    fs::metadata(identity::frame_key_path(&config.identity))
+        .is_ok_and(|key| key.uid() == 0 && key.mode() & 0o044 == 0)
 }

@@ -120,7 +120,7 @@ impl Cli {
     pub fn run(self) -> Result<ExitCode> {
         let Self { command, format } = self;
         if let Some(station) = command.opens() {
-            owner::become_owner(&station.config)?;
+            owner::become_owner(&station.config, matches!(command, Command::Boat(_) | Command::Shore(_)))?;
         }
         let result = match command {
             Command::NewFleet(command) => command.run(format),

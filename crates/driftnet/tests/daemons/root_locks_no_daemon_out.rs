@@ -131,3 +131,47 @@ fn another_user_who_starts_a_daemon_stops_nothing() {
     assert!(said.contains("Permission denied") && said.contains("data"), "{said}");
     assert_eq!(harbour.read("stops"), "");
 }
+
+#[test]
+fn however_many_caches_it_has_left_at_earlier_boots() {
+    let Some(harbour) = installed() else { return };
+    for _ in 0..8 {
+        let cache = harbour.path("auk/data/current/__pycache__");
+        fs::create_dir(&cache).unwrap();
+        fs::write(cache.join("model.pyc"), "unsigned").unwrap();
+        harbour.ok(&format!("recover {AUK}"));
+        assert!(!cache.exists() && harbour.is_current("auk", 1));
+    }
+}
+
+#[test]
+fn from_a_folder_that_only_a_group_can_reach() {
+    let Some(harbour) = installed() else { return };
+    chown(harbour.path(""), Some(0), Some(USER - 1)).unwrap();
+    fs::set_permissions(harbour.path(""), Permissions::from_mode(0o750)).unwrap();
+    harbour.ok(&format!("recover {AUK}"));
+    assert_eq!(files_of_root(&harbour), "");
+}
+
+#[test]
+fn from_a_folder_that_only_the_last_config_names() {
+    let Some(mut harbour) = installed() else { return };
+    fs::rename(harbour.path("auk/data"), harbour.path("auk/elsewhere")).unwrap();
+    let (file, config) = (harbour.path("auk/driftnet.toml"), harbour.read("auk/driftnet.toml"));
+    fs::write(&file, format!("data = 'elsewhere'\n{config}")).unwrap();
+    start_as_user(&mut harbour);
+    harbour.wait_until("it has kept its config", || harbour.path("auk/second/driftnet.toml").exists());
+    harbour.stop("auk", Signal::TERM);
+    fs::write(&file, "[[").unwrap();
+    fs::remove_file(harbour.path("auk/elsewhere/records.a")).unwrap();
+    chown(harbour.path("auk"), Some(0), Some(0)).unwrap();
+    harbour.ok(&format!("recover {AUK}"));
+    assert_eq!(files_of_root(&harbour).trim(), harbour.path("auk").to_str().unwrap());
+}
+
+#[test]
+fn nor_its_own_from_a_data_folder_that_was_copied_with_its_owner() {
+    let Some(mut harbour) = installed() else { return };
+    chown(harbour.path("auk/identity/frame.key"), Some(0), Some(0)).unwrap();
+    harbour.start("auk");
+}
