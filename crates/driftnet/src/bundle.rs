@@ -125,6 +125,10 @@ impl<R: Read> BundleReader<R> {
         Ok((ledger, published))
     }
 
+    pub fn is_export(&self) -> bool {
+        self.export
+    }
+
     /// The next part to submit, or `None` at the bundle's end.
     pub fn next_part(&mut self) -> Result<Option<BundlePart>> {
         match self.entry.0 {

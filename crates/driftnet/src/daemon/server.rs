@@ -4,6 +4,7 @@
 //! hangs, or have given up on it, a rollback is read at once.
 
 use std::{
+    collections::BTreeSet,
     io,
     os::unix::net::{UnixListener, UnixStream},
     sync::{
@@ -16,6 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
+use driftnet_release::ReleaseId;
 use driftnet_shore::Order;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -142,9 +144,12 @@ impl Server {
     fn submit(&self, stream: &UnixStream, who: &Who) -> Result<Reply> {
         let trust = control::ledger_from(self.ask(stream, VerifiedRequest::Amendments)?)?.trust().clone();
         let mut bundle = BundleReader::new(stream, Some(trust))?;
-        let (mut reply, mut has_begun) = (Reply::Done, false);
+        let (mut reply, mut has_begun, mut releases) = (Reply::Done, false, BTreeSet::new());
         while let Some(part) = bundle.next_part()? {
             let is_records = part.chunks.is_empty();
+            releases.extend(
+                part.records.first().filter(|_| !is_records).and_then(|it| Some(it.content.release()?.id())),
+            );
             match self.ask(stream, VerifiedRequest::Submit(part, who.clone())) {
                 Ok(unsynced @ Reply::Unsynced(_)) => reply = unsynced,
                 Ok(_) => {}
@@ -154,7 +159,19 @@ impl Server {
             }
             has_begun |= is_records;
         }
+        if !bundle.is_export() && !releases.is_empty() {
+            self.ensure_taken(stream, &releases)?;
+        }
         Ok(reply)
+    }
+
+    /// A part that leaves its delta unfinished is confirmed too. So is the last, if another command's failure has had the
+    /// first ones cleared away.
+    fn ensure_taken(&self, stream: &UnixStream, releases: &BTreeSet<ReleaseId>) -> Result<()> {
+        let ledger = control::ledger_from(self.ask(stream, VerifiedRequest::Outline)?)?;
+        let known = ledger.releases().iter().map(|release| release.id()).collect();
+        ensure!(releases.is_subset(&known), "some of its delta has been cleared away meanwhile; try again");
+        Ok(())
     }
 
     fn hold(&self, stream: &UnixStream, length: Duration) -> Result<Reply> {

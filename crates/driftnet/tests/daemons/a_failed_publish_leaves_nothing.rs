@@ -1,8 +1,13 @@
 //! A delta's chunks are saved before its manifest, a few megabytes at a time.
 
-use std::{fs, io::Write, net::Shutdown, os::unix::net::UnixStream};
+use std::{
+    fs,
+    io::{Read, Write},
+    net::Shutdown,
+    os::unix::net::UnixStream,
+};
 
-use driftnet::{Request, Who};
+use driftnet::{Reply, Request, Who};
 use rustix::process::Signal;
 
 use crate::{
@@ -28,13 +33,19 @@ fn chunks(harbour: &Harbour) -> usize {
 
 /// As a command that is interrupted.
 fn hand_in_half(harbour: &Harbour) {
+    begin_to_hand_in(harbour, 2).0.shutdown(Shutdown::Both).unwrap();
+}
+
+/// Also returns the rest of the bundle.
+fn begin_to_hand_in(harbour: &Harbour, quarters: usize) -> (UnixStream, Vec<u8>) {
     let request = postcard::to_stdvec(&Request::Submit(Who::of_this_process())).unwrap();
     let bundle = fs::read(harbour.path("bundle")).unwrap();
+    let (begun, rest) = bundle.split_at(bundle.len() * quarters / 4);
     let mut stream = UnixStream::connect(harbour.path("shore/data/control.sock")).unwrap();
     let len = (request.len() as u32).to_le_bytes();
-    stream.write_all(&[&len[..], &request, &bundle[..bundle.len() / 2]].concat()).unwrap();
+    stream.write_all(&[&len[..], &request, begun].concat()).unwrap();
     harbour.wait_until("shore has saved some", || chunks(harbour) > 0);
-    stream.shutdown(Shutdown::Both).unwrap();
+    (stream, rest.to_vec())
 }
 
 fn assert_cleared_and_taken_again(harbour: &Harbour) {
@@ -70,4 +81,33 @@ fn when_shore_is_killed() {
     harbour.start("shore");
     assert_eq!(chunks(&harbour), 0);
     assert_cleared_and_taken_again(&harbour);
+}
+
+#[test]
+fn and_another_that_has_lost_its_start_to_that_is_not_confirmed() {
+    let disk = FaultyDisk::new();
+    let harbour = with_a_bundle(&disk);
+    let (mut slow, rest) = begin_to_hand_in(&harbour, 3);
+    harbour.wait_until("shore has saved two parts", || {
+        let files = fs::read_dir(harbour.path("shore/data/chunks")).unwrap().flatten();
+        files.filter_map(|file| Some(file.metadata().ok()?.len())).sum::<u64>() >= 4 << 20
+    });
+    // The daemon must not give up on it, however long the others take.
+    let mut rest = &rest[..];
+    let mut trickle = || {
+        slow.write_all(rest.split_off(..1).unwrap()).unwrap();
+    };
+    let full = disk.fault(Calls::WRITE, "shore/data/chunks/", Effect::Fail(libc::ENOSPC));
+    harbour.refused(IMPORT, &["No space"]);
+    drop(full);
+    harbour.wait_until("its chunks are gone", || {
+        trickle();
+        chunks(&harbour) == 0
+    });
+    hand_in_half(&harbour);
+
+    let _ = slow.write_all(rest).and_then(|()| slow.shutdown(Shutdown::Write));
+    let mut reply = Vec::new();
+    let _ = slow.read_to_end(&mut reply);
+    assert!(matches!(postcard::from_bytes(&reply[4..]).unwrap(), Reply::Refused(_)));
 }
