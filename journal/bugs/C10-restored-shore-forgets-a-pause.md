@@ -9,3 +9,5 @@
 **Test.** `a_backup_is_whole::and_its_rollout_goes_on_only_when_it_is_resumed`.
 
 **Cost.** After a restore, a rollout needs `resume`.
+
+**An independent check** linked the old second place in after `restore` had said "paused". Its entries took the same numbers as the new ones, an old `resume` came last, and shore staged the version. Shore now writes `restored` and the pause again when it finds such entries (`and_a_second_place_that_is_linked_in_afterwards_…`, seen to fail). Nobody else has checked that mend. The log then shows both sets of entries, with some numbers twice.

@@ -10,3 +10,5 @@ the hash of each file, and `restore` compares its own copy with that. A backup f
 **Test.** `a_backup_is_whole::or_it_is_neither_made_nor_restored`.
 
 **Cost.** Each command reads its copy twice. A new file in a backup. A shore with a corrupt model is not backed up until it has repaired it, or that version is rolled back.
+
+**An independent check** found that a stopped shore whose logs were both zeros, with no second place, was backed up as "shore at version 1". That is now refused (`and_none_is_made_of_logs_…`, seen to fail). Nobody else has checked that mend. A shore that has lost a release's files altogether is still backed up as it is, since a new shore may lack them too.

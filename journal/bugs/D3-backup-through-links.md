@@ -11,3 +11,5 @@ other file of root's can be carried into the daemon's folder. Set-user bits are 
 **Test.** `a_backup_is_whole::and_no_link_leads_either_command_to_another_file`.
 
 **Cost.** A data folder with links of the operator's own inside it is refused. `data` itself may still be a link.
+
+**An independent check** restored backups with links at `data/chunks`, `data/audit`, `data/charter.a`, a spare link, a draft and `sums.json`. Nothing outside was written or quoted. It also found that a killed `backup`, `restore`, `new-fleet` or `new-shore` left its keys in a hidden folder for good. That folder is now `driftnet-unfinished-…`, locked while its command runs, and removed by the next (`a_backup_is_whole::and_the_keys_in_one_…`, seen to fail). Nobody else has checked that mend.

@@ -1,6 +1,7 @@
 //! Files and folders that the commands make: whole or not at all, synced, and never in place of a key.
 
 use std::{
+    ffi::OsString,
     fs::{self, File, Permissions},
     io::{self, Write},
     os::unix::fs::PermissionsExt,
@@ -14,6 +15,8 @@ pub const SECRET: u32 = 0o600;
 pub const SECRET_FOLDER: u32 = 0o700;
 pub const PUBLIC: u32 = 0o644;
 pub const DRAFT: &str = "draft";
+/// Begins the name of a folder that is being made. It is not hidden, since it may hold keys.
+const UNFINISHED: &str = "driftnet-unfinished-";
 
 pub fn create(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     create_with(path, mode, |mut file| Ok(file.write_all(bytes)?))
@@ -63,13 +66,16 @@ fn draft(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Resu
 pub struct DraftFolder {
     draft: TempDir,
     target: PathBuf,
-    /// The target is not empty, so the draft gives it what it holds, and not its place.
+    /// The draft lies in the target, and gives it what it holds, and not its place.
     joins: bool,
+    /// Shows that its command still runs.
+    _lock: Option<File>,
 }
 
 impl DraftFolder {
     pub fn new(target: &Path) -> Result<Self> {
-        Self::made_by(target, &Builder::new())
+        ensure_free(target)?;
+        Self::unfinished(parent(target), target)
     }
 
     /// One that can be found again, as `TARGET.draft`. It takes the place of any such that was left.
@@ -79,28 +85,37 @@ impl DraftFolder {
         if left.is_dir() {
             fs::remove_dir_all(&left).with_context(|| format!("cannot remove {}", left.display()))?;
         }
-        Self::made_by(target, Builder::new().prefix(name).suffix(&format!(".{DRAFT}")).rand_bytes(0))
+        ensure_free(target)?;
+        Self::made_in(
+            parent(target),
+            target,
+            Builder::new().prefix(name).suffix(&format!(".{DRAFT}")).rand_bytes(0),
+        )
     }
 
-    /// The target may hold one thing already, of this name, which stays.
+    /// The target may hold a thing of this name already, which stays. It may also be the top of a file system.
     pub fn beside(target: &Path, kept: &str) -> Result<Self> {
         let names = fs::read_dir(target).and_then(|names| names.map(|name| Ok(name?.file_name())).collect());
-        if !names.is_ok_and(|names: Vec<_>| names == [kept]) {
+        let may_stay = |name: &OsString| {
+            name == kept || name == "lost+found" || name.to_string_lossy().starts_with(UNFINISHED)
+        };
+        if !names.is_ok_and(|names: Vec<_>| names.iter().all(may_stay)) {
             return Self::new(target);
         }
-        let target = &fs::canonicalize(target)?;
-        Ok(Self { joins: true, ..Self::for_any(target, &Builder::new())? })
+        Ok(Self { joins: true, ..Self::unfinished(target, target)? })
     }
 
-    fn made_by(target: &Path, builder: &Builder) -> Result<Self> {
-        ensure_free(target)?;
-        Self::for_any(target, builder)
+    fn unfinished(folder: &Path, target: &Path) -> Result<Self> {
+        remove_abandoned(folder);
+        let made = Self::made_in(folder, target, Builder::new().prefix(UNFINISHED))?;
+        let lock = File::open(made.path()).ok().filter(|draft| draft.lock().is_ok());
+        Ok(Self { _lock: lock, ..made })
     }
 
-    fn for_any(target: &Path, builder: &Builder) -> Result<Self> {
-        let draft = create_folders(parent(target)).and_then(|()| builder.tempdir_in(parent(target)));
+    fn made_in(folder: &Path, target: &Path, builder: &Builder) -> Result<Self> {
+        let draft = create_folders(folder).and_then(|()| builder.tempdir_in(folder));
         let draft = draft.with_context(|| format!("cannot make {}", target.display()))?;
-        Ok(Self { draft, target: target.to_owned(), joins: false })
+        Ok(Self { draft, target: target.to_owned(), joins: false, _lock: None })
     }
 
     pub fn path(&self) -> &Path {
@@ -124,6 +139,21 @@ impl DraftFolder {
             .iter()
             .try_for_each(|entry| finish_draft(&entry.path(), &self.target.join(entry.file_name())))?;
         Ok(fs::remove_dir(draft)?)
+    }
+}
+
+/// Removes the drafts that killed commands left in `folder`. An empty one may be about to be locked.
+fn remove_abandoned(folder: &Path) {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let draft = entry.path();
+        let is_abandoned = entry.file_name().to_string_lossy().starts_with(UNFINISHED)
+            && entry.file_type().is_ok_and(|kind| kind.is_dir())
+            && fs::read_dir(&draft).is_ok_and(|mut inside| inside.next().is_some())
+            && File::open(&draft).is_ok_and(|draft| draft.try_lock().is_ok());
+        if is_abandoned {
+            // It may be another user's.
+            let _ = fs::remove_dir_all(&draft);
+        }
     }
 }
 

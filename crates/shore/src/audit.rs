@@ -71,7 +71,7 @@ pub enum AuditAction {
         delta_bytes: u64,
         timing: Timing,
     },
-    /// This shore was made from a backup. What came after the entry before this one may be lost.
+    /// This shore was made from a backup, or in another's place. What came after the entry before this one may be lost.
     Restored,
     /// It has since compared records with a boat.
     CaughtUp,

@@ -43,7 +43,7 @@ impl Shore {
             self.recall_if_sick();
             self.refuse_overdue_orders();
         }
-        if is_saving {
+        if is_saving || self.repeat_restore() {
             return;
         }
         if self.orders.front().is_some_and(|order| self.recovered || now >= order.until)

@@ -1,4 +1,4 @@
-//! A shore that is made from a backup. It knows nothing of the orders and records that came after.
+//! A shore that is made from a backup, or in another's place. It knows nothing of the orders and records that came after.
 //!
 //! The audit log says so, and says when it has caught up, so a restart in between changes nothing.
 
@@ -11,10 +11,8 @@ use crate::{AuditAction, Entry, Shore, audit::Audit};
 /// never learn whether that rollout was stopped later.
 pub fn notes_of_restore(notes: &[Bytes], unix_s: u64) -> (Vec<Bytes>, Option<Version>) {
     let audit = Audit::from_notes(notes);
-    let (last, newest) = audit.last().map_or((0, Version::FACTORY), |last| (last.serial, last.version));
+    let (last, actions) = (audit.last().map_or(0, |last| last.serial), audit.actions_of_restore());
     let paused = audit.rollout.map(|rollout| rollout.version);
-    let actions =
-        [(newest, AuditAction::Restored)].into_iter().chain(paused.map(|it| (it, AuditAction::Paused)));
     let note = |(serial, (version, action))| {
         Entry { serial, unix_s, version, action, who: None, scores: Vec::new() }.to_note()
     };
@@ -24,7 +22,19 @@ pub fn notes_of_restore(notes: &[Bytes], unix_s: u64) -> (Vec<Bytes>, Option<Ver
 impl Shore {
     /// Whether it has compared records with no boat since it was restored.
     pub(crate) fn is_behind(&self) -> bool {
-        !self.recovered && self.writer.audit.awaits_catching_up()
+        !self.recovered && (self.writer.audit.awaits_catching_up() || self.writer.audit.is_interleaved())
+    }
+
+    /// Writes what `restore` wrote once more, after the entries of a second place that came later and would undo it. Call
+    /// only while nothing is being saved. Returns whether it did.
+    pub(crate) fn repeat_restore(&mut self) -> bool {
+        let is_due = self.writer.audit.is_interleaved();
+        if is_due {
+            for (version, action) in self.writer.audit.actions_of_restore() {
+                self.audit(version, action, None);
+            }
+        }
+        is_due
     }
 
     /// Call only while nothing is being saved.
@@ -36,6 +46,18 @@ impl Shore {
 }
 
 impl Audit {
+    fn actions_of_restore(&self) -> Vec<(Version, AuditAction)> {
+        let newest = self.last().map_or(Version::FACTORY, |last| last.version);
+        let pause = self.rollout.as_ref().map(|rollout| (rollout.version, AuditAction::Paused));
+        [(newest, AuditAction::Restored)].into_iter().chain(pause).collect()
+    }
+
+    /// Whether the lost shore's entries have come back, under the numbers that those since the restore have too.
+    fn is_interleaved(&self) -> bool {
+        let restored = self.entries().rfind(|entry| entry.action == AuditAction::Restored);
+        restored.is_some_and(|it| self.entries().any(|other| other.serial == it.serial && other != it))
+    }
+
     fn awaits_catching_up(&self) -> bool {
         let mut actions = self.entries().map(|entry| &entry.action);
         actions.rfind(|action| matches!(action, AuditAction::Restored | AuditAction::CaughtUp))

@@ -18,7 +18,7 @@ use driftnet_release::{
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
-use super::{Format, carry, new_model::NewModel, terminal::busy};
+use super::{Format, carry, new_model::NewModel, restored, terminal::busy};
 use crate::{
     BundleWriter, config,
     data::Data,
@@ -32,6 +32,8 @@ const FACTORY: &str = "factory";
 const AMENDMENTS: &str = "amendments";
 /// How many there are. Their file is carried about, and may be moved away or come back older.
 const AMENDED: &str = "amended";
+/// It is there once the fleet has had a shore, whose releases the next one does not know.
+const HAS_SHORE: &str = "has-shore";
 
 #[derive(Args)]
 pub struct NewFleet {
@@ -112,11 +114,25 @@ impl NewShore {
             )?;
             files::replace(&identity::roster_path(folder), &roster)
         })?;
+        let mark = fleet.folder.join(HAS_SHORE);
+        let replaces = fs::exists(&mark).with_context(|| format!("cannot look for {}", mark.display()))?;
+        if replaces {
+            restored::mark(&Data::open(&station.path().join(config::DATA))?)?;
+        }
         station.finish()?;
-        let text = format!(
+        let mut text = format!(
             "Made the shore station for {boats} boats. Set its radio in {}, then run `driftnet shore` there.",
             self.out.join(config::FILE_NAME).display()
         );
+        if replaces {
+            text += &format!(
+                "\nThe fleet has had another, so this one publishes nothing until it has met a boat. If no other ever \
+                 published, you can remove {} and make it again.",
+                mark.display()
+            );
+        } else if let Err(error) = files::replace(&mark, b"") {
+            warn(format_args!("Warning: {error:#}."));
+        }
         format.tell(json!({ "shore": self.out.to_string_lossy(), "boats": boats }), text)
     }
 }

@@ -1,4 +1,4 @@
-//! A shore that was restored may have forgotten releases and rollbacks. What would build on its records, or vouch for
+//! A shore that was restored or replaced may have forgotten releases and rollbacks. What would build on its records, or vouch for
 //! them, waits until it has compared them with a boat's.
 
 use std::{
@@ -7,14 +7,26 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use driftnet_release::Version;
 use driftnet_shore::FleetView;
+use driftnet_store::{Done, Job, Noted};
 
 use super::terminal::warn;
-use crate::{control::Client, status::StationStatus};
+use crate::{control::Client, data::Data, notify, status::StationStatus};
 
 /// As long as an order to stage waits.
 const PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// Tells a new shore that another came before it. Returns the version whose rollout that pauses.
+pub fn mark(data: &Data) -> Result<Option<Version>> {
+    let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s());
+    let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
+    let Done::SaveOrders(saved) = data.store.run(Job::SaveOrders { sure, refusable: Vec::new() }) else {
+        unreachable!("a job is answered in kind")
+    };
+    Ok(saved.map(|_| paused)?)
+}
 
 /// Since when this command has found shore behind.
 #[derive(Default)]
@@ -28,12 +40,12 @@ impl Behind {
             return Ok(false);
         }
         let since = self.0.get_or_insert_with(|| {
-            warn("Shore was restored from a backup. Waiting for it to compare records with a boat...");
+            warn("Shore was restored or replaced. Waiting for it to compare records with a boat...");
             Instant::now()
         });
         ensure!(
             since.elapsed() < PATIENCE,
-            "shore has met no boat since it was restored, so it may lack releases and rollbacks; check its radio, \
+            "shore has met no boat since it was restored or replaced, so it may lack releases and rollbacks; check its radio, \
              and try again"
         );
         Ok(true)

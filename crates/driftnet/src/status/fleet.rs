@@ -34,7 +34,7 @@ impl Display for Summary<'_> {
         fleet.alerts.iter().try_for_each(|alert| writeln!(f, "{}.", words::alert(alert)))?;
         Recall::latest(fleet, releases).iter().try_for_each(|recall| writeln!(f, "{recall}"))?;
         if fleet.restored {
-            writeln!(f, "Shore was restored from a backup, and may lack later releases and rollbacks.")?;
+            writeln!(f, "Shore was restored or replaced, and may lack later releases and rollbacks.")?;
         }
         if !fleet.recovered {
             writeln!(f, "Until it has compared records with a boat, shore signs only rollbacks.")?;

@@ -22,7 +22,7 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Began(plan) => {
             format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
         }
-        AuditAction::Restored => "shore restored from a backup, and later entries may be lost".into(),
+        AuditAction::Restored => "shore restored or replaced, and later entries may be lost".into(),
         AuditAction::CaughtUp => "records compared with a boat, for the first time since the restore".into(),
         AuditAction::CannotSign(why) => format!("the next stage cannot be signed: {why}"),
         AuditAction::WithoutFallback(boats) => format!(

@@ -3,12 +3,16 @@
 use std::{
     fs::{self, Permissions},
     os::unix::fs::{PermissionsExt, symlink},
+    process::Command,
     thread,
 };
 
-use rustix::process::Signal;
+use rustix::process::{Signal, geteuid};
 
-use crate::harbour::Harbour;
+use crate::{
+    faulty_disk::{Calls, Effect, FaultyDisk},
+    harbour::Harbour,
+};
 
 const SHORE: &str = "--config shore/driftnet.toml";
 
@@ -226,4 +230,119 @@ fn and_a_second_place_that_outlived_the_station_adds_to_it() {
     harbour.start("shore");
     assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true);
     assert!(has_entry(&harbour));
+}
+
+#[test]
+fn and_none_is_made_of_logs_that_hold_only_zeros() {
+    let mut harbour = with_a_release();
+    harbour.stop("shore", Signal::TERM);
+    fs::remove_dir_all(harbour.path("shore/second")).unwrap();
+    for copy in ["a", "b"] {
+        fs::write(harbour.path(format!("shore/data/records.{copy}")), vec![0; 1 << 20]).unwrap();
+    }
+    harbour.refused(&format!("backup copy {SHORE}"), &["records are lost"]);
+}
+
+#[test]
+fn and_a_second_place_that_is_linked_in_afterwards_resumes_no_rollout() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour.at_shore("backup copy");
+    ["pause", "resume", "pause", "resume"]
+        .iter()
+        .for_each(|it| _ = harbour.at_shore(&format!("rollout 2 {it}")));
+    harbour.wait_until("the second place has those orders", || {
+        let log = fs::read(harbour.path("shore/second/records")).unwrap();
+        log.windows(6).filter(|it| it == b"tester").count() >= 6
+    });
+    harbour.stop("shore", Signal::KILL);
+    fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
+    assert!(harbour.ok("restore copy --out shore").contains("is paused"));
+    symlink(harbour.path("lost/second"), harbour.path("shore/second")).unwrap();
+
+    harbour.start_all();
+    harbour.wait_until("shore has caught up", || {
+        harbour.at_shore("status --audit").contains("since the restore")
+    });
+    let status = harbour.status("shore");
+    assert!(status["fleet"]["rollout"]["paused"] == true && status["releases"][0]["staged_percent"] == 0.0);
+    harbour.at_shore("rollout 2 resume");
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
+fn and_it_can_be_restored_to_the_top_of_a_file_system() {
+    if !geteuid().is_root() {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs root");
+        return eprintln!("passed over: this test needs root");
+    }
+    let harbour = Harbour::new(&["auk"]);
+    harbour.at_shore("backup copy");
+    fs::create_dir(harbour.path("disk")).unwrap();
+    let script = r#"mount -t tmpfs disk disk && mkdir disk/lost+found && "$0" "$@" && ls -A disk >listed"#;
+    let mut mounted = Command::new("unshare");
+    mounted.args(["--mount", "sh", "-c", script, crate::harbour::DRIFTNET]);
+    let output = harbour.run_with(mounted, "restore copy --out disk");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(harbour.read("listed"), "data\ndriftnet.toml\nidentity\nlost+found\n");
+}
+
+#[test]
+fn and_the_keys_in_one_that_was_cut_short_are_in_sight_until_the_next() {
+    let (harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    let names = || {
+        let names = fs::read_dir(harbour.path("out")).unwrap().flatten();
+        names.map(|name| name.file_name().into_string().unwrap()).collect::<Vec<_>>()
+    };
+    for line in [format!("backup {SHORE}"), "new-fleet --model model1".into()] {
+        let kill = disk.fault_at(3..=3, Calls::SYNC, "/out/", Effect::Kill);
+        assert_eq!(harbour.run_with(disk.driftnet(), &format!("{line} out/first")).status.code(), None);
+        drop(kill);
+        assert!(matches!(&names()[..], [left] if left.contains("unfinished")), "{:?}", names());
+
+        // The draft of a command that still runs must stay.
+        let hang = disk.fault_at(3..=3, Calls::SYNC, "/out/", Effect::Hang);
+        thread::scope(|scope| {
+            let (harbour, driftnet, line) = (&harbour, disk.driftnet(), &line);
+            let slow = scope.spawn(move || harbour.run_with(driftnet, &format!("{line} out/second")));
+            harbour.wait_until("it hangs", || hang.struck() > 0);
+            harbour.ok(&format!("{line} out/third"));
+            drop(hang);
+            assert!(slow.join().unwrap().status.success());
+        });
+        assert_eq!(names().len(), 2, "{:?}", names());
+        fs::remove_dir_all(harbour.path("out")).unwrap();
+    }
+}
+
+/// Only the boat knows of version 2, and it is away. `replace` makes the next shore, while `old` is the first as it once was.
+fn publish_again_at_another_shore(replace: impl FnOnce(&Harbour)) {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.copy("shore", "old");
+    harbour.start_all();
+    harbour.publish(2);
+    harbour.wait_for("auk", "heard_release", 2);
+    ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    replace(&harbour);
+    harbour.configure("shore", "");
+    harbour.start("shore");
+    harbour.write_model(3);
+    let published = harbour.run(&format!("publish model3 --version 2 --key fleet/release.key {SHORE}"));
+    assert!(!published.status.success(), "the number was used twice");
+    assert!(String::from_utf8_lossy(&published.stderr).contains("met no boat"));
+}
+
+#[test]
+fn and_a_shore_that_is_made_without_one_uses_no_number_twice() {
+    publish_again_at_another_shore(|harbour| _ = harbour.ok("new-shore --fleet fleet --out shore"));
+}
+
+/// Nothing on its disks tells this from a restart, after which shore must be able to publish alone.
+#[test]
+#[should_panic(expected = "the number was used twice")]
+fn nor_does_one_whose_folders_were_both_put_back_by_hand() {
+    publish_again_at_another_shore(|harbour| harbour.copy("old", "shore"));
 }

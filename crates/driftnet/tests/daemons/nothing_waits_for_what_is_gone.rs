@@ -67,6 +67,8 @@ fn with_a_lost_release() -> Harbour {
     harbour.at_shore("export records --records-only");
     harbour.stop("shore", Signal::KILL);
     fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
+    // It would otherwise publish nothing until it has met a boat.
+    fs::remove_file(harbour.path("fleet/has-shore")).unwrap();
     harbour.ok("new-shore --fleet fleet --out shore");
     harbour.configure("shore", "");
     harbour.start("shore");

@@ -21,18 +21,18 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Part, role};
-use driftnet_store::{Done, Job, Kept, Noted, RECORDS, Remembered, Scrub};
+use driftnet_store::{Done, Job, Kept, RECORDS, Remembered, Scrub};
 use serde_json::json;
 
 use super::{
-    Format, StationArgs,
+    Format, StationArgs, restored,
     terminal::{busy, warn},
 };
 use crate::{
     config::{self, Config},
     data::{self, Data},
     files::{self, DraftFolder},
-    identity, notify,
+    identity,
 };
 
 /// For a second place that may hang.
@@ -96,9 +96,7 @@ impl Restore {
         };
         let data = check().context("nothing was restored; try another backup")?;
 
-        let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s());
-        let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
-        carry_out(&data, Job::SaveOrders { sure, refusable: Vec::new() })?;
+        let paused = restored::mark(&data)?;
         draft.finish()?;
         let mut text =
             format!("Restored {}. Stop any other shore, then run `driftnet shore` there.", summary(&data));
@@ -140,6 +138,11 @@ fn verify(copy: &Path, remembered: Remembered) -> Result<Data> {
     ensure!(RECORDS.iter().any(has_log), "both copies of its records are lost");
     let data = Data::open_copy(&folder, remembered)?;
     let contents = &data.contents;
+    // A log may have its length, and nothing in it.
+    ensure!(
+        contents.records.iter().any(|it| it.content.release().is_some()) || is_new(&folder),
+        "both copies of its records are lost"
+    );
     identity::check(&copy.join(config::IDENTITY), BoatId::SHORE, &contents.trust)?;
     // Some may have been only in the second place.
     let kept = contents.records.iter().filter(|record| Kept::of(record).is_some());
@@ -162,7 +165,7 @@ fn is_new(data: &Path) -> bool {
 
 fn carry_out(data: &Data, job: Job) -> Result<()> {
     match data.store.run(job) {
-        Done::SaveRecords(_, result) | Done::SaveOrders(result) => Ok(result?),
+        Done::SaveRecords(_, result) => Ok(result?),
         Done::Verify(_, result) | Done::Scrub(_, result) => Ok(result.map(drop)?),
         _ => unreachable!("a job is answered in kind"),
     }
