@@ -8,4 +8,6 @@
 
 **Tests.** In `doctor_finds_what_is_wrong`: `a_disk_must_hold_…`, `a_boat_with_another_boats_key_…` and `a_load_may_not_be_given_longer_…`. And `the_time_to_load_ends_when_the_daemon_would_break_in`.
 
-**Cost.** With a 600 MB model, the doctor wants 2.9 GB free on a new boat, and 5.9 GB at a new shore.
+**Cost.** With a 600 MB model, the doctor wants 2.9 GB free on a new boat, and 8.3 GB at a new shore.
+
+**An independent check** gave a boat another boat's licence, which the doctor found. Another fleet's `frame.key` passes `--no-radio`: nothing on the boat's disk can tell, and it takes the radio's test.

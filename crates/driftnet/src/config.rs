@@ -288,6 +288,8 @@ impl Disk {
         Retention {
             versions: self.versions.unwrap_or(defaults.versions),
             deltas: self.deltas.map_or(defaults.deltas, NonZero::get),
+            // A limit that is set holds for shore too.
+            shelved: self.deltas.map_or(defaults.shelved, |_| 0),
             scrub_bytes_per_second: scrub.unwrap_or(defaults.scrub_bytes_per_second),
             releases: self.releases.unwrap_or(defaults.releases),
             audit_volumes: self.audit_volumes.unwrap_or(defaults.audit_volumes),

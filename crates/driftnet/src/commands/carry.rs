@@ -133,6 +133,9 @@ impl Import {
         }
         let file = File::open(&self.file)?;
         station.submit(bar("Saving", file.metadata()?.len()).wrap_read(file))?;
+        if let Some(release) = published.filter(|release| !live.contains(release)) {
+            warn_of_only_copy(release.version);
+        }
         // It has taken effect, whatever becomes of this.
         if let Some((before, Ok(after))) = staged.map(|before| (before, station.status())) {
             warn_of_voided_stages(&before.status, &after.status);
@@ -162,16 +165,25 @@ impl Import {
 
 /// A station keeps the deltas of the newest releases, and of any that it is to build.
 fn ensure_kept(release: &Release, outline: &Ledger, config: &Config, station: &Client) -> Result<()> {
-    let is_recent = outline.in_demand(config.disk.retention(Retention::BOAT).deltas).contains(&release);
+    let station = station.status()?;
+    let retention =
+        config.disk.retention(if station.fleet.is_some() { Retention::SHORE } else { Retention::BOAT });
+    let is_recent = outline.in_demand(retention.deltas_on_disk()).contains(&release);
     let is_staged = |it: &ReleaseStatus| it.version == release.version && it.staged_percent > 0.0;
     ensure!(
-        is_recent
-            || outline.is_rolled_back(release)
-            || station.status()?.status.releases.iter().any(is_staged),
+        is_recent || outline.is_rolled_back(release) || station.status.releases.iter().any(is_staged),
         "so many releases have followed version {} that the station would clear it away at once; publish its model again",
         release.version
     );
     Ok(())
+}
+
+/// A delta takes minutes to spread, and is too large for the second place.
+pub fn warn_of_only_copy(version: Version) {
+    warn(format_args!(
+        "Version {version} is saved here, and no other station has it until it has spread. Keep your copy until \
+         `driftnet status` shows that boats hold it."
+    ));
 }
 
 fn warn_of_voided_stages(before: &Status, after: &Status) {

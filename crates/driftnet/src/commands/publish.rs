@@ -129,6 +129,9 @@ impl Publish {
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
         self.destination.deliver(&bundle.finish()?, &station)?;
+        if self.destination.is_station() {
+            carry::warn_of_only_copy(version);
+        }
         format.print(&Published(preview))
     }
 

@@ -61,7 +61,8 @@ pub(super) fn room(data: &Path, ledger: &Ledger, retention: Retention) -> Result
 }
 
 /// A station builds the next version before it clears the oldest away, and gives none up for room.
-fn needed(ledger: &Ledger, Retention { versions, deltas, .. }: Retention) -> u64 {
+fn needed(ledger: &Ledger, retention: Retention) -> u64 {
+    let (versions, deltas) = (retention.versions, retention.deltas_on_disk());
     let model = ledger.newest_live().model.len;
     let known: Vec<_> =
         ledger.in_demand(deltas).iter().map(|release| release.layout(Part::Delta).len).collect();

@@ -60,6 +60,32 @@ fn shore_keeps_what_is_staged_however_many_releases_follow() {
     harbour.wait_running("auk", 2);
 }
 
+#[test]
+fn shore_alone_can_serve_any_release_that_boats_would_know() {
+    let mut harbour = Harbour::with_boats_away(&["auk"]);
+    // That is two more than boats know.
+    for version in 2..=67 {
+        harbour.write_model_with_head(version, 1000);
+        harbour.at_shore(&format!("publish model{version} --version {version} {KEY}"));
+    }
+    let files = |harbour: &Harbour, folder: &str| {
+        let names = fs::read_dir(harbour.path("shore/data").join(folder)).unwrap().flatten();
+        names.map(|name| name.file_name().into_string().unwrap()).collect::<Vec<_>>()
+    };
+    harbour.wait_until("shore has cleared the oldest away", || {
+        ![files(&harbour, "chunks"), files(&harbour, "versions")]
+            .concat()
+            .iter()
+            .any(|it| it.starts_with("2-"))
+    });
+    harbour.stop("shore", Signal::KILL);
+    harbour.start_all();
+    for version in [4, 30, 57] {
+        harbour.at_shore(&format!("stage {version} --percent 100"));
+        harbour.wait_running("auk", version);
+    }
+}
+
 /// Shore knows of version 2, and nobody has its bytes.
 fn with_a_lost_release() -> Harbour {
     let mut harbour = keeping_little();
@@ -110,4 +136,15 @@ fn publish_does_not_wait_for_a_base_that_was_cleared_away() {
         !names.flatten().any(|name| name.file_name().to_string_lossy().starts_with("2-"))
     });
     harbour.refused(&format!("publish model2 --version 6 --base 2 {KEY} {SHORE}"), &["--base 5"]);
+}
+
+#[test]
+fn a_command_says_that_only_its_station_has_the_release() {
+    let harbour = keeping_little();
+    [2, 3].into_iter().for_each(|version| harbour.write_model(version));
+    let says_so =
+        |line: &str| harbour.warnings(&format!("{line} {SHORE}")).contains("no other station has it");
+    assert!(says_so(&format!("publish model2 --version 2 {KEY}")));
+    assert!(!says_so(&format!("publish model3 --version 3 {KEY} --out third")));
+    assert!(says_so("import third"));
 }

@@ -298,6 +298,8 @@ impl Boat {
 
     fn settings(&mut self, world: &World) -> Settings {
         let retention = if self.station == SHORE { Retention::SHORE } else { Retention::BOAT };
+        // As in a config, a limit that is set holds for shore too.
+        let shelved = if world.kept_deltas == retention.deltas { retention.shelved } else { 0 };
         Settings {
             id: BoatId(self.station as u16),
             key: key(world.seed, self.station),
@@ -306,7 +308,7 @@ impl Boat {
             radio: world.radio,
             strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
             sample_every: Some(self.role.sample_every),
-            retention: Retention { deltas: world.kept_deltas, ..retention },
+            retention: Retention { deltas: world.kept_deltas, shelved, ..retention },
             seed: self.seeds.random(),
         }
     }

@@ -15,10 +15,10 @@ mod sending;
 mod verifying;
 mod vouching;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use driftnet_base::{BitSet, StreamId};
-use driftnet_release::{Layout, Part, Release};
+use driftnet_release::{Layout, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job};
 use driftnet_transfer as transfer;
 
@@ -59,6 +59,8 @@ pub(crate) struct Want {
 #[derive(Default)]
 pub(crate) struct ChunkTable {
     streams: BTreeMap<StreamId, Stream>,
+    /// Deltas that are on the disk, and of which no neighbour is told.
+    shelf: BTreeMap<ReleaseId, Stream>,
     owners: Owners,
     priority: Priority,
     is_serving: bool,
@@ -74,13 +76,15 @@ impl ChunkTable {
     }
 
     pub fn held(&self, release: &Release, part: Part) -> Option<&BitSet> {
-        let stream = self.streams.get(&stream_id(release.id(), part))?;
+        let shelved = self.shelf.get(&release.id()).filter(|_| part == Part::Delta);
+        let stream = shelved.or_else(|| self.streams.get(&stream_id(release.id(), part)))?;
         (stream.release == *release).then_some(&stream.state.have)
     }
 
     /// The releases whose deltas are kept.
     pub fn deltas(&self) -> impl Iterator<Item = &Release> {
-        self.streams.values().filter(|stream| stream.part == Part::Delta).map(|stream| &stream.release)
+        let streams = self.streams.values().chain(self.shelf.values());
+        streams.filter(|stream| stream.part == Part::Delta).map(|stream| &stream.release)
     }
 
     /// The chunks of the release's delta that are not here.
@@ -117,7 +121,8 @@ impl ChunkTable {
         part: Part,
         chunks: impl IntoIterator<Item = u16>,
     ) {
-        let Some(stream) = self.streams.get_mut(&stream_id(release.id(), part)) else { return };
+        let shelved = self.shelf.get_mut(&release.id()).filter(|_| part == Part::Delta);
+        let Some(stream) = shelved.or(self.streams.get_mut(&stream_id(release.id(), part))) else { return };
         chunks.into_iter().for_each(|number| stream.state.have.remove(number));
         // Damage to a model is reported by `Installed`.
         if part == Part::Delta {
@@ -126,24 +131,17 @@ impl ChunkTable {
     }
 
     /// Sets what to fetch, most urgent first, and what to offer: the deltas among `wants`, even if nothing
-    /// of them is lacking, and these `models`. Any other delta is removed.
+    /// of them is lacking, and these `models`. Any other delta is removed, unless it is `to_shelve`.
     pub fn arrange(
         &mut self,
         link: &mut Link,
         out: &mut Outputs,
         wants: Vec<Want>,
+        to_shelve: &[&Release],
         models: &[&Release],
         is_serving: bool,
     ) {
-        self.streams.retain(|_, stream| {
-            stream.state.want = BitSet::default();
-            let keep = stream.part == Part::Delta
-                && wants.iter().any(|want| want.part == Part::Delta && want.release == stream.release);
-            if !keep && stream.part == Part::Delta {
-                out.job(Job::RemoveDelta(stream.release.clone()));
-            }
-            keep
-        });
+        self.put_away(out, &wants, to_shelve);
         for (release, part) in models.iter().flat_map(|&model| [(model, Part::Index), (model, Part::Model)]) {
             self.offer_whole(release, part);
         }
@@ -174,6 +172,26 @@ impl ChunkTable {
         self.is_serving = is_serving;
     }
 
+    /// Closes every stream but the deltas among `wants`.
+    fn put_away(&mut self, out: &mut Outputs, wants: &[Want], to_shelve: &[&Release]) {
+        let shelved = mem::take(&mut self.shelf).into_values();
+        let shelved = shelved.map(|stream| (false, stream_id(stream.release.id(), Part::Delta), stream));
+        let open = mem::take(&mut self.streams).into_iter().map(|(id, stream)| (true, id, stream));
+        for (is_open, id, mut stream) in open.chain(shelved).filter(|(.., stream)| stream.part == Part::Delta)
+        {
+            stream.state.want = BitSet::default();
+            let is_wanted =
+                wants.iter().any(|want| want.part == Part::Delta && want.release == stream.release);
+            if is_wanted && is_open {
+                self.streams.insert(id, stream);
+            } else if is_wanted || to_shelve.contains(&&stream.release) {
+                self.shelf.insert(stream.release.id(), stream);
+            } else {
+                out.job(Job::RemoveDelta(stream.release));
+            }
+        }
+    }
+
     /// Whether the stream's number still means the release that it did.
     pub fn is_owned(&self, stream: StreamId) -> bool {
         self.owners.has(stream)
@@ -191,7 +209,8 @@ impl ChunkTable {
         if !self.owners.claim(id, release.id()) {
             return None;
         }
-        Some(self.streams.entry(id).or_insert_with(|| Stream::new(release, part)))
+        let shelved = if part == Part::Delta { self.shelf.remove(&release.id()) } else { None };
+        Some(self.streams.entry(id).or_insert_with(|| shelved.unwrap_or_else(|| Stream::new(release, part))))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Which versions a boat should have built, and which of them it should move forward to.
 
-use std::iter::successors;
+use std::{collections::BTreeSet, iter::successors};
 
 use driftnet_release::Release;
 
@@ -22,14 +22,24 @@ pub(crate) struct Goals {
 
 impl Goals {
     /// Shore runs nothing, and builds the newest few to serve and to base releases on. However many have followed, it
-    /// also keeps what boats are to run, since it may have the only copy.
-    pub fn of_shore(ledger: &Ledger, installed: &Installed, table: &ChunkTable, kept: usize) -> Self {
+    /// also keeps what boats are to run, since it may have the only copy, and the anchors that the oldest
+    /// deltas `on_disk` apply to.
+    pub fn of_shore(
+        ledger: &Ledger,
+        installed: &Installed,
+        table: &ChunkTable,
+        kept: usize,
+        on_disk: &[&Release],
+    ) -> Self {
         let mut to_build = installed.damaged(ledger);
         to_build.extend(ledger.live().take(kept).cloned());
         let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
-        for staged in ledger.on_trial().map(|(release, _)| release).into_iter().chain(for_all) {
-            if !to_build.contains(staged) && upgrade::is_at_hand(staged, ledger, installed, table) {
-                to_build.push(staged.clone());
+        let with_deltas: BTreeSet<_> = on_disk.iter().map(|release| release.id()).collect();
+        let bases = on_disk.iter().filter_map(|release| ledger.base_of(release));
+        let anchors = bases.filter(|base| base.delta.is_some() && !with_deltas.contains(&base.id()));
+        for goal in ledger.on_trial().map(|(release, _)| release).into_iter().chain(for_all).chain(anchors) {
+            if !to_build.contains(goal) && upgrade::is_at_hand(goal, ledger, installed, table) {
+                to_build.push(goal.clone());
             }
         }
         Self { to_build, ..Self::default() }

@@ -427,8 +427,9 @@ impl Node {
             in_demand: &ledger.in_demand(retention.deltas),
             model_cost: self.transfer.strategy.model_cost(),
         };
+        let on_disk = ledger.in_demand(retention.deltas_on_disk());
         let goals = if link.id == BoatId::SHORE {
-            Goals::of_shore(ledger, installed, table, retention.versions)
+            Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
         } else {
             if builder.is_starving() {
                 installed.give_up_on_forgotten(ledger);
@@ -452,7 +453,7 @@ impl Node {
             let in_use: Vec<_> = activator.in_use(ledger).collect();
             installed.clear_out(out, ledger, &in_use, &plan.ingredients);
         }
-        table.arrange(link, out, plan.wants, &installed.servable(ledger), gossip.awake());
+        table.arrange(link, out, plan.wants, &on_disk, &installed.servable(ledger), gossip.awake());
         self.transfer.cache.keep_only(|stream| table.is_owned(stream));
         self.transfer.handle(link, out, table, Input::Changed);
         let busy = link.symbols_within(BUSY_FOR);
