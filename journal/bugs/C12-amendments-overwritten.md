@@ -9,3 +9,5 @@ Moving the file to a stick, instead of copying it, did the same.
 catches an older file too, which an empty chain from `new-fleet` would not. A folder from before this change gains the count with its next amendment.
 
 **Test.** `amendments_that_cannot_be_found_are_never_signed_over`. **Cost.** One new file in the fleet's folder.
+
+**An independent check** removed, emptied and replaced the amendments, put a dead link there, emptied the count, and moved the roster. `revoke` and `enrol` refused each. An older chain passes only if the count has gone back or been removed too.

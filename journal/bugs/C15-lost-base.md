@@ -11,3 +11,5 @@ Shore raises `bytes_lost` when the version on trial has for five minutes been ne
 **Tests.** `nothing_is_built_on_a_base_that_is_lost`, and `shore_says_when_bytes_are_lost` in virtual time.
 
 **Cost.** A new shore that is still fetching the base refuses a release on it, where it used to take it on trust. A new kind of alert.
+
+**An independent check** removed the first delta of a chain of two, and both models. `publish` refused with and without `--base-model`, and named a base that worked. A base whose rot shore has not found yet is still taken with `--base-model`. `shore_says_when_bytes_are_lost` fails without the alert.

@@ -7,3 +7,5 @@
 **Fix.** It reads that status at each look (`commands/base.rs`), and fails at once if the base is rolled back or is older than what shore builds.
 
 **Tests.** `publish_stops_waiting_for_a_base_that_is_rolled_back`, `publish_does_not_wait_for_a_base_that_was_cleared_away`. **Cost.** None.
+
+**An independent check** published on a base whose own base was lost. It gave up after 30 s, and named one that worked.

@@ -8,3 +8,5 @@
 whose key is in the fleet, and removes this fleet's others. So the same command again finishes the work, and enrols nobody twice.
 
 **Test.** `an_enrolment_that_is_cut_short_is_finished_by_the_next` fails, and kills, each sync of the fleet's folder and each naming in a boat's. **Cost.** One more sync.
+
+**An independent check** killed `enrol` 17 times, by name and by `--count`, at each naming and at random moments. The same command again gave six folders and six boats each time.

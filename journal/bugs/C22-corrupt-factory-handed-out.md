@@ -7,3 +7,5 @@
 **Fix.** `enrol` and `new-shore` verify that copy once, and repair it from its parity, before they draft any station.
 
 **Test.** `a_rotten_factory_model_is_repaired_or_refused`. **Cost.** One more reading of the model for each command.
+
+**An independent check** removed, cut short and changed the mode of the factory's files, added a stray, and removed the folder. `enrol --link` handed out the exact model, or refused.

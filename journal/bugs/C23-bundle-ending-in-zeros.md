@@ -7,3 +7,5 @@
 **Fix.** A file that goes on after its end is refused. Zeros that hide any entry are longer than the end, so that is enough, and the format stays as it is.
 
 **Test.** `a_bundle_that_ends_in_zeros_is_refused_wherever_they_begin`. **Cost.** None.
+
+**An independent check** zeroed 60 random tails and sectors of an export with deltas. `import` and `publish --records` refused each. The test fails without the fix.

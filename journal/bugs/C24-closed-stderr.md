@@ -7,3 +7,5 @@
 **Fix.** Everything goes through `warn`, which does not. Clippy now refuses the printing macros in the program.
 
 **Test.** `an_exit_code_is_true_though_nobody_reads_stderr`. **Cost.** None.
+
+**An independent check** ran nine commands with stderr closed and full, and with both streams closed. Every exit code was true. With stdout on a full disk, a command that has taken effect exits 1, since its result is lost.

@@ -7,3 +7,5 @@
 **Fix.** The config refuses a value under 1, which would give a relay less of a say than a usual boat.
 
 **Test.** `a_wrong_table_is_refused_with_its_reason`. **Cost.** None.
+
+**An independent check** ran a small fleet in virtual time with each of the 85 tuned numbers at both ends of what is accepted. None aborted or hung. The test fails without the fix.

@@ -13,3 +13,5 @@ A file that its writer has left half done, and does not touch during the whole c
 **Tests.** `only_a_model_that_kept_still_is_signed` changes the file before each of the command's reads in turn.
 
 **Cost.** `publish` reads the model once more and the base twice more.
+
+**An independent check** published 16 times while a link to the model was turned, its folder exchanged, a file overwritten and put back, or one added and removed. Each was refused, or signed one whole model.

@@ -14,3 +14,5 @@ Shore could sign such stages again by itself. It does not, because a rotation ma
 **Test.** `a_rotation_voids_no_stage_of_shores_unnoticed`.
 
 **Cost.** Such a rotation takes one more command. A new kind of alert, in the audit log, the metrics and the notifications.
+
+**An independent check** imported the rotation at a boat while shore was down, restarted shore twice, and added a later amendment. The alert stood throughout, `wait` failed, and a boat that had been away got the version once it was staged again.

@@ -7,3 +7,5 @@
 **Fix.** It gets mode 600, and its folder 700.
 
 **Test.** `a_backup_is_whole::and_no_other_user_can_read_its_config`. **Cost.** None.
+
+**An independent check** looked at the modes of a backup, of the second place's copy, and of a restore under umask 0 into a folder that existed. The config and the keys were 600 in each.
