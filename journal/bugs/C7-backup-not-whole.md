@@ -9,4 +9,4 @@ What only the second place holds goes into the copy's log.
 
 **Test.** `a_backup_is_whole::with_keys_that_are_links_and_models_with_any_names`. **Cost.** See C8.
 
-**An independent check** made and restored backups while twenty releases were published and five rolled back. All were whole. `restore` onto a mount point failed, and left the keys beside it. It now drafts inside a folder that exists, and lets `lost+found` stay (`and_it_can_be_restored_to_the_top_…`, seen to fail). Nobody else has checked that mend.
+**An independent check** made and restored backups while twenty releases were published and five rolled back. All were whole. `restore` onto a mount point failed, and left the keys beside it. It now drafts inside a folder that is its user's own, and lets `lost+found` stay (`and_it_can_be_restored_to_the_top_…`, seen to fail). Nobody else has checked that mend.

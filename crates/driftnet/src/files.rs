@@ -4,11 +4,12 @@ use std::{
     ffi::OsString,
     fs::{self, File, Permissions},
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::geteuid;
 use tempfile::{Builder, NamedTempFile, TempDir};
 
 pub const SECRET: u32 = 0o600;
@@ -66,7 +67,7 @@ fn draft(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Resu
 pub struct DraftFolder {
     draft: TempDir,
     target: PathBuf,
-    /// The draft lies in the target, and gives it what it holds, and not its place.
+    /// The target is there already, so the draft gives it what it holds, and not its place.
     joins: bool,
     /// Shows that its command still runs.
     _lock: Option<File>,
@@ -93,7 +94,7 @@ impl DraftFolder {
         )
     }
 
-    /// The target may hold a thing of this name already, which stays. It may also be the top of a file system.
+    /// The target may hold a thing of this name already, which stays. One of this user's may be the top of a file system.
     pub fn beside(target: &Path, kept: &str) -> Result<Self> {
         let names = fs::read_dir(target).and_then(|names| names.map(|name| Ok(name?.file_name())).collect());
         let may_stay = |name: &OsString| {
@@ -102,7 +103,10 @@ impl DraftFolder {
         if !names.is_ok_and(|names: Vec<_>| names.iter().all(may_stay)) {
             return Self::new(target);
         }
-        Ok(Self { joins: true, ..Self::unfinished(target, target)? })
+        let target = &fs::canonicalize(target)?;
+        // In another's folder, that user could exchange the draft for a link.
+        let is_own = fs::metadata(target)?.uid() == geteuid().as_raw();
+        Ok(Self { joins: true, ..Self::unfinished(if is_own { target } else { parent(target) }, target)? })
     }
 
     fn unfinished(folder: &Path, target: &Path) -> Result<Self> {
