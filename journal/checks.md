@@ -12,3 +12,53 @@ bugs. The machine was busy: a load of 40 or more on 32 cores.
 | e21df73 | recorder, as first written | 4102 | channel | no faults, 90 s | Broken: C14. A rollback was confirmed 40 ms before its audit entry was saved |
 | e21df73 | outside, with its old excuses | 4104 | channel | `rollouts` | All kept |
 | e21df73 | recorder | 4105 | links | no faults, 20 s | All kept. `--doctor`: 39 of 39. This is the tests' sample |
+| e21df73 | recorder | 4106 | channel | without empty disks | Broken: A1, C14 |
+| e21df73 | outside | 4107 | links | `keys` | Broken: A1, A14. With its old excuses it saw neither |
+
+## While the fixes landed
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| 4fa058f | outside | 4108 | channel | `captured` | Broken: A1, A14 |
+| 4fa058f | recorder | 4109 | links | without empty disks | Broken: A1, C9, C10, C11, C14, C15 |
+| 4fa058f | trials | 4201 | links | all 17 | 15 kept. Broken: C11. And with two of three canaries unheard, shore added no boat, against a sentence of the documents. The sentence was corrected, and that trial became two: [see below](#what-changed-in-the-checkers) |
+| 804b0a0 | outside | 4111 | links | `keys` | Broken: A1, on boats that had lost both places, with a neighbour in range |
+| 804b0a0 | recorder | 4110 | channel | without empty disks | Broken: A1, C1. False alarm: a boat with a corrupt factory model on a read-only disk had no sound model left |
+| 804b0a0 | trials | 4202 | channel | the two of doubt, and mixed versions | All kept |
+| 804b0a0 | outside | 4113 | links | `captured-rollouts` | All kept |
+| 98d47e8 | recorder | 4115 | links | without empty disks | Broken: C1 |
+| 98d47e8 | outside | 4116 | channel | `keys` | Broken: A1, as in 4111 |
+| 4b74d21 | recorder | 4117 | links | | Broken: C1. False alarms: `stop` on an empty disk, and a number used twice by a shore that had lost both places and met only a boat with an old disk |
+| 4b74d21 | recorder | 4118 | channel | | Broken: C1, C14 |
+| 4b74d21 | outside | 4119 | links | `forgetting` | All kept |
+| 9680495 | outside | 4120 | channel | `captured` | All kept |
+| 9680495 | recorder | 4121 | links | | False alarm: a shore that could write to neither place said, truly, that it could not name the signer of its own rollback |
+| 9680495 | recorder | 4122 | channel | | Broken: **N1**, new |
+| 0a0509b | recorder | 4123 | links | `--deltas 2` | False alarms: that of 4121, and `restore` refused a backup from before the last rollout key, which the runbook forbids |
+| 0a0509b | outside | 4124 | channel | `rollouts` | All kept |
+| 0a0509b | trials | 4203 | channel | all 18 | All kept |
+| 1730b3f | outside | 4125 | links | `capped-light` | All kept |
+| 1730b3f | recorder | 4126 | channel | | Broken: **N3**, new. False alarm: a restored shore said, truly, that a delta's bytes had not come back yet |
+| bcf49c3 | recorder | 4127 | links | | False alarm: both places were taken while `rollback` waited for a neighbour. It had warned |
+| bcf49c3 | outside | 4128 | channel | `keys` | All kept |
+| 8217a4f | outside | 4129 | links | `captured` | All kept |
+MORE
+
+A run with a false alarm was not played again. The check was corrected, and the same record was judged again.
+
+## The new bugs
+
+- **N1.** A boat that had lost both places, or could write to neither, loaded a rolled-back version with shore in range. A revert did not wait for
+  its records to agree, and chose a fallback whose rollback came a tenth of a second later. [Fixed](bugs/N1-revert-at-a-start.md).
+- **N2.** `publish` confirmed a release that no boat had heard, and did not say so. Its bytes were lost with shore's `data/` alone. This was found by holding the
+  recorder's excuses against what cannot be fixed, and then staged.
+- **N3.** After a restart of shore no report is dated, so a late one from a boat's earlier start replaced its newer one. It is the rest of B7.
+
+## What changed in the checkers
+
+- **Two places.** Each fault of a disk strikes `data/`, `second/` or both. One that strikes only the second place excuses nothing.
+- **Fewer excuses.** The outside check's 30 s no longer begin again at a start. Corruption excuses a step back only until the repair. An island's revert is timed under thieves
+  and changes of keys too. A sound command that is refused or hangs is a breach. A boat that has lost both places is excused only if it is alone.
+- **What the fixes overturned.** A corrupt model may be stopped. SIGTERM may take 35 s in a revert, and still 15 s otherwise. A new root key takes two amendments.
+  Exit code 6 is right only while the disks fail, and the order must then be in force.
+- **Doubt.** Shore adds boats only if half the stage has answered. So two of five unheard must bring more boats in 330 s, and two of three an alert in 15 minutes.
