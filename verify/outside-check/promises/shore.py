@@ -14,6 +14,7 @@ REASONS = {
     "compared": ("stage",),
     "no rollout": ("pause", "resume"),
     "no version": ("rollback",),
+    "is being activated": ("hold",),
 }
 
 
