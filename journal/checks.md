@@ -42,17 +42,23 @@ bugs. The machine was busy: a load of 40 or more on 32 cores.
 | bcf49c3 | recorder | 4127 | links | | False alarm: both places were taken while `rollback` waited for a neighbour. It had warned |
 | bcf49c3 | outside | 4128 | channel | `keys` | All kept |
 | 8217a4f | outside | 4129 | links | `captured` | All kept |
-MORE
+| 8217a4f | recorder | 4130 | channel | `--deltas 2` | Broken: N3 |
+| 12b895c | recorder | 4131 | links | | All kept |
+| 12b895c | outside | 4132 | channel | `captured-rollouts` | False alarm: a `hold` was refused during an activation, as the documents say |
+| 4e8f140 | outside | 4133 | links | `keys` | Broken: **N4**, new. False alarm: a step back began while a model and its base's delta were both corrupt, and ended just after the repair |
+| 4e8f140 | recorder | 4134 | channel | | All kept |
 
-A run with a false alarm was not played again. The check was corrected, and the same record was judged again.
+"All kept" leaves out what no design can avoid, which the recorder counts and shows. A run with a false alarm was not played again. The check was corrected, and the same record was judged again.
 
 ## The new bugs
 
 - **N1.** A boat that had lost both places, or could write to neither, loaded a rolled-back version with shore in range. A revert did not wait for
   its records to agree, and chose a fallback whose rollback came a tenth of a second later. [Fixed](bugs/N1-revert-at-a-start.md).
 - **N2.** `publish` confirmed a release that no boat had heard, and did not say so. Its bytes were lost with shore's `data/` alone. This was found by holding the
-  recorder's excuses against what cannot be fixed, and then staged.
-- **N3.** After a restart of shore no report is dated, so a late one from a boat's earlier start replaced its newer one. It is the rest of B7.
+  recorder's excuses against what cannot be fixed, and then staged. `publish` now says so. The bytes can still be lost, so keep the model.
+- **N3.** After a restart of shore no report is dated, so a late one from a boat's earlier start replaced its newer one. It is the rest of B7, and [is fixed](bugs/B7-late-report.md).
+- **N4.** The fix of N1 brought it. At a start the detector may have any version that ever loaded. If an old one proves corrupt or rolled back, and the records take over 3 s to
+  agree, a detector that runs a sound, live version is stopped for about 5 s.
 
 ## What changed in the checkers
 

@@ -232,16 +232,20 @@ def unlogged_rollbacks(story, lines, at):
 @promise
 def a_boat_never_goes_below_its_last_known_good(story, lines):
     """Whether it restarts, reverts, recovers or moves on. Only a rollback excuses it, or a model that is corrupt and
-    not yet repaired."""
-    good, banned = [], set()
+    not yet repaired. If a chunk was corrupted too, the repair may come by air, and after the step back has begun."""
+    good, banned, lacks_a_chunk, awaited = [], set(), False, set()
     for at, (line, corrupt) in enumerate(zip(lines, corruptions(lines))):
+        awaited |= corrupt.keys() if lacks_a_chunk else set()
         if sees_rollback(line):
             banned.add(line["version"])
+        elif line["what"] == "rot":
+            lacks_a_chunk |= ".delta." in line["file"]
         elif line["what"] == "activated":
+            awaited = set()
             good = sorted({*good, line["version"]} - banned)[-KEPT:]
         elif is_hook(line, "called", "activate") or line["what"] == "recovered":
             unlogged = unlogged_rollbacks(story, lines, at) if line["what"] == "recovered" else set()
-            floor = max(set(good) - banned - unlogged - corrupt.keys(), default=1)
+            floor = max(set(good) - banned - unlogged - corrupt.keys() - awaited, default=1)
             if story.versions.get(line["model"], floor) < floor:
                 yield line, f"version {floor} loaded here and is not rolled back"
 
