@@ -32,3 +32,10 @@ For the same reason a boat whose data folder is older than its model steps back 
 until it has fetched them.
 
 `both_places_lost_on_a_boat_that_is_alone` and `both_places_read_only_on_a_boat_that_is_alone` show it, and are expected to fail.
+
+**An independent check** brought an old data folder back beside a neighbour that knew no better, after a rotation of all three keys, and on a read-only and a full disk. Those held.
+A second place that took 0.7 s to read did not: its answer was thrown away, and the next came only after a write. The rolled-back version ran for 6 s, or for good if writes hung.
+The daemon now takes that answer when it comes (`even_if_it_can_never_be_written`). That mend has not been checked by anyone else.
+
+A place that does not answer must delay no start, so until it does it is as good as lost: `guard` and `recover` go on after two seconds, and the daemon once a neighbour agrees.
+`one_that_does_not_answer_is_as_good_as_lost` is expected to fail. See also [R1](R1-a-version-that-the-disk-never-knew.md).

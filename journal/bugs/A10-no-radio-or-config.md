@@ -13,3 +13,7 @@ since someone is there to read why.
 
 **Cost.** A wrong `interface` or a typo no longer ends a boat's start, so read the log or run `doctor` after an edit. A radio that appears is opened
 within 5 s. A boat that has never started on a sound config has no copy.
+
+**An independent check** emptied the config, deleted it, and misspelt each path in it. Two of those left the boat with no daemon: a slip in `identity`, and a lost config that had named its own second place.
+The first now counts as a config that cannot be used, and for the second `second/` gets a copy too. The last two tests of `a_boat_needs_little_to_start` show them. Those mends have not been checked by anyone else.
+A slip in `data` still ends the start, and runs `stop`: it looks the same as a disk that is not yet mounted, and the old folder may be one that the detector no longer reads.

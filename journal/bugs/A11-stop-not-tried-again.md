@@ -9,3 +9,5 @@
 **Tests.** `a_stop_that_hangs_is_broken_off` and `a_check_does_not_keep_stop_from_being_tried_again`, in `a_forbidden_model_is_replaced_or_stopped`.
 
 **Cost.** While both `stop` and the fallback keep failing, a `check` that outlasts the pauses between them never ends.
+
+**An independent check** sent a rollback during a long `check`, with an `activate` and a first `stop` that both hung and ignored SIGTERM. The model was off after 26 s.

@@ -18,3 +18,5 @@ an older rollback than those four. It has then not seen the rollback, and revert
 
 **Later.** That doubled what two boats that agree spend, and `comparing_costs_what_is_lacking_of_the_window` failed: 75,709 bytes against 40,000. A station with one to four neighbours, all
 heard to agree, now sends only the newest rollback, in every third hello. A boat that it cannot hear then has one or two chances in its 20 s, and none at an older rollback.
+
+**An independent check** confirmed what is left: with four newer rollbacks, the boat goes ahead. `or_one_that_is_older_than_the_newest_four` shows that, and is expected to fail.

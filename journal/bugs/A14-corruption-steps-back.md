@@ -9,3 +9,6 @@
 **Tests.** `one_that_the_disk_can_repair_is_never_left_for_an_older`, in `a_forbidden_model_is_replaced_or_stopped`.
 
 **Cost.** A repair reads the model once before it is verified. If the two take over 20 s, or another build is ahead, the detector is stopped meanwhile.
+
+**An independent check** corrupted the running model and both before it. The daemon repaired them and loaded only the newest. `recover` went back to the factory version, since it did not repair the base that a repair needed.
+It now does (`recover_repairs_the_base_that_a_repair_needs`). That mend has not been checked by anyone else.

@@ -10,3 +10,5 @@ ever more seldom. Sooner could hide from shore a model that silences its detecto
 **Tests.** `another_user_who_starts_a_daemon_stops_nothing`, `stop_is_refused_without_activate` and `a_detector_that_gives_no_score_is_loaded_again_ever_more_seldom`.
 
 **Cost.** A detector whose `health` never works is restarted about once an hour.
+
+**An independent check** rolled out a model that silences its detector 25 s after each load. Shore recalled it before any reload. The other two parts were not tried.

@@ -10,3 +10,5 @@ reads it in `/proc`.
 **Tests.** `the_next_daemon_ends_even_what_has_no_environment_and_no_parent`.
 
 **Cost.** `ulimit -x` shows an odd number in the detector's commands.
+
+**An independent check** killed the daemon and its supervisors while an orphan with no environment, in a session of its own, waited to load a version that was then rolled back. It never did.

@@ -9,3 +9,5 @@
 **Tests.** `a_supervisor_that_is_paused_spoils_no_later_command` and `a_daemon_whose_parent_ignores_its_children_still_sees_its_own_end`.
 
 **Cost.** None.
+
+**An independent check** had `activate` pause its own supervisor, and rolled that version back. The revert took 0.2 s.

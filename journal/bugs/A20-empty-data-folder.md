@@ -10,3 +10,5 @@ corrupt, and is fetched from neighbours. A data folder that is missing altogethe
 **Tests.** `with_an_empty_data_folder_it_catches_up`, `but_not_with_another_fleets_charter`.
 
 **Cost.** None. Until a model has come by air, the boat has none to run.
+
+**An independent check** emptied the data folder after a rotation of all three keys: the boat caught up. Emptied in the middle of a revert, with the boat alone, the rolled-back model was stopped 21 s after the start.

@@ -9,3 +9,5 @@
 **Tests.** `the_rollback_of_an_older_version_lets_a_newer_one_finish_loading` and the test after it, in `a_boat_steps_only_where_it_may`.
 
 **Cost.** If the newer version's `activate` hangs, the revert begins up to 12 s later.
+
+**An independent check** rolled 2 back while the detector took 13 s to confirm 3. The boat stayed on 3.

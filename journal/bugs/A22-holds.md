@@ -9,3 +9,5 @@
 **Tests.** The three tests of holds in `a_boat_steps_only_where_it_may`.
 
 **Cost.** The return to a repaired version runs `check`.
+
+**An independent check** restarted a boat that had fallen past a version under a hold. It returned within a second of the hold's end, and not before: the try after a start, unlike the one that ends a revert, waits for a hold.

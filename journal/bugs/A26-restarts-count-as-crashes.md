@@ -9,3 +9,5 @@
 **Tests.** The last three in `a_version_is_blamed_only_for_its_own_faults`.
 
 **Cost.** One more mark for each try that does not succeed.
+
+**An independent check** ended the daemon five times during `activate`, by SIGTERM and SIGINT. The version loaded 3 s after the next start, and was never blamed.

@@ -10,3 +10,5 @@ after the link has moved. The boat tries to remove the link meanwhile. Status na
 **Tests.** `however_often_the_detector_restarts_on_a_current_that_cannot_move`, in `a_forbidden_model_is_replaced_or_stopped`.
 
 **Cost.** On such a disk the model is read and reloaded every 15 s, and the boat gives no health score, until the disk is mended. `stop` in a boat's status can be `repeated`.
+
+**An independent check** ran 2,300 random stories on the bench, which mix rollbacks, hung writes, a stuck `current`, holds, kills, orderly ends and a detector that restarts, fails or hangs. No rolled-back model ran for 30 s, and status never named another while it did. `guard` refused a rolled-back `current` with the daemon running, paused and dead.

@@ -10,3 +10,6 @@ With nothing sound to point at, `recover` and the daemon remove `current`. Where
 **Tests.** Four in `a_forbidden_model_is_replaced_or_stopped`, from `a_corrupt_one_is_stopped_if_current_cannot_move` on. On real daemons, `the_guard_passes_only_a_sound_current_that_is_not_rolled_back`.
 
 **Cost.** At boot the guard reads the model once more. A detector whose copy in memory is sound is stopped too, if nothing sound can be loaded in 20 s. The boat cannot tell the two apart.
+
+**An independent check** ran `recover` and `guard` on read-only, full and hung disks, and with corrupt models. Neither passed a forbidden one. With no daemon to ask, `guard` errs the safe way: it refuses a model that has a stray file, and waits for a disk that hangs.
+Random stories with corruption found [R2](R2-a-hung-swap.md).

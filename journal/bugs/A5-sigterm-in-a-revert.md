@@ -9,3 +9,5 @@
 **Tests.** `before_the_daemon_ends` in `a_forbidden_model_is_replaced_or_stopped`, and `a_daemon_that_is_told_to_end_finishes_its_revert_first` on a real daemon.
 
 **Cost.** A shutdown in a revert takes as long as the revert, and 35 s if `stop` never works. Any other waits up to 2 s for the disk.
+
+**An independent check** sent SIGTERM twice in a revert while the reading was slow, reads hung, writes hung, `activate` hung, and `activate` failed as the first `stop` hung. Each time the model was replaced or stopped before the daemon ended, as it was in 2,300 random stories on the bench.

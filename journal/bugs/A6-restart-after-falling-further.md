@@ -10,3 +10,5 @@ fails, the version stays a fallback: it used to be given up, which the swarm had
 **Tests.** `a_restart_begins_with_the_version_that_it_had_fallen_to`, in `a_boat_steps_only_where_it_may`.
 
 **Cost.** A new kind of mark, which an older program ignores. Such a version gets one more try after each start.
+
+**An independent check** had a boat fall past two versions under a hold, and killed it three times, alone, with `recover` between. Each start loaded the factory version, and it went back up once the detector would load and the hold had ended.

@@ -10,3 +10,5 @@ fails too, the detector was down, and the blame waits until the three further tr
 **Tests.** `a_version_is_blamed_only_for_its_own_faults`, and `a_command_that_cannot_be_run_neither_passes_a_version_nor_blames_it` on a real daemon.
 
 **Cost.** Shore hears of a model that does not load one verification and one load later; of one that knocks the detector over, some 70 s later.
+
+**An independent check** had commands crash, be killed, exit 127 and kill their supervisor: each counted as a failure, so none of those hides a bad model. In 2,300 random stories on the bench, with commands that did not run and daemons told to end, a version whose commands never failed was blamed once, by a boat that had been killed four times while it tried that version.

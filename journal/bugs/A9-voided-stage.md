@@ -9,3 +9,5 @@
 **Tests.** `not_to_a_version_whose_stage_a_rotation_has_voided_meanwhile`, in `a_boat_steps_only_where_it_may`.
 
 **Cost.** None.
+
+**An independent check** voided the stage during `activate`, and killed the daemon a second later. The boat never loaded the version, and `current` went back.

@@ -12,3 +12,5 @@ would miss the 30 s.
 **Tests.** The last two in `a_boat_that_has_just_started_asks_first`.
 
 **Cost.** Nothing, if verifying outlasts the agreement, as it usually does at 600 MB. Otherwise 2 or 3 s, and against a liar up to 9 s and one more verification.
+
+**An independent check** brought both places back 28 times with six rollbacks to hear, at 20% and 50% loss. The boat loaded only the factory version. The lab's checker still let any such load pass; it now does so only once the revert is 8 s old.

@@ -1,6 +1,11 @@
 //! Opening a data folder. One process at a time, because opening clears away unfinished work.
 
-use std::{fs::File, path::Path, sync::Arc, time::Duration};
+use std::{
+    fs::File,
+    path::Path,
+    sync::{Arc, Mutex, mpsc::Receiver},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use driftnet_release::{BoatId, Direct, Licence, Trust};
@@ -17,6 +22,8 @@ pub struct Data {
     pub lock: Lock,
     pub store: Store,
     pub contents: Contents,
+    /// Brings what the second place holds, if that was too slow to be in `contents`.
+    pub late: Option<Mutex<Receiver<Remembered>>>,
 }
 
 impl Data {
@@ -26,13 +33,18 @@ impl Data {
 
     /// A station's data folder, with what its second place can add within `patience`.
     pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
-        let remembered = read_second(&config.second, patience).unwrap_or_default();
+        let second = RealDisk::new(&config.second);
+        let reading = timed::begin(move || Remembered::read(&second).unwrap_or_default()).ok();
+        let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(patience).ok());
+        let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
+        let remembered = in_time.unwrap_or_default();
         if let Some(trust) = lost_charter(config, &remembered) {
             let _lock = Lock::take(&config.data)?;
             Store::found_again(&RealDisk::new(&config.data), trust)
                 .context("cannot write in the data folder")?;
         }
-        Self::open_with(&config.data, Some(Arc::new(RealDisk::new(&config.second))), remembered)
+        let data = Self::open_with(&config.data, Some(Arc::new(RealDisk::new(&config.second))), remembered)?;
+        Ok(Self { late, ..data })
     }
 
     /// A copy of a data folder, with what a second place has `remembered`. That place is not touched.
@@ -47,7 +59,7 @@ impl Data {
         let (store, contents) =
             Store::open_with(Arc::new(RealDisk::new(folder)), Arc::new(Direct), second, remembered)
                 .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
-        Ok(Self { lock, store, contents })
+        Ok(Self { lock, store, contents, late: None })
     }
 
     /// Gives each place what only the other held. A daemon's node does this by itself.

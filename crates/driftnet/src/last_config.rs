@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use driftnet_store::{RealDisk, SECOND_CHARTER, Store};
 
 use crate::{
@@ -22,14 +22,18 @@ const LOOK_AGAIN: Duration = Duration::from_secs(60);
 
 /// The config in `file`. If that cannot be used: the last that worked, and why.
 pub fn load(file: &Path) -> Result<(Config, Option<anyhow::Error>)> {
-    let error = match Config::load(file) {
+    let (written, error) = match Config::load(file) {
+        Ok(config) if config.identity.try_exists().is_ok_and(|exists| !exists) => {
+            let error = anyhow!("`identity` names {}, which does not exist", config.identity.display());
+            (Some(config), error)
+        }
         Ok(config) => return Ok((config, None)),
-        Err(error) => error,
+        Err(error) => (None, error),
     };
     let file = file.to_owned();
     match timed::briefly(move || read_copy(&file)) {
-        Ok(config) => Ok((config, Some(error))),
-        Err(_) => Err(error),
+        Ok(copy) if written.as_ref().is_none_or(|it| it.identity != copy.identity) => Ok((copy, Some(error))),
+        _ => written.map(|config| (config, None)).ok_or(error),
     }
 }
 
@@ -53,14 +57,32 @@ fn copy_in(second: &Path, file: &Path) -> PathBuf {
     second.join(file.file_name().unwrap_or_default()).with_extension("toml")
 }
 
-/// Call once the station has started. The place may hang, so this has a thread of its own.
+/// Call once the station has started.
 pub fn keep(config: &Config, charter: Vec<u8>) -> io::Result<()> {
-    let (text, copy) = (config.text.clone(), copy_in(&config.second, &config.file));
-    let holds = |path: &Path, bytes: &[u8]| fs::read(path).is_ok_and(|found| found == bytes);
+    let usual = config.folder.join(config::SECOND);
+    if config.second != usual {
+        // Only the config names that place, so one that is lost can be looked for only here.
+        let (folder, charter) = (usual.clone(), charter.clone());
+        keep_in(config, &usual, move || {
+            fs::create_dir_all(&folder).is_ok()
+                && fs::read(folder.join(SECOND_CHARTER)).ok().is_none_or(|theirs| theirs == charter)
+        })?;
+    }
+    // The store makes the place, and tells of its troubles.
+    let theirs = config.second.join(SECOND_CHARTER);
+    keep_in(config, &config.second, move || holds(&theirs, &charter))
+}
+
+fn holds(path: &Path, bytes: &[u8]) -> bool {
+    fs::read(path).is_ok_and(|found| found == bytes)
+}
+
+/// The place may hang, so this has a thread of its own.
+fn keep_in(config: &Config, place: &Path, is_ours: impl Fn() -> bool + Send + 'static) -> io::Result<()> {
+    let (text, copy) = (config.text.clone(), copy_in(place, &config.file));
     let keep = move || {
         loop {
-            // The store makes the place, and tells of its troubles.
-            let is_kept = holds(&copy.with_file_name(SECOND_CHARTER), &charter)
+            let is_kept = is_ours()
                 && (holds(&copy, text.as_bytes()) || files::replace_secret(&copy, text.as_bytes()).is_ok());
             thread::sleep(if is_kept { LOOK_AGAIN } else { TRY_AGAIN });
         }

@@ -1,6 +1,6 @@
 //! Work on a disk that may hang, for a caller that must go on without it.
 
-use std::{sync::mpsc, thread, time::Duration};
+use std::{io, sync::mpsc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 
@@ -16,7 +16,12 @@ pub fn within<T: Send + 'static>(
     patience: Duration,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
+    begin(work)?.recv_timeout(patience).ok().context("the disk does not answer")?
+}
+
+/// For a caller that can still use an answer that is late.
+pub fn begin<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> io::Result<mpsc::Receiver<T>> {
     let (done, result) = mpsc::channel();
     thread::Builder::new().spawn(move || _ = done.send(work()))?;
-    result.recv_timeout(patience).ok().context("the disk does not answer")?
+    Ok(result)
 }

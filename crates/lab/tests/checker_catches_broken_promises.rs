@@ -110,6 +110,8 @@ fn only_the_loss_of_both_places_lets_a_boat_forget_and_only_if_it_is_alone() {
         ("20 a wipe", &NONE),
         ("30 a restore", &[2]),
         ("30 a restore; 31 shore kill", &NONE),
+        ("30 a restore; 44 a heard_rollback 3", &[2]),
+        ("30 a restore; 31 a heard_rollback 3", &NONE),
         ("30 a restore; 31 b start", &NONE),
         ("15 a snapshot; 20 a restore", &[2]),
         ("20 a restore data", &[2]),

@@ -81,3 +81,19 @@ fn a_rollback_that_comes_meanwhile_ends_the_move() {
     boat.pass(60);
     assert!(boat.runs(&FLEET.factory));
 }
+
+#[test]
+#[should_panic(expected = "it went ahead")]
+fn or_one_that_is_older_than_the_newest_four() {
+    let ((mut boat, second), mut station) = (ready(), Bench::new());
+    station.hear(&FLEET.rollback(&second.release));
+    for version in 3..=6 {
+        station.hear(&FLEET.rollback(&publish(version, &second).release));
+    }
+    station.pass(600);
+    station.take_said();
+    boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(station.node.ledger().digest())]));
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    listen(&mut boat, &mut station, 30);
+    assert!(!boat.runs(&second), "it went ahead");
+}

@@ -179,3 +179,48 @@ fn by_its_fallback_as_soon_as_a_slow_swap_ends() {
     boat.pass(1, loads_only_current);
     assert!(boat.says() == Some(2) && boat.calls.iter().all(|(hook, _)| *hook != Hook::Stop));
 }
+
+/// The boat has just verified version 2, and the swap to it hangs. The model rots meanwhile.
+fn rot_behind_a_hung_swap(mut boat: Aboard) -> Aboard {
+    boat.writes_hang = true;
+    boat.pass(60, obeys);
+    boat.corrupt(2);
+    boat.calls.clear();
+    boat
+}
+
+#[test]
+fn one_that_rots_while_its_swap_hangs_is_never_loaded() {
+    let mut checked = Aboard::on(1);
+    checked.deliver(2);
+    checked.pass_until(|_, _| None, |boat| boat.is_calling(Hook::Check, 2));
+    for boat in [checked, Aboard::on(2).restart()] {
+        let mut boat = rot_behind_a_hung_swap(boat);
+        boat.writes_hang = false;
+        boat.pass(60, obeys);
+        assert_eq!((boat.has, boat.says()), (Some(2), Some(2)));
+    }
+}
+
+#[test]
+fn nor_by_a_revert_that_leaves_that_swap_behind() {
+    let mut boat = Aboard::on(2);
+    boat.deliver(3);
+    boat.pass_until(
+        |hook, _| (hook == Hook::Check).then_some(Answer::Passed),
+        |it| it.is_calling(Hook::Activate, 3),
+    );
+    let mut boat = rot_behind_a_hung_swap(boat.restart());
+    boat.roll_back(3);
+    boat.pass(30, obeys);
+    assert_eq!(boat.has, Some(1));
+}
+
+#[test]
+#[should_panic(expected = "it is left running")]
+fn even_one_that_an_old_data_folder_never_knew() {
+    let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+    boat.roll_back(2);
+    boat.pass(60, |hook, _| Some(Answer::of(hook == Hook::Stop)));
+    assert!(boat.has != Some(2), "it is left running");
+}

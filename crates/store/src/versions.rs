@@ -30,16 +30,7 @@ impl Store {
         contents: &Contents,
         mut try_again: impl FnMut() -> bool,
     ) -> Result<Release, JobError> {
-        let mut make_sound = |release: &Release| loop {
-            match self.run(Job::Verify(release.clone())) {
-                Done::Verify(_, Ok(_)) => break Ok(()),
-                Done::Verify(_, Err(JobError::Disk(_) | JobError::Unreadable { .. })) if try_again() => {}
-                _ => {
-                    let base = contents.built.iter().find(|base| release.base() == Some(base.id()));
-                    break self.build(release, base);
-                }
-            }
-        };
+        let mut make_sound = |release: &Release| self.make_sound(release, contents, &mut try_again);
         let mut newer = contents.fallbacks().filter(|&release| *release != self.factory);
         let sound = match newer.find(|release| make_sound(release).is_ok()) {
             Some(release) => Ok(release),
@@ -49,6 +40,29 @@ impl Store {
         sound.and_then(|release| self.swap(release).map(|()| release.clone())).inspect_err(|_| {
             let others = contents.built.iter().filter(|&other| Some(other) != kept);
             others.for_each(|other| _ = self.unlink(other));
+        })
+    }
+
+    /// Verifies it, or else repairs it, and first its base if that is what the repair lacks.
+    fn make_sound(
+        &self,
+        release: &Release,
+        contents: &Contents,
+        try_again: &mut impl FnMut() -> bool,
+    ) -> Result<(), JobError> {
+        loop {
+            match self.run(Job::Verify(release.clone())) {
+                Done::Verify(_, Ok(_)) => return Ok(()),
+                Done::Verify(_, Err(JobError::Disk(_) | JobError::Unreadable { .. })) if try_again() => {}
+                _ => break,
+            }
+        }
+        let base = contents.built.iter().find(|base| release.base() == Some(base.id()));
+        self.build(release, base).or_else(|error| match base {
+            Some(base) if self.make_sound(base, contents, try_again).is_ok() => {
+                self.build(release, Some(base))
+            }
+            _ => Err(error),
         })
     }
 

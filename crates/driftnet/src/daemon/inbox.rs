@@ -9,7 +9,7 @@ use std::{
 
 use driftnet_node::Position;
 use driftnet_release::Diagnosis;
-use driftnet_store::Done;
+use driftnet_store::{Done, Remembered};
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
     io::Errno,
@@ -26,6 +26,7 @@ pub enum Input {
     Diagnosis(Diagnosis),
     Operator(Call),
     Position(Position),
+    Remembered(Box<Remembered>),
     Stop,
 }
 

@@ -25,12 +25,19 @@ mod udp;
 mod watchdog;
 mod workers;
 
-use std::{mem, panic, path::Path, process, thread};
+use std::{
+    mem, panic,
+    path::Path,
+    process,
+    sync::{Mutex, mpsc::Receiver},
+    thread,
+};
 
 use anyhow::{Context, Result};
 use driftnet_node::{Retention, Settings};
 use driftnet_release::{Trust, role};
 use driftnet_shore::Credentials;
+use driftnet_store::Remembered;
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
@@ -90,11 +97,12 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
 }
 
 fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
-    let Data { lock, store, contents } = data;
+    let Data { lock, store, contents, late } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
     mem::forget(lock);
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
+    late.map(|late| pass_on(late, post.clone())).transpose()?;
     let (name, settings, credentials) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
     let udp = match role {
@@ -180,6 +188,13 @@ fn die_with_any_thread() {
         report(panic);
         process::abort();
     }));
+}
+
+fn pass_on(late: Mutex<Receiver<Remembered>>, post: Post) -> Result<()> {
+    let late = late.into_inner().expect("nobody locks it");
+    let wait = move || late.into_iter().for_each(|it| post.send(Input::Remembered(Box::new(it))));
+    thread::Builder::new().name("second-place".into()).spawn(wait)?;
+    Ok(())
 }
 
 fn stop_on_signal(post: Post) -> Result<()> {

@@ -65,6 +65,7 @@ impl Station {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
                     Input::Position(fix) => self.node.handle_position(self.clock.now(), Some(fix)),
+                    Input::Remembered(late) => self.node.handle_remembered(self.clock.now(), *late),
                     Input::Stop => self.node.end(self.clock.now()),
                 }
                 self.carry_out();

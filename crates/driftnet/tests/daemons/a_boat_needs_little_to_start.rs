@@ -104,3 +104,30 @@ fn a_second_place_that_hangs_holds_nothing_up() {
     wait_loaded(&harbour, "1");
     assert!(fault.struck() > 0);
 }
+
+#[test]
+fn a_slip_in_the_name_of_its_identity_folder_spoils_a_config_too() {
+    let mut harbour = after_a_power_cut();
+    let config = harbour.read("auk/driftnet.toml");
+    fs::write(harbour.path("auk/driftnet.toml"), format!("identity = 'idenity'\n{config}")).unwrap();
+    harbour.start("auk");
+    assert!(harbour.events("auk", "config_unusable")[0]["error"].to_string().contains("idenity"));
+    wait_loaded(&harbour, "2");
+}
+
+#[test]
+fn the_last_config_is_found_though_only_the_lost_one_named_the_second_place() {
+    let mut harbour = after_a_power_cut();
+    let (file, config) = (harbour.path("auk/driftnet.toml"), harbour.read("auk/driftnet.toml"));
+    fs::write(&file, format!("second = 'card'\n{config}")).unwrap();
+    fs::remove_dir_all(harbour.path("auk/second")).unwrap();
+    harbour.start("auk");
+    harbour.wait_until("it keeps its config in both", || {
+        ["auk/card", "auk/second"].iter().all(|place| harbour.path(place).join("driftnet.toml").exists())
+    });
+    harbour.stop("auk", Signal::KILL);
+    fs::remove_file(file).unwrap();
+    harbour.start("auk");
+    harbour.ok(BY_HAND);
+    wait_loaded(&harbour, "1");
+}

@@ -66,6 +66,28 @@ fn a_second_place_that_answers_late_is_heeded_all_the_same() {
 }
 
 #[test]
+fn even_if_it_can_never_be_written() {
+    let (mut harbour, disk) = (after_a_rollback(), FaultyDisk::new());
+    bring_back(&harbour, "a");
+    let _slow = disk.fault(Calls::READ, "a/second/records", Effect::Slow(Duration::from_secs(1)));
+    let _hung = disk.fault(Calls::WRITE, "a/second/", Effect::Hang);
+    harbour.start_with("a", disk.driftnet());
+    harbour.wait_for("a", "heard_rollback", 2);
+    harbour.wait_running("a", 1);
+    assert_eq!(harbour.count("a", "activated", 2), 0);
+}
+
+#[test]
+#[should_panic(expected = "the guard passed it")]
+fn one_that_does_not_answer_is_as_good_as_lost() {
+    let (harbour, disk) = (after_a_rollback(), FaultyDisk::new());
+    bring_back(&harbour, "a");
+    let _hung = disk.fault(Calls::READ, "a/second/records", Effect::Hang);
+    let guard = harbour.run_with(disk.driftnet(), "guard --config a/driftnet.toml");
+    assert!(!guard.status.success(), "the guard passed it");
+}
+
+#[test]
 fn recover_merges_the_two_places_both_ways() {
     let harbour = after_a_rollback();
     bring_back(&harbour, "a");

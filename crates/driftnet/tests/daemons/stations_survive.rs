@@ -88,6 +88,23 @@ fn the_guard_passes_only_a_sound_current_that_is_not_rolled_back() {
 }
 
 #[test]
+fn recover_repairs_the_base_that_a_repair_needs() {
+    let mut harbour = Harbour::running(&["auk"]);
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+    }
+    harbour.stop("auk", Signal::TERM);
+    for version in fs::read_dir(harbour.path("auk/data/versions")).unwrap().map(Result::unwrap) {
+        if version.file_type().unwrap().is_dir() && !version.file_name().to_str().unwrap().starts_with("1-") {
+            fs::remove_dir_all(version.path().join("weights")).unwrap();
+        }
+    }
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 3));
+}
+
+#[test]
 fn recover_repairs_or_passes_over_a_corrupt_model_and_restores_a_lost_link() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.release(2);

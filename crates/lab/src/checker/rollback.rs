@@ -14,6 +14,8 @@ use crate::{history::Happening, misbehaviour::Misbehaviour, scenario::Version};
 pub(super) const REVERT_LIMIT: f64 = 30.0;
 /// Seconds for which a boat that has just started waits for a station to agree with it.
 const ASKS_FOR: f64 = 20.0;
+/// And for which a revert does, at such a time.
+const REVERT_ASKS_FOR: f64 = 8.0;
 
 /// A boat learnt that the version it was on is rolled back.
 pub(crate) struct Revert {
@@ -66,7 +68,7 @@ pub(super) fn check(log: &Log, fleet: &BTreeMap<&str, Log>) -> Vec<Breach> {
 }
 
 /// Whether a boat that runs `version` at this line can have asked, and not been told of its rollback. It has then
-/// waited its time, or some other station did not know either. A revert from another version does not ask.
+/// waited its time, which is shorter in a revert, or some other station did not know either.
 pub(crate) fn was_alone(log: &Log, line: usize, version: Version, fleet: &BTreeMap<&str, Log>) -> bool {
     let now = log.entries[line];
     let since_start =
@@ -82,7 +84,7 @@ pub(crate) fn was_alone(log: &Log, line: usize, version: Version, fleet: &BTreeM
     };
     // A boat's clock may run a little fast.
     now.awake - since_start[0].awake >= ASKS_FOR * 0.99
-        || since_start.iter().any(is_hearing)
+        || since_start.iter().any(|it| is_hearing(it) && now.awake - it.awake >= REVERT_ASKS_FOR * 0.99)
         || !fleet.values().filter(|other| !std::ptr::eq(*other, log)).all(knew)
 }
 

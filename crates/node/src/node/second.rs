@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_release::{Record, Verified, VerifyError};
-use driftnet_store::{Contents, Job, JobError, Kept, SecondChange};
+use driftnet_store::{Contents, Job, JobError, Kept, Remembered, SecondChange};
 
 use super::Node;
 use crate::output::{Event, Notice};
@@ -128,6 +128,16 @@ impl Node {
         }
         self.tend_second();
         self.out.notice(Notice::SecondSaved { found: notes });
+    }
+
+    /// For what the second place held at the start, if it was too slow to say so then. The first save finds that too,
+    /// but tells only once it has written, which a slow place may never do. The notes can wait for it.
+    pub fn handle_remembered(&mut self, now: Time, remembered: Remembered) {
+        self.link.now = now;
+        if !remembered.is_foreign(self.ledger.trust()) {
+            self.merge(remembered.entries);
+            self.review();
+        }
     }
 
     /// Takes in the records that stand, has those that a rotation put out removed, and returns the notes.

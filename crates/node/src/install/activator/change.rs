@@ -28,6 +28,9 @@ use crate::{
 const USUAL_AGREEMENT: Duration = seconds(3);
 /// How long to wait after the disk fails a verification.
 const VERIFY_AGAIN: Duration = seconds(1);
+/// A swap that took this long has hung, and the version is verified again before it loads. No revert that is still in
+/// time can have waited so long.
+const STALE: Duration = seconds(30);
 
 pub(super) struct Change {
     pub release: Release,
@@ -37,6 +40,9 @@ pub(super) struct Change {
     pub step_began: Time,
     /// It waits for its swap however long that takes, since the detector can load only `current`.
     pub is_patient: bool,
+    pub verified_at: Time,
+    /// Whether its swap succeeded, once that has ended.
+    pub swapped: Option<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,6 +101,8 @@ impl Activator {
                 began: now,
                 step_began: now,
                 is_patient: false,
+                verified_at: now,
+                swapped: None,
             },
             step,
         );
@@ -124,6 +132,10 @@ impl Activator {
                 out.job(Job::Swap(release));
             }
             Step::Mark => out.job(Job::Mark(release, Mark::Loaded)),
+            Step::Activate { .. } if now - change.verified_at >= STALE => {
+                let step = if change.forward { Step::VerifyAgain { passed: true } } else { Step::Verify };
+                return self.go_on(now, out, change, step);
+            }
             Step::Check | Step::Activate { .. } => {}
         }
         self.change = Some(Change { step, step_began: now, ..change });
@@ -233,7 +245,10 @@ impl Activator {
             // It is verified once more when the wait has ended.
             Step::VerifyAgain { .. } if !self.waits.may_swap(now) => self.change = Some(change),
             Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
-            _ => self.go_on(now, out, change, Step::Swap),
+            _ => {
+                let step = change.swapped.map_or(Step::Swap, |swapped| Step::Activate { swapped });
+                self.go_on(now, out, Change { verified_at: now, ..change }, step)
+            }
         }
     }
 
@@ -287,7 +302,9 @@ impl Activator {
             (false, true) => self.waits.fall_back_at = self.waits.after_failure(now),
             (true, true) => self.go_on(now, out, change, Step::Mark),
             (_, false) if self.may_be_rolled_back_too(now, &change) => self.await_records(now, change),
-            (_, false) => self.go_on(now, out, change, Step::Activate { swapped }),
+            (_, false) => {
+                self.go_on(now, out, Change { swapped: Some(swapped), ..change }, Step::Activate { swapped })
+            }
         }
     }
 
