@@ -11,4 +11,6 @@ fails too, the detector was down, and the blame waits until the three further tr
 
 **Cost.** Shore hears of a model that does not load one verification and one load later; of one that knocks the detector over, some 70 s later.
 
-**An independent check** had commands crash, be killed, exit 127 and kill their supervisor: each counted as a failure, so none of those hides a bad model. In 2,300 random stories on the bench, with commands that did not run and daemons told to end, a version whose commands never failed was blamed once, by a boat that had been killed four times while it tried that version.
+**An independent check** had commands crash, be killed, exit 127 and kill their supervisor: each counted as a failure, so none of those hides a bad model.
+Of 2,300 random stories on the bench, one blamed a good version: on a boat whose revert had ended in `stop`, with `current` stuck, orderly ends during `check` counted as crashes.
+Those tries are now taken back too (`nor_for_orderly_ends_on_a_boat_whose_revert_ended_in_stop`). That mend has not been checked by anyone else.

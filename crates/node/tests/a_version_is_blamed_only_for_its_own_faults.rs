@@ -99,3 +99,22 @@ fn an_order_ends_the_wait_that_crashes_brought() {
     boat.bench.hear(&order.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
     assert!(boat.pass_until(obeys, |boat| boat.says() == Some(2)) <= 25);
 }
+
+#[test]
+fn nor_for_orderly_ends_on_a_boat_whose_revert_ended_in_stop() {
+    let only_stops = |hook, _| (hook != Hook::Check).then_some(Answer::of(hook == Hook::Stop));
+    let mut boat = Aboard::on(2);
+    boat.deliver(3);
+    boat.current_is_stuck = true;
+    boat.roll_back(2);
+    for _ in 0..4 {
+        boat.pass(40, only_stops);
+        boat.pass_until(only_stops, |boat| boat.is_calling(Hook::Check, 3));
+        boat.bench.node.end(boat.bench.now);
+        boat.bench.wait(0.0);
+        boat.pass_until(only_stops, |boat| boat.bench.node.may_end());
+        boat = boat.restart();
+    }
+    boat.pass(40, only_stops);
+    assert!(boat.refused.is_empty());
+}

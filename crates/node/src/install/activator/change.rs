@@ -190,8 +190,8 @@ impl Activator {
 
     /// A try that the daemon has outlived was no crash.
     fn take_back_try(&self, out: &mut Outputs, installed: &mut Installed, change: &Change) {
-        // A revert needs the disk.
-        if change.forward && !self.detector.is_reverting() {
+        // A revert needs the disk, until the detector is stopped.
+        if change.forward && (!self.detector.is_reverting() || self.stop().is_some()) {
             installed.save_tries(out, &change.release, false);
         }
     }
