@@ -70,16 +70,24 @@ fn a_corrupt_index_is_made_again_from_the_folder() {
 
 #[test]
 fn with_every_version_corrupt_the_factory_one_comes_back_from_parity() {
-    for blocks in [[0, 3], [1, 2]] {
+    for (blocks, has_delta) in [([0, 3], false), ([1, 2], false), ([0, 3], true), ([1, 2], true)] {
         let mut boat = Boat::new();
         boat.run_all(upgrade(&SECOND, &FLEET.factory));
+        if !has_delta {
+            // It shares some blocks with the factory version, and those alone could be repaired.
+            (0..4)
+                .filter(|block| !blocks.contains(block))
+                .for_each(|block| boat.corrupt_block(&SECOND, block));
+            boat.run_all([Job::RemoveDelta(SECOND.release.clone())]);
+        }
         boat.corrupt(chunk_file(&FLEET.factory.release, Part::Index, 0), 5);
         for block in blocks {
             boat.corrupt_block(&FLEET.factory, block);
             boat.corrupt_block(&SECOND, block);
         }
-        assert_eq!(boat.recover().unwrap(), Version::FACTORY);
-        assert!(boat.runs(&FLEET.factory));
+        let repaired = if has_delta { &*SECOND } else { &FLEET.factory };
+        assert_eq!(boat.recover().unwrap(), repaired.release.version);
+        assert!(boat.runs(repaired));
     }
 }
 
