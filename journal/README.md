@@ -3,6 +3,7 @@
 One file for each decision: the problem and how we knew, the options with their numbers, and what we got wrong. Each tells of its own
 time, so its figures may be from older code. [The results](../docs/results.md) are the latest.
 The earlier entries also use names that have since changed: [the old words](words.md) translates them.
+[bugs/](bugs) has a file for each bug that the independent checks found: how it showed, its cause, its fix, its test and what it cost.
 
 | | |
 |---|---|

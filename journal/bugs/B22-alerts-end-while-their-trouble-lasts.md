@@ -8,5 +8,6 @@
 new volume. `fleet_refusing` counts the boats that cannot load the version on trial.
 
 **Tests.** `a_boat_that_could_not_revert_is_remembered_until_it_says_otherwise`, `a_recall_alerts_however_far_the_log_moves_on` and `publishing_does_not_end_the_count_of_boats_that_cannot_load`.
+The case that first showed the third now runs into the limit of 1,000 releases. With `disk.releases = 2000` it fails before the fix and holds after.
 
 **Cost.** An audit entry every five seconds at most, while such boats come and go. A restart within those seconds can miss the latest change.
