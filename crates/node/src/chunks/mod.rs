@@ -61,6 +61,8 @@ pub(crate) struct ChunkTable {
     streams: BTreeMap<StreamId, Stream>,
     /// Deltas that are on the disk, and of which no neighbour is told.
     shelf: BTreeMap<ReleaseId, Stream>,
+    /// Deltas whose removal waits in the lane. It will undo whatever is saved ahead of it.
+    removing: Vec<ReleaseId>,
     owners: Owners,
     priority: Priority,
     is_serving: bool,
@@ -187,8 +189,15 @@ impl ChunkTable {
             } else if is_wanted || to_shelve.contains(&&stream.release) {
                 self.shelf.insert(stream.release.id(), stream);
             } else {
+                self.removing.push(stream.release.id());
                 out.job(Job::RemoveDelta(stream.release));
             }
+        }
+    }
+
+    pub fn handle_removed(&mut self, release: &Release) {
+        if let Some(at) = self.removing.iter().position(|&id| id == release.id()) {
+            self.removing.swap_remove(at);
         }
     }
 

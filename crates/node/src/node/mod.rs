@@ -282,7 +282,10 @@ impl Node {
                 installed.handle_removed();
                 self.handle_removed(release, Part::Model, result);
             }
-            Done::RemoveDelta(release, result) => self.handle_removed(release, Part::Delta, result),
+            Done::RemoveDelta(release, result) => {
+                table.handle_removed(&release);
+                self.handle_removed(release, Part::Delta, result);
+            }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
             Done::Mark(.., result) => {
                 installed.handle_marked();
