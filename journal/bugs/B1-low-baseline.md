@@ -12,3 +12,9 @@ vouch for the next but not accuse it. Shore calls no stage healthy that scores a
 
 **Cost.** Canaries that always score far below the fleet hold a rollout, with an alert. A rising baseline made a new false recall, when a storm returned in the last soak and only the later boats fell (6 in 100 among 30 boats), so a fall
 to the canaries' baseline is only doubt. [The costs of the whole design](B-old-evidence.md).
+
+**An independent check** added boats that differ, storms that return deeper or shallower, and spells of high scores to the table's stories. Sick releases after a rollback, or on boats just switched on, were still stopped. Three things broke.
+
+- The rising baseline recalled a good release 31 times in 1,000, when a storm returned over 12 boats that differ by up to 0.2: those that always score below the canaries passed for accusers. A boat's word is now only doubt if its score is no further below the canaries' baseline than its own baseline is above it. That makes it none in 1,000 (`a_storm_that_returns_over_boats_that_differ_recalls_nothing`). That mend has not been checked by anyone else.
+- **Open.** If a storm outlasts the switch of 30 boats that differ by up to 0.2, a drop of 0.05 is lost in their differences, and reaches every boat 192 times in 1,000, always with an alert afterwards (`a_storm_at_signing_lets_no_sick_release_reach_boats_that_differ`, expected to fail).
+- The fix caused [T1](T1-a-lucky-spell.md) and [T2](T2-canaries-that-score-higher.md), which are open.

@@ -10,3 +10,5 @@
 **Tests.** `when_shore_lacks_the_rollout_key`, `when_shores_disk_fails_or_hangs`, `when_shore_has_to_pause_a_rollout` and `a_rollout_goes_on_without_a_pick_that_is_revoked`.
 
 **Cost.** New kinds of audit entry, which an older shore skips.
+
+**An independent check** took the rollout key away in the middle of a rollout on real daemons, restarted shore, brought the key back and resumed. The alerts and notifications came, outlasted the restart, and each ended with its cause.

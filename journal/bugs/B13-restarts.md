@@ -9,3 +9,5 @@
 **Test.** `restarts_of_the_canaries_alone_cost_a_few_more_boats_and_recall_nothing`. That a model which reboots its boats is still recalled: `a_release_that_keeps_restarting_its_boats_is_recalled`, and the table's rows.
 
 **Cost.** Such a model reaches up to 8 more boats at first, and is recalled two restarts later. A stage with no room to grow is still recalled for restarts from the start, whoever causes them.
+
+**An independent check** restarted the canaries five times in a storm, and every boat five times on a sick release, 100 times each. The first was never recalled, and the second always at the first stage. With a storm, and each of 30 boats losing power every ten minutes, 3 good releases in 100 were recalled at 100%.

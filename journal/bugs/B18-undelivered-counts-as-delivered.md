@@ -9,3 +9,5 @@
 **Tests.** `only_a_status_of_2xx_counts_as_delivered` and `a_test_fails_if_shore_itself_cannot_use_the_route`.
 
 **Cost.** A change to `[notify]` can be tested in earnest only after shore's restart.
+
+**An independent check** had a running shore try 204, 301, 302 and 307 with a `Location`, 404, and a connection that closes with no answer. Only 204 counted.

@@ -9,3 +9,5 @@
 **Test.** `a_release_whose_canaries_die_after_their_soak_goes_no_further_and_alerts`, `a_rollout_that_is_resumed_does_not_go_on_on_the_word_of_canaries_that_have_since_died`.
 
 **Cost.** Up to 96 more reports every 90 s while a version is staged short of 100%, or its rollout is under way. [The costs of the whole design](B-old-evidence.md).
+
+**An independent check** killed the canaries at other moments, and restarted shore. Before 100% the rollout was held, with an alert. After it, three things broke: there was no alert if the second stage died too, the alert ended when more boats died, and after a restart of shore the version was "healthy" for good. The canaries' silence is now counted up to the last word from any boat, and from shore's start for those that it has not heard; and it outranks an unfinished soak (`canaries_that_die_after_the_rollout_alert_however_many_die_with_them`, `dead_canaries_are_missed_after_a_restart_of_shore_too`). That mend has not been checked by anyone else. What is left: after a restart that alert can be off for 19 minutes, and a fleet that dies within 15 minutes of its canaries looks like a shore that is cut off, which only the Prometheus rules tell of.

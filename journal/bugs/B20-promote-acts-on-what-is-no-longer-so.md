@@ -12,3 +12,5 @@ has a line of its own. No promotion is offered until shore can sign one. That a 
 **Tests.** `a_promotion_is_signed_only_as_it_was_shown` in virtual time, and the first three of `the_dashboard_tells_the_truth` in a real browser, which CI now installs.
 
 **Cost.** An operator whose verdict changes under them must press Promote again. One new kind of order on the control socket.
+
+**An independent check** restarted shore at three moments of a pending recall, with no promotion and after one to 25% or 100%, in 72 stories. Every recall came, but for one kind. **Open:** the narrower stage's trial is only in memory. So after a promotion to 100% and a restart in the same 20 s, four sick canaries of nine are judged among all the boats, and the version is "healthy" unless more fall (`a_pending_recall_outlasts_a_promotion_and_then_a_restart`, expected to fail). The page's three cases were run again, and held.

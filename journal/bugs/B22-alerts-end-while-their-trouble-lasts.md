@@ -11,3 +11,5 @@ new volume. `fleet_refusing` counts the boats that cannot load the version on tr
 The case that first showed the third now runs into the limit of 1,000 releases. With `disk.releases = 2000` it fails before the fix and holds after.
 
 **Cost.** An audit entry every five seconds at most, while such boats come and go. A restart within those seconds can miss the latest change.
+
+**An independent check** found two more such alerts. A verdict's alert ended at each restart of shore, for 15 minutes: a judge now begins with the alert that the audit log last gave its stage, and keeps it until the stage is healthy (`a_doubt_alerts_through_a_restart_of_shore_until_it_is_settled`). So `in_doubt` is sent again after a restart. That mend has not been checked by anyone else. The other is in [B14](B14-recall-below-a-rolled-back-version.md).

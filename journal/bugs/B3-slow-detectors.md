@@ -9,3 +9,5 @@
 **Test.** `detectors_that_are_slow_to_come_up_recall_no_proven_version`, and the rows with slow detectors in `the_table_has_the_stories_of_old_evidence`.
 
 **Cost.** A late sickness on boats that have just restarted is recalled up to 5 minutes later.
+
+**An independent check** restarted nine canaries of 30 with slow detectors in a storm over the whole fleet, 100 times. Nothing was recalled.

@@ -11,3 +11,5 @@ towards the quorums, so that a few stragglers cannot recall the fleet's fallback
 `a_wider_stage_does_not_wipe_out_a_pending_recall`.
 
 **Cost.** One more judgement a second for each such version, and a new alert, `older_in_doubt`. The report's format is the same.
+
+**An independent check** left 20 to 120 boats of 200 on an older version, staged to 25%, 97% or 100%, and put those alone in a storm: no recall, and `older_in_doubt` where none was left to compare with. It held.

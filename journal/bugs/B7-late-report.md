@@ -12,3 +12,5 @@ The first form of the fix missed reports from before a restart of shore, which a
 **Test.** `a_late_report_from_before_a_restart_does_not_replace_a_newer_one`, `nor_does_it_if_shore_has_restarted_since_both_were_written`.
 
 **Cost.** None. Not taken: always keeping the boot that was first heard last, since an old boot that shore had never heard would then hold the row for good.
+
+**An independent check** ran one and three canaries as two boots that reported by turns, one well and one not. Shore named each clone, and recalled nothing. No further order of late reports was tried.

@@ -9,3 +9,5 @@
 **Test.** `an_island_that_falls_in_a_late_soak_is_recalled_for_or_alerts_if_it_is_too_few`.
 
 **Cost.** A storm that begins over such an island in its late soak cannot be told from the version.
+
+**An independent check** tried small fleets. Eight sick boats of 100 that were away raised an alert. **Open:** four of 30 do not, since two are forgiven as liars and two are no quorum (`a_sick_island_of_four_among_thirty_is_recalled_for_or_alerts`, expected to fail).

@@ -148,8 +148,11 @@ fn canaries_baseline(observations: &[Observation]) -> Option<Score> {
 }
 
 /// A baseline may rise until its boat switches. So if the canaries switched in bad weather, and it returns, only the
-/// later boats fall, and no further than to where the canaries began.
+/// later boats fall, and only to about where the canaries began. Boats differ, so that is as far below it as they
+/// were above.
 fn has_come_down_to(canaries: Score, health: Health, watch: Watch) -> bool {
-    let was_higher = health.baseline.is_some_and(|baseline| watch.is_drop(baseline, canaries));
-    was_higher && health.score.is_some_and(|score| !watch.is_drop(canaries, score))
+    health.baseline.zip(health.score).is_some_and(|(baseline, score)| {
+        watch.is_drop(baseline, canaries)
+            && canaries.value() - score.value() <= baseline.value() - canaries.value()
+    })
 }

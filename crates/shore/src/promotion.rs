@@ -63,10 +63,15 @@ impl RollCall {
         call
     }
 
-    /// With no stage left to sign, shore asks nobody, and notices only if most of the canaries are gone.
-    pub fn afterwards(observations: &[Observation]) -> Self {
-        let canaries = observations.iter().filter(|it| it.membership == Membership::Canary && !it.has_left);
-        let is_gone = |it: &&Observation| it.quiet >= LATELY && it.report.is_some();
+    /// With no stage left to sign, shore asks nobody, and notices only if most of the canaries are gone. Their silence is
+    /// counted up to the last word from any boat, since it may be shore that is cut off. It has `looked` for this long.
+    pub fn afterwards(observations: &[Observation], looked: Duration) -> Self {
+        let canaries = observations.iter().filter(|it| it.membership == Membership::Canary);
+        let last_word = observations.iter().map(|it| it.quiet).min().unwrap_or_default();
+        let is_gone = |it: &&Observation| {
+            let quiet = if it.report.is_some() { it.quiet } else { looked };
+            !it.has_left && quiet.saturating_sub(last_word) >= LATELY
+        };
         let absent: Vec<_> = canaries.clone().filter(is_gone).map(|it| it.boat).collect();
         let are_most = absent.len() > LIARS && absent.len() * 2 > canaries.count();
         Self { absent: if are_most { absent } else { Vec::new() }, asking: Vec::new() }

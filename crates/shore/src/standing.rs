@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Version, Waiting};
+use driftnet_release::{BoatId, Stage, Version, Waiting};
 use serde::{Deserialize, Serialize};
 
 use crate::{Alert, AuditAction, Author, Shore, audit::Audit};
@@ -44,8 +44,11 @@ impl Shore {
         let boats = AuditAction::WithoutFallback(boats);
         let is_due = has_changed || !is_empty && !audit.is_in_newest_volume(&boats);
 
-        let alerts = self.alerted.iter().filter(|it| matches!(it, Alert::Recalled(_) | Alert::Stuck(_)));
-        let alerts = alerts.cloned().map(AuditAction::Alerted).filter(|it| !audit.is_in_newest_volume(it));
+        // One that has just ended would be raised again by its own entry.
+        let stands =
+            |it: &Alert| matches!(it, Alert::Recalled(_) | Alert::Stuck(_)) && self.alerted.contains(it);
+        let alerts = self.alerts(self.now).into_iter().filter(stands);
+        let alerts = alerts.map(AuditAction::Alerted).filter(|it| !audit.is_in_newest_volume(it));
         let due: Vec<_> = alerts.chain(is_due.then_some(boats)).collect();
         if !due.is_empty() && self.now >= self.standing_at {
             self.standing_at = self.now + REST;
@@ -78,7 +81,20 @@ impl Audit {
     pub fn was_recalled_since_last_stage(&self, version: Version) -> bool {
         let latest = self.entries().rev().find_map(|entry| match entry.action {
             AuditAction::RolledBack { by } if entry.version == version => Some(by == Author::Shore),
+            AuditAction::Alerted(Alert::Recalled(recalled)) if recalled == version => Some(true),
             AuditAction::Staged { .. } if entry.version > version => Some(false),
+            _ => None,
+        });
+        latest == Some(true)
+    }
+
+    /// Whether the last verdict on its version was of this stage and alerted, with no stage or rollback signed since.
+    pub fn last_alerted(&self, stage: &Stage) -> bool {
+        let latest = self.entries().rev().find_map(|entry| match &entry.action {
+            AuditAction::Judged { percent, finding } if entry.version == stage.version => {
+                Some(*percent == stage.percent && finding.alert)
+            }
+            AuditAction::Staged { .. } | AuditAction::RolledBack { .. } => Some(false),
             _ => None,
         });
         latest == Some(true)

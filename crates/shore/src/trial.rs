@@ -50,6 +50,11 @@ impl Trial {
         Self { stage, finding: None, judge, poll: None, outside, silence, logged: None }
     }
 
+    /// For a stage that the audit log shows to have alerted when it was last judged.
+    pub fn alerting(stage: &Stage) -> Self {
+        Self { judge: Judge::alerting(), ..Self::new(stage, None) }
+    }
+
     pub fn is_of(&self, stage: &Stage) -> bool {
         self.stage == *stage
     }

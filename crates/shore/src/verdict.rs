@@ -110,12 +110,20 @@ pub struct Judge {
     /// They pass, but only just.
     close: Since,
     called: Vec<BoatId>,
+    /// The doubt alerted before shore's start, and has not been settled since.
+    alerted_before: bool,
 }
 
 impl Judge {
     /// The judge of a stage that adds a few boats to this one. The doubt is no younger for that.
     pub fn widened(&self) -> Self {
-        Self { undecided: self.undecided, were_lower: self.were_lower, ..Self::default() }
+        let Self { undecided, were_lower, alerted_before, .. } = *self;
+        Self { undecided, were_lower, alerted_before, ..Self::default() }
+    }
+
+    /// The judge of a stage whose last verdict alerted. It goes on alerting until the version is healthy.
+    pub(crate) fn alerting() -> Self {
+        Self { alerted_before: true, ..Self::default() }
     }
 
     /// Whether shore should find out which of the staged boats are silent.
@@ -162,7 +170,7 @@ impl Judge {
 
         let roll = match may_promote {
             true => RollCall::before_promotion(version, watch, observations, looked),
-            false => RollCall::afterwards(observations),
+            false => RollCall::afterwards(observations, looked),
         };
         let comparison = is_due.then(|| Comparison::of(version, watch, observations)).flatten();
         let is_lower = comparison.as_ref().is_some_and(|it| it.is_lower(self.were_lower, has_lasted));
@@ -170,6 +178,7 @@ impl Judge {
             comparison.is_some_and(|it| it.is_close()) || more_may_fall(version, watch, observations);
         let weigh = |rules: Rules| match rules.verdict() {
             Verdict::Healthy | Unsure(Soaking) if is_lower => Unsure(Lower),
+            Verdict::Healthy | Unsure(Soaking) if !may_promote && !roll.absent.is_empty() => Unsure(Absent),
             Verdict::Healthy if !roll.absent.is_empty() => {
                 Unsure(if reports_get_through(observations) { Absent } else { Soaking })
             }
@@ -218,7 +227,9 @@ impl Judge {
         let is_undecided = matches!(verdict, Unsure(doubt) if doubt != Soaking || is_late);
         let wants_boats =
             verdict == Unsure(Inconclusive) || overdue && matches!(verdict, Unsure(Absent | Lower));
+        self.alerted_before &= verdict != Verdict::Healthy;
         self.undecided.lasted(is_undecided, now) >= LASTING
+            || self.alerted_before
             || verdict == Unsure(FleetWideDrop)
             || wants_boats && widening != Widening::Possible
     }

@@ -15,6 +15,7 @@ impl Shore {
         for (place, stage) in self.watched_stages(&before).into_iter().enumerate() {
             let mut trial = match before.iter().position(|trial| trial.is_of(&stage)) {
                 Some(at) => before.remove(at),
+                None if self.writer.audit.last_alerted(&stage) => Trial::alerting(&stage),
                 None => Trial::new(&stage, before.iter().find(|it| it.stage.release == stage.release)),
             };
             self.look(&mut trial, place == 0);

@@ -12,6 +12,9 @@ use serde_json::json;
 use super::{Format, StationArgs, stage::warn_unless_shared, wait::wait};
 use crate::{control::Client, warn};
 
+/// However short the timeout, a shore that works is given time to confirm the order.
+const TIME_TO_CONFIRM: Duration = Duration::from_secs(10);
+
 #[derive(Args)]
 pub struct Rollout {
     version: u32,
@@ -92,6 +95,7 @@ impl Rollout {
             return wait(&shore, version, timeout, format);
         }
         let aborts = matches!(self.action, Some(Action::Abort));
+        let shore = timeout.map_or(shore.clone(), |it| shore.with_patience(it.max(TIME_TO_CONFIRM)));
         let (fleet, text) = self.order(&shore, version)?;
         if aborts {
             warn_unless_shared(&shore);

@@ -111,6 +111,16 @@ fn a_timeout_holds_though_shore_is_frozen() {
 }
 
 #[test]
+fn a_timeout_holds_though_shore_is_frozen_before_the_order() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.signal("shore", Signal::STOP);
+    let start = std::time::Instant::now();
+    harbour.refused("rollout 2 --wait --timeout 2s --config shore/driftnet.toml", &["did not confirm"]);
+    assert!(start.elapsed().as_secs() < 55);
+}
+
+#[test]
 fn a_withdrawn_version_counts_as_recalled_and_its_successor_does_not() {
     let harbour = Harbour::running(&["auk"]);
     harbour.publish(2);

@@ -112,6 +112,8 @@ const STORM_RETURNS: Kind = Kind {
     storm_begins: 600..1100,
     ..GOOD_IN_STORM
 };
+const STORM_RETURNS_UNEVEN: Kind =
+    Kind { name: "Good; a storm at signing returns over boats that differ", spread: 0.2, ..STORM_RETURNS };
 const HURRIED: Kind = bad("Drop of 0.05; it follows a rollback", Story::FollowsARollback);
 const GOOD_HURRIED: Kind = good("Good; it follows a rollback", Story::FollowsARollback);
 const KILLS: Kind = good("Kills its boat a minute after the soak", Story::Kills(360));
@@ -212,6 +214,15 @@ pub const KINDS: &[Kind] = &[
     of_12(GOOD_IN_STORM),
     STORM_RETURNS,
     of_30(STORM_RETURNS),
+    of_12(STORM_RETURNS_UNEVEN),
+    Kind {
+        spread: 0.2,
+        ..of_30(bad(
+            "Drop of 0.05; a storm outlasts the switch of boats that differ",
+            Story::BeginsInAStorm(220),
+        ))
+    },
+    Kind { boats: 100, ..good("Good; scores are higher for 40 s of the first soak", Story::LuckySpell) },
     HURRIED,
     of_12(HURRIED),
     GOOD_HURRIED,
@@ -235,6 +246,7 @@ pub const KINDS: &[Kind] = &[
     Kind { drop: (0.45, 57), ..good("Drop of 0.45 on an island of 57 that was away", Story::Away(57)) },
     Kind { drop: (0.05, 57), ..good("Drop of 0.05 on an island of 57 that was away", Story::Away(57)) },
     Kind { drop: (0.05, 36), ..good("Drop of 0.05 on an island of 36 that was away", Story::Away(36)) },
+    Kind { drop: (0.45, 4), ..of_30(good("Drop of 0.45 on an island of 4 that was away", Story::Away(4))) },
     good("Good; an island of 57 was away", Story::Away(57)),
     Kind { boats: 100, ..bad("Drop of 0.05; a score every two minutes", Story::SeldomSampled) },
     Kind { boats: 100, ..good("Good; a score every two minutes", Story::SeldomSampled) },

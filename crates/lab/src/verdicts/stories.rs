@@ -13,6 +13,7 @@ pub(super) const NEWER: Version = Version(4);
 
 /// How far the boats' troubles lower their scores.
 const STORM: f64 = 0.25;
+const LUCK: f64 = 0.1;
 const SICKNESS: f64 = 0.45;
 /// Well after the last soak of a good release.
 const LATER: u64 = 1500;
@@ -27,6 +28,8 @@ pub(super) enum Story {
     Plain,
     /// A storm has been blowing since before the first stage, and clears at this time.
     BeginsInAStorm(u64),
+    /// Every boat's scores are higher for a while, once the canaries have switched.
+    LuckySpell,
     /// Every boat still runs a sick version, which has just been rolled back.
     FollowsARollback,
     /// The boats have had time for one score.
@@ -79,7 +82,12 @@ impl Story {
             }
         };
         let samples = if self == Self::JustSwitchedOn { 1 } else { WARM_UP };
-        sample(boat, OLD, samples, if matches!(self, Self::BeginsInAStorm(_)) { STORM } else { 0.0 });
+        let below = match self {
+            Self::BeginsInAStorm(_) => STORM,
+            Self::LuckySpell => LUCK,
+            _ => 0.0,
+        };
+        sample(boat, OLD, samples, below);
         if self == Self::FollowsARollback {
             boat.cusum.set_trial(OLDER, Watch::default(), None);
             sample(boat, OLDER, 3 * WARM_UP, SICKNESS);
@@ -125,6 +133,7 @@ impl Story {
     pub fn lowers(self, boat: &Boat, now: u64) -> Option<f64> {
         Some(match self {
             Self::BeginsInAStorm(until) if now < until => STORM,
+            Self::LuckySpell if !(300..340).contains(&now) => LUCK,
             Self::Cold(scores) if now >= boat.switch_at && now - boat.switch_at < scores * SAMPLE_EVERY => {
                 STORM
             }

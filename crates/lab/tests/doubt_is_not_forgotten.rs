@@ -1,0 +1,179 @@
+//! An alert about a version lasts as long as its trouble. The tests that are expected to fail show what is left.
+
+mod shore_alone;
+
+use driftnet_lab::verdicts::table_of;
+use driftnet_release::*;
+use driftnet_shore::*;
+use shore_alone::{
+    fleet::{noise, one_file},
+    *,
+};
+
+fn well(_: &mut Report) {}
+
+fn fell(report: &mut Report) {
+    (report.health.fell_at_s, report.health.score) = (Some(60), Some(Score::new(0.5)));
+}
+
+fn rolling_out(stages: &[f64]) -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, well);
+    shore.order(Order::Begin(NEW, Plan { stages: stages.into(), ..Plan::default() }));
+    shore.wait(2);
+    shore
+}
+
+fn complete() -> ShoreAlone {
+    let mut shore = rolling_out(&[4.5, 25.0, 100.0]);
+    (0..3).for_each(|_| shore.hear(1..=BOATS, well));
+    assert_eq!((shore.percent(), shore.view().rollout), (100.0, None));
+    shore
+}
+
+fn stage(version: Version, percent: f64) -> Order {
+    Order::Stage(Staging { version, percent, watch: Watch::default(), picks: Picks::default() })
+}
+
+fn cohort(shore: &ShoreAlone, stage: usize) -> Vec<u16> {
+    shore.cohorts[stage].1.iter().map(|boat| boat.0).collect()
+}
+
+/// All but the `dead` report every five minutes, so many times.
+fn goes_on(shore: &mut ShoreAlone, times: usize, dead: &[u16], amend: impl Fn(&mut Report)) {
+    shore.reports.retain(|boat, _| !dead.contains(&boat.0));
+    for _ in 0..times {
+        shore.hear((1..=BOATS).filter(|boat| !dead.contains(boat)), &amend);
+        shore.wait(294);
+    }
+}
+
+fn alerts(shore: &ShoreAlone) -> bool {
+    shore.view().trial.unwrap().finding.unwrap().alert
+}
+
+/// How many of so many rollouts of that kind ended as this column of the table says.
+fn outcomes(named: &str, rollouts: u64, column: &str) -> u64 {
+    let table = table_of(named, rollouts, 1);
+    let rows: Vec<Vec<_>> = table.lines().map(|row| row.split('|').map(str::trim).collect()).collect();
+    rows[2][rows[0].iter().position(|&name| name == column).unwrap()].parse().unwrap()
+}
+
+#[test]
+fn canaries_that_die_after_the_rollout_alert_however_many_die_with_them() {
+    for last_to_die in 0..2 {
+        let mut shore = complete();
+        let dead = cohort(&shore, last_to_die);
+        goes_on(&mut shore, 5, &dead, well);
+        assert!(alerts(&shore), "{last_to_die}");
+        goes_on(&mut shore, 5, &Vec::from_iter(1..=BOATS), well);
+        assert!(alerts(&shore), "{last_to_die}, and then all");
+    }
+}
+
+#[test]
+fn a_shore_that_hears_nobody_blames_no_version() {
+    let mut shore = complete();
+    goes_on(&mut shore, 16, &Vec::from_iter(1..=BOATS), well);
+    let is_alert = |it: &Entry| matches!(&it.action, AuditAction::Judged { finding, .. } if finding.alert);
+    assert!(!shore.view().audit.iter().any(is_alert));
+}
+
+#[test]
+fn dead_canaries_are_missed_after_a_restart_of_shore_too() {
+    let mut shore = complete();
+    let dead = cohort(&shore, 0);
+    shore.restart();
+    goes_on(&mut shore, 5, &dead, well);
+    assert!(alerts(&shore));
+}
+
+#[test]
+fn a_doubt_alerts_through_a_restart_of_shore_until_it_is_settled() {
+    let mut shore = rolling_out(&[4.5, 25.0, 100.0]);
+    goes_on(&mut shore, 4, &[], fell);
+    assert!(alerts(&shore));
+    shore.restart();
+    goes_on(&mut shore, 1, &[], fell);
+    assert!(alerts(&shore));
+    shore.order(Order::Pause(NEW));
+    goes_on(&mut shore, 1, &[], well);
+    assert!(!alerts(&shore));
+    shore.restart();
+    shore.wait(2);
+    assert!(!alerts(&shore));
+}
+
+#[test]
+fn a_recall_below_the_version_on_trial_alerts_however_far_the_log_moves_on() {
+    let (mut shore, third) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
+    let fourth = FLEET.publish(&third, one_file(&noise(4, 2000)));
+    [&third, &fourth].into_iter().for_each(|it| _ = shore.publish(it));
+    shore.hear(1..=BOATS, well);
+    shore.order(stage(NEW, 25.0));
+    shore.order(stage(third.release.version, 0.5));
+    shore.hear(1..=BOATS, well);
+    (0..10).for_each(|_| shore.hear(cohort(&shore, 0), fell));
+    for _ in 0..160 {
+        (0..10).for_each(|_| _ = shore.order(Order::Abort(fourth.release.version)));
+        shore.wait(1);
+    }
+    assert!(shore.view().audit[0].serial > 500);
+    assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
+    shore.order(stage(third.release.version, 3.0));
+    shore.wait(10);
+    assert_eq!(shore.view().alerts, []);
+}
+
+#[test]
+fn a_storm_that_returns_over_boats_that_differ_recalls_nothing() {
+    assert_eq!(outcomes("returns over boats that differ", 200, "Reached all"), 200);
+}
+
+#[test]
+#[should_panic(expected = "T1")]
+fn a_lucky_spell_holds_up_no_good_release() {
+    assert_eq!(outcomes("scores are higher for 40 s", 8, "Reached all"), 8, "T1");
+}
+
+#[test]
+#[should_panic(expected = "T2")]
+fn a_good_release_is_complete_though_its_canaries_always_score_higher() {
+    let mut shore = rolling_out(&[4.5, 100.0]);
+    let canaries = cohort(&shore, 0);
+    goes_on(&mut shore, 6, &[], |report| {
+        let usual = Some(Score::new(if canaries.contains(&report.boat.0) { 0.95 } else { 0.88 }));
+        (report.health.score, report.health.baseline) = (usual, usual);
+    });
+    assert!(shore.view().rollout.is_none(), "T2");
+}
+
+#[test]
+#[should_panic(expected = "B1")]
+fn a_storm_at_signing_lets_no_sick_release_reach_boats_that_differ() {
+    assert_eq!(outcomes("outlasts the switch of boats that differ", 40, "Reached all"), 0, "B1");
+}
+
+#[test]
+#[should_panic(expected = "B8")]
+fn a_sick_island_of_four_among_thirty_is_recalled_for_or_alerts() {
+    let count = |column| outcomes("an island of 4 that was away", 8, column);
+    assert_eq!(count("Reached all"), count("of those, with an alert"), "B8");
+}
+
+#[test]
+#[should_panic(expected = "B20")]
+fn a_pending_recall_outlasts_a_promotion_and_then_a_restart() {
+    let mut shore = rolling_out(&[4.5, 100.0]);
+    let sick = cohort(&shore, 0)[..4].to_vec();
+    let amend = |report: &mut Report| {
+        if sick.contains(&report.boat.0) {
+            fell(report);
+        }
+    };
+    shore.hear(1..=BOATS, amend);
+    assert_eq!(shore.order(Order::Promote(NEW)), Some(Ok(())));
+    shore.restart();
+    goes_on(&mut shore, 4, &[], amend);
+    assert!(shore.is_rolled_back() || alerts(&shore), "B20");
+}
