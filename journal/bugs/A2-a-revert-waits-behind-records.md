@@ -12,3 +12,10 @@ The swap to a fallback no longer takes the log's lock.
 **Tests.** `a_rollback_waits_behind_no_record`, and on real daemons `a_boat_whose_log_hangs_takes_a_rollback_…`.
 
 **Cost.** A boat whose disk has failed learns no more manifests or stages after that many. It could not have used them.
+
+**An independent check** gave a boat syncs of four seconds, a hung second place and 39 stages, and then rolled back two versions in turn. The first revert took 39 s, with the detector stopped at
+20 s: a checkpoint waited for the log on the lane of swaps. Checkpoints now have the lane of records, one at a time, and it takes nine seconds
+(`a_revert_waits_behind_no_checkpoint`, `nor_do_checkpoints_pile_up_before_it`; nobody else has checked the mend).
+
+**Still open.** A mark waits for the log on that lane too. So a rollback that comes while a version is being marked waits for that save before `current` moves: 36 s in that story. The detector is
+stopped in time, or given the fallback by `activate_folder`. `nor_behind_the_mark_of_the_version_that_it_leaves` is expected to fail.

@@ -22,3 +22,17 @@ to sea unsynced, and exits 6. If shore then loses power and meets only boats tha
 
 **Tried.** Letting shore's own stages go in the same way failed `but_no_stage_leaves_before_it_is_saved`. They wait until one place has synced them.
 Cancelling a doubtful entry by another was not tried: that needs the disk that has just failed.
+
+**An independent check** tried real daemons with failing reads and `stat`s during an order and at the next start, and a disk that hung and then failed with a promotion, a pause and a
+resume queued. Exit codes, status and the audit log agreed, after a restart too. Five things broke, and are mended. Nobody else has checked the mends.
+
+- A pause that only the second place had synced was ignored if that place answered late at the next start, and the rollout went to 100%. Shore now signs no stage of its
+  own until it has read that place. After 30 s it pauses the rollout, and says why.
+- With an old data folder and a late second place, new entries took serial numbers that were in use, and an older `resume` undid a new `pause`. They now jump by a million.
+- Such a start also cleared away the delta of a release whose manifest only the second place had. It is now kept, though shore finds it only at the start after that.
+- A `hold` on a hung disk was in force, but exited 1 after five minutes. It exits 6 after ten seconds.
+- A write that a full disk cut off before an entry's last zeros was taken back, and the next reserve completed it.
+
+The tests are `a_late_second_place_undoes_no_order`, `a_hold_that_the_disk_hangs_on_exits_6` and `an_order_that_a_full_disk_cuts_off_…`. The cost is that a second place which is
+dead at a start stops a rollout until someone resumes it. [P2](P2-a-stage-leaves-after-a-pause.md) is open. A station that dies before it answers still gives exit 1, as a
+refusal does, so a script must read the words or the status.

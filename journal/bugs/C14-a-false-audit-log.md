@@ -11,3 +11,6 @@ A record that is heard from a boat is no longer said to be another station's: sh
 **Tests.** `an_order_ends_in_one_of_three_ways`, and `shore_signs_only_what_it_should::a_stage_that_a_read_only_disk_refuses_is_not_audited`.
 
 **Cost.** The log's format: a record may be followed by a note. The old program still reads the record, and misses the note. An order takes two syncs, where it took four.
+
+**An independent check** compared the audit log with what took effect, when a disk hung and then failed under three orders, and after shore lost its log. It held. After a late second
+place, two entries could have one serial number: see [C1](C1-a-refused-order-takes-effect.md).

@@ -7,3 +7,5 @@
 **Test.** `the_log_outlasts_its_disk::while_one_copy_fails_the_other_gets_each_record_once`.
 
 **Cost.** None.
+
+**An independent check** failed every sync of one copy through a release, 50 s and a restart, on a real daemon. The other gained no entry twice. It held.

@@ -12,3 +12,6 @@ A sibling: a copy whose `stat` failed twice at a start was removed and made from
 **Tests.** In `the_log_outlasts_its_disk`: `a_bad_sector_costs_no_room_…` and `what_only_an_unreadable_copy_holds_…`.
 
 **Cost.** None.
+
+**An independent check** made all of one copy unreadable, on a real daemon. The scrub wrote it anew after three minutes. Until then each start still adds a megabyte to it, since with
+more than eight bad pages nothing tells where its entries end.

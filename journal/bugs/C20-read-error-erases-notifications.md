@@ -10,3 +10,5 @@ A sibling: a save of the queue that hung kept it from being sent. Saving now has
 **Tests.** `an_unsent_notification_outlasts_read_errors` and `a_queue_that_cannot_be_saved_is_still_sent`.
 
 **Cost.** A queue that stays unreadable repeats old notifications.
+
+**An independent check** restarted shore with a recall queued, and the file's reads hung, the file cut short, the file empty, and a second kill while its reads failed. The recall was told each time, within about 15 s. It held.

@@ -7,3 +7,7 @@
 **Test.** `shore_stays_bounded::every_entry_is_shown_or_in_a_file`.
 
 **Cost.** Shore's status carries up to a thousand entries.
+
+**An independent check** wrote 1,600 entries on a real daemon, with a second place that refused writes from the 300th, and two restarts. None was missing. But archived entries kept coming back
+from that place, and were archived again in further files. Mended (`what_could_not_be_removed_is_not_told_as_news`; nobody else has checked the mend). After a restart they can still
+come back once, and are then in two files.

@@ -12,3 +12,8 @@ ending, which commands find in `/proc/net/unix`. `control.sock` and `dashboard.u
 **Cost.** One more socket and thread. A command in another network namespace than its station still needs `control.sock`.
 
 **Not chosen.** A socket in the second place, which by default lies on the same disk; and one under `/run`, which needs root or systemd to set up.
+
+**An independent check** ran shore as another user, with no `control.sock`. Root could command it, a stranger could not, and one who took three names delayed nothing. A stranger who
+kept connecting made 9 commands in 100 say that shore was not running. A command now tries a full queue again for ten seconds, and none of 100 failed
+(`or_has_filled_its_queue`; nobody else has checked the mend). Root still needs `control.sock` if `identity/` is not the daemon's user's.
+A start on a disk whose syncs hang is open, as [P1](P1-no-start-while-syncs-hang.md).

@@ -11,3 +11,6 @@ synced nothing. The scrub read the same cache.
 **Test.** `the_log_outlasts_its_disk::nothing_is_taken_for_saved_that_is_only_in_the_page_cache`, on real ext4.
 
 **Cost.** Each start and each scrub, a minute or more apart, reads the log from the disk: about a megabyte for each copy.
+
+**An independent check** found that the original case no longer reaches the fault, since the second place confirms its rollbacks. With that place blocked too, on ext4 over a
+full thin pool, five rollbacks went unsynced, were confirmed after a restart, and outlasted a reboot. It held.

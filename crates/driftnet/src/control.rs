@@ -6,7 +6,8 @@ use std::{
     io::{self, BufWriter, Read, Write},
     net::Shutdown,
     os::unix::net::UnixStream,
-    time::Duration,
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -20,6 +21,11 @@ use crate::{Who, config::Config, sockets::Sockets, status::StationStatus};
 
 /// Time to sync the largest delta on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
+/// A neighbour says within a second that it has a rollback. If that is lost, its next hello comes within five.
+const SHARING_TIME: Duration = Duration::from_secs(6);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+pub const NOT_SHARED: &str = "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
+    sending it. If this computer is lost first, give the rollback again.";
 const MISMATCH: &str = "the station runs another version of driftnet; restart it";
 
 #[derive(Serialize, Deserialize)]
@@ -131,6 +137,18 @@ impl Client {
             bail!(MISMATCH)
         };
         Ok(StationStatus { name, status, traffic, fleet })
+    }
+
+    /// Whether a neighbour says in time that it has the same records. One that only this computer has would be lost with it.
+    pub fn is_soon_in_step(&self) -> bool {
+        let (start, station) = (Instant::now(), self.with_patience(SHARING_TIME));
+        while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0) {
+            if start.elapsed() >= SHARING_TIME {
+                return false;
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+        true
     }
 
     pub fn ledger(&self) -> Result<Ledger> {

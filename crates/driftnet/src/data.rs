@@ -34,10 +34,11 @@ impl Data {
     /// A station's data folder, with what its second place can add within `patience`.
     pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
         let second = RealDisk::new(&config.second);
-        let reading = timed::begin(move || Remembered::read(&second).unwrap_or_default()).ok();
+        let reading =
+            timed::begin(move || Remembered::read(&second).unwrap_or_else(|_| Remembered::unread())).ok();
         let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(patience).ok());
         let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
-        let remembered = in_time.unwrap_or_default();
+        let remembered = in_time.unwrap_or_else(Remembered::unread);
         if let Some(trust) = lost_charter(config, &remembered) {
             let _lock = Lock::take(&config.data)?;
             Store::found_again(&RealDisk::new(&config.data), trust)

@@ -5,8 +5,9 @@
 //! The other is `control.sock` in the data folder, for a command in another network namespace or with another config.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File, Permissions},
-    io,
+    io, mem,
     os::{
         fd::AsRawFd,
         unix::{
@@ -16,6 +17,8 @@ use std::{
         },
     },
     path::PathBuf,
+    thread,
+    time::{Duration, Instant},
 };
 
 use rustix::{net::sockopt::socket_peercred, process::geteuid};
@@ -25,6 +28,9 @@ use crate::{config::Config, files};
 
 const FILE: &str = "control.sock";
 const BACKLOG: i32 = 128;
+/// How long a command goes on trying a socket whose queue is full, and how often.
+const CROWDED_FOR: Duration = Duration::from_secs(10);
+const TRY_AGAIN: Duration = Duration::from_micros(200);
 const ROOT: u32 = 0;
 
 #[derive(Clone)]
@@ -76,29 +82,41 @@ impl Sockets {
 
     /// The error is the data folder's, which says most.
     pub fn connect(&self) -> io::Result<UnixStream> {
-        if let Some(stream) = self.connect_to(&self.name) {
+        if let Ok(stream) = self.connect_to(&self.name) {
             return Ok(stream);
         }
         let on_disk = File::open(&self.data).and_then(|data| UnixStream::connect(path_in(&data)));
-        on_disk.or_else(|error| self.connect_to_renamed().ok_or(error))
+        on_disk.or_else(|error| self.connect_to_any().ok_or(error))
     }
 
-    fn connect_to_renamed(&self) -> Option<UnixStream> {
-        let listing = fs::read("/proc/net/unix").ok()?;
+    /// Anyone can fill a socket's queue, so one that is full is tried again.
+    fn connect_to_any(&self) -> Option<UnixStream> {
+        let (listing, began) = (fs::read("/proc/net/unix").ok()?, Instant::now());
         let listing = String::from_utf8_lossy(&listing);
         let names = listing.lines().filter_map(|line| Some(line.split_once(" @")?.1));
-        names.filter(|name| name.starts_with(&self.name)).find_map(|name| self.connect_to(name))
+        let mut names: BTreeSet<_> = names.filter(|name| name.starts_with(&self.name)).collect();
+        while !names.is_empty() && began.elapsed() < CROWDED_FOR {
+            for name in mem::take(&mut names) {
+                match self.connect_to(name) {
+                    Ok(stream) => return Some(stream),
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => _ = names.insert(name),
+                    Err(_) => {}
+                }
+            }
+            thread::sleep(TRY_AGAIN);
+        }
+        None
     }
 
-    fn connect_to(&self, name: &str) -> Option<UnixStream> {
-        let socket = Socket::new(Domain::UNIX, Type::STREAM, None).ok()?;
+    fn connect_to(&self, name: &str) -> io::Result<UnixStream> {
+        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         // Or a stranger who never accepts could keep this waiting.
-        socket.set_nonblocking(true).ok()?;
-        socket.connect(&abstract_address(name).ok()?).ok()?;
-        socket.set_nonblocking(false).ok()?;
+        socket.set_nonblocking(true)?;
+        socket.connect(&abstract_address(name)?)?;
+        socket.set_nonblocking(false)?;
         let (stream, own) = (socket.into(), geteuid().as_raw());
-        let peer = peer(&stream)?;
-        (peer == own || own == ROOT && peer == self.user).then_some(stream)
+        let is_station = peer(&stream).is_some_and(|peer| peer == own || own == ROOT && peer == self.user);
+        if is_station { Ok(stream) } else { Err(io::ErrorKind::PermissionDenied.into()) }
     }
 }
 

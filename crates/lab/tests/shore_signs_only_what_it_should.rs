@@ -519,6 +519,7 @@ fn assert_rolled_back_without_its_disk(mut shore: ShoreAlone, by: Author) {
     );
     shore.disk_hangs = false;
     shore.wait(2);
+    assert_eq!(shore.submit(&rollback), Some(Ok(())), "it is synced once the disk is back");
     shore.restart();
     let actions = shore.view().audit.into_iter().map(|entry| entry.action);
     let rollbacks: Vec<_> = actions.filter(|it| matches!(it, AuditAction::RolledBack { .. })).collect();
@@ -647,4 +648,18 @@ fn a_promotion_is_signed_only_as_it_was_shown() {
     }
     assert_eq!(shore.order(Order::PromoteAsShown(healthy)), Some(Ok(())));
     assert_eq!(shore.percent(), 25.0);
+}
+
+/// The stage cannot be taken back, since the write that hangs may have saved it.
+#[test]
+#[should_panic(expected = "P2: a stage left after the pause")]
+fn a_stage_of_shores_own_that_waits_for_the_disk_stays_behind_a_pause() {
+    let mut shore = rolling_out(Plan::default());
+    shore.disk_hangs_from_a_stage = true;
+    shore.hear(1..=BOATS, well);
+    assert!(shore.order(Order::Pause(NEW)).unwrap().unwrap_err().contains(UNSYNCED));
+    assert_eq!(shore.percent(), 4.5);
+    (shore.disk_hangs, shore.disk_hangs_from_a_stage) = (false, false);
+    shore.wait(5);
+    assert_eq!(shore.percent(), 4.5, "P2: a stage left after the pause");
 }

@@ -86,6 +86,8 @@ struct Worn {
 enum Fault {
     PageAt(u64),
     Unmeasurable,
+    /// No file grows beyond this.
+    FullAt(u64),
 }
 
 impl Worn {
@@ -125,12 +127,20 @@ impl Disk for Worn {
         self.real().read(file, range)
     }
 
+    fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
+        let Some(Fault::FullAt(most)) = *self.fault.lock().unwrap() else {
+            return self.real().write(file, offset, bytes);
+        };
+        let fits = bytes.len().min(most.saturating_sub(offset) as usize);
+        self.real().write(file, offset, &bytes.slice(..fits))?;
+        if fits == bytes.len() { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
     forward! {
         list(folder: &Path) -> Vec<String>;
         entries(folder: &Path) -> Vec<(OsString, Entry)>;
         create(file: &Path) -> ();
         create_folder(folder: &Path) -> ();
-        write(file: &Path, offset: u64, bytes: &Bytes) -> ();
         seal(file: &Path, executable: bool) -> ();
         overwrite(file: &Path, offset: u64, bytes: &Bytes) -> ();
         sync(path: &Path) -> ();
@@ -172,5 +182,22 @@ fn what_only_an_unreadable_copy_holds_is_kept_until_it_can_be_read() {
         let past = Past { records: Vec::new(), before: FLEET.factory.release.version, kept: Vec::new() };
         run_all(&store, [Job::Scrub(Scrub::Records), Job::Forget(past)]);
         assert_eq!(boat.restart().records, [rollback]);
+    }
+}
+
+#[test]
+fn an_order_that_a_full_disk_cuts_off_is_taken_back_only_if_no_start_can_find_it() {
+    // As an entry of the audit log does, it ends in zeros.
+    let note = Bytes::from_static(b"paused\0\0");
+    for room in 0..32 {
+        let mut boat = Boat::new();
+        RECORDS.iter().for_each(|copy| drop(File::create(boat.path(copy)).unwrap()));
+        let (store, _) = open(Worn::new(&boat, Fault::FullAt(room)));
+        RECORDS.iter().for_each(|copy| drop(File::create(boat.path(copy)).unwrap()));
+        let refusable = vec![Noted { record: None, note: Some(note.clone()) }];
+        let result = outcome(store.run(Job::SaveOrders { sure: Vec::new(), refusable }));
+        let is_taken_back = matches!(result, Err(JobError::Unsaved(Fate::TakenBack, _)));
+        boat.restart();
+        assert_eq!(boat.restart().notes.is_empty(), is_taken_back, "with room for {room} bytes");
     }
 }

@@ -99,6 +99,8 @@ pub enum Notice {
     SecondSaved {
         /// Notes that it held, and that were not known at the start.
         found: Vec<Bytes>,
+        /// All that it holds is now known.
+        was_read: bool,
     },
     /// The node has acted on all that it knows. This comes at least once a second.
     Reviewed {

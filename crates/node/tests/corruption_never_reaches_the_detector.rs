@@ -152,7 +152,7 @@ fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
         bench.report_jobs();
     }
     assert_eq!(hook(&bench), Some((Hook::Activate, 3)));
-    assert!(bench.run_job(Lane::Swaps), "the checkpoint is saved all the same");
+    assert!(bench.run_job(Lane::Records), "the checkpoint is saved all the same");
 }
 
 /// Time passes with a detector whose `activate` alters this version, and with it the delta that would repair it. So the

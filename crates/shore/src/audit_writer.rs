@@ -1,17 +1,19 @@
 //! Writes the audit log. An entry is saved with its record, and joins the log when what it tells of takes effect.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::seconds;
 use driftnet_release::{BitSet, Content, Record, Verified, Version};
-use driftnet_store::{Job, JobError, Noted};
+use driftnet_store::{Contents, Job, JobError, Noted};
 
 use crate::{AuditAction, Author, Entry, Event, Shore, audit::Audit};
 use driftnet_node::{Node, Outputs, Ticket, Time, Urgency};
 
 /// How long to wait after the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
+/// More entries than a second place can be ahead of the data folder.
+const ROOM_FOR_UNREAD: u64 = 1_000_000;
 
 #[derive(Default)]
 pub(crate) struct AuditWriter {
@@ -23,13 +25,27 @@ pub(crate) struct AuditWriter {
     /// The entries that are on their way to a file.
     archiving: Option<Vec<Bytes>>,
     archive_at: Time,
+    /// The second place may hold later entries than `audit`, and the next one must come after them.
+    must_leave_room: bool,
+    /// Since when the rollout may have been paused or replaced by one of those.
+    pub unsure_since: Option<Time>,
 }
 
 impl AuditWriter {
-    pub fn new(now: Time, unix_s: u64, notes: &[Bytes], volumes_kept: u32) -> Self {
-        let audit = Audit::from_notes(notes);
+    pub fn new(now: Time, unix_s: u64, contents: &Contents, volumes_kept: u32) -> Self {
+        let audit = Audit::from_notes(&contents.notes);
         let serial = audit.last().map_or(0, |entry| entry.serial);
-        Self { audit, serial, clock: (now, unix_s), volumes_kept, ..Self::default() }
+        let (must_leave_room, unsure_since) =
+            (contents.second_is_unread, contents.second_is_unread.then_some(now));
+        Self {
+            audit,
+            serial,
+            clock: (now, unix_s),
+            volumes_kept,
+            must_leave_room,
+            unsure_since,
+            ..Self::default()
+        }
     }
 
     pub fn unix_s(&self, now: Time) -> u64 {
@@ -37,7 +53,7 @@ impl AuditWriter {
     }
 
     fn next_entry(&mut self, now: Time, version: Version, action: AuditAction) -> Entry {
-        self.serial += 1;
+        self.serial += if mem::take(&mut self.must_leave_room) { ROOM_FOR_UNREAD } else { 1 };
         let (serial, unix_s) = (self.serial, self.unix_s(now));
         Entry { serial, unix_s, version, action, who: None, scores: Vec::new() }
     }
@@ -78,7 +94,10 @@ impl AuditWriter {
     }
 
     /// For notes from a second place that was slow to answer. The next start copies them to the data folder.
-    pub fn take_in(&mut self, mut notes: Vec<Bytes>) {
+    pub fn take_in(&mut self, mut notes: Vec<Bytes>, are_all: bool) {
+        if are_all {
+            (self.must_leave_room, self.unsure_since) = (false, None);
+        }
         if !notes.is_empty() {
             notes.extend(self.audit.entries().map(Entry::to_note));
             notes.sort();
@@ -90,6 +109,9 @@ impl AuditWriter {
 
     pub fn handle_in_force(&mut self, out: &mut Outputs<Event>, note: &Bytes) {
         let entry: Entry = postcard::from_bytes(note).expect("it was written here");
+        if matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed) {
+            self.unsure_since = None;
+        }
         out.event(Event::Audit { entry: Box::new(entry.clone()) });
         self.audit.add(entry);
     }

@@ -26,6 +26,8 @@ const LISTEN: Duration = seconds(2);
 const DOUBT_LIMIT: Duration = seconds(120);
 /// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
+/// After a start, how long a rollout waits for a second place that has not answered. It is then paused.
+const SECOND_PLACE_PATIENCE: Duration = seconds(30);
 /// How long judging, and so a recall, waits for the disk.
 const DISK_PATIENCE: Duration = seconds(2);
 
@@ -128,7 +130,12 @@ impl Shore {
             return;
         }
         let ticket = self.node.ticket();
-        if let Err(why) = self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore) {
+        let result = match self.writer.unsure_since {
+            Some(since) if self.now - since < SECOND_PLACE_PATIENCE => return,
+            Some(_) => Err(Refusal::SecondPlaceUnread),
+            None => self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore),
+        };
+        if let Err(why) = result {
             self.audit(staging.version, AuditAction::CannotSign(why.to_string()), None);
             self.audit(staging.version, AuditAction::Paused, None);
         }

@@ -59,6 +59,10 @@ pub enum Refusal {
         "shore's disk has not saved what came before, so nothing was signed; see to the disk, and try again"
     )]
     DiskHangs,
+    #[error(
+        "the second place has not answered since the start, and may hold a pause; see to it, and resume the rollout"
+    )]
+    SecondPlaceUnread,
     #[error("another shore leads, and this one stands by; give the order there, or stop that shore first")]
     StandingBy,
     #[error("only shore can do that; name its config with --config")]

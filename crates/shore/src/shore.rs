@@ -55,7 +55,7 @@ impl Shore {
         now: Time,
         unix_s: u64,
     ) -> Self {
-        let writer = AuditWriter::new(now, unix_s, &contents.notes, settings.retention.audit_volumes.get());
+        let writer = AuditWriter::new(now, unix_s, &contents, settings.retention.audit_volumes.get());
         let node = Node::new(settings, contents, now);
         let mut shore = Self {
             reports: ReportTable::new(node.boot()),
@@ -131,7 +131,7 @@ impl Shore {
                 let archived = self.writer.handle_archived(self.now, &mut self.out, result);
                 self.node.drop_notes(archived);
             }
-            Notice::SecondSaved { found } => self.writer.take_in(found),
+            Notice::SecondSaved { found, was_read } => self.writer.take_in(found, was_read),
             Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
         }
     }

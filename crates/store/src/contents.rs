@@ -29,6 +29,8 @@ pub struct Contents {
     pub notes: Vec<Bytes>,
     /// Those of `records` that only the second place held. `None` if the store has no second place.
     pub from_second: Option<Vec<Verified<Record>>>,
+    /// The second place did not answer, so it may hold records and notes that are not here.
+    pub second_is_unread: bool,
 }
 
 impl Contents {

@@ -117,15 +117,12 @@ impl Job {
         match self {
             Self::SaveRecords(_)
             | Self::SaveOrders { .. }
+            | Self::SaveCheckpoint(..)
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
             Self::Verify(_) | Self::VerifyFactory => Lane::Verifies,
-            Self::Swap(_)
-            | Self::Unlink(_)
-            | Self::Mark(..)
-            | Self::SaveCheckpoint(..)
-            | Self::RemoveVersion(_) => Lane::Swaps,
+            Self::Swap(_) | Self::Unlink(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Swaps,
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }

@@ -227,9 +227,11 @@ impl LogFile {
         use io::ErrorKind::*;
         let look = || -> io::Result<bool> {
             let len = file_len(disk, self.path)?.unwrap_or(0);
-            let found =
-                if len > self.end { scan(&disk.read(self.path, self.end..len)?).0 } else { Vec::new() };
-            Ok(found.iter().any(|entry| entries.contains(entry)))
+            let mut tail =
+                if len > self.end { disk.read(self.path, self.end..len)?.to_vec() } else { Vec::new() };
+            // The next reserve would complete an entry that lacks only its last zeros.
+            tail.resize(tail.len() + entries.iter().map(Bytes::len).max().unwrap_or(0), 0);
+            Ok(scan(&tail).0.iter().any(|entry| entries.contains(entry)))
         };
         let never_opened = matches!(error.kind(), PermissionDenied | ResourceBusy);
         self.unsynced || !never_opened && look().unwrap_or(true)

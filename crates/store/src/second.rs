@@ -63,15 +63,21 @@ pub struct Remembered {
     /// `None` if it is missing or corrupt.
     pub charter: Option<Trust>,
     pub entries: Vec<Kept>,
+    pub is_unread: bool,
 }
 
 impl Remembered {
+    /// For a place that failed, or did not answer in time.
+    pub fn unread() -> Self {
+        Self { is_unread: true, ..Self::default() }
+    }
+
     /// Writes nothing. A place that does not exist is empty.
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
         let bytes = read_all(disk, SECOND_RECORDS).or_else(|_| salvage(disk))?;
         let entries = scan(&bytes).0.iter().filter_map(|entry| postcard::from_bytes(entry).ok()).collect();
         let charter = read_all(disk, SECOND_CHARTER).ok().and_then(|bytes| Trust::from_bytes(bytes).ok());
-        Ok(Self { charter, entries })
+        Ok(Self { charter, entries, is_unread: false })
     }
 
     pub fn is_foreign(&self, trust: &Trust) -> bool {
@@ -112,7 +118,7 @@ impl Second {
         let file = self.read(state)?;
         let (held, end) = scan(&file);
         let held: BTreeSet<_> = held.into_iter().collect();
-        let new = held.iter().filter(|entry| state.wanted.insert((*entry).clone()));
+        let new = held.difference(&state.spent).filter(|entry| state.wanted.insert((*entry).clone()));
         found.extend(new.filter_map(|entry| postcard::from_bytes(entry).ok()));
         state.wanted.retain(|entry| !state.spent.contains(entry));
         state.synced.retain(|entry| held.contains(entry));

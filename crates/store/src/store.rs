@@ -70,6 +70,7 @@ impl Store {
         let chunks = tidy(&*disk, Path::new(CHUNKS))?;
         let (folders, left) = tidy_leaving(&*disk, Path::new(VERSIONS))?;
         drafts.avoid(&left);
+        let second_is_unread = remembered.is_unread;
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
         let (log, Found { records, withdrawn, notes, checkpoints, from_second }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
@@ -86,9 +87,13 @@ impl Store {
             records,
             notes,
             from_second: second.is_some().then_some(from_second),
+            second_is_unread,
         };
         let releases = releases(&contents.records, withdrawn);
-        sweep_unclaimed(&*disk, releases.iter().chain([&factory]), &chunks, &folders);
+        // A release that was confirmed may have its manifest nowhere else.
+        if !second_is_unread {
+            sweep_unclaimed(&*disk, releases.iter().chain([&factory]), &chunks, &folders);
+        }
         for release in releases {
             let held = numbers(&chunks, &release, Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));

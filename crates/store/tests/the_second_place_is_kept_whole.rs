@@ -61,3 +61,17 @@ fn what_is_corrupted_or_removed_is_put_back() {
     save(&store, &[3], &[]);
     assert_eq!(held(&boat), notes(&[1, 2, 3]));
 }
+
+#[test]
+fn what_could_not_be_removed_is_not_told_as_news() {
+    let boat = Boat::new();
+    let store = start(&boat);
+    save(&store, &[1, 2], &[]);
+    // It then fails after it has read the records, since the charter cannot be put back.
+    let charter = boat.path("second").join(SECOND_CHARTER);
+    fs::remove_file(&charter).and_then(|()| fs::create_dir(&charter)).unwrap();
+    for remove in [notes(&[1]), vec![]] {
+        let done = store.run(Job::SaveSecond(SecondChange { add: vec![], remove }));
+        assert!(matches!(&done, Done::SaveSecond(found, Err(_)) if found.is_empty()), "{done:?}");
+    }
+}

@@ -62,6 +62,7 @@ impl Station {
             checkpoints: Default::default(),
             notes: Vec::new(),
             from_second: None,
+            second_is_unread: false,
         };
         Self::start(id, kind, share, contents)
     }

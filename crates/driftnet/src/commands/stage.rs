@@ -1,11 +1,6 @@
 //! Deciding who runs a release: stages and rollbacks.
 
-use std::{
-    fmt,
-    path::PathBuf,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -20,13 +15,14 @@ use super::{
     rollout::{Rules, percent, warn_of_weak_evidence},
     terminal::warn,
 };
-use crate::{BundleWriter, control::Client, identity};
+use crate::{
+    BundleWriter,
+    control::{Client, NOT_SHARED},
+    identity,
+};
 
 /// Enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
-/// A neighbour says within a second that it has a rollback. If that is lost, its next hello comes within five.
-const SHARING_TIME: Duration = Duration::from_secs(6);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub struct Stage {
@@ -112,16 +108,8 @@ impl Rollback {
     }
 }
 
-/// A rollback that only this computer has would be lost with it.
 pub fn warn_unless_shared(station: &Client) {
-    let (start, station) = (Instant::now(), station.with_patience(SHARING_TIME));
-    while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0) {
-        if start.elapsed() >= SHARING_TIME {
-            return warn(
-                "Warning: the rollback is saved here, but no other station has said that it has it. This one goes on \
-                 sending it. If this computer is lost first, give the rollback again.",
-            );
-        }
-        thread::sleep(LOOK_EVERY);
+    if !station.is_soon_in_step() {
+        warn(NOT_SHARED);
     }
 }

@@ -38,7 +38,7 @@ use crate::{
 const MAX_REQUEST: u32 = 4 << 20;
 /// How often a thread that waits for an answer looks whether its command is still there.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A command that stalls for this long is dropped.
+/// A command that stalls for this long is dropped, and a hold that does is said to be unsynced.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Accepting fails when descriptors run out, which takes time to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
@@ -180,7 +180,8 @@ impl Server {
         self.ask(stream, VerifiedRequest::Hold(length))?;
         let saved = leases.save(length);
         drop(leases);
-        Ok(wait(stream, &saved)?.map_or_else(|error| Reply::Unsynced(error.to_string()), |()| Reply::Done))
+        let saved = saved.recv_timeout(PATIENCE).unwrap_or_else(|_| Err("the disk does not answer".into()));
+        Ok(saved.map_or_else(Reply::Unsynced, |()| Reply::Done))
     }
 
     fn ask(&self, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {

@@ -29,7 +29,12 @@ use tokio::{sync::watch, task};
 
 pub use self::guard::Token;
 use self::picture::Picture;
-use crate::{Who, config::Config, control::Client, files, timed};
+use crate::{
+    Who,
+    config::Config,
+    control::{Client, NOT_SHARED},
+    files, timed,
+};
 
 /// In the data folder: the dashboard's address, with the token of this start.
 pub const LINK_FILE: &str = "dashboard.url";
@@ -156,7 +161,10 @@ async fn serve_picture(State(site): State<Site>) -> impl IntoResponse {
 async fn obey(State(site): State<Site>, headers: HeaderMap, Json(order): Json<Order>) -> impl IntoResponse {
     let name = headers.get("driftnet-operator").map(|name| String::from_utf8_lossy(name.as_bytes()));
     let who = Who::on_the_dashboard(&name.unwrap_or_default());
-    let obeyed = task::spawn_blocking(move || site.station.order_as(order, who)).await;
-    let obeyed = obeyed.expect("a panic ends the daemon");
-    obeyed.map(|_| StatusCode::NO_CONTENT).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
+    let aborts = matches!(order, Order::Abort(_));
+    let obey = move || site.station.order_as(order, who).map(|_| aborts && !site.station.is_soon_in_step());
+    let is_alone = task::spawn_blocking(obey).await.expect("a panic ends the daemon");
+    is_alone
+        .map(|is_alone| (StatusCode::NO_CONTENT, is_alone.then_some([("driftnet-warning", NOT_SHARED)]), ()))
+        .map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
 }

@@ -1,7 +1,7 @@
 //! Whatever shore's disks do, an order is done and synced, refused for good, or said to be in force but synced nowhere.
 //! Its exit code, the status and the audit log agree on which, and still do after a restart.
 
-use std::{collections::BTreeSet, fs};
+use std::{collections::BTreeSet, fs, thread, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -240,4 +240,53 @@ fn a_boat_whose_log_hangs_takes_a_rollback_and_goes_back_to_its_last_version() {
     harbour.ok("rollback 3 --key fleet/rollout.key --config ada/driftnet.toml");
     harbour.wait_until("`current` is version 2", || harbour.is_current("ada", 2));
     assert!(fault.struck() > 0);
+}
+
+#[test]
+fn a_hold_that_the_disk_hangs_on_exits_6() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    harbour.start_with("ada", disk.driftnet());
+    let _hang = disk.fault(Calls::SYNC, "ada/data", Effect::Hang);
+    assert_eq!(harbour.run("hold 10m --config ada/driftnet.toml").status.code(), Some(6));
+}
+
+#[test]
+fn a_revert_waits_behind_no_checkpoint() {
+    let (mut harbour, disk) = (Harbour::new(&["ada", "bob"]), FaultyDisk::new());
+    harbour.configure("ada", "[detector]\nhealth = 'echo 0.9; echo >> sampled'\nhealth_every = '1s'");
+    harbour.start("shore");
+    harbour.start_with("ada", disk.driftnet());
+    harbour.release(2);
+    harbour.wait_for("ada", "activated", 2);
+    harbour.publish(3);
+    harbour.wait_for("ada", "heard_release", 3);
+    let samples = |harbour: &Harbour| harbour.read("ada/sampled").len();
+    let before = samples(&harbour);
+    harbour.wait_until("it has a baseline to save", || samples(&harbour) > before + 3);
+    let fault = disk.fault(Calls::WRITE, "ada/data/records", Effect::Hang);
+    harbour.at_shore("stage 3 --percent 50 --exclude ada");
+    let before = samples(&harbour);
+    harbour.wait_until("it saves that", || fault.struck() > 0 && samples(&harbour) > before + 3);
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("`current` is version 1", || harbour.is_current("ada", 1));
+}
+
+#[test]
+#[should_panic(expected = "A2: the swap waits for the log")]
+fn nor_behind_the_mark_of_the_version_that_it_leaves() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    let activate = "echo $DRIFTNET_VERSION > loading; while [ -e wait ]; do sleep 0.1; done";
+    harbour.configure("ada", &format!("[detector]\nactivate = '{activate}'\nstop = 'true'"));
+    harbour.start("shore");
+    harbour.start_with("ada", disk.driftnet());
+    harbour.wait_running("ada", 1);
+    fs::write(harbour.path("ada/wait"), "").unwrap();
+    harbour.release(2);
+    harbour.wait_until("it loads version 2", || harbour.read("ada/loading") == "2\n");
+    let fault = disk.fault(Calls::WRITE, "ada/data/records", Effect::Hang);
+    fs::remove_file(harbour.path("ada/wait")).unwrap();
+    harbour.wait_until("the mark hangs", || fault.struck() > 0);
+    harbour.at_shore("rollback 2");
+    thread::sleep(Duration::from_secs(15));
+    assert!(harbour.is_current("ada", 1), "A2: the swap waits for the log");
 }

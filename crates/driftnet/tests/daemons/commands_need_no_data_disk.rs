@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::Shutdown,
     os::{
         linux::net::SocketAddrExt,
         unix::net::{SocketAddr, UnixListener, UnixStream},
@@ -12,6 +13,7 @@ use std::{
 };
 
 use rustix::{net::sockopt::socket_peercred, process::Signal};
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::{
     faulty_disk::{Calls, Effect, FaultyDisk},
@@ -39,10 +41,7 @@ fn when_nothing_can_be_made_in_the_data_folder() {
     harbour.wait_running("auk", 1);
 }
 
-#[test]
-fn and_someone_has_taken_the_name_of_the_other_socket() {
-    let mut harbour = Harbour::new(&["auk"]);
-    harbour.start("auk");
+fn abstract_socket_of_auk(harbour: &Harbour) -> SocketAddr {
     let listing = fs::read_to_string("/proc/net/unix").unwrap();
     let names = listing.lines().filter_map(|line| Some(line.split_once(" @driftnet-")?.1));
     let mut addresses = names.map(|name| SocketAddr::from_abstract_name(format!("driftnet-{name}")).unwrap());
@@ -51,14 +50,40 @@ fn and_someone_has_taken_the_name_of_the_other_socket() {
         peer.and_then(|peer| fs::read_link(format!("/proc/{}/cwd", peer.pid.as_raw_nonzero())).ok())
             == harbour.path("auk").canonicalize().ok()
     };
-    let address = addresses.find(is_auks).unwrap();
+    addresses.find(is_auks).unwrap()
+}
+
+#[test]
+fn and_someone_has_taken_the_name_of_the_other_socket() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("auk");
+    let address = abstract_socket_of_auk(&harbour);
     harbour.stop("auk", Signal::TERM);
 
     block(&harbour, "auk/data/control.sock");
     let squatter = UnixListener::bind_addr(&address).unwrap();
     harbour.start("auk");
-    drop(squatter);
+    // A child that another test is just starting may hold a copy of it, so it is not enough to close it.
+    Socket::from(squatter).shutdown(Shutdown::Both).unwrap();
     assert_eq!(harbour.status("auk")["name"], "auk");
+}
+
+#[test]
+fn or_has_filled_its_queue() {
+    let mut harbour = Harbour::new(&["auk"]);
+    block(&harbour, "auk/data/control.sock");
+    harbour.start("auk");
+    let name = [b"\0", abstract_socket_of_auk(&harbour).as_abstract_name().unwrap()].concat();
+    let address = SockAddr::unix(String::from_utf8(name).unwrap()).unwrap();
+    harbour.signal("auk", Signal::STOP);
+    thread::sleep(Duration::from_millis(500));
+    while Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None).unwrap().connect(&address).is_ok() {}
+    thread::scope(|scope| {
+        let status = scope.spawn(|| harbour.status("auk"));
+        thread::sleep(Duration::from_secs(1));
+        harbour.signal("auk", Signal::CONT);
+        assert_eq!(status.join().unwrap()["name"], "auk");
+    });
 }
 
 /// Some give up, and the rest stay.
@@ -108,4 +133,17 @@ fn however_many_holds_wait_for_a_boats() {
     harbour
         .wait_until("it is off", || harbour.path("auk/off").exists() || harbour.read("auk/loaded") == "1\n");
     assert!(hang.struck() > 0);
+}
+
+#[test]
+#[should_panic(expected = "P1: shore has not started")]
+#[expect(clippy::zombie_processes, reason = "it ends with the harbour")]
+fn when_shore_starts_on_a_disk_whose_syncs_hang() {
+    let (harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    let hang = disk.fault(Calls::SYNC, "shore/data", Effect::Hang);
+    let mut shore = disk.driftnet();
+    harbour.group.spawn(shore.arg("shore").current_dir(harbour.path("shore")).stderr(Stdio::null())).unwrap();
+    harbour.wait_until("a sync hangs", || hang.struck() > 0);
+    thread::sleep(Duration::from_secs(20));
+    assert!(harbour.run("status --config shore/driftnet.toml").status.success(), "P1: shore has not started");
 }

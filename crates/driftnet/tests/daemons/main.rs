@@ -9,6 +9,7 @@ mod a_boat_needs_little_to_start;
 mod a_clone_starves_nobody;
 mod a_failed_publish_leaves_nothing;
 mod a_hold_delays_activation;
+mod a_late_second_place_undoes_no_order;
 mod a_local_user_holds_nothing_up;
 mod a_pipeline_can_release;
 mod a_replay_diverts_no_frames;

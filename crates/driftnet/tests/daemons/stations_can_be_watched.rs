@@ -116,6 +116,15 @@ fn only_the_token_from_the_dashboards_own_page_changes_anything() {
 }
 
 #[test]
+fn the_dashboard_says_if_no_other_station_has_its_rollback() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    let reply = http(&harbour, "shore", "POST /order", &bearer(&harbour), r#"{"Abort":2}"#);
+    assert!(reply.starts_with("HTTP/1.1 204") && reply.contains("no other station"), "{reply}");
+}
+
+#[test]
 fn boats_and_shore_have_metrics() {
     let harbour = Harbour::running(&["auk"]);
     harbour.release(2);

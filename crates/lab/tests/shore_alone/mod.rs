@@ -50,6 +50,8 @@ pub struct ShoreAlone {
     pub jobs_until_cut: usize,
     /// While this is set, no job ends.
     pub disk_hangs: bool,
+    /// It begins to when it is next given a stage.
+    pub disk_hangs_from_a_stage: bool,
     /// The records that shore has sent a piece of.
     pub sent: BTreeSet<RecordTag>,
     /// The latest that shore has sent.
@@ -77,6 +79,7 @@ impl ShoreAlone {
             cohorts,
             jobs_until_cut: usize::MAX,
             disk_hangs: false,
+            disk_hangs_from_a_stage: false,
             sent: BTreeSet::new(),
             jobs: VecDeque::new(),
             missing_list,
@@ -235,7 +238,10 @@ impl ShoreAlone {
         loop {
             while let Some(output) = self.node.poll_output() {
                 match output {
-                    Output::Job(job) => self.jobs.push_back(job),
+                    Output::Job(job) => {
+                        self.disk_hangs |= self.disk_hangs_from_a_stage && saves_a_stage(&job);
+                        self.jobs.push_back(job)
+                    }
                     Output::Send { datagram, .. } => self.overhear(&datagram.seal()),
                     Output::Submitted { ticket, result } => {
                         self.answers.push((ticket, result.map_err(|it| it.to_string())))
@@ -269,6 +275,11 @@ impl ShoreAlone {
         }
         !cut
     }
+}
+
+fn saves_a_stage(job: &Job) -> bool {
+    let Job::SaveOrders { refusable, .. } = job else { return false };
+    refusable.iter().flat_map(|it| &it.record).any(|record| matches!(record.content, Content::Stage(_)))
 }
 
 fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {

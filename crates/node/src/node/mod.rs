@@ -291,7 +291,9 @@ impl Node {
                 installed.handle_marked();
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
-            Done::SaveCheckpoint(result) | Done::Forget(result) => {
+            Done::Forget(result) => result.unwrap_or_else(|error| out.disk_error(&error)),
+            Done::SaveCheckpoint(result) => {
+                self.reporter.iter_mut().for_each(Reporter::handle_checkpoint_saved);
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
         }

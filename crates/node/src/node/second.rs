@@ -114,6 +114,7 @@ impl Node {
     }
 
     pub(super) fn handle_second_saved(&mut self, found: Vec<Kept>, result: Result<(), JobError>) {
+        let was_read = result.is_ok() || !found.is_empty();
         // While these are admitted the job still counts as under way, so the next one takes them all.
         let notes = self.merge(found);
         let second = &mut self.second;
@@ -127,7 +128,7 @@ impl Node {
             Err(error) => self.note_trouble(error.to_string()),
         }
         self.tend_second();
-        self.out.notice(Notice::SecondSaved { found: notes });
+        self.out.notice(Notice::SecondSaved { found: notes, was_read });
     }
 
     /// For what the second place held at the start, if it was too slow to say so then. The first save finds that too,

@@ -54,6 +54,8 @@ pub(crate) struct Reporter {
     cusum: Cusum,
     /// Those that are on the disk, or on their way there.
     checkpoints: BTreeMap<ReleaseId, Checkpoint>,
+    /// One at a time, or on a slow disk they would pile up in front of a rollback.
+    is_saving_checkpoint: bool,
     /// `None` if the detector has no `health` command.
     sample_every: Option<Duration>,
     sample_at: Time,
@@ -108,6 +110,7 @@ impl Reporter {
             licence,
             cusum: Cusum::default(),
             checkpoints,
+            is_saving_checkpoint: false,
             sample_every,
             sample_at: now,
             sampling: None,
@@ -174,12 +177,18 @@ impl Reporter {
             self.cusum.set_trial(release.version, stage.watch, saved);
             if let Some(checkpoint) = self.cusum.checkpoint(release.version).filter(|&it| Some(it) > saved)
                 && !activator.is_verifying()
+                && !self.is_saving_checkpoint
             {
+                self.is_saving_checkpoint = true;
                 self.checkpoints.retain(|&id, _| live.iter().any(|live| live.id() == id));
                 self.checkpoints.insert(release.id(), checkpoint);
                 out.job(Job::SaveCheckpoint(release.clone(), checkpoint));
             }
         }
+    }
+
+    pub fn handle_checkpoint_saved(&mut self) {
+        self.is_saving_checkpoint = false;
     }
 
     /// A sample that a change of version overtook says nothing about either.

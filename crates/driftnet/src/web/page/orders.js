@@ -62,7 +62,7 @@ async function send(order) {
   headers["Driftnet-Operator"] = String.fromCharCode(...new TextEncoder().encode(name));
   try {
     const reply = await fetch("order", { method: "POST", headers, body: JSON.stringify(order) });
-    return reply.ok ? "Done." : `${sentence(await reply.text())}.`;
+    return reply.ok ? (reply.headers.get("Driftnet-Warning") ?? "Done.") : `${sentence(await reply.text())}.`;
   } catch {
     return "Shore did not answer. See in the audit log whether it took effect.";
   }

@@ -1,0 +1,111 @@
+//! An order may be synced only in the second place, and a start does not wait for that to answer.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    faulty_disk::{Calls, EIO, Effect, FaultyDisk},
+    harbour::Harbour,
+};
+
+const LOG: &str = "shore/data/records";
+const SECOND: &str = "shore/second";
+
+fn fleet(harbour: &Harbour) -> Value {
+    harbour.status("shore")["fleet"].clone()
+}
+
+fn audited(harbour: &Harbour, action: &str) -> usize {
+    let is_it = |entry: &&Value| entry["action"] == action || entry["action"][action].is_object();
+    fleet(harbour)["audit"].as_array().unwrap().iter().filter(is_it).count()
+}
+
+/// Shore has met no boat, so it has signed no stage.
+fn about_to_roll_out(disk: &FaultyDisk) -> Harbour {
+    let mut harbour = Harbour::new(&["ada"]);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour
+}
+
+fn restart(harbour: &mut Harbour, disk: &FaultyDisk) {
+    harbour.stop("shore", Signal::KILL);
+    harbour.start_with("shore", disk.driftnet());
+}
+
+#[test]
+fn shore_signs_no_stage_before_it_knows_whether_it_was_paused() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    let failing = disk.fault(Calls::CHANGE, LOG, EIO);
+    harbour.at_shore("rollout 2 pause");
+    harbour.stop("shore", Signal::KILL);
+    drop(failing);
+
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("ada");
+    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
+    assert_eq!(audited(&harbour, "staged"), 0);
+    assert!(late.struck() > 0);
+    harbour.at_shore("rollout 2 resume");
+    harbour.wait_running("ada", 2);
+}
+
+#[test]
+fn and_goes_on_by_itself_if_it_was_not() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    restart(&mut harbour, &disk);
+    drop(late);
+    harbour.start("ada");
+    harbour.wait_running("ada", 2);
+}
+
+#[test]
+fn a_new_order_outranks_the_older_ones_that_come_late() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    harbour.copy("shore/data", "old");
+    for order in ["pause", "resume"].repeat(3) {
+        harbour.at_shore(&format!("rollout 2 {order}"));
+    }
+    harbour.wait_until("the second place has every order", || {
+        let held = fs::read(harbour.path(SECOND).join("records")).unwrap();
+        held.windows(6).filter(|bytes| bytes == b"tester").count() == 8
+    });
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore/data")).unwrap();
+    harbour.copy("old", "shore/data");
+
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.at_shore("rollout 2 pause");
+    drop(late);
+    harbour.wait_until("the older orders have come", || audited(&harbour, "resumed") == 3);
+    assert_eq!(fleet(&harbour)["rollout"]["paused"], true);
+    restart(&mut harbour, &disk);
+    assert_eq!(fleet(&harbour)["rollout"]["paused"], true);
+}
+
+#[test]
+fn a_delta_is_not_cleared_away_while_its_manifest_may_still_come() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    let failing = disk.fault(Calls::CHANGE | Calls::READ, LOG, EIO);
+    harbour.publish(2);
+    harbour.stop("shore", Signal::KILL);
+    drop(failing);
+
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    drop(late);
+    harbour.wait_for("shore", "heard_release", 2);
+    restart(&mut harbour, &disk);
+    let release = &harbour.status("shore")["releases"][0];
+    assert_eq!((&release["version"], &release["held_bytes"]), (&2.into(), &release["delta_bytes"]));
+}
