@@ -47,6 +47,9 @@ bugs. The machine was busy: a load of 40 or more on 32 cores.
 | 12b895c | outside | 4132 | channel | `captured-rollouts` | False alarm: a `hold` was refused during an activation, as the documents say |
 | 4e8f140 | outside | 4133 | links | `keys` | Broken: **N4**, new. False alarm: a step back began while a model and its base's delta were both corrupt, and ended just after the repair |
 | 4e8f140 | recorder | 4134 | channel | | All kept |
+| 0f574e2 | recorder | 4135 | links | | False alarm: a revert found its fallback corrupt, ran the factory version, and was on the repaired fallback 0.4 s later |
+| 0f574e2 | outside | 4136 | channel | `rollouts` | All kept |
+| 0f574e2 | trials | 4204 | links | the 13 short ones | All kept |
 
 "All kept" leaves out what no design can avoid, which the recorder counts and shows. A run with a false alarm was not played again. The check was corrected, and the same record was judged again.
 
