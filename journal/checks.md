@@ -61,7 +61,7 @@ bugs. The machine was busy: a load of 40 or more on 32 cores.
   recorder's excuses against what cannot be fixed, and then staged. `publish` now says so. The bytes can still be lost, so keep the model.
 - **N3.** After a restart of shore no report is dated, so a late one from a boat's earlier start replaced its newer one. It is the rest of B7, and [is fixed](bugs/B7-late-report.md).
 - **N4.** The fix of N1 brought it. At a start the detector may have any version that ever loaded. If an old one proves corrupt or rolled back, and the records take over 3 s to
-  agree, a detector that runs a sound, live version is stopped for about 5 s.
+  agree, a detector that runs a sound, live version is stopped for about 5 s. [Fixed](bugs/N4-a-needless-stop.md).
 
 ## What changed in the checkers
 

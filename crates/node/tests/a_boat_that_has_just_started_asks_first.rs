@@ -89,8 +89,8 @@ fn an_import_of_stages_lets_it_move_forward_and_a_lone_rollback_does_not() {
     }
 }
 
-/// Just restarted on version 3, it hears the rollback of that from a station that knows more.
-fn reverting_before_it_has_caught_up() -> (Bench, Published) {
+/// Just restarted on version 3, it hears a station that knows more.
+fn catching_up() -> (Bench, Published, Published) {
     let (bench, second) = running_second();
     let (mut bench, third) = (bench.woken(), publish(3, &second));
     bench.deliver(&third);
@@ -98,6 +98,11 @@ fn reverting_before_it_has_caught_up() -> (Bench, Published) {
     assert!(bench.runs(&third));
     let mut bench = bench.restart_alone();
     hear_a_stranger(&mut bench);
+    (bench, second, third)
+}
+
+fn reverting_before_it_has_caught_up() -> (Bench, Published) {
+    let (mut bench, second, third) = catching_up();
     bench.hear(&FLEET.rollback(&third.release));
     (bench, second)
 }
@@ -125,4 +130,16 @@ fn a_station_that_never_agrees_keeps_no_rolled_back_model_on_and_no_fallback_off
         bench.pass(1);
     }
     assert!(bench.runs(&second));
+}
+
+#[test]
+fn the_rollback_of_a_version_that_it_has_left_stops_no_detector() {
+    let (mut bench, second, third) = catching_up();
+    bench.hear(&FLEET.rollback(&second.release));
+    for _ in 0..10 {
+        hear_a_stranger(&mut bench);
+        bench.pass(1);
+    }
+    assert!(!bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. })));
+    assert!(bench.runs(&third));
 }

@@ -259,9 +259,11 @@ impl Activator {
             && self.waits.is_catching_up(reverting_for)
     }
 
-    /// A neighbour may withhold its agreement, so the rolled-back model does not wait for that to be stopped.
+    /// A neighbour may withhold its agreement, so the rolled-back model does not wait for that to be stopped. One that
+    /// is older than the fallback has most likely been left long ago, and keeps the usual deadline.
     fn await_records(&mut self, now: Time, change: Change) {
-        if self.detector.time_gone(now).is_some_and(|gone| gone >= USUAL_AGREEMENT) {
+        let is_in_use = self.detector.may_have().forbidden().any(|it| it.version >= change.release.version);
+        if is_in_use && self.detector.time_gone(now).is_some_and(|gone| gone >= USUAL_AGREEMENT) {
             self.detector.stop_now(now);
         }
         (self.change, self.verify_again_at) =
