@@ -6,8 +6,9 @@ use bench::{Bench, FLEET, publish};
 use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::BoatId;
 
-/// How often a boat repeats it in six seconds, two hops from shore and with 900 neighbours at so many `hops`.
-fn repeats(hops: u8, others_repeat_it: bool) -> usize {
+/// How often a boat repeats it in six seconds, two hops from shore and with 900 neighbours at so many `hops`. It hears
+/// so many repeats by others, of which a true crowd makes 600.
+fn repeats(hops: u8, by_others: usize) -> usize {
     let mut bench = Bench::on(RadioKind::Channel);
     for (name, hops) in (10..910).map(|name| (name, hops)).chain([(2, 1)]) {
         let advert = Message::GradientAdvert(GradientAdvert { hops, missing_list: 0 });
@@ -15,8 +16,8 @@ fn repeats(hops: u8, others_repeat_it: bool) -> usize {
     }
     let rollback = FLEET.rollback(&publish(2, &FLEET.factory).release);
     bench.hear(&rollback);
-    for _ in 0..600 {
-        others_repeat_it.then(|| bench.hear(&rollback));
+    for step in 0..600 {
+        (step < by_others).then(|| bench.hear(&rollback));
         bench.wait(0.01);
     }
     let is_repeat = |datagram: &&bytes::Bytes| {
@@ -28,15 +29,22 @@ fn repeats(hops: u8, others_repeat_it: bool) -> usize {
 
 #[test]
 fn one_of_a_true_crowd_hardly_repeats_it() {
-    assert!(repeats(2, true) <= 5);
+    assert!(repeats(2, 600) <= 5);
 }
 
 #[test]
 fn a_crowd_that_is_never_heard_to_repeat_it_is_not_relied_on() {
-    assert!(repeats(2, false) >= 8);
+    assert!(repeats(2, 0) >= 8);
 }
 
 #[test]
 fn nor_is_a_crowd_by_its_only_relay() {
-    assert!(repeats(1, true) >= 100 && repeats(3, true) >= 100);
+    assert!(repeats(1, 600) >= 100 && repeats(3, 600) >= 100);
+}
+
+/// A known bug: names and distances are not signed, and ten repeats pass for a crowd's.
+#[test]
+#[should_panic(expected = "held up")]
+fn nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it() {
+    assert!(repeats(2, 10) >= 8, "it was held up");
 }
