@@ -73,17 +73,18 @@ impl Addresses {
     /// For a frame under the key of that `generation`. `None` means everyone.
     pub fn of(&self, now: Time, name: BoatId, generation: Generation) -> Option<SocketAddr> {
         let is_live = |claim: &Claim| now - claim.at < CLAIM_LASTS;
-        // Gossip must also reach a boat that has lost its disk, and with it the newest key.
-        let rank = |it: &Claim| (it.generation.min(generation), it.is_listed, is_live(it), it.generation);
+        // Gossip must also reach a boat that has lost its disk, and with it the newest key. Its old frames can be replayed.
+        let rank = |it: &Claim| (it.generation.min(generation), it.is_listed, is_live(it));
         let claims = self.claims.get(&name)?;
-        let best = claims.iter().max_by_key(|claim| rank(claim))?;
-        let mut rivals =
-            claims.iter().filter(|it| rank(it) == rank(best) && it.from != best.from && is_live(it));
-        match (rivals.next(), rivals.next()) {
+        let best = claims.iter().max_by_key(|claim| (rank(claim), claim.generation))?;
+        let rivals = claims.iter().filter(|it| rank(it) == rank(best) && it.from != best.from && is_live(it));
+        let mut rivals = rivals.map(|claim| claim.from);
+        let rival = rivals.next();
+        match (rival, rivals.find(|&other| Some(other) != rival)) {
             (None, _) => Some(best.from.into()),
             (Some(rival), None) => {
                 let turn = now.0 / TURN.as_micros() as u64;
-                Some([best.from.min(rival.from), best.from.max(rival.from)][turn as usize % 2].into())
+                Some([best.from.min(rival), best.from.max(rival)][turn as usize % 2].into())
             }
             _ => None,
         }
@@ -139,6 +140,21 @@ mod tests {
     #[test]
     fn a_discovered_neighbour_gets_at_least_half() {
         assert_eq!([1, 2, 50].map(|ports| seconds_served(&[], OLD, OLD, ports)), [100, 200, 200]);
+    }
+
+    /// Its frames from before it lost its disk are replayed.
+    #[test]
+    fn so_does_one_that_has_lost_the_newest_key() {
+        assert_eq!([1, 2, 50].map(|ports| seconds_served(&[], OLD, NEW, ports)), [100, 200, 200]);
+    }
+
+    #[test]
+    fn two_keys_at_one_address_are_one_claim() {
+        let mut addresses = Addresses::new(Vec::new());
+        for (tag, (from, key)) in (0..).zip([(1, OLD), (1, NEW), (2, OLD), (2, NEW)]) {
+            addresses.learn(Time(0), BOAT, key, port(from).into(), &[tag; 4]);
+            assert_eq!(addresses.of(Time(0), BOAT, OLD), Some(port(1).into()));
+        }
     }
 
     #[test]
