@@ -19,11 +19,17 @@ struct Kind {
     confirm: fn(&[u8]) -> bool,
 }
 
-const KINDS: [Kind; 5] = [
+const KINDS: [Kind; 6] = [
     Kind { name: "a Driftnet key", mark: "driftnet-", confirm: is_driftnet_key },
     Kind { name: "a dashboard's token", mark: "http://", confirm: is_dashboard_link },
     Kind { name: "a private key", mark: "PRIVATE KEY-----", confirm: is_pem_body },
     Kind { name: "a private key", mark: "PRIVATE KEY BLOCK-----", confirm: is_pem_body },
+    // As gpg keeps one in its own folder.
+    Kind {
+        name: "a private key",
+        mark: "Key: (",
+        confirm: |rest| rest.starts_with(b"private-key") || rest.starts_with(b"protected-private-key"),
+    },
     Kind {
         name: "a private key",
         mark: "Private-Lines: ",
@@ -70,14 +76,24 @@ fn is_dashboard_link(rest: &[u8]) -> bool {
         .is_some_and(is_hex_secret)
 }
 
-/// Base64 or a header on a later line. In JSON each line ends in an escape, and in YAML the next is indented.
+/// Base64 or a header on a later line. In YAML that is indented.
 fn is_pem_body(rest: &[u8]) -> bool {
     let mut line = rest.trim_ascii_start();
-    while let ([b'\\', ..], [b'r' | b'n', after @ ..]) = (line, skip(line, |&byte| byte == b'\\')) {
+    while let Some(after) = after_line_end(line) {
         line = after.trim_ascii_start();
     }
-    ["Proc-Type:", "Version:", "Comment:"].iter().any(|header| line.starts_with(header.as_bytes()))
+    ["Proc-Type:", "Version:", "Comment:", "Charset:"]
+        .iter()
+        .any(|header| line.starts_with(header.as_bytes()))
         || line.len() - skip(line, |byte| byte.is_ascii_alphanumeric() || b"+/".contains(byte)).len() >= 40
+}
+
+/// In JSON and XML a line ends in an escape, and in a list of lines in a quote and a comma.
+fn after_line_end(text: &[u8]) -> Option<&[u8]> {
+    match (text, skip(text, |&byte| byte == b'\\')) {
+        ([b'\\', ..], [b'r' | b'n', after @ ..]) | (_, [b'"' | b',', after @ ..]) => Some(after),
+        _ => ["&#10;", "&#13;", "&#xA;", "&#xD;"].iter().find_map(|it| text.strip_prefix(it.as_bytes())),
+    }
 }
 
 fn is_hex_secret(rest: &[u8]) -> bool {

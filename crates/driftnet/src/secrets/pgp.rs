@@ -50,5 +50,5 @@ fn is_public_half(algorithm: u8, public: &[u8]) -> bool {
 fn after_modulus(public: &[u8]) -> Option<&[u8]> {
     let (bits, rest) = public.split_first_chunk()?;
     let bits = usize::from(u16::from_be_bytes(*bits));
-    rest.get(bits / 8..).filter(|_| (1024..=16_384).contains(&bits) && bits % 512 == 0)
+    rest.get(bits / 8..).filter(|_| (1024..=16_384).contains(&bits) && bits % 32 == 0)
 }

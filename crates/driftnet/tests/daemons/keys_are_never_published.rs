@@ -24,10 +24,15 @@ fn whatever_their_file_is_called_and_wherever_in_it_they_lie() {
         pem("PGP PRIVATE KEY BLOCK", "\n\n"),
         pem("PGP PRIVATE KEY BLOCK", "\\n\\n"),
         pem("PGP PRIVATE KEY BLOCK", "\\r\\n\\r\\n"),
+        pem("PGP PRIVATE KEY BLOCK", "\", \"\", \""),
+        pem("PGP PRIVATE KEY BLOCK", "&#10;&#10;"),
+        pem("PGP PRIVATE KEY BLOCK", "\nCharset: UTF-8\n\n"),
+        "Key: (private-key (ecc (curve Ed25519)".to_owned(),
     ];
     let binary = [
         [&b"\x94\x58\x04\x60\0\0\0\x16\x09\x2b\x06\x01\x04\x01\xda\x47\x0f\x01"[..], &noise(3, 72)].concat(),
         [&b"\x95\x07\x18\x04\x60\0\0\0\x01\x10\0"[..], &noise(3, 512), b"\0\x11\x01\0\x01"].concat(),
+        [&b"\x95\x03\xa8\x04\x60\0\0\0\x01\x08\x20"[..], &noise(3, 260), b"\0\x11\x01\0\x01"].concat(),
     ];
     for secret in own.into_iter().chain(others).map(String::into_bytes).chain(binary) {
         // Across the edge of a block.
