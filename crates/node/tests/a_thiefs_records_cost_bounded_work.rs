@@ -49,6 +49,10 @@ fn time_to_review(is_chained: bool) -> Duration {
     for some in adverts.chunks(50) {
         bench.receive(BoatId(2), Body::Messages(vec![Message::Search(some.to_vec())]));
     }
+    quickest_review(&mut bench)
+}
+
+fn quickest_review(bench: &mut Bench) -> Duration {
     let review = |_| {
         let start = Instant::now();
         bench.wait(1.0);
@@ -61,6 +65,26 @@ fn time_to_review(is_chained: bool) -> Duration {
 fn a_chain_of_staged_manifests_costs_no_more_than_as_many_that_are_apart() {
     let [chained, apart] = [true, false].map(time_to_review);
     assert!(chained < apart * 5, "{chained:?} against {apart:?}");
+}
+
+/// A boat forgets no old release while some record waits for its first save.
+#[test]
+fn staged_versions_that_keep_rising_cost_no_more_than_as_many_twins() {
+    let [rising, twins] = [1, 0].map(|step| {
+        let mut bench = Bench::new();
+        bench.pass(30);
+        for number in 0..4000 {
+            let (release, record) = manifest(4 + step * number, number, FLEET.factory.release.id(), 1);
+            [record, FLEET.stage(&release, 1.0)].iter().for_each(|record| bench.hear(record));
+            if number % 32 == 0 {
+                bench.report_jobs();
+                while bench.run_job(Lane::Records) {}
+            }
+        }
+        assert!(bench.node.status().records > 7000);
+        quickest_review(&mut bench)
+    });
+    assert!(rising < twins * 5, "{rising:?} against {twins:?}");
 }
 
 #[test]

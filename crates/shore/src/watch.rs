@@ -1,5 +1,7 @@
 //! Which stages shore judges: the widest of every live version that boats run, and any whose recall is pending.
 
+use std::collections::BTreeSet;
+
 use driftnet_node::Ledger;
 use driftnet_release::{Release, Stage, Version};
 
@@ -7,6 +9,9 @@ use crate::{
     Heard, Shore, Verdict, Widening,
     trial::{self, Sight, Trial},
 };
+
+/// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
+const MOST_TWINS: usize = 4;
 
 impl Shore {
     pub(crate) fn judge(&mut self) {
@@ -29,12 +34,13 @@ impl Shore {
     fn watched_stages(&self, before: &[Trial]) -> Vec<Stage> {
         let ledger = self.node.ledger();
         let roster = self.credentials.roster(ledger);
-        let is_run = |version| {
-            let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
-            heard.filter_map(|it| self.reports.current(it.id)).any(|it| it.state.running == Some(version))
-        };
-        let widest = ledger.staged().enumerate().filter(|(place, (it, _))| *place == 0 || is_run(it.version));
-        let mut stages: Vec<_> = widest.map(|(_, (_, stage))| stage.clone()).collect();
+        let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
+        let run: BTreeSet<_> = heard.filter_map(|it| self.reports.current(it.id)?.state.running).collect();
+        let widest =
+            ledger.staged().enumerate().filter(|(place, (it, _))| *place == 0 || run.contains(&it.version));
+        let widest: Vec<_> = widest.map(|(_, (_, stage))| stage).collect();
+        let twins = widest.chunk_by(|one, other| one.version == other.version);
+        let mut stages: Vec<_> = twins.flat_map(|it| it.iter().copied().take(MOST_TWINS)).cloned().collect();
         // A wider stage dilutes the evidence, and the last leaves no boat to compare with.
         for trial in
             before.iter().filter(|trial| trial.looks_sick() && release_of(ledger, &trial.stage).is_some())

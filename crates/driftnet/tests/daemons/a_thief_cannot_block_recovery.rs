@@ -1,9 +1,11 @@
-use std::{fs::File, io::BufWriter};
+use std::{fs::File, io::BufWriter, net::UdpSocket, thread, time::Duration};
 
 use driftnet::{BundleReader, BundleWriter};
-use driftnet_release::{BitSet, Epoch, Secret, Stage, Version, Watch};
+use driftnet_node::wire::{Keyring, Message, Piece, Sealer};
+use driftnet_release::*;
+use rustix::process::Signal;
 
-use crate::harbour::Harbour;
+use crate::{harbour::Harbour, later_formats_are_ignored::secret};
 
 /// More stages than a rotation could list, and 70 MB of them.
 #[test]
@@ -37,4 +39,72 @@ fn by_signing_many_large_stages() {
     assert!(harbour.path("after").metadata().unwrap().len() < 200_000);
     harbour.start("auk");
     harbour.wait_for("auk", "heard_rollback", 2);
+}
+
+/// Shore judges every version that a boat runs, and twins of that one must not each cost a trial.
+#[test]
+fn by_staging_many_twins_of_a_version_that_is_run() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.wait_until("shore knows what the boat runs", || {
+        let report = &harbour.status("shore")["fleet"]["boats"][0]["report"];
+        report["state"]["running"] == 2 && report["stamp"]["number"].as_u64() > Some(0)
+    });
+    harbour.stop("auk", Signal::KILL);
+    tell_shore(&harbour, &staged_twins(&harbour, Version(2)));
+    let run = quietest_ticks(&harbour);
+    // It forgets what the boat runs.
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    let unheard = quietest_ticks(&harbour);
+    assert!(run < 6 * unheard + 30, "{run} ticks against {unheard}");
+}
+
+/// Shore looks once a second.
+fn quietest_ticks(harbour: &Harbour) -> u64 {
+    let ticks = |_| {
+        let before = harbour.processor_ticks("shore");
+        thread::sleep(Duration::from_secs(2));
+        harbour.processor_ticks("shore") - before
+    };
+    (0..3).map(ticks).min().unwrap()
+}
+
+fn staged_twins(harbour: &Harbour, version: Version) -> Vec<Verified<Record>> {
+    harbour.at_shore("export before --records-only");
+    let reader = BundleReader::new(File::open(harbour.path("before")).unwrap(), None).unwrap();
+    let ledger = reader.merge_into(None).unwrap();
+    let release_key = Secret::from_text(&harbour.read("fleet/release.key")).unwrap();
+    let rollout_key = Secret::from_text(&harbour.read("fleet/rollout.key")).unwrap();
+    let (trust, second) = (ledger.trust(), ledger.release(version).unwrap());
+    let twin = |number: u32| {
+        let model = Model { index: Hash::of(&number.to_le_bytes()), ..second.model };
+        let manifest = Manifest { model, ..(**second).clone() }.sign(&release_key, trust).unwrap();
+        let (release, boats) = (manifest.content.release().unwrap().id(), Some(BitSet::default()));
+        let watch = Watch::default();
+        let stage = Stage { release, version, epoch: Epoch::FIRST, percent: 1.0, boats, watch, retry: 0 };
+        [manifest, stage.sign(&rollout_key, trust).unwrap()]
+    };
+    (0..6000).flat_map(twin).collect()
+}
+
+fn tell_shore(harbour: &Harbour, records: &[Verified<Record>]) {
+    let held = || harbour.status("shore")["records"].as_u64().unwrap() as usize;
+    let mut sealer = Sealer::new(Keyring::new(&FrameKey(secret(harbour, "frame"))), BoatId(9), 0);
+    let (socket, all) = (UdpSocket::bind("127.0.0.1:0").unwrap(), held() + records.len());
+    let piece = |record: &Verified<Record>| {
+        Message::Piece(Piece { record: record.id.into(), number: 0, count: 1, bytes: record.bytes.clone() })
+    };
+    // What a full buffer or a full queue of saves has dropped is sent again.
+    for _ in 0..30 {
+        for some in records.chunks(4) {
+            let frame = sealer.messages(&Vec::from_iter(some.iter().map(piece))).seal();
+            socket.send_to(&frame, harbour.address("shore")).unwrap();
+            thread::sleep(Duration::from_millis(1));
+        }
+        if held() == all {
+            return;
+        }
+    }
+    panic!("shore does not take the records");
 }

@@ -101,6 +101,12 @@ impl Harbour {
         );
     }
 
+    /// The processor time that the daemon has used, in hundredths of a second.
+    pub fn processor_ticks(&self, station: &str) -> u64 {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.daemons[station].id())).unwrap();
+        stat.split_whitespace().skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
+    }
+
     /// The most that the daemon has had resident, in bytes.
     pub fn peak_memory(&self, station: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.daemons[station].id())).unwrap();

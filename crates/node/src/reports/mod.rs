@@ -9,11 +9,17 @@ mod progress;
 mod state;
 mod trial;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use driftnet_base::{BoatId, Time, UNREACHABLE, backoff, seconds};
-use driftnet_release::{Diagnosis, Health, ReleaseId, Report, Secret, Stage, State, Version, Waiting, role};
+use driftnet_release::{
+    Diagnosis, Health, Release, ReleaseId, Report, Secret, Stage, State, Version, Waiting, role,
+};
 use driftnet_store::{Checkpoint, Job, version_folder};
 
 pub use self::cusum::Cusum;
@@ -27,6 +33,9 @@ use crate::{
     routing::Router,
     wire::{Envelope, FloodedReport, Priority},
 };
+
+/// Four times the usual window. A thief can stage thousands of versions before a boat has forgotten any.
+const MOST_TRIALS: usize = 256;
 
 /// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
 /// The least leaves the air to a rollback.
@@ -161,16 +170,15 @@ impl Reporter {
 
     /// Tells the test which versions are staged, and saves what a restart must not cost it.
     fn follow_trials(&mut self, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
-        let (live, staged): (Vec<_>, Vec<_>) = (ledger.live().collect(), ledger.staged().collect());
+        let running = activator.running().map(|release| release.version);
+        let staged = followed(ledger, running);
+        let live: Vec<_> = ledger.live().map(|release| Reverse(release.version)).collect();
         self.cusum.keep_to(
-            |version| live.iter().any(|release| release.version == version),
+            |version| live.binary_search(&Reverse(version)).is_ok(),
             |version| staged.iter().any(|(release, _)| release.version == version),
         );
-        let running = activator.running().map(|release| release.version);
         for (place, &(release, stage)) in staged.iter().enumerate() {
-            let is_past = running.is_none_or(|running| release.version < running);
-            // Of two releases with one number, only the first is followed.
-            if place > 0 && (is_past || staged[place - 1].0.version == release.version) {
+            if place > 0 && running.is_none_or(|running| release.version < running) {
                 continue;
             }
             let saved = self.checkpoints.get(&release.id()).copied();
@@ -180,7 +188,8 @@ impl Reporter {
                 && !self.is_saving_checkpoint
             {
                 self.is_saving_checkpoint = true;
-                self.checkpoints.retain(|&id, _| live.iter().any(|live| live.id() == id));
+                let live: BTreeSet<_> = ledger.live().map(Release::id).collect();
+                self.checkpoints.retain(|id, _| live.contains(id));
                 self.checkpoints.insert(release.id(), checkpoint);
                 out.job(Job::SaveCheckpoint(release.clone(), checkpoint));
             }
@@ -325,4 +334,13 @@ impl News {
             counts,
         }
     }
+}
+
+/// The newest staged versions, and the one that runs. Of two releases with one number, only the first is followed.
+fn followed(ledger: &Ledger, running: Option<Version>) -> Vec<(&Release, &Stage)> {
+    let mut staged: Vec<_> = ledger.staged().collect();
+    staged.dedup_by_key(|(release, _)| release.version);
+    let older = staged.split_off(staged.len().min(MOST_TRIALS));
+    staged.extend(older.into_iter().find(|(release, _)| Some(release.version) == running));
+    staged
 }
