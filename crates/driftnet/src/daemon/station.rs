@@ -125,9 +125,13 @@ impl Station {
             }
             match output {
                 Output::Send { to, datagram } => {
-                    let to =
-                        to.and_then(|boat| self.addresses.of(self.clock.now(), boat, datagram.generation()));
-                    self.udp.send(to, &datagram.seal());
+                    let now = self.clock.now();
+                    let address = to.and_then(|boat| self.addresses.of(now, boat, datagram.generation()));
+                    let datagram = datagram.seal();
+                    self.udp.send(address, &datagram);
+                    if to.is_some() && address.is_none() {
+                        self.node.note_sent_to_everyone(now, datagram.len(), self.udp.everyone().len());
+                    }
                 }
                 Output::Job(job) => self.workers.run(job),
                 Output::Detector(call) => {

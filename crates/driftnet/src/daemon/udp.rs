@@ -61,6 +61,10 @@ impl Udp {
         }
     }
 
+    pub fn everyone(&self) -> &[SocketAddr] {
+        &self.everyone
+    }
+
     pub fn socket(&self) -> Option<BorrowedFd<'_>> {
         self.socket.as_ref().map(AsFd::as_fd)
     }

@@ -1,6 +1,11 @@
 //! On links, a station answers at the address that a name was heard from. A replayed frame has a sound MAC.
 
-use std::{net::UdpSocket, sync::mpsc, thread, time::Duration};
+use std::{
+    net::UdpSocket,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use driftnet_node::wire::{Keyring, Message, RecordTag, Sealer};
 use driftnet_release::{BitSet, BoatId, FrameKey};
@@ -63,4 +68,35 @@ fn frames_replayed_from_other_ports_keep_no_release_from_a_listed_boat() {
     harbour.wait_until("shore has met the boat", || harbour.status("shore")["fleet"]["recovered"] == true);
     harbour.release(2);
     harbour.wait_running("auk", 2);
+}
+
+/// With three equal claims to its name, a boat's frames go to every neighbour.
+#[test]
+fn nor_do_they_make_its_provider_break_the_cap() {
+    const CAP_IN_TEN_SECONDS: u64 = 2_000_000;
+    let mut harbour = Harbour::new(&["auk"]);
+    let others = [(); 5].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (shore, auk) = (harbour.address("shore"), harbour.address("auk"));
+    let listed = others.iter().map(|it| it.local_addr().unwrap().to_string()).chain([auk.to_string()]);
+    let radio = format!("kind = 'links'\nbind = '{shore}'\nneighbours = {:?}", Vec::from_iter(listed));
+    harbour.configure_radio("shore", &format!("{radio}\nshare = 0.2"));
+    harbour.configure("auk", "share = 0.2");
+    harbour.start_all();
+    harbour.write_model_with_head(2, 700_000);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key");
+
+    let keyring = Keyring::new(&FrameKey(secret(&harbour, "frame")));
+    let recorded = Sealer::new(keyring, BoatId(1), 0).messages(&[]).seal();
+    let mut samples = Vec::new();
+    harbour.wait_until("the boat has the release", || {
+        others[..3].iter().for_each(|other| _ = other.send_to(&recorded, shore).unwrap());
+        let asked_at = Instant::now();
+        let sent = harbour.status("shore")["traffic"]["sent_bytes"].as_u64().unwrap();
+        samples.push((asked_at, sent));
+        let first = samples.iter().find(|(at, _)| at.elapsed() < Duration::from_secs(10));
+        let lately = first.map_or(0, |(_, before)| sent - before);
+        assert!(lately <= CAP_IN_TEN_SECONDS, "{lately} bytes in ten seconds");
+        thread::sleep(Duration::from_millis(250));
+        harbour.count("auk", "delivered", 2) > 0
+    });
 }

@@ -131,6 +131,15 @@ impl Egress {
         self.rollback.iter_mut().for_each(|rollback| rollback.overhear(piece));
     }
 
+    /// A frame for one neighbour went to all, at so many `addresses`. A cap must hold all the same.
+    pub fn went_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
+        if self.radio.is_capped() {
+            let extra = self.copies(None).max(addresses as u32) - 1;
+            self.idle_at =
+                (self.idle_at.max(now) + self.radio.airtime(len) * extra).min(now + LONGEST_BACKLOG);
+        }
+    }
+
     pub fn pop_frame(&mut self) -> Option<(Option<BoatId>, Unsealed)> {
         self.frames.pop_front().map(|(_, to, datagram)| (to, datagram))
     }

@@ -392,6 +392,11 @@ impl Node {
         &self.link.egress.sealer.keyring
     }
 
+    /// Call when a datagram for one neighbour had to go to all, at so many `addresses`.
+    pub fn note_sent_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
+        self.link.egress.went_to_everyone(now, len, addresses);
+    }
+
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
         self.review_at = self.link.now + REVIEW;
