@@ -17,3 +17,8 @@ frames for a minute, where it lost all for ten seconds. Where neighbours are dis
 take more air than was reckoned for them.
 
 **Not chosen.** Believing only rising sequence numbers: a captured boat could then make every true frame look old. A challenge to each address: a replayer can relay it.
+
+**An independent check** replayed a boat's frames on real daemons, at 20% loss, across a restart of shore. From three addresses that held. It broke when the boat had lost both places after a
+revocation: its old frames, under the newest key, took all its gossip, and under a cap it had heard no record after four minutes. A newer key no longer wins gossip, and the same story takes 5 s
+(`so_does_one_that_has_lost_the_newest_key`). The price is that a revoked boat can take half of a neighbour's answers in gossip, in turns of 20 s. The broadcasts above [broke the cap](S2-replays-broke-the-cap.md).
+Nobody else has checked either mend.

@@ -9,3 +9,6 @@
 **Test.** `keys_are_never_published` has both forms now.
 
 **Cost.** One more pass over the model when it is published.
+
+**An independent check** tried keys that `gpg` made, of nine kinds. Their public halves and 300 MB of noise were rightly taken. So, wrongly, were an RSA key of 2,080 bits, armour as a JSON list of lines, in XML or with a `Charset`
+header, and the file in which `gpg` itself keeps a key. Those are now refused, and are in the test. Nobody else has checked that mend.

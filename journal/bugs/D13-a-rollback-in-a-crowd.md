@@ -13,3 +13,6 @@
 **What is left.** A liar that also claims its neighbour's distance, and repeats the rollback itself, is still believed. The [short reminders](D2-a-rollback-put-off.md) bound that.
 
 **Not chosen.** Speaking until others are heard: 900 boats would begin together, and hear nothing but collisions.
+
+**An independent check** played the liar's case at 30% loss on eight new seeds. It held, at 2.3 s or less. What is left takes a liar only ten repeats:
+`nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it` is expected to fail.

@@ -15,3 +15,6 @@ the nine minutes. Now the worst of 60 takes 256 s.
 A liar that names many rolled-back versions makes short reminders longer, up to a full frame.
 
 **Not chosen.** Holding a reminder back on overhearing one: a liar that the boat cannot hear would send it. A floor under the full reminder: 900 boats would fill the air with it.
+
+**An independent check** gave both boats 40 or 1,000 rollbacks, and had a liar name them without end beside its other lies, so that the one that mattered had to wait its turn. It held: in 24 runs the worst took 60 s,
+or 101 s under a cap of 0.2. The longer reminders are [a bug of their own](S1-full-short-reminders.md).

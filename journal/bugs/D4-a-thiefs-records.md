@@ -19,3 +19,8 @@ loop read one datagram between two reviews.
 
 **Cost.** No format changed. A thief who fills a quota keeps honest records of that kind from the station until the rotation. It could already use up the version numbers, or roll
 everything back. An `import` is not bound by the quota.
+
+**An independent check** sent a real boat and shore over 8,000 of each of these: staged twins of the version that ran, twins of 60 versions, unstaged twins, staged versions that kept rising, and rollbacks.
+Each time an honest rollback and then the rotation got through, with a restart of each station between. Shore's second place stayed under 3 MB. But two broke the bound on work. Twins of the running version each had a
+trial at shore, where `status` did not answer in 10 s and `rollback` took 14 s. Rising versions each had one on the boat, whose `status` did not answer either. Shore now judges four twins of a version, and a boat follows
+the newest 256 versions and its own. The tests are `by_staging_many_twins_of_a_version_that_is_run` and `staged_versions_that_keep_rising_…`. Nobody else has checked these mends.

@@ -9,3 +9,5 @@
 **Test.** `a_signed_index_names_few_folders`.
 
 **Cost.** A model beyond those limits that was published earlier can no longer be verified or built.
+
+**An independent check** sent real daemons a model at the new limits, of 16,320 folders and 64 deep, with paths of nearly 1,000 bytes. It held: each took 30 MB.

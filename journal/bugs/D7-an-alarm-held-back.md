@@ -14,3 +14,5 @@ three minutes, so a true crowd's air stays bounded. A boat floods nothing withou
 **What is left.** Flooded reports that are no alarm still wait for the stretched share, up to three minutes a hop. `nor_a_report_that_is_no_alarm` is expected to fail.
 
 **Not chosen.** Charging the pool only for what verifies: a liar can replay a true list.
+
+**An independent check** played the first case on real daemons with both relays restarted under the attack. It held, in one run: shore heard after 67 s.

@@ -14,3 +14,5 @@ Honest boats on the way to the liar broke promises too, and then looked no bette
 **Still open.** A liar that changes its name is never given up, and `nor_does_one_that_keeps_changing_its_name` is expected to fail. Route adverts would have to be signed.
 
 **Not chosen.** Having every station fetch the model once a route has failed: any captured boat could then make the whole fleet fetch 600 MB.
+
+**An independent check** restarted the boat beside the liar five minutes in, on five new seeds for each of the two lies. It held: every run settled within the test's 30 minutes. On one of those seeds no boat needed the model.

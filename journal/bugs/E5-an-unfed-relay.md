@@ -10,3 +10,5 @@
 
 **Cost.** Up to three small frames every 5 s from such a boat, among more than about 85 neighbours. One run of sixteen of the story above took 20.9% of the air under its cap of 20%, which was not traced.
 With this and the other defences of the mesh, `kestrel-links` took 342 s. `kestrel-channel` took 823 s, and 838 s with the fixes for E1 to E3 as well, against 826 s before. Each is one run.
+
+**An independent check** stopped the provider later in the release and for longer, from 4 to 49 s, on six seeds. It held: the last boat had the release after 553 to 654 s, and no radio was busy for over 16% of the time. The run of 20.9% was not found again.
