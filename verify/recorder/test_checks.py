@@ -8,6 +8,7 @@ from pathlib import Path
 
 from checks import CHECKS, excuses, running, violations
 from doctor import Forgery, breaches, is_caught
+from record import Record
 from run import read
 
 HERE = Path(__file__).resolve().parent
@@ -50,6 +51,30 @@ class ForgottenRollback(unittest.TestCase):
     def test_nor_if_either_place_was_spared(self):
         self.assertEqual(self.breaches(["disk"], alone=True), 1)
         self.assertEqual(self.breaches(["second_disk"], alone=True), 1)
+
+
+class OldCorruption(unittest.TestCase):
+    """A model is corrupted, and a quarter of an hour later the disk goes read-only."""
+
+    def excuses(self, is_repaired):
+        forgery = Forgery(SAMPLE)
+        load, end = forgery.loads(forgery.good)[-1], forgery.end
+        boat = Record(SAMPLE).boats[0]  # Its `activate` is given a folder.
+        for version in (1, forgery.good):
+            forgery.add(
+                "fault", end + 1, what="corrupt", at=boat, file=f"versions/{version}-0/w", end=end + 1
+            )
+            if is_repaired:
+                forgery.add("log", end + 5, at=boat, line={"event": "built", "version": version})
+        forgery.add("fault", end + 900, what="read_only", at=boat, end=end + 999)
+        forgery.again(load, end + 910, at=boat)
+        r = Record(forgery.events)
+        step_back = excuses.by_air(r, boat, forgery.good, [end], r.all("load", boat)[-1])
+        return [bool(step_back), bool(excuses.no_model(r, boat, end + 905, end + 950))]
+
+    def test_it_excuses_a_step_back_and_a_boat_with_no_model_only_until_it_is_repaired(self):
+        self.assertEqual(self.excuses(is_repaired=False), [True, True])
+        self.assertEqual(self.excuses(is_repaired=True), [False, False])
 
 
 if __name__ == "__main__":

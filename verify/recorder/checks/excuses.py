@@ -27,7 +27,7 @@ def no_model(r, boat, since, until):
     """The detector refuses all, or the disk has none. Or the disk cannot be written, and either the factory version
     needs repair or only `current` can name a model."""
     refuses = r.detector_faults(boat, ["activate"], since, until)
-    spoilt = any(f.file.startswith("versions/1-") for f in r.faults(boat, ["corrupt"], 0, until))
+    spoilt = r.may_be_corrupt(boat, 1, since) or r.may_be_corrupt(boat, 1, until)
     stuck = r.faults(boat, ["read_only", "hung"], since, until) and (
         spoilt or not r.has_activate_folder(boat)
     )
@@ -41,7 +41,7 @@ def by_air(r, boat, version, times, load):
         return BY_AIR
     damage = [f.file for f in r.faults(boat, ["corrupt"], 0, load.t)]
     stuck = r.faults(boat, UNWRITABLE, load.began - 25, load.t)
-    damaged = any(
+    damaged = r.may_be_corrupt(boat, version, load.t) and any(
         file.startswith(f"versions/{version}-") and ("stray" not in file or stuck) for file in damage
     )
     return damaged and (stuck or not r.can_rebuild(boat, version, load.began)) and BY_AIR
