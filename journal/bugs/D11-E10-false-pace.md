@@ -18,3 +18,6 @@ What was learnt of interferers is forgotten when the pace turns out to have been
 A liar can still leave behind a pace that is a tenth too slow, until the coordinator has a turn.
 
 **Not done.** Caching only what a boat measured itself. The next coordinator is seldom the last one, so it would probe amid traffic, as with no cache.
+
+**An independent check** played 30 fresh seeds of the liar, and 12 under a cap of 0.5. All held: 382 to 466 s, and 388 to 450 s for 395 in peace. With no liar, three releases in a row
+kept a pace within 0.5% of the truth on 12 seeds. It did not play a longer run of schedules than the test's.

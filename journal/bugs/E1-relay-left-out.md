@@ -14,3 +14,8 @@ It steps in by lot, with odds that double every four seconds, and says so at onc
 Two crowds that touch at a single pair of boats, neither of them a delegate, are still not bridged.
 
 **Tried before.** Letting any boat with something to give volunteer. A volunteer's needs and neighbours cannot be followed, and the cases still took 1,124 to 1,649 s.
+
+**An independent check** broke it, and **this is still open.** A gap counts as bridged by any delegate that *lists* both sides, whether or not it can pass a chunk on (`has_a_gap`).
+Put a second boat with a full disk beside the sound relay, with no attacker. On 4 seeds of 8 the 20 MB took 680 to 1,089 s, for 390, and the worst ended only after that boat was switched off.
+A liar there that lists everybody did the same on both seeds tried. `behind_a_bridge_whose_disk_is_full_too` and `behind_a_liar_that_seems_to_be_a_bridge` are expected to fail.
+A cure, not tried: a delegate joins two groups only while it is seen to gain or to send chunks. It held when one of two sound relays was killed midway.

@@ -13,3 +13,6 @@ It rests on what is heard, and not on names.
 
 **Not kept.** Drawing among the neighbours that are as far from shore. It passed the same cases, but a schedule holds a crowd's hellos back, so that count
 falls to a few dozen while hundreds listen, and they would all answer.
+
+**An independent check** had a liar flood `OnTime` or `Backlog` under made-up names for two minutes, beside the sender and then in a crowd of 60. It held: 335 to 440 s, for 300, and within the cap,
+on one seed each. A liar that the listener hears and the sender does not, and that answers in the sender's name, would keep the lot wide. The lab cannot play that, so it was not tried.

@@ -11,3 +11,7 @@ The round trip is the least of 32, so a neighbour that answers late on purpose g
 **Test.** `on_links_with_a_round_trip_of_seconds`. 1 MB takes 40 s at 550 ms each way, 90 s at 1.5 s, and 240 s at 4 s.
 
 **Cost.** None with a round trip under half a second: `kestrel-links` takes 337 s. A boat whose only provider is slow on purpose waits longer before it gives a chunk up.
+
+**An independent check** found that 1 MB arrives, in 123 to 355 s, with 2 s of jitter, over three hops or to 20 boats at 1.5 s, with half of the frames lost at 2 s, and beside a liar.
+**Still open:** beyond the ten seconds it is as before. At 5.5 s each way nothing is delivered, though five copies are sent in half an hour. `on_links_with_a_round_trip_of_over_ten_seconds` is expected to fail.
+A lone provider that is late on purpose was not tried.

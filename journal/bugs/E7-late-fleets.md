@@ -17,3 +17,5 @@ were for slots that it let pass. It now takes any turn whose first symbol is rea
   seven seconds of it. Where reading a block takes longer, each batch is stale when it is ready. Allowing only one batch of a chunk in the disk's queue did not cure it.
 - **Several whole models on a slow channel** (`found/1003102`). Nothing stands still there: 1 Mbps with a sense of 2 takes about 1,550 s of the 1,800 allowed, and a late recall makes boats fetch another.
 - The others were not traced.
+
+**An independent check** played the two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.

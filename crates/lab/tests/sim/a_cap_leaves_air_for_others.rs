@@ -186,3 +186,34 @@ fn two_schedules_that_meet_do_not_run_side_by_side() {
 fn a_cap_holds_even_in_the_round_in_which_two_schedules_meet() {
     assert!(!any_fails(400, |seed| share_with_two_releases(seed) > 0.5), "over the cap");
 }
+
+/// Whether the cap is either refused or kept, with ten boats beside shore and three hops beyond. `rest` carries on from
+/// inside `[radio]`.
+fn is_refused_or_kept(share: f64, delta: &str, rest: &str) -> bool {
+    let harbour = (0..10).map(|n| [0.45 + f64::from(n) / 100.0, 0.0]);
+    let boats = Vec::from_iter(harbour.chain((1..=3).map(|hop| [0.9 * f64::from(hop), 0.0])));
+    let head = "warm_up = '4m'\nlimit = '20m'\n[fleet]\npositions = ''\nmodel = '2MB'";
+    let text =
+        format!("{head}\n[radio]\nkind = 'channel'\nshare = {share}\n{rest}\n{}", small_release(delta));
+    match Scenario::parse(&text, common::chart(&boats)) {
+        Ok(it) => sim::run(&it, Default::default()).unwrap().report.air.busiest_share.unwrap() <= share,
+        Err(error) => format!("{error:#}").contains("cap"),
+    }
+}
+
+/// An open bug: see journal/bugs/E9-caps-that-cannot-be-kept.md.
+#[test]
+#[should_panic(expected = "taken, and not kept")]
+fn a_cap_on_a_very_slow_radio_is_refused_or_kept() {
+    assert!(is_refused_or_kept(0.8, "100kB", "rate = '25kbps'"), "the cap was taken, and not kept");
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "taken, and not kept")]
+fn a_cap_with_unicast_on_a_channel_is_refused_or_kept() {
+    assert!(
+        is_refused_or_kept(0.2, "1MB", "[transfer]\nstrategy = 'unicast'"),
+        "the cap was taken, and not kept"
+    );
+}

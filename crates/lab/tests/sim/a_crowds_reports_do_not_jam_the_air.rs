@@ -10,8 +10,7 @@ const CROWD: usize = 300;
 
 #[test]
 fn when_every_boat_behind_a_relay_falls_sick_at_once() {
-    let batches = Figures::over_seeds(5, batches_sent);
-    assert!(batches.mean() < 15.0 * CROWD as f64, "{batches:?}");
+    Figures::over_seeds(5, batches_sent).assert_under(Figures::mean, 15.0 * CROWD as f64, 1.5);
 }
 
 fn batches_sent(seed: u64) -> f64 {

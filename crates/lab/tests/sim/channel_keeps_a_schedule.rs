@@ -73,7 +73,7 @@ fn in_bad_weather(seed: u64) -> f64 {
 
 #[test]
 fn bad_weather_far_from_the_coordinator_costs_little_more_than_its_loss() {
-    assert!(Figures::over_seeds(15, in_bad_weather).median() < IN_BAD_WEATHER);
+    Figures::over_seeds(15, in_bad_weather).assert_under(Figures::median, IN_BAD_WEATHER, 1.1);
 }
 
 /// An open bug, on about one seed in twenty: see journal/bugs/F1-the-dice.md.

@@ -162,5 +162,8 @@ fn schedules_that_begin_amid_other_releases_start_from_the_last_estimate() {
         });
         runs.worst()
     };
-    assert_costs(1.1, mean_frame_time("tdma.cached_estimate = false") / mean_frame_time(""));
+    let cached = mean_frame_time("");
+    assert_costs(1.1, mean_frame_time("tdma.cached_estimate = false") / cached);
+    // One very bad probe would leave that ratio room for a slow cache. The radio takes 6,250 µs for a frame.
+    assert!(cached < 1.02 * 6250.0, "{cached}");
 }

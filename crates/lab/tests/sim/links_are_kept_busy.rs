@@ -40,24 +40,24 @@ fn harbour() -> Vec<Point> {
     (0..20).map(|n| [0.1 + f64::from(n % 5) / 10.0, f64::from(n / 5) / 10.0]).collect()
 }
 
-/// The mean time of one boat beside shore, in floors.
-fn lone_link(seeds: u64, radio: &str) -> f64 {
-    Figures::over_seeds(seeds, |seed| last(&play_seed(seed, &[[0.5, 0.0]], radio, PUBLISH))).mean()
+/// The time of one boat beside shore.
+#[track_caller]
+fn assert_lone_link_takes(floors: f64, seeds: u64, radio: &str) {
+    let took = Figures::over_seeds(seeds, |seed| last(&play_seed(seed, &[[0.5, 0.0]], radio, PUBLISH)));
+    took.assert_under(Figures::mean, floors, 1.15);
 }
 
 #[test]
 fn a_lone_link_does_not_idle_between_chunks() {
     for (radio, floors) in [("", 1.25), ("latency = '1ms'\njitter = '0s'", 1.25), ("latency = '100ms'", 1.45)]
     {
-        let took = lone_link(32, radio);
-        assert!(took < floors, "{radio}: {took}");
+        assert_lone_link_takes(floors, 32, radio);
     }
 }
 
 #[test]
 fn a_radio_that_is_faster_than_it_says_is_used() {
-    let took = lone_link(16, "rate = '2.6Mbps'\nnominal_rate = '2Mbps'");
-    assert!(took < 1.0, "{took}");
+    assert_lone_link_takes(1.0, 16, "rate = '2.6Mbps'\nnominal_rate = '2Mbps'");
 }
 
 #[test]

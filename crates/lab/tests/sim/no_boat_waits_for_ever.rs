@@ -5,9 +5,11 @@ use driftnet_lab::{
     scenario::{Point, Scenario},
     sim,
 };
+use driftnet_node::wire::Body;
 
 use crate::{
     common,
+    seeds::any_fails,
     simulated::{RADIOS, event},
 };
 
@@ -44,6 +46,14 @@ fn on_links_with_a_round_trip_of_seconds() {
     }
 }
 
+/// An open bug: see journal/bugs/E4-slow-links.md.
+#[test]
+#[should_panic(expected = "nothing was delivered")]
+fn on_links_with_a_round_trip_of_over_ten_seconds() {
+    let report = play(1, &[[0.5, 0.0]], &format!("kind = 'links'\nlatency = '5500ms'\n{}", publish("1MB")));
+    assert!(report.releases[0].last_s.is_some(), "nothing was delivered");
+}
+
 #[test]
 fn a_boat_whose_disk_is_full_is_sent_the_delta_only_once() {
     let disk = |at, action| event(at, action, "boats = 'boat1'");
@@ -54,6 +64,36 @@ fn a_boat_whose_disk_is_full_is_sent_the_delta_only_once() {
     }
 }
 
+/// The symbols that a boat with a full disk is sent in five minutes, long after the last of so many large releases.
+fn symbols_sent_in_vain(releases: u32) -> usize {
+    let publish =
+        |n| event(&format!("at = '{n}m'"), "publish", &format!("version = {}\ndelta = '45MB'", n + 2));
+    let events =
+        event("at = '0s'", "fill-disk", "boats = 'boat1'") + &String::from_iter((0..releases).map(publish));
+    let symbols = |limit| {
+        let fleet = "[fleet]\npositions = ''\nmodel = '50MB'";
+        let text = format!("limit = '{limit}'\n{fleet}\n[radio]\nkind = 'channel'\n{events}");
+        let (scenario, mut symbols) = (Scenario::parse(&text, common::chart(&[[0.5, 0.0]])).unwrap(), 0);
+        let count =
+            |frame: &driftnet_node::Frame| symbols += usize::from(matches!(frame.body, Body::Symbol(..)));
+        sim::run_tapped(&scenario, sim::Options::default(), count).unwrap();
+        symbols
+    };
+    symbols("25m") - symbols("20m")
+}
+
+#[test]
+fn nor_is_it_sent_a_few_releases_for_ever() {
+    assert_eq!(symbols_sent_in_vain(3), 0);
+}
+
+/// An open bug: see journal/bugs/E6-full-disk.md.
+#[test]
+#[should_panic(expected = "a full disk is still being sent symbols")]
+fn nor_many() {
+    assert_eq!(symbols_sent_in_vain(9), 0, "a full disk is still being sent symbols");
+}
+
 /// The southern crowd's short way to shore is through boat 2. Its sound way is through boat 3, which lies further out.
 #[test]
 fn behind_a_boat_whose_disk_is_full() {
@@ -62,6 +102,35 @@ fn behind_a_boat_whose_disk_is_full() {
     let full = |at, action| event(at, action, "boats = 'boat2'");
     let events = full("at = '0s'", "fill-disk") + &publish("20MB") + &full("at = '15m'", "kill");
     assert_delivered_within(560.0, &boats, &format!("kind = 'channel'\n{events}"));
+}
+
+/// That fleet, with one more boat beside boat 3, which does this. Whether the crowd is kept waiting.
+fn is_kept_waiting_by(action: &str, keys: &str) -> bool {
+    let relays = vec![[0.5, 0.75], [0.5, -0.75], [1.7, 0.0]];
+    let boats = [relays, crowd(30, [1.3, 0.8]), crowd(30, [1.3, -0.8]), vec![[1.72, 0.0]]].concat();
+    let events = [
+        event("at = '0s'", action, &format!("boats = 'boat64'\n{keys}")),
+        event("at = '0s'", "fill-disk", "boats = 'boat2'"),
+        publish("20MB"),
+        event("at = '15m'", "kill", "boats = ['boat2', 'boat64']"),
+    ];
+    let rest = format!("kind = 'channel'\n{}", events.concat());
+    any_fails(24, |seed| play(seed, &boats, &rest).releases[0].last_s.is_none_or(|took| took >= 560.0))
+}
+
+/// An open bug, on about half of the seeds: see journal/bugs/E1-relay-left-out.md.
+#[test]
+#[should_panic(expected = "the sound relay was left out")]
+fn behind_a_bridge_whose_disk_is_full_too() {
+    assert!(!is_kept_waiting_by("fill-disk", ""), "the sound relay was left out");
+}
+
+/// The same bug.
+#[test]
+#[should_panic(expected = "the sound relay was left out")]
+fn behind_a_liar_that_seems_to_be_a_bridge() {
+    let lies = "tactic = { scheme = { lies = { list = 2 } } }";
+    assert!(!is_kept_waiting_by("hostile", lies), "the sound relay was left out");
 }
 
 /// Boat 1 takes the release from shore to two crowds with one relay, where nobody is nearer to shore than another.

@@ -30,6 +30,13 @@ impl Figures {
     pub fn worst(&self) -> f64 {
         self.0[self.0.len() - 1]
     }
+
+    /// A mean or a median hides a few bad runs, so no single one may be over `spread` times the limit.
+    #[track_caller]
+    pub fn assert_under(&self, usual: fn(&Self) -> f64, limit: f64, spread: f64) {
+        assert!(usual(self) < limit, "usually over {limit}: {self:.3?}");
+        assert!(self.worst() < limit * spread, "once over {spread} times {limit}: {self:.3?}");
+    }
 }
 
 /// For an open bug that few seeds show: plays up to so many, a few at a time, and stops at the first that `fails`.

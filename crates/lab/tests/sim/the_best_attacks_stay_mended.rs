@@ -9,7 +9,11 @@ use driftnet_lab::{
     units::Size,
 };
 
-use crate::{common, seeds::any_fails, simulated::event};
+use crate::{
+    common,
+    seeds::{Figures, any_fails},
+    simulated::event,
+};
 
 const SIGNED: &str = "transfer.tdma.signed_talk=true";
 
@@ -102,18 +106,24 @@ fn one_boat_does_not_push_the_clock_out_of_the_next_hops_reach() {
     assert_mended(11002, &[&format!("{{ moment = 'early-steps', lies = {{ {lies} }} }}")]);
 }
 
+fn harm_with_false_records(seed: u64) -> f64 {
+    let scheme = "{ moment = 'early-steps', lies = { clock = 5, echo = 5, records = 1, withdraw = 2 } }";
+    let changes = [SIGNED.into(), format!("seed={seed}")].map(|change| change.parse().unwrap());
+    let place = Place::draw(11002, 60, Size(9_000_000), &changes).unwrap();
+    place.harm(attack::parse(scheme).unwrap()).unwrap()
+}
+
+#[test]
+fn nor_on_average_with_false_records_besides() {
+    Figures::over_seeds(7, harm_with_false_records).assert_under(Figures::mean, LIMIT, 1.5);
+}
+
 /// An open bug, on about one seed in eight. The liar's neighbours answer its false records, and their talk jams the lone
 /// relay that they are waiting for: see journal/bugs/F1-the-dice.md.
 #[test]
 #[should_panic(expected = "false records slowed the fleet")]
 fn false_records_do_not_make_honest_boats_jam_their_relay() {
-    let scheme = "{ moment = 'early-steps', lies = { clock = 5, echo = 5, records = 1, withdraw = 2 } }";
-    let is_slowed = |seed| {
-        let changes = [SIGNED.into(), format!("seed={seed}")].map(|change| change.parse().unwrap());
-        let place = Place::draw(11002, 60, Size(9_000_000), &changes).unwrap();
-        place.harm(attack::parse(scheme).unwrap()).unwrap() > LIMIT
-    };
-    assert!(!any_fails(100, is_slowed), "false records slowed the fleet");
+    assert!(!any_fails(100, |seed| harm_with_false_records(seed) > LIMIT), "false records slowed the fleet");
 }
 
 #[test]
