@@ -13,4 +13,5 @@ A record that is heard from a boat is no longer said to be another station's: sh
 **Cost.** The log's format: a record may be followed by a note. The old program still reads the record, and misses the note. An order takes two syncs, where it took four.
 
 **An independent check** compared the audit log with what took effect, when a disk hung and then failed under three orders, and after shore lost its log. It held. After a late second
-place, two entries could have one serial number: see [C1](C1-a-refused-order-takes-effect.md).
+place, two entries could have one serial number: see [C1](C1-a-refused-order-takes-effect.md). And an operator's rollback that came from such a place got a second entry, as
+if a boat had passed it on. Mended (`a_rollback_that_comes_late_is_audited_once_…`; nobody else has checked the mend).

@@ -109,3 +109,22 @@ fn a_delta_is_not_cleared_away_while_its_manifest_may_still_come() {
     let release = &harbour.status("shore")["releases"][0];
     assert_eq!((&release["version"], &release["held_bytes"]), (&2.into(), &release["delta_bytes"]));
 }
+
+#[test]
+fn a_rollback_that_comes_late_is_audited_once_and_in_its_own_name() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    let failing = disk.fault(Calls::CHANGE, LOG, EIO);
+    harbour.at_shore("rollback 2");
+    harbour.stop("shore", Signal::KILL);
+    drop(failing);
+
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    drop(late);
+    harbour.wait_for("shore", "heard_rollback", 2);
+    harbour.wait_until("its entry has come", || {
+        fleet(&harbour)["audit"].to_string().contains(r#""rolled_back":{"by":"operator"}"#)
+    });
+    assert_eq!(audited(&harbour, "rolled_back"), 1);
+}

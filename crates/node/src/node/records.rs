@@ -75,9 +75,14 @@ impl Node {
 
     /// Takes a record from a neighbour.
     pub(super) fn hear(&mut self, record: Verified<Record>) {
+        self.take_in(record, true);
+    }
+
+    /// One from the second place needs no note, since its own is there too.
+    pub(super) fn take_in(&mut self, record: Verified<Record>, needs_note: bool) {
         let urgency = if is_urgent(&record) { Urgency::Urgent } else { Urgency::Routine };
         if (urgency == Urgency::Urgent || !self.saves.is_full()) && self.admit(&record) {
-            if !self.saves.will_bring(&record) {
+            if needs_note && !self.saves.will_bring(&record) {
                 self.out.notice(Notice::Saving(vec![record.clone()], None));
             }
             let mut save = Save::new(self.link.now, urgency, vec![record.clone().into()]);

@@ -151,7 +151,7 @@ impl Node {
             }
         }
         for record in self.ledger.trust().clone().replay(records.clone()) {
-            self.hear(record);
+            self.take_in(record, false);
         }
         records
             .retain(|bytes| matches!(self.ledger.trust().verify(bytes.clone()), Err(VerifyError::Outdated)));
