@@ -70,7 +70,10 @@ fn and_goes_on_by_itself_if_it_was_not() {
 fn a_new_order_outranks_the_older_ones_that_come_late() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
+    // A running shore renames files under the copy.
+    harbour.stop("shore", Signal::KILL);
     harbour.copy("shore/data", "old");
+    harbour.start("shore");
     for order in ["pause", "resume"].repeat(3) {
         harbour.at_shore(&format!("rollout 2 {order}"));
     }
