@@ -9,3 +9,5 @@
 **Test.** `a_storm_and_then_an_outage_recall_nothing`.
 
 **Cost.** None measured.
+
+**An independent check** let the island's staged boats be heard for up to ten minutes longer than its others, with and without a restart of shore. Nothing was recalled. With ten minutes, a false alert stood for six, when the others' reports had aged out first.

@@ -9,3 +9,5 @@
 **Test.** `only_a_boat_that_goes_on_saying_so_has_no_model`.
 
 **Cost.** A poll. `fleet_unconfirmed` no longer counts a boat in an ordinary change of version, and its rule waits ten minutes in place of fifteen.
+
+**An independent check** kept a boat away for 50 minutes after it had said that it was loading, and it was not said to have no model. If its first report on returning is of loading too, those are two reports, and it is, until its next.

@@ -10,4 +10,4 @@
 
 **Cost.** A fallback that is itself sick is not recalled on the word of boats that reverted to it; shore alerts. The report's format is the same.
 
-**An independent check** reverted the canaries in a storm, 100 times. Nothing was recalled.
+**An independent check** reverted the canaries in a storm, 100 times; and on real daemons had two sick versions live at once over a good one, with a `health` that remembers 15 scores and a restart of shore. The good one was never recalled.

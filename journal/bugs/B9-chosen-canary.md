@@ -10,3 +10,5 @@ the manifest's name, which every boat knows.
 **Test.** `a_captured_boat_cannot_make_itself_the_canary`.
 
 **Cost.** None. The draw is as repeatable as before, until the rollout key is rotated.
+
+**An independent check** had the captured boat name no neighbour, itself, a boat that does not exist, and shore, for 60 releases each. It was in a stage of 5% 18 times of 240. It held.
