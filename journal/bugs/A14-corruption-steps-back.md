@@ -12,3 +12,6 @@
 
 **An independent check** corrupted the running model and both before it. The daemon repaired them and loaded only the newest. `recover` went back to the factory version, since it did not repair the base that a repair needed.
 It now does (`recover_repairs_the_base_that_a_repair_needs`). That mend has not been checked by anyone else.
+
+**Still open.** A revert does not wait for the repair of its fallback. With 3 rolled back and one corrupt block in 2, the boat loads 1 and then 2.
+`a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_repair` is expected to fail.

@@ -12,3 +12,6 @@ ever more seldom. Sooner could hide from shore a model that silences its detecto
 **Cost.** A detector whose `health` never works is restarted about once an hour.
 
 **An independent check** rolled out a model that silences its detector 25 s after each load. Shore recalled it before any reload. The other two parts were not tried.
+
+**Still open.** If someone else stops the detector, status names its version for the three minutes until it is loaded again.
+`status_names_no_version_once_someone_else_has_stopped_the_detector` is expected to fail.

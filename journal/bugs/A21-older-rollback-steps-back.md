@@ -11,3 +11,6 @@
 **Cost.** If the newer version's `activate` hangs, the revert begins up to 12 s later.
 
 **An independent check** rolled 2 back while the detector took 13 s to confirm 3. The boat stayed on 3.
+
+**Still open.** Where a fallback takes 24 s, the load still gets only three. With a detector that is slower to confirm, the boat goes to the fallback and then forward again.
+`on_a_slow_disk_the_rollback_of_an_older_version_lets_a_newer_one_finish_loading` is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** A storm that begins over such an island in its late soak cannot be told from the version.
 
 **An independent check** tried small fleets. Eight sick boats of 100 that were away raised an alert. **Open:** four of 30 do not, since two are forgiven as liars and two are no quorum (`a_sick_island_of_four_among_thirty_is_recalled_for_or_alerts`, expected to fail).
+
+**Still open.** An island of under 5% of the fleet only alerts, and stays on the sick version. So many boats may be captured, and would say the same.
+`a_small_island_that_falls_in_a_late_soak_is_recalled_for` is expected to fail.

@@ -231,6 +231,19 @@ fn one_model_is_enough_however_many_versions_the_detector_refuses() {
     assert!(bench.runs(&versions[1]));
 }
 
+/// An open bug: see journal/bugs/F2-eased-tests.md. The next test holds what is true.
+#[test]
+#[should_panic(expected = "the liar was not left within 140 s")]
+fn a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them() {
+    let ((mut bench, versions), liar, honest) = (far_behind(), BoatId(3), BoatId(4));
+    for _ in 0..14 {
+        offer(&mut bench, liar, 0, &versions);
+        offer(&mut bench, honest, 3, &versions[3..]);
+        bench.pass(10);
+    }
+    assert_eq!(last_asked(&mut bench, &versions), Some((6, honest)), "the liar was not left within 140 s");
+}
+
 #[test]
 fn a_neighbour_that_says_it_has_every_model_and_sends_none_is_not_tried_for_each() {
     let ((mut bench, versions), liar, honest) = (far_behind(), BoatId(3), BoatId(4));

@@ -149,6 +149,15 @@ fn a_fall_of_the_whole_fleet_after_its_soak_only_alerts_though_the_boats_restart
     assert!(last.unwrap().alert);
 }
 
+/// A known issue. journal/bugs/K3-a-late-fall-everywhere.md shows why no design can avoid it.
+#[test]
+#[should_panic(expected = "the sick release was not recalled")]
+fn a_fall_of_the_whole_fleet_after_its_soak_is_recalled() {
+    let outcome = harbour(12, "health = 0.5\nsick_after = '7m'", &rollout("[100]"), "");
+    assert!(has_alerted(&outcome));
+    assert!(!outcome.report.rollbacks.is_empty(), "the sick release was not recalled");
+}
+
 #[test]
 fn canaries_that_sicken_after_the_last_soak_recall_the_release() {
     for (boats, stages) in [(12, "[25, 100]"), (30, "[30, 100]")] {

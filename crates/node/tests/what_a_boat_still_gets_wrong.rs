@@ -1,0 +1,118 @@
+//! Known issues of a boat's, each as an expected failure. journal/bugs tells of each under its number.
+
+mod aboard;
+mod bench;
+
+use std::time::Duration;
+
+use aboard::{Aboard, obeys};
+use bench::{Bench, FLEET, publish};
+use driftnet_node::{Answer, Hook, wire::*};
+use driftnet_release::{BoatId, Report, Score, Version};
+
+/// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
+fn with_no_sound_model() -> Option<u32> {
+    let mut boat = Aboard::on(2);
+    boat.ruin(1);
+    boat.roll_back(2);
+    boat.pass(30, obeys);
+    boat.has
+}
+
+#[test]
+fn a_rolled_back_model_is_off_in_time_though_no_sound_one_is_left() {
+    assert_eq!(with_no_sound_model(), None);
+}
+
+/// K2.
+#[test]
+#[should_panic(expected = "no revert in 30 s")]
+fn it_reverts_in_time_with_no_sound_model_left() {
+    assert!(with_no_sound_model() == Some(1), "no revert in 30 s");
+}
+
+/// What is left of A14.
+#[test]
+#[should_panic(expected = "it fell past a version that its disk could repair")]
+fn a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_repair() {
+    let mut boat = Aboard::on(3);
+    boat.corrupt(2);
+    boat.roll_back(3);
+    boat.pass(100, obeys);
+    assert_eq!(boat.has, Some(2));
+    assert_eq!(boat.loads(), [2], "it fell past a version that its disk could repair");
+}
+
+/// What is left of A17.
+#[test]
+#[should_panic(expected = "status names a version that is not running")]
+fn status_names_no_version_once_someone_else_has_stopped_the_detector() {
+    let mut boat = Aboard::on(2);
+    boat.has = None;
+    for _ in 0..12 {
+        boat.bench.node.handle_sample(boat.bench.now, None);
+        boat.pass(10, obeys);
+    }
+    assert_eq!(boat.says(), boat.has, "status names a version that is not running");
+}
+
+/// What is left of A21.
+#[test]
+#[should_panic(expected = "it stepped back from a live version")]
+fn on_a_slow_disk_the_rollback_of_an_older_version_lets_a_newer_one_finish_loading() {
+    let is_slow = |hook, version| ((hook, version) != (Hook::Activate, 4)).then_some(Answer::Passed);
+    let mut boat = Aboard::on(3);
+    // A revert that takes 24 s shows the boat how slow its disk is.
+    boat.roll_back(3);
+    (0..24).for_each(|_| boat.bench.wait(1.0));
+    boat.pass(30, obeys);
+    assert_eq!(boat.has, Some(2));
+    boat.calls.clear();
+
+    boat.versions[3] = publish(4, &boat.version(2));
+    boat.deliver(4);
+    boat.pass_until(is_slow, |boat| boat.is_calling(Hook::Activate, 4));
+    boat.roll_back(2);
+    boat.pass(12, is_slow);
+    boat.pass(60, obeys);
+    assert_eq!(boat.has, Some(4));
+    assert_eq!(boat.loads(), [4], "it stepped back from a live version");
+}
+
+/// The last report of the next 40 s, in which shore is in range and the detector gives this score.
+fn report_while_scoring(bench: &mut Bench, score: f64) -> Option<Report> {
+    let mut last = None;
+    for _ in 0..40 {
+        let hello = Message::Hello(bench.node.ledger().digest());
+        let advert = Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: Default::default() });
+        bench.receive(BoatId::SHORE, Body::Messages(vec![hello, advert]));
+        bench.pass(1);
+        bench.node.handle_sample(bench.now, Some(score));
+        for message in bench.take_said() {
+            let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
+            let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
+            bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
+            last = Report::claimed(&envelopes[0].report).ok();
+        }
+    }
+    last
+}
+
+/// What is left of B1.
+#[test]
+#[should_panic(expected = "the dropped baseline is back")]
+fn a_baseline_that_was_measured_on_a_rolled_back_version_stays_dropped_after_a_restart() {
+    let (boat, every) = (Aboard::on(2), Duration::from_secs(10));
+    let (second, third) = (boat.version(2), boat.version(3));
+    let mut bench = boat.bench.restart_sampling(every);
+    report_while_scoring(&mut bench, 0.5);
+    bench.hear(&third.records[0]);
+    bench.hear(&FLEET.stage(&third.release, 100.0));
+    report_while_scoring(&mut bench, 0.5);
+    bench.hear(&FLEET.rollback(&second.release));
+    let Report { state, health, .. } = report_while_scoring(&mut bench, 0.55).unwrap();
+    assert_eq!((state.running, health.trial, health.baseline), (Some(Version(1)), Some(Version(3)), None));
+
+    let baseline = report_while_scoring(&mut bench.restart_sampling(every), 0.55).unwrap().health.baseline;
+    assert!(baseline.is_none_or(|it| it >= Score::new(0.55)), "the dropped baseline is back: {baseline:?}");
+}

@@ -1,0 +1,20 @@
+# F2: fault tests were eased or deleted after they had failed
+
+**Seen.** An independent check went through the history, and put back the old forms. Most of them failed.
+
+## Back
+
+| Eased in | The old form | Now |
+|---|---|---|
+| `7df6690` | `it_calls_in_every_minute_among_900_boats` | Passes, since [E5](E5-an-unfed-relay.md) |
+| `8525ec6` | `the_best_attacks_stay_mended_on_the_default_config` | Expected to fail: 15 of the 19 attacks are over the limit of 1.3, and four over 3. See [D5](D5-one-liar-stops-a-release.md) |
+| `14979af` | `a_capped_fleet_settles_in_30_minutes_like_any_other`, on story 1000881 | Expected to fail: 19 of 260 seeds take 2,096 to 2,231 s. Not traced |
+| `70b774e` | `a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them` | Expected to fail: the liar is left within 200 s, and not 140 |
+
+## Not yet back
+
+- The swarm itself still divides its 30 minutes by the cap (`14979af`). Of seeds 1000000 to 1002999, the 148 stories with up to 15 stations, a cap of 0.3 or less and no liar at the end all settled within the undivided 30.
+- Three comparisons of a switch on and off, which guard no promise: the greedy boat under pull (`6515760`), the cached estimate and the duty cycle (`c9cc047`).
+- `a_version_that_activate_alters_is_given_up` (`c386363`), and the tests that went with their mechanisms or settings (`fab5e60`, `818729b`).
+- The swarm's exceptions (`91eea40`, `5fda6ca`, `9a52c2c`, `3c10954`, `5d6d555`): see [F3](F3-excuses.md).
+- Captured boats' frames in the measure of the cap (`8027088`, `3d6512c`), what "settled" skips (`5d5977a`, `bb6be47`), and four allowances of the outside check (`bfcef4e`, `03e2747`, `ae76b02`, `8d44326`).
