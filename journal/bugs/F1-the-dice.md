@@ -38,7 +38,7 @@ Each has a test that plays seeds until one is over the old limit, and is marked 
 strangers, and the one that had sent more got the long ban. That is now only for a chunk's sole stranger. None of 150 is over, and the release takes as long. The test is `of_two_strangers_neither_is_banned_for_long`.
 
 **An independent check** found several of the new tests weaker than the old, and tightened them. Those changes have not been checked by anyone else.
-- A mean or a median bounded no single run. `Figures::assert_under` now bounds the worst too, for the two tests of a lone link, the crowd's reports and the bad weather. Each fails with its mechanism out.
+- A mean or a median bounded no single run. `Figures::assert_under` now bounds the worst too, for the two tests of a lone link, the crowd's reports and the bad weather. Each fails with its mechanism out. The two forecasts have a wide bound, beyond the worst that their open bugs have shown.
 - The ratio of two worst runs passed a cache that was made 8% slow, at 1.18, where the old mean gives 1.07. The cached pace must now also be within 2% of the truth on every seed, and that catches it.
 - No passing test played the attack with false records any more. One does again, with the old limit on the mean of seven seeds, and a bound on the worst.
 

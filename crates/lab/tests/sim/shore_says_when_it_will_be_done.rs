@@ -45,7 +45,7 @@ fn when_only_the_boats_near_shore_have_been_heard() {
 #[test]
 fn for_most_releases_that_take_under_a_minute() {
     let error = |seed| error("bay-channel", &["event.0.delta=2MB", &format!("seed={seed}")]);
-    assert!(Figures::over_seeds(15, error).median() <= 0.2);
+    Figures::over_seeds(15, error).assert_under(Figures::median, 0.2, 5.0);
 }
 
 /// An open bug, on about one seed in six: see journal/bugs/F1-the-dice.md.
@@ -57,7 +57,7 @@ fn for_every_release_that_takes_under_a_minute() {
 
 #[test]
 fn mostly_for_the_last_boat_after_nine_in_ten_hold_the_release() {
-    assert!(Figures::over_seeds(13, too_early_for_the_last_boat).median() < 0.1);
+    Figures::over_seeds(13, too_early_for_the_last_boat).assert_under(Figures::median, 0.1, 3.0);
 }
 
 /// An open bug, on about one seed in eight: see journal/bugs/F1-the-dice.md.
