@@ -9,6 +9,8 @@ const WIDEST_FACTOR: f64 = 100.0;
 const FLOORS: [(&str, &str, f64); 1] = [("tdma", "loudest_voice", 1.0)];
 /// A cap must leave this many bits a second. With fewer, the talk that cannot be paced breaks it alone.
 const LEAST_UNDER_A_CAP: f64 = 20e3;
+/// On a slower channel every probe fails, so no schedule begins and nothing keeps the rests.
+const SLOWEST_CAPPED_CHANNEL: f64 = 40e3;
 
 /// Declares a strategy's `Config`, with each field's default beside it. Any field can then be set in the table
 /// `[transfer.NAME]`, in a boat's config or in a scenario.
@@ -58,15 +60,20 @@ impl crate::Config {
     /// Refuses a cap on the air that could not be kept.
     pub fn check_cap(&self, radio: driftnet_base::Radio) -> Result<(), String> {
         let left = radio.share * radio.bits_per_second as f64;
+        let is_channel = radio.kind == driftnet_base::RadioKind::Channel;
+        let has_no_rests = |name: &&str| *name == "pull" || *name == "unicast" && is_channel;
         if !radio.is_capped() {
             Ok(())
-        } else if self.strategy.as_deref() == Some("pull") {
-            Err("the strategy `pull` cannot keep a cap on the air: leave out `strategy` or `share`".into())
+        } else if let Some(name) = self.strategy.as_deref().filter(has_no_rests) {
+            Err(format!("the strategy `{name}` cannot keep a cap on the air: leave out `strategy` or `share`"))
         } else if left < LEAST_UNDER_A_CAP {
             let [left, least] = [left, LEAST_UNDER_A_CAP].map(|bits| (bits / 1e3) as f32);
             Err(format!(
                 "`share` leaves {left} kbps of `rate`, and a cap under {least} kbps cannot be kept: raise `share`"
             ))
+        } else if is_channel && (radio.bits_per_second as f64) < SLOWEST_CAPPED_CHANNEL {
+            let slowest = SLOWEST_CAPPED_CHANNEL / 1e3;
+            Err(format!("a channel under {slowest} kbps cannot keep a cap: leave out `share`"))
         } else {
             Ok(())
         }

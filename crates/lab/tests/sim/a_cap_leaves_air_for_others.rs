@@ -201,16 +201,15 @@ fn is_refused_or_kept(share: f64, delta: &str, rest: &str) -> bool {
     }
 }
 
-/// An open bug: see journal/bugs/E9-caps-that-cannot-be-kept.md.
 #[test]
-#[should_panic(expected = "taken, and not kept")]
 fn a_cap_on_a_very_slow_radio_is_refused_or_kept() {
     assert!(is_refused_or_kept(0.8, "100kB", "rate = '25kbps'"), "the cap was taken, and not kept");
+    for share in [0.5, 0.8, 0.95] {
+        assert!(is_refused_or_kept(share, "100kB", "rate = '40kbps'"), "{share} was taken, and not kept");
+    }
 }
 
-/// The same bug.
 #[test]
-#[should_panic(expected = "taken, and not kept")]
 fn a_cap_with_unicast_on_a_channel_is_refused_or_kept() {
     assert!(
         is_refused_or_kept(0.2, "1MB", "[transfer]\nstrategy = 'unicast'"),
