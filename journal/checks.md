@@ -50,6 +50,8 @@ bugs. The machine was busy: a load of 40 or more on 32 cores.
 | 0f574e2 | recorder | 4135 | links | | False alarm: a revert found its fallback corrupt, ran the factory version, and was on the repaired fallback 0.4 s later |
 | 0f574e2 | outside | 4136 | channel | `rollouts` | All kept |
 | 0f574e2 | trials | 4204 | links | the 13 short ones | All kept |
+| caa86da | outside | 4137 | links | `keys` | All kept |
+| caa86da | recorder | 4138 | channel | | All kept |
 
 "All kept" leaves out what no design can avoid, which the recorder counts and shows. A run with a false alarm was not played again. The check was corrected, and the same record was judged again.
 

@@ -42,4 +42,4 @@ strangers, and the one that had sent more got the long ban. That is now only for
 - The ratio of two worst runs passed a cache that was made 8% slow, at 1.18, where the old mean gives 1.07. The cached pace must now also be within 2% of the truth on every seed, and that catches it.
 - No passing test played the attack with false records any more. One does again, with the old limit on the mean of seven seeds, and a bound on the worst.
 
-**Not mended:** with the limit on one boat's push taken out of `Clock::sync`, both tests of that attack still pass. It needs a unit test.
+With the limit on one boat's push taken out of `Clock::sync`, both tests of that attack still pass. `one_witness_pushes_it_by_half_of_a_rounds_slew_at_most` does not.

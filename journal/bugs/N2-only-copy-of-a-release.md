@@ -8,3 +8,5 @@
 The operator has the bytes, so nothing need be lost.
 
 **Test.** `a_command_says_that_only_its_station_has_the_release`. **Cost.** None.
+
+**Still open.** A warning saves no bytes. `a_release_that_no_boat_heard_outlives_shores_data_folder` is expected to fail. Keeping a delta in shore's second place until a boat holds it was not tried.

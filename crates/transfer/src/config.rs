@@ -65,7 +65,9 @@ impl crate::Config {
         if !radio.is_capped() {
             Ok(())
         } else if let Some(name) = self.strategy.as_deref().filter(has_no_rests) {
-            Err(format!("the strategy `{name}` cannot keep a cap on the air: leave out `strategy` or `share`"))
+            Err(format!(
+                "the strategy `{name}` cannot keep a cap on the air: leave out `strategy` or `share`"
+            ))
         } else if left < LEAST_UNDER_A_CAP {
             let [left, least] = [left, LEAST_UNDER_A_CAP].map(|bits| (bits / 1e3) as f32);
             Err(format!(

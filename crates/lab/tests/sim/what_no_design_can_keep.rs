@@ -68,6 +68,19 @@ fn a_rollback_that_no_boat_heard_outlives_both_of_shores_places() {
     assert_the_rollback_outlives("");
 }
 
+/// N2. A second place that had room for deltas could keep this one.
+#[test]
+#[should_panic(expected = "the release was lost")]
+fn a_release_that_no_boat_heard_outlives_shores_data_folder() {
+    let events = "{ at = '3m', do = 'snapshot', boats = 'shore' },
+        { at = '4m', do = 'cut', boats = 'shore' },
+        { at = '5m', do = 'publish', version = 3, delta = '50kB' },
+        { after = '0s', do = 'stage', version = 3, percent = 100 },
+        { at = '6m', do = 'restore', boats = 'shore', place = 'data' },
+        { at = '7m', do = 'heal' }";
+    assert!(has_at(&play(SMALL, events), f64::MAX) == 3, "the release was lost");
+}
+
 /// What the detector has 30 s after the boat hears the rollback of version 2.
 fn after_a_revert(fleet: &str, faults: &str) -> u32 {
     let history = play(fleet, &format!("{faults} {{ at = '10m', do = 'rollback', version = 2 }}"));

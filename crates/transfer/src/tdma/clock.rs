@@ -156,6 +156,15 @@ mod tests {
     }
 
     #[test]
+    fn one_witness_pushes_it_by_half_of_a_rounds_slew_at_most() {
+        let mut clock = Clock::new(Time(0), 0, 0);
+        for lead in [2000, 1000] {
+            clock.sync(Time(0), Some(BoatId(1)), clock.read(Time(0)) + lead);
+        }
+        assert_eq!(clock.read(Time(0)), SETTLED_SLEW / 2);
+    }
+
+    #[test]
     fn one_witness_cannot_make_it_leap() {
         let after = |witnesses: [u16; 3]| {
             let mut clock = Clock::new(Time(0), 0, 0);
