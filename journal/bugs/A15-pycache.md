@@ -14,3 +14,5 @@ Making a version's folders read-only was considered. It does not bind root, and 
 **Cost.** Each such cache stays behind as a small `versions/*.draft`, until root removes it. On a file system without hard links or `RENAME_EXCHANGE`, the folder is written anew as before.
 
 **An independent check** cut the power of an ext4 image at 30 moments around the exchange, and the model was whole each time. But a cache at every boot broke it. Drafts are numbered from 0 at each start, so new ones took the names of those that root's caches had left. At the sixth boot the boat stepped back with no rollback, and at the twelfth it had no model. The store now numbers its drafts above any that it could not remove (`however_many_caches_…`, seen to fail). Nobody else has checked that mend. With no daemon running, `guard` refuses a model that holds a stray, until `recover` or the daemon has moved it out.
+
+**A second independent check** left a cache at 15 boots, and then ran five releases and a rollback. That held.

@@ -18,3 +18,5 @@ Handing each new file to the owner was considered. It would have let that user h
 folder's group. To run it as root, let root own the folder.
 
 **An independent check** tried odd owners. A second place of another user's held: `recover` warns, and the doctor says PROBLEM. Three things broke. Root stayed root, and left files of its own, where only the last good config named the data folder, and where the folder lay under one that only a group may enter; there the doctor said `ok`. And the fix kept a daemon that runs as root from starting, if `data/` had been copied with another owner and the keys were root's. Now the last good config counts, root takes that group too, and such a daemon stays root. Each has a test in `root_locks_no_daemon_out`, seen to fail. Nobody else has checked these mends.
+
+**A second independent check** ran a daemon as root, with keys of root's, on another user's data folder. It, `recover` and `guard` worked. `doctor` becomes that user, and says PROBLEM of the keys and the second place.

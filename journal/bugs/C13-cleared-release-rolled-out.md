@@ -13,3 +13,5 @@ it or a boat runs it. `import` refuses a release that would be cleared away at o
 **Cost.** Up to two more models at shore.
 
 **An independent check** found two faults. With the boats away and 14 releases out, `stage 5` exited 0 and never ended: its delta was kept, and the model that the chain begins from was not. And the documents now promised less: "a recent one" had meant any of 64 releases, and had come to mean twelve. So the system was mended. Shore keeps the deltas of the newest 64, offers only twelve of them, and keeps the model that the oldest applies to. A `disk.deltas` that is set still limits it. `shore_alone_can_serve_any_release_that_boats_would_know` stages the 64th newest after a restart, and was seen to fail. It costs shore 52 more deltas and one more model (2.9 GB at Kestrel's sizes, in each backup too), one more build for each release past the 64th, and a build for each step of the chain when an old version is staged. Nobody else has checked that mend.
+
+**A second independent check** staged old versions after restarts, rollbacks and an upgrade from the old program, and saw boats keep only twelve deltas. That held. A corrupt old delta is not repaired: see [V3](V3-a-shelved-delta-is-not-repaired.md).

@@ -10,3 +10,5 @@ that bundle is then refused, so that no command can confirm half a delta. After 
 **Tests.** `a_failed_publish_leaves_nothing`. **Cost.** None.
 
 **An independent check** ran three imports of one bundle. One failed on a full disk and had the chunks cleared, another began, and the slow first was then confirmed, though part of its delta was gone and no station had the release. The daemon now looks for the release before it confirms a published bundle (`and_another_that_has_lost_its_start_…`, seen to fail). Nobody else has checked that mend.
+
+**A second independent check** imported bundles at a boat and at shore, twice, and after their rollback. None was refused wrongly.

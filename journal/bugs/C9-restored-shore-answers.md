@@ -14,3 +14,5 @@ published bundle wait 30 s, and then refuse. A rollback does not wait. `restore`
 **An independent check** restored a backup of a restored shore that was still alone, and waited past the doubt's limit. It refused `publish`, `stage`, `wait` and `export` until it met a boat. But a shore that `new-shore` made in another's place used a number twice. `new-shore` now leaves `fleet/has-shore`, and marks any later shore as `restore` does (`and_a_shore_that_is_made_without_one_…`, seen to fail). So a second shore cannot publish before it has met a boat. Nobody else has checked that mend.
 
 **Still open.** A shore whose `data/` and second place were both put back by hand can use a number twice, and raises `twins` when it meets a boat. Nothing on its disks tells that from a restart, after which it must be able to publish alone. `nor_does_one_whose_folders_were_both_put_back_by_hand` is expected to fail.
+
+**A second independent check** restored in place and replaced shore, with and without its old second place. That held, but for [V2](V2-an-earlier-restore-hides-a-later.md).

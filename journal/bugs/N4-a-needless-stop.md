@@ -9,3 +9,5 @@
 **Test.** `the_rollback_of_a_version_that_it_has_left_stops_no_detector`.
 
 **Cost.** If the detector does have that older version, it keeps it for up to 6 s longer, and still well within the 30 s.
+
+**An independent check** restarted a boat beside a station that never agreed. With an older version rolled back or corrupt, nothing was stopped. With the running one rolled back, `stop` came at 3 s and the fallback at 8 s.

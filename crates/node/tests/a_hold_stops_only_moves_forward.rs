@@ -5,7 +5,7 @@ use std::time::Duration;
 use bench::{Bench, FLEET, publish};
 use driftnet_node::Hook;
 use driftnet_release::Version;
-use driftnet_store::Lane;
+use driftnet_store::{CURRENT, Lane};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -38,4 +38,19 @@ fn a_hold_that_comes_after_the_swap_has_begun_is_refused() {
     bench.report_jobs();
     assert_eq!(bench.node.hold(bench.now, MINUTE), Err(Version(2)));
     assert_eq!(bench.node.status().held_for_s, 0);
+}
+
+#[test]
+fn even_while_the_version_is_verified_again_after_a_hung_swap() {
+    let (mut bench, second) = (checking(), publish(2, &FLEET.factory));
+    bench.answer(true);
+    bench.run_job(Lane::Swaps);
+    bench.report_jobs();
+    bench.wait(40.0);
+    bench.run_job(Lane::Swaps);
+    bench.report_jobs();
+    assert!(bench.holds(CURRENT, &second) && bench.call.is_none());
+    assert_eq!(bench.node.hold(bench.now, MINUTE), Err(Version(2)));
+    bench.pass(10);
+    assert!(bench.runs(&second));
 }

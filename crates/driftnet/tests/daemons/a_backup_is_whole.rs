@@ -346,3 +346,30 @@ fn and_a_shore_that_is_made_without_one_uses_no_number_twice() {
 fn nor_does_one_whose_folders_were_both_put_back_by_hand() {
     publish_again_at_another_shore(|harbour| harbour.copy("old", "shore"));
 }
+
+#[test]
+#[should_panic(expected = "it took itself to have caught up")]
+fn and_a_new_shore_waits_though_its_second_place_tells_of_an_earlier_restore() {
+    let mut harbour = with_a_release();
+    harbour.at_shore("backup copy");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.start_all();
+    let has_caught_up = |harbour: &Harbour| harbour.at_shore("status --audit").contains("since the restore");
+    harbour.wait_until("shore has caught up", || has_caught_up(&harbour));
+    harbour.release(3);
+    harbour.wait_until("the second place has all that", || {
+        let log = fs::read(harbour.path("shore/second/records")).unwrap_or_default();
+        log.windows(6).filter(|it| it == b"tester").count() >= 3
+    });
+    ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+
+    fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
+    harbour.ok("new-shore --fleet fleet --out shore");
+    symlink(harbour.path("lost/second"), harbour.path("shore/second")).unwrap();
+    harbour.configure("shore", "");
+    harbour.start("shore");
+    harbour.wait_until("it has read its second place", || has_caught_up(&harbour));
+    assert!(harbour.status("shore")["fleet"]["restored"] == true, "it took itself to have caught up");
+}

@@ -86,6 +86,24 @@ fn shore_alone_can_serve_any_release_that_boats_would_know() {
     }
 }
 
+#[test]
+#[should_panic(expected = "shore has lost it for good")]
+fn even_after_an_old_delta_has_lost_a_chunk() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    publish_and_build(&harbour, 2..=18);
+    harbour.wait_until("shore has cleared them away", || (2..=5).all(|it| !has_built(&harbour, it)));
+    harbour.stop("shore", Signal::TERM);
+    let mut chunks = fs::read_dir(harbour.path("shore/data/chunks")).unwrap().flatten();
+    let chunk = chunks.find(|it| it.file_name().to_string_lossy().starts_with("3-")).unwrap();
+    fs::remove_file(chunk.path()).unwrap();
+    harbour.start_all();
+    let staged = harbour.run(&format!("stage 5 --percent 100 {SHORE}"));
+    let is_cleared = String::from_utf8_lossy(&staged.stderr).contains("publish its model again");
+    assert!(!is_cleared, "shore has lost it for good");
+    harbour.wait_running("auk", 5);
+}
+
 /// Shore knows of version 2, and nobody has its bytes.
 fn with_a_lost_release() -> Harbour {
     let mut harbour = keeping_little();

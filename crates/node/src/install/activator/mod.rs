@@ -212,7 +212,7 @@ impl Activator {
     ) -> Result<(), Version> {
         let is_held = |change: &&Change| change.forward && !lease.is_zero();
         if let Some(change) = self.change.as_ref().filter(is_held) {
-            if !change.step.verifies() && change.step != Step::Check {
+            if change.swapped.is_some() || !change.step.verifies() && change.step != Step::Check {
                 return Err(change.release.version);
             }
             self.abandon(out, installed);
