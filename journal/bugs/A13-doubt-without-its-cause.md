@@ -20,3 +20,5 @@ an older rollback than those four. It has then not seen the rollback, and revert
 heard to agree, now sends only the newest rollback, in every third hello. A boat that it cannot hear then has one or two chances in its 20 s, and none at an older rollback.
 
 **An independent check** confirmed what is left: with four newer rollbacks, the boat goes ahead. `or_one_that_is_older_than_the_newest_four` shows that, and is expected to fail.
+
+A check of the later change found that the newest rollback still arrives in time if no hello is lost. That an older one does not is [W1](W1-a-pair-tells-of-no-older-rollback.md).

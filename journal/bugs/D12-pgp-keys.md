@@ -12,3 +12,5 @@
 
 **An independent check** tried keys that `gpg` made, of nine kinds. Their public halves and 300 MB of noise were rightly taken. So, wrongly, were an RSA key of 2,080 bits, armour as a JSON list of lines, in XML or with a `Charset`
 header, and the file in which `gpg` itself keeps a key. Those are now refused, and are in the test. Nobody else has checked that mend.
+
+A later check ran the widened search over 110,000 files of ordinary software, and over 4 GB of made-up weights. It refused nothing that the narrower one had let pass, and none of the weights. No trained model was tried.

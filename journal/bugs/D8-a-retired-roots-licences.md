@@ -15,4 +15,4 @@ one at shore would list each boat twice. A fleet whose root an earlier program r
 **Not chosen.** A Merkle root in the rotation: the boats have no proofs to show against it. A new kind of amendment: a boat that does not know it could follow no later one.
 
 **An independent check** ran real daemons through two rotations of the root, a revoked boat and a revoked shore, with a boat enrolled before, between and after, and a new shore. It held: every boat's reports
-were believed, and a release reached all. That signed talk forgets a revoked boat's key was only read, and still has no test.
+were believed, and a release reached all. A later check added `a_revoked_boats_talk_is_not_believed`, which fails if signed talk keeps its keys.

@@ -177,3 +177,36 @@ fn a_pending_recall_outlasts_a_promotion_and_then_a_restart() {
     goes_on(&mut shore, 4, &[], amend);
     assert!(shore.is_rolled_back() || alerts(&shore), "B20");
 }
+
+/// The canaries' baselines are a storm's, 0.25 too low. The version harms only boats of the last stage, to this score.
+fn sick_after_a_storm_at_signing(score: f64) -> ShoreAlone {
+    let mut shore = rolling_out(&[4.5, 100.0]);
+    let canaries = cohort(&shore, 0);
+    let calm = |report: &mut Report| {
+        if canaries.contains(&report.boat.0) {
+            report.health.baseline = Some(Score::new(0.7));
+        }
+    };
+    shore.hear(1..=BOATS, calm);
+    assert_eq!(shore.percent(), 100.0);
+    goes_on(&mut shore, 6, &[], |report| {
+        calm(report);
+        if !canaries.contains(&report.boat.0) {
+            (report.health.fell_at_s, report.health.score) = (Some(60), Some(Score::new(score)));
+        }
+    });
+    shore
+}
+
+#[test]
+fn a_fall_far_below_the_canaries_baseline_is_recalled_for_and_a_lesser_one_alerts() {
+    assert!(sick_after_a_storm_at_signing(0.4).is_rolled_back());
+    let shore = sick_after_a_storm_at_signing(0.5);
+    assert!(shore.is_rolled_back() || alerts(&shore));
+}
+
+#[test]
+#[should_panic(expected = "W2")]
+fn a_fall_is_not_put_down_to_a_storm_that_the_canaries_do_not_feel() {
+    assert!(sick_after_a_storm_at_signing(0.5).is_rolled_back(), "W2");
+}

@@ -97,3 +97,38 @@ fn or_one_that_is_older_than_the_newest_four() {
     listen(&mut boat, &mut station, 30);
     assert!(!boat.runs(&second), "it went ahead");
 }
+
+/// Whether the boat runs version 2, though it loses no hello, when the station has a neighbour that agrees.
+fn goes_ahead_beside_a_pair(newer_rollbacks: u32) -> bool {
+    let ((mut boat, second), mut station) = (ready(), Bench::new());
+    station.hear(&FLEET.rollback(&second.release));
+    for version in 3..3 + newer_rollbacks {
+        station.hear(&FLEET.rollback(&publish(version, &second).release));
+    }
+    station.pass(600);
+    let hello = Body::Messages(vec![Message::Hello(station.node.ledger().digest())]);
+    station.receive(BoatId(2), hello.clone());
+    station.take_said();
+    boat.receive(BoatId(3), hello);
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    for _ in 0..30 {
+        station.wait(1.0);
+        let said = station.take_said();
+        if said.iter().any(|message| matches!(message, Message::GradientAdvert(_))) {
+            boat.receive(BoatId(3), Body::Messages(said));
+        }
+        boat.pass(1);
+    }
+    boat.runs(&second)
+}
+
+#[test]
+fn a_station_whose_neighbour_agrees_still_tells_of_the_newest_rollback() {
+    assert!(!goes_ahead_beside_a_pair(0));
+}
+
+#[test]
+#[should_panic(expected = "W1")]
+fn and_of_the_one_before_it() {
+    assert!(!goes_ahead_beside_a_pair(1), "W1");
+}

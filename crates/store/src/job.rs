@@ -65,7 +65,7 @@ pub enum Job {
     Unlink(Release),
     /// Needs no new space.
     Mark(Release, Mark),
-    /// Needs no new space. It shares a lane with `Swap`, so it is saved before the version runs.
+    /// Needs no new space. It has the lane of records, so on a slow disk the version may run before it is saved.
     SaveCheckpoint(Release, Checkpoint),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.

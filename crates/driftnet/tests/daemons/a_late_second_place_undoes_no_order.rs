@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use driftnet_store::RECORDS;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -130,4 +131,54 @@ fn a_rollback_that_comes_late_is_audited_once_and_in_its_own_name() {
         fleet(&harbour)["audit"].to_string().contains(r#""rolled_back":{"by":"operator"}"#)
     });
     assert_eq!(audited(&harbour, "rolled_back"), 1);
+}
+
+/// An order is answered as soon as either place has it.
+fn kill_once_its_log_has(harbour: &mut Harbour, orders: usize) {
+    harbour.wait_until("the data folder has every order", || {
+        let held = fs::read(harbour.path("shore/data").join(RECORDS[0])).unwrap();
+        held.windows(6).filter(|bytes| bytes == b"tester").count() >= orders
+    });
+    harbour.stop("shore", Signal::KILL);
+}
+
+#[test]
+#[should_panic(expected = "W3")]
+fn nor_does_a_new_volume_undo_a_pause_that_comes_late() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    // A volume is full at 500 entries.
+    let pairs = (498 - fleet(&harbour)["audit"].as_array().unwrap().len()) / 2;
+    for order in ["pause", "resume"].repeat(pairs) {
+        harbour.at_shore(&format!("rollout 2 {order}"));
+    }
+    kill_once_its_log_has(&mut harbour, 2 + 2 * pairs);
+    harbour.start_with("shore", disk.driftnet());
+    let failing = disk.fault(Calls::CHANGE, LOG, EIO);
+    harbour.at_shore("rollout 2 pause");
+    harbour.stop("shore", Signal::KILL);
+    drop(failing);
+
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    (3..6).for_each(|version| harbour.publish(version));
+    harbour.wait_until("a volume begins", || audited(&harbour, "heading") == 1);
+    drop(late);
+    harbour.wait_until("the pause has come", || audited(&harbour, "paused") > audited(&harbour, "resumed"));
+    assert_eq!(fleet(&harbour)["rollout"]["paused"], true, "W3");
+}
+
+#[test]
+#[should_panic(expected = "W4")]
+fn a_late_second_place_that_takes_no_writes_has_still_answered() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    kill_once_its_log_has(&mut harbour, 2);
+    let _failing = disk.fault(Calls::CHANGE, SECOND, EIO);
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    drop(late);
+    harbour.start("ada");
+    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
+    assert_eq!(audited(&harbour, "paused"), 0, "W4");
 }

@@ -43,7 +43,8 @@ pub struct Bench {
     pub generation: Generation,
     pub now: Time,
     radio: Radio,
-    licensed: BitSet,
+    /// The neighbours that have sent their licences, and will not again.
+    pub licensed: BitSet,
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
@@ -100,7 +101,23 @@ impl Bench {
         Self::start(self.folder, self.radio, self.now, Some(every)).in_earshot()
     }
 
+    pub fn restart_signing_its_talk(self) -> Self {
+        let mut config = transfer::Config::default();
+        config.tdma.signed_talk = true;
+        Self::start_with(self.folder, self.radio, self.now, None, config).in_earshot()
+    }
+
     fn start(folder: TempDir, radio: Radio, now: Time, sample_every: Option<Duration>) -> Self {
+        Self::start_with(folder, radio, now, sample_every, transfer::Config::default())
+    }
+
+    fn start_with(
+        folder: TempDir,
+        radio: Radio,
+        now: Time,
+        sample_every: Option<Duration>,
+        config: transfer::Config,
+    ) -> Self {
         let (store, contents) =
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
         let node = Node::new(
@@ -110,7 +127,7 @@ impl Bench {
                 licence: bytes::Bytes::new(),
                 frame_key: FrameKey([0; 32]),
                 radio,
-                strategy: transfer::Config::default().build(radio.kind).unwrap(),
+                strategy: config.build(radio.kind).unwrap(),
                 sample_every,
                 retention: Retention::BOAT,
                 seed: 1 + shift(),
