@@ -16,7 +16,7 @@ Each keeps its limit.
 
 ## Mended in the system
 
-- **A false schedule ends.** See [D11](D11-E10-false-pace.md).
+- **A false schedule ends.** See [D11](D11-false-pace.md).
 - **Slow beacons along a line,** on 2 seeds of 100. With one listener, a probe has a timing or two. One turn of the coordinator's that shared the air,
   too mildly to draw a complaint, outvoted them, and slowed the whole fleet by over a third. It now takes two turns to slow the pace by over a tenth.
   A pace that is truly too quick is put right one turn later. The test is `it_takes_two_slow_turns_to_slow_the_pace`.
