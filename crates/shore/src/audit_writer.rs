@@ -7,7 +7,7 @@ use driftnet_base::seconds;
 use driftnet_release::{BitSet, Content, Record, Verified, Version};
 use driftnet_store::{Contents, Job, JobError, Noted};
 
-use crate::{AuditAction, Author, Entry, Event, Shore, audit::Audit};
+use crate::{AuditAction, Author, Entry, Event, Heading, Shore, audit::Audit};
 use driftnet_node::{Node, Outputs, Ticket, Time, Urgency};
 
 /// How long to wait after the disk has refused a volume.
@@ -58,13 +58,17 @@ impl AuditWriter {
         Entry { serial, unix_s, version, action, who: None, scores: Vec::new() }
     }
 
+    pub fn heading_due(&self) -> Option<Heading> {
+        self.audit.heading_due(self.volumes_kept)
+    }
+
     /// Begins a new volume, or puts an old one away.
     pub fn tidy(&mut self, now: Time, node: &mut Node, out: &mut Outputs<Event>) {
         // A heading must sum up all that comes before it.
         if node.is_saving() {
             return;
         }
-        if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
+        if let Some((heading, last)) = self.heading_due().zip(self.audit.last()) {
             let entry = self.next_entry(now, last.version, AuditAction::Heading(heading));
             node.save_order(Noted { record: None, note: Some(entry.to_note()) }, Urgency::Routine, None);
         } else if self.archiving.is_none()

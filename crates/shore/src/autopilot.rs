@@ -36,6 +36,7 @@ impl Shore {
         let now = self.now;
         let listened = self.met.lasted(has_neighbours, now);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
+        self.pause_before_an_unsure_heading();
         self.writer.tidy(now, &mut self.node, &mut self.out);
         let is_saving = self.node.is_saving();
         if self.saving.lasted(is_saving, now) >= DISK_PATIENCE {
@@ -136,9 +137,23 @@ impl Shore {
             None => self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore),
         };
         if let Err(why) = result {
-            self.audit(staging.version, AuditAction::CannotSign(why.to_string()), None);
-            self.audit(staging.version, AuditAction::Paused, None);
+            self.pause(staging.version, &why);
         }
+    }
+
+    /// A heading outranks all that an unread second place holds, so it must not say that the rollout goes on.
+    fn pause_before_an_unsure_heading(&mut self) {
+        if self.writer.unsure_since.is_some()
+            && !self.node.is_saving()
+            && let Some(rollout) = self.writer.heading_due().and_then(|it| it.rollout).filter(|it| !it.paused)
+        {
+            self.pause(rollout.version, &Refusal::SecondPlaceUnread);
+        }
+    }
+
+    fn pause(&mut self, version: Version, why: &Refusal) {
+        self.audit(version, AuditAction::CannotSign(why.to_string()), None);
+        self.audit(version, AuditAction::Paused, None);
     }
 
     fn stage(&mut self, ticket: Ticket, staging: &Staging, by: Author) -> Result<(), Refusal> {

@@ -157,8 +157,8 @@ pub enum Done {
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),
     Scrub(Scrub, Result<Repairs, JobError>),
-    /// With what the place holds that was never added by this process, nor told of before.
-    SaveSecond(Vec<Kept>, Result<(), JobError>),
+    /// With what the place holds that was never added by this process, nor told of before. `None` if it could not be read.
+    SaveSecond(Option<Vec<Kept>>, Result<(), JobError>),
 }
 
 /// What was put right in a version's folder on the way.

@@ -107,7 +107,12 @@ impl Second {
 
     /// Puts in `found` what the place holds and this process has not met, even if it then cannot be written. `Ok`
     /// means that all that was ever added is synced.
-    pub fn save(&self, charter: &Bytes, change: &SecondChange, found: &mut Vec<Kept>) -> io::Result<()> {
+    pub fn save(
+        &self,
+        charter: &Bytes,
+        change: &SecondChange,
+        found: &mut Option<Vec<Kept>>,
+    ) -> io::Result<()> {
         let state = &mut *self.state.lock().expect("no job panics");
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
@@ -119,7 +124,7 @@ impl Second {
         let (held, end) = scan(&file);
         let held: BTreeSet<_> = held.into_iter().collect();
         let new = held.difference(&state.spent).filter(|entry| state.wanted.insert((*entry).clone()));
-        found.extend(new.filter_map(|entry| postcard::from_bytes(entry).ok()));
+        *found = Some(new.filter_map(|entry| postcard::from_bytes(entry).ok()).collect());
         state.wanted.retain(|entry| !state.spent.contains(entry));
         state.synced.retain(|entry| held.contains(entry));
 

@@ -196,7 +196,7 @@ impl Store {
             Job::Forget(past) => Done::Forget(self.forget(&past).map_err(Into::into)),
             Job::Scrub(scrub) => Done::Scrub(scrub.clone(), self.scrub(&scrub)),
             Job::SaveSecond(change) => {
-                let (second, mut found) = (self.second.as_ref().expect("the store has one"), Vec::new());
+                let (second, mut found) = (self.second.as_ref().expect("the store has one"), None);
                 let result = second.save(&self.charter, &change, &mut found);
                 Done::SaveSecond(found, result.map_err(Into::into))
             }

@@ -23,7 +23,7 @@ fn notes(numbers: &[u8]) -> Vec<Kept> {
 /// Returns what it found there.
 fn save(store: &Store, add: &[u8], remove: &[u8]) -> Vec<Kept> {
     match store.run(Job::SaveSecond(SecondChange { add: notes(add), remove: notes(remove) })) {
-        Done::SaveSecond(found, Ok(())) => found,
+        Done::SaveSecond(Some(found), Ok(())) => found,
         other => panic!("{other:?}"),
     }
 }
@@ -72,6 +72,6 @@ fn what_could_not_be_removed_is_not_told_as_news() {
     fs::remove_file(&charter).and_then(|()| fs::create_dir(&charter)).unwrap();
     for remove in [notes(&[1]), vec![]] {
         let done = store.run(Job::SaveSecond(SecondChange { add: vec![], remove }));
-        assert!(matches!(&done, Done::SaveSecond(found, Err(_)) if found.is_empty()), "{done:?}");
+        assert!(matches!(&done, Done::SaveSecond(Some(found), Err(_)) if found.is_empty()), "{done:?}");
     }
 }

@@ -143,7 +143,6 @@ fn kill_once_its_log_has(harbour: &mut Harbour, orders: usize) {
 }
 
 #[test]
-#[should_panic(expected = "W3")]
 fn nor_does_a_new_volume_undo_a_pause_that_comes_late() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
@@ -165,11 +164,10 @@ fn nor_does_a_new_volume_undo_a_pause_that_comes_late() {
     harbour.wait_until("a volume begins", || audited(&harbour, "heading") == 1);
     drop(late);
     harbour.wait_until("the pause has come", || audited(&harbour, "paused") > audited(&harbour, "resumed"));
-    assert_eq!(fleet(&harbour)["rollout"]["paused"], true, "W3");
+    assert_eq!(fleet(&harbour)["rollout"]["paused"], true);
 }
 
 #[test]
-#[should_panic(expected = "W4")]
 fn a_late_second_place_that_takes_no_writes_has_still_answered() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
@@ -180,5 +178,5 @@ fn a_late_second_place_that_takes_no_writes_has_still_answered() {
     drop(late);
     harbour.start("ada");
     harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
-    assert_eq!(audited(&harbour, "paused"), 0, "W4");
+    assert_eq!(audited(&harbour, "paused"), 0);
 }

@@ -113,10 +113,10 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_second_saved(&mut self, found: Vec<Kept>, result: Result<(), JobError>) {
-        let was_read = result.is_ok() || !found.is_empty();
+    pub(super) fn handle_second_saved(&mut self, found: Option<Vec<Kept>>, result: Result<(), JobError>) {
+        let was_read = found.is_some();
         // While these are admitted the job still counts as under way, so the next one takes them all.
-        let notes = self.merge(found);
+        let notes = self.merge(found.unwrap_or_default());
         let second = &mut self.second;
         second.unsynced.extend(second.saving.take().expect("it was sent from here").0);
         second.look_at = self.link.now + if result.is_ok() { LOOK_AGAIN } else { TRY_AGAIN };
