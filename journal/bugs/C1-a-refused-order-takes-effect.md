@@ -37,4 +37,4 @@ The tests are `a_late_second_place_undoes_no_order`, `a_hold_that_the_disk_hangs
 dead at a start stops a rollout until someone resumes it. [P2](P2-a-stage-leaves-after-a-pause.md) is open. A station that dies before it answers still gives exit 1, as a
 refusal does, so a script must read the words or the status.
 
-A later check of the mends for a late second place found [W3](W3-a-new-volume-undoes-a-late-pause.md) and [W4](W4-a-late-read-only-second-place-pauses.md), which are open.
+A later check of the mends for a late second place found [W3](W3-a-new-volume-undoes-a-late-pause.md) and [W4](W4-a-late-read-only-second-place-pauses.md), which are mended, and [Y1](Y1-a-new-volume-undoes-a-late-rollout.md), which is open.

@@ -180,3 +180,31 @@ fn a_late_second_place_that_takes_no_writes_has_still_answered() {
     harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
     assert_eq!(audited(&harbour, "paused"), 0);
 }
+
+#[test]
+#[should_panic(expected = "Y1: the rollout is gone")]
+fn nor_does_a_new_volume_undo_a_rollout_that_comes_late() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    harbour.publish(3);
+    let pairs = (498 - fleet(&harbour)["audit"].as_array().unwrap().len()) / 2;
+    for order in ["pause", "resume"].repeat(pairs) {
+        harbour.at_shore(&format!("rollout 2 {order}"));
+    }
+    kill_once_its_log_has(&mut harbour, 3 + 2 * pairs);
+    harbour.start_with("shore", disk.driftnet());
+    // A disk that fails would have the order refused.
+    let failing = disk.fault(Calls::CHANGE, LOG, Effect::Hang);
+    harbour.at_shore("rollout 3 --stages 100");
+    assert_eq!(fleet(&harbour)["rollout"]["version"], 3);
+    harbour.stop("shore", Signal::KILL);
+    drop(failing);
+
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    (4..7).for_each(|version| harbour.publish(version));
+    harbour.wait_until("a volume begins", || audited(&harbour, "heading") == 1);
+    drop(late);
+    harbour.wait_until("the order has come", || audited(&harbour, "began") == 2);
+    assert_eq!(fleet(&harbour)["rollout"]["version"], 3, "Y1: the rollout is gone");
+}

@@ -216,3 +216,16 @@ fn a_cap_with_unicast_on_a_channel_is_refused_or_kept() {
         "the cap was taken, and not kept"
     );
 }
+
+#[test]
+#[should_panic(expected = "Y2: over the cap")]
+fn a_cap_on_a_slow_channel_is_kept_in_a_crowd_too() {
+    let harbour = (0..120).map(|n| [0.45 + f64::from(n) / 1000.0, 0.0]);
+    let boats = Vec::from_iter(harbour.chain((1..=3).map(|hop| [0.9 * f64::from(hop), 0.0])));
+    let head = "warm_up = '4m'\nlimit = '20m'\n[fleet]\npositions = ''\nmodel = '2MB'";
+    let radio = "[radio]\nkind = 'channel'\nshare = 0.5\nrate = '40kbps'";
+    let text = format!("{head}\n{radio}\n{}", small_release("100kB"));
+    let scenario = Scenario::parse(&text, common::chart(&boats)).unwrap();
+    let share = sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap();
+    assert!(share <= 0.5, "Y2: over the cap, at {share}");
+}
