@@ -61,6 +61,19 @@ fn two_boots_that_are_first_heard_in_the_wrong_order_are_put_right_by_the_poll()
     assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
 }
 
+#[test]
+#[should_panic(expected = "X2")]
+fn a_late_report_does_not_replace_a_newer_one_even_until_the_poll() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([], |_| {});
+    let late = written(&mut shore, 1, NEW);
+    let newer = written(&mut shore, 2, Version::FACTORY);
+    shore.restart();
+    shore.deliver(newer);
+    shore.deliver(late);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "X2");
+}
+
 /// The last boat takes the place on the tour that would be drawn, if the lots came from the manifest's name alone.
 #[test]
 fn a_captured_boat_cannot_make_itself_the_canary() {
