@@ -55,6 +55,31 @@ bugs. The machine was busy: a load of 40 or more on 32 cores.
 
 "All kept" leaves out what no design can avoid, which the recorder counts and shows. A run with a false alarm was not played again. The check was corrected, and the same record was judged again.
 
+## After the fixes
+
+Another independent check, which changed no checker, ran these side by side. The rows of c145a2a follow three later fixes: V1, W3 and W4.
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| b394e7c | recorder | 4141 | links | | All kept |
+| b394e7c | recorder | 4142 | channel | | Broken: **X2**, new |
+| b394e7c | outside | 4143 | links | `keys` | All kept |
+| b394e7c | outside | 4144 | channel | `captured-rollouts` | All kept |
+| b394e7c | recorder | 4145 | links | `--deltas 2` | All kept |
+| b394e7c | recorder | 4146 | channel | | All kept |
+| b394e7c | outside | 4147 | links | `capped-light` | All kept |
+| b394e7c | outside | 4148 | channel | `rollouts` | All kept |
+| b394e7c | recorder, as first written | 4149 | links | | Broken: X2, and K4 five times. False alarms: six exits with 6, each on a failing disk; 19 stations with three amendments for two rotations, one of the root; a corrupt model stopped on a read-only disk, with no `activate_folder` |
+| b394e7c | recorder, as first written | 4150 | channel | | Broken: K4 five times. False alarms: ten exits with 6, each on a failing disk; a step back of 3 s while a model and its delta were both corrupt |
+| b394e7c | trials | 4205 | channel | all 18 | All kept |
+| b394e7c | swarm | 61000000 | both | 600 stories | 599 passed, four of them by the exception for a disk that is stuck in a revert. Broken: **X1**, new, in 61000344 |
+| c145a2a | recorder | 4151 | links | | All kept |
+| c145a2a | recorder | 4152 | channel | | False alarm, not yet corrected: with both places read-only, the dashboard said, truly, that a pause was in force but synced nowhere. Its status is 409, as for a refusal, and the recorder reads only that |
+| c145a2a | outside | 4153 | links | `keys` | All kept |
+| c145a2a | outside | 4154 | channel | `rollouts` | All kept |
+
+Two of K4's ten came after the boat had fetched the newer version again. A rollback took it to version 1, for 0.2 s and for 3 s, since the disk that was put back had never loaded the version between.
+
 ## The new bugs
 
 - **N1.** A boat that had lost both places, or could write to neither, loaded a rolled-back version with shore in range. A revert did not wait for
@@ -64,6 +89,8 @@ bugs. The machine was busy: a load of 40 or more on 32 cores.
 - **N3.** After a restart of shore no report is dated, so a late one from a boat's earlier start replaced its newer one. It is the rest of B7, and [is fixed](bugs/B7-late-report.md).
 - **N4.** The fix of N1 brought it. At a start the detector may have any version that ever loaded. If an old one proves corrupt or rolled back, and the records take over 3 s to
   agree, a detector that runs a sound, live version is stopped for about 5 s. [Fixed](bugs/N4-a-needless-stop.md).
+- **X1.** The fix of D13 brought it. A crowd in which no boat counts a neighbour at its own distance from shore repeats a rollback all at once, and breaks the cap. [Open](bugs/X1-a-whole-crowd-repeats-a-rollback.md).
+- **X2.** The rest of B7: after a restart of shore, a report from a boat's earlier start can still replace a newer one until the boat answers a poll. [Open](bugs/X2-two-starts-in-the-wrong-order.md).
 
 ## What changed in the checkers
 
