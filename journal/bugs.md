@@ -273,7 +273,7 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 
 | Bug | Harm | Fix | Test |
 |---|---|---|---|
-| Two neighbours that both won a round both stopped | A round lost, and a false lesson about carrier sense | A neighbour's turn explains the backlog | None of its own |
+| Two neighbours that both won a round both stopped | A round lost, and a false lesson about carrier sense | A neighbour's turn explains the backlog | `of_two_neighbours_that_won_the_one_that_goes_on_blames_no_interferer_for_its_backlog` |
 | The beat's front outran a change of tempo | Islands out of step for several rounds | Three rounds' notice | `new_parameters_are_known_in_time` |
 | A slow disk missed a full turn's top-ups in every round | A relay was taken for deaf | Missed slots come off the last share | `slow-disk-misses-short-turns` |
 | On thin fleets one relay could send every chunk twice | 2.8 copies on a link | [Thrift](39-followings.md) | `a-relay-sends-every-chunk-twice` |
@@ -289,13 +289,13 @@ Found by reading with a captured relay in mind, except where it says otherwise. 
 | Each boat forgave a liar at its own time, and one echo spreads a claim. This and the next eight were [found in traces](43-deceit.md) | Liars won some 20 rounds of 140 | Only sending restores a say, and a boat met far ahead must earn one | `boats_that_claim_everything_and_send_nothing_cost_no_rounds` |
 | A greedy boat had a clean slate with every boat that had just met it | It had an island's rounds for 150 s | Earlier gains count too | `a_greedy_boat_gains_nothing_by_coming_late` |
 | Anyone could draw records and inventories into the middle of a burst | Thousands of spoilt symbols | They wait for a pause | `only_a_rollback_breaks_into_a_round` |
-| Pings waited behind the sounding's own symbols | A wrong latency, and a clock that kept leaping | They go on until the trips settle | None: no small fleet showed it |
-| Copies of a sender's frames passed for the kernel's echo, and the daemon dropped every frame in its own name | Backlogs, blamed on rivals | The daemon drops only what it has just sent | None: it changes no time that a test could see |
+| Pings waited behind the sounding's own symbols | A wrong latency, and a clock that kept leaping | They go on until the trips settle | `no_batch_of_a_probe_goes_among_its_pings` |
+| Copies of a sender's frames passed for the kernel's echo, and the daemon dropped every frame in its own name | Backlogs, blamed on rivals | The daemon drops only what it has just sent | `only_the_first_copy_of_what_was_just_sent_is_an_echo` |
 | All senders vouched at the same slots, and began short turns together | A hidden polluter stalled a boat for minutes | Random gaps, and turns of at least 40 slots | `a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender` |
 | The signer of the smaller share was the first suspect, twice running | An only provider was banned for 45 and 180 s | One that outruns any polluter is credible | `a_polluter_cannot_cut_a_boat_off_from_its_only_provider` |
 | A boat that had once said it lacked nothing was never seen to gain | A conductor that was still downloading seemed greedy | Such a ballot is not counted | `a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender`, a weak guard |
 | An upload that began again was not vouched for again | One lost voucher held a boat up for 15 minutes, on `links` | A run that goes back is a new one | `a_lost_voucher_is_sent_again` |
-| A claim withdrawn in an election's last steps set a whole crowd claiming | Two rounds lost on that island | [Patience comes back as the steps run out](42-the-floor-under-noise.md) | None of its own |
+| A claim withdrawn in an election's last steps set a whole crowd claiming | Two rounds lost on that island | [Patience comes back as the steps run out](42-the-floor-under-noise.md) | `a_withdrawal_in_the_last_steps_does_not_set_a_crowd_claiming` |
 | Altered timings set the frame time to a quarter | Every queue full, and the beat four times as slow | A timing far below the median and the nominal is left out | `a_few_altered_timings_do_not_quicken_the_pace` |
 | Air taken from the conductor counted as a slow radio | The whole fleet up to 15% slower | It is taken out of the timings | `air_that_others_take_from_the_conductor_does_not_slow_it` |
 
@@ -308,7 +308,7 @@ Six doubts from a reading for style. Four were bugs that are now fixed; the firs
 | A verification that was still queued from an abandoned try could pass for the one after `check` | A model that rotted in between was activated | Only the last one asked for counts | `a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it` |
 | A rotation kept the stages of versions that were recent *with* those it withdrew | A thief's 64 versions made it drop honest stages | It goes by what will stand | `withdrawn_versions_do_not_crowd_honest_stages_out_of_a_rotation` |
 | A delta's lists were bounded in bytes, and a byte could take 40 in memory | With the release key: 30 MB for a recipe's steps (measured), 120 MB for a head (worked out) | At most 8,192 blocks, 16,384 files and 65,537 steps | `a_signed_delta_fills_no_memory` |
-| The commands did not sync the parent folders that they made | A power cut could take the keys of boats just enrolled | Each new one is synced | None: the commands do not run on the simulated disk |
+| The commands did not sync the parent folders that they made | A power cut could take the keys of boats just enrolled | Each new one is synced | `each_folder_that_a_command_makes_on_the_way_is_synced` |
 
 **Fixed later:** shore's store kept every audit note in memory, and went through them all at each append. A verdict that wavers can write one every 5 seconds.
 Old ones now [go to files](46-bounds.md): `shore_stays_bounded`.
@@ -379,7 +379,7 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 | In a beat, a report was repeated in the pause that its receipt needed | Reports multiplied, and rounds grew by 2% | The repeat waits out that pause | `canaries_that_are_still_downloading_add_little_talk` |
 | A supervisor waited only 200 ms for its command's output to be passed on | On a starved machine the detector's last line was lost, and so a revert that had happened [seemed not to have](37-many-machines.md#keeping-time-while-machines-fail) | It empties the pipe itself before it ends | `the_supervisor_passes_on_everything_before_it_ends` |
 | The rig: a host that lost power while it was cut off never said `heal` | The history left its boats cut off | It says so when it reaches the hub | `a_host_that_dies_or_pauses_loses_no_history` |
-| A sender gave way to the last round's symbols | Five slots of every turn were empty | Those are not counted | None: 0.5% is within the noise of a seed |
+| A sender gave way to the last round's symbols | Five slots of every turn were empty | Those are not counted | `a_sender_gives_no_way_to_the_last_rounds_symbols` |
 
 ## Under a cap
 
@@ -389,7 +389,7 @@ rollback, and both kinds of rollout. Seven of the new or changed checks were sho
 |---|---|---|---|
 | A lone pull used a seventh of the cap | A model took 1,200 to 1,600 s over ten hops | Senders share by what listeners hear | `a_whole_model_crosses_ten_hops_in_a_quarter_of_an_hour` |
 | Musters and shouts ignored the cap in a crowd | 68% of a slow radio under a cap of 20% | One neighbour at a time | `a_cap_holds_while_a_crowd_on_slow_links_passes_on_musters_and_shouts` |
-| On a slow radio, pulls began in the middle of a sounding | 27% for 20% | Its claim on the air lasts longer | None that is quick: `anchorage` at 500 kbps, seed 2 |
+| On a slow radio, pulls began in the middle of a sounding | 27% for 20% | Its claim on the air lasts longer | `on_a_slow_radio_no_pull_is_answered_between_two_batches_of_a_neighbours_probe` |
 | A refused model was cleared away at once | The version before was fetched whole, though it differed by a block | It stays meanwhile | `a_refused_model_is_kept_for_its_blocks_only_while_an_older_one_is_sought` |
 
 ## The fourth independent check
@@ -494,7 +494,7 @@ Signed talk mends them, and [is now always on](68-signed-talk-again.md). That en
 | A signature was not charged to its frame's share of the air | A crowd's hellos took half as much again | It is | `a_difference_that_lasts_costs_a_crowd_little_air` |
 | A boat learnt keys only from every fourth greeting | A passing boat was noticed too late, and one that restarted in a crowd would have been deaf for minutes | It asks for them | The simulator's test of a passing boat |
 | Relays that always send together were never heard clearly by their parent, and so counted as leaves | 5% on a thin fleet | Winning a round is enough | `no_relay_on_a_thin_fleet_sends_every_chunk_twice`, by chance |
-| Amid attackers, a probe overfilled the radio's queue, which dropped every request for a timing | The schedule began after 60 s, with rounds three times too long | It slows down until a timing comes | None yet |
+| Amid attackers, a probe overfilled the radio's queue, which dropped every request for a timing | The schedule began after 60 s, with rounds three times too long | It slows down until a timing comes | `a_probe_that_gets_no_timing_slows_down` |
 
 ## The wider swarm
 
@@ -505,7 +505,7 @@ Signed talk mends them, and [is now always on](68-signed-talk-again.md). That en
 | A crowd repeated its reports faster than the channel could carry them, and so overheard none to charge to their share (1001631) | The air stayed jammed, and a model took 30 minutes to pass the relays | A repeat leaves time for every neighbour to send | `a_crowds_reports_do_not_jam_the_air` |
 | A crowd's adverts silenced its relay's, though the holder hears only the relay. Found while reading for the bug above | A pull might not begin for minutes | Only a boat as far from shore speaks for another | `though_a_crowd_behind_the_boat_says_the_same` |
 | An advert took the first eight streams in demand. This was the suspicion above | The rest went unadvertised for as long as those were wanted | They are drawn by lot | `though_neighbours_go_on_wanting_more_than_fit` |
-| Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `found/a-slow-answer-wastes-every-turn.toml` |
+| Under a cap, a boat let every round that it won pass while it answered one slow pull (1000238) | The schedule carried next to nothing for an hour | It takes its turn | `under_a_cap_a_winner_takes_its_turn_though_it_is_answering_a_pull` |
 | A removal that the disk refused was never tried again (1000577) | A delta or model stayed until the next start | It is tried again after 10 s | `found/a-removal-meets-a-read-only-disk.toml` |
 | In any revert, a version that did not load was passed over. So the rollback of version 2 gave up version 3, whose detector hung after a restart (1006391) | The boat stepped back to version 1 with no order to, against promise 4 | Only a revert from a newer version falls further | `and_the_rollback_of_an_older_version_does_not_give_up_a_newer_one` |
 
@@ -576,7 +576,7 @@ The outside check ran 21 times on real daemons, 17 of them on a channel, on a bu
 | A damaged model that never loaded on the boat can be kept, though only fallbacks are repaired (474). Most likely it was kept for a neighbour's search | `status` called it damaged for the last 440 s. The boat ran the right version, and removed that model when it was started again | **Open** |
 | `publish` does not notice that its base has been rolled back while it waits for that to be built (8302) | It waited 600 s, and failed. No check minds that, and the run had only ten releases | **Open** |
 | The check's thieves did not sign what they begged and garbled, and did not know of Guests | A channel would have ignored that talk | They sign, and a test holds that to the vectors. All the runs above had this |
-| `found/a-slow-answer-wastes-every-turn.toml` no longer meets its bug | With the bug put back, six seeds of six pass, in the same times | **Open.** Nothing else is known to test that rule |
+| `found/a-slow-answer-wastes-every-turn.toml` no longer meets its bug | With the bug put back, six seeds of six pass, in the same times | A unit test now holds that rule ([F4](bugs/F4-two-tests-on-one-core.md)) |
 
 On three real boats, one whose `records.a` could not be written moved forward twice, reverted, and kept the rollback across a restart. With shore's log hanging, boats had reverted 3.3 s after the order.
 Shore was then killed, and afterwards audited that rollback as signed elsewhere. Its two seconds run from when the disk became busy, so a rollback can also leave unsaved amid any long spell of saving.
@@ -591,5 +591,5 @@ Shore was then killed, and afterwards audited that rollback as signed elsewhere.
 
 **Promised, and not tried by the outside check:** the cap with wide sense or among captured boats; a disk that fails or hangs; false schedules and claims, two thieves side by side, and a thief that signs long bursts; that `publish` answers promptly.
 
-**After that check,** signed talk became a choice again, and a capped probe that is far too slow now counts only if the last one agreed. That mend has no test of its own, and its cause was inferred.
+**After that check,** signed talk became a choice again, and a capped probe that is far too slow now counts only if the last one agreed. Its cause was inferred. Its test is `under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice`.
 The outside check then passed eight runs of eight: `capped` 304 and 8402, `captured` 428 and 8404, `keys` 8406, `rollouts` 8407, `by-hand` 8408 and `forgetting` 8410. `captured` 474 and the wait in `publish` are not mended.

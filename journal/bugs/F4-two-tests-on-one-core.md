@@ -7,3 +7,10 @@ Nor was it paused with its boat. The rig now signals a daemon's whole family, an
 **`a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert`** read `/fleet` once, and that is a snapshot up to a second old. It now waits for the same words.
 
 **Cost.** None in the boat's program.
+
+## Earlier fixes that had no test
+
+Nine of the ten now have one, named in [the list of earlier bugs](../bugs.md). So have two rules that had lost theirs: that a schedule takes two beacons, and that under a cap a winner
+takes its turn while it answers a pull. Each test was seen to fail with its fix taken out.
+
+The tenth moved the rig's encoding off the radio's thread. It changes only how long the rig takes on a wall clock, and a test of that would fail on a busy machine.

@@ -165,3 +165,16 @@ fn join(socket: &Socket, group: Ipv4Addr) -> io::Result<()> {
     socket.set_multicast_loop_v4(false)?;
     socket.join_multicast_v4_n(&group, &InterfaceIndexOrAddress::Index(interface))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_copy_of_what_was_just_sent_is_an_echo() {
+        let radio = toml::from_str("kind = 'channel'\nrate = '2Mbps'\nbind = '127.0.0.1:0'").unwrap();
+        let mut udp = Udp::open(&radio).unwrap();
+        udp.send(None, &[1; 40]);
+        assert!(!udp.is_echo(&[2; 40]) && udp.is_echo(&[1; 40]) && !udp.is_echo(&[1; 40]));
+    }
+}

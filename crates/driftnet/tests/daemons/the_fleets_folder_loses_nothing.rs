@@ -1,6 +1,6 @@
 //! The commands that run with the root key, on a disk that fails.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
@@ -79,4 +79,13 @@ fn an_enrolment_that_is_cut_short_is_finished_by_the_next() {
             assert!(harbour.read("boats/coot/identity/boat.toml").contains("number = 3"));
         }
     }
+}
+
+#[test]
+fn each_folder_that_a_command_makes_on_the_way_is_synced() {
+    let (harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    let syncs =
+        ["/outer", "/outer/inner"].map(|path| disk.fault(Calls::SYNC, path, Effect::Slow(Duration::ZERO)));
+    assert!(harbour.run_with(disk.driftnet(), "new-fleet outer/inner/fleet --model model1").status.success());
+    assert!(syncs[0].struck() > syncs[1].struck(), "nothing synced the name of the inner folder");
 }

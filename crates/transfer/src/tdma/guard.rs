@@ -432,6 +432,16 @@ mod tests {
     }
 
     #[test]
+    fn where_names_are_free_it_takes_two_beacons_that_agree_whoever_sent_them() {
+        let (mut witnesses, beacon) =
+            (Witnesses::new(&Config::default()), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
+        let mut confirm = |now, beacon| witnesses.confirm(Time(now), BoatId::SHORE, SCHEDULE, beacon);
+        assert!(!confirm(0, &beacon) && !confirm(500_000, &beacon) && confirm(500_000, &beacon));
+        let of_another = Beacon { tag: !SCHEDULE.tag(), ..Beacon::default() };
+        assert!(!confirm(500_000, &of_another));
+    }
+
+    #[test]
     fn a_lone_teller_is_believed_once_it_has_sent_faster_than_a_liar_could() {
         let believed = |sender, frames_apart: u32| {
             let (mut witnesses, beacon) =

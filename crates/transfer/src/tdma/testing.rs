@@ -31,6 +31,9 @@ pub const SCHEDULE: Schedule = Schedule {
     next: None,
 };
 
+/// Another delta of the same size, which is held if the first is.
+pub const TWIN: StreamId = StreamId(2);
+
 /// For a boat that holds all ten chunks of the delta.
 pub(super) fn utility() -> Utility {
     let code = Code { needed: SYMBOLS, length: 8 * SYMBOLS };
@@ -62,6 +65,7 @@ pub(super) fn topology(peers: impl IntoIterator<Item = Peer>) -> Topology {
 pub(super) struct World {
     pub now: Time,
     pub id: BoatId,
+    pub radio: Radio,
     pub neighbours: Neighbours,
     pub air: Sent,
     pub counters: Counters,
@@ -80,15 +84,22 @@ impl World {
         };
         let (now, air, counters) = Default::default();
         let id = BoatId(id);
-        Self { now, id, neighbours: Neighbours::new(id), air, counters, rng: Rng::with_seed(1), delta }
+        let (radio, neighbours) = (RADIO, Neighbours::new(id));
+        Self { now, id, radio, neighbours, air, counters, rng: Rng::with_seed(1), delta }
+    }
+
+    /// One that is too large to be a guest.
+    pub fn hold_a_delta(&mut self) {
+        (self.delta.layout.chunks, self.delta.have, self.delta.want) =
+            (64, BitSet::full(64), BitSet::default());
     }
 
     pub fn cx(&mut self) -> Context<'_> {
-        let Self { now, id, neighbours, air, counters, rng, delta } = self;
+        let Self { now, id, radio, neighbours, air, counters, rng, delta } = self;
         Context {
             now: *now,
             id: *id,
-            radio: RADIO,
+            radio: *radio,
             position: None,
             rng,
             neighbours,
@@ -101,7 +112,7 @@ impl World {
 
 impl Chunks for Stream {
     fn stream(&self, id: StreamId) -> Option<&Stream> {
-        (id == SCHEDULE.stream).then_some(self)
+        [SCHEDULE.stream, TWIN].contains(&id).then_some(self)
     }
 
     fn wanted(&self) -> &[StreamId] {

@@ -1,7 +1,9 @@
 //! What one boat does when it hears its neighbours.
 
+use driftnet_base::{Fraction, Radio};
+
 use super::{
-    testing::{SCHEDULE, World},
+    testing::{RADIO, SCHEDULE, SYMBOLS, TWIN, World},
     *,
 };
 
@@ -46,6 +48,58 @@ impl Boat {
         }
     }
 
+    /// It holds the delta, and has been up for long enough to have heard of any schedule.
+    fn holder(radio: Radio) -> Self {
+        let mut boat = Self::new();
+        boat.world.radio = radio;
+        boat.world.hold_a_delta();
+        boat.tdma.poll(&mut boat.world.cx());
+        boat.world.now += seconds(3600);
+        boat.world.neighbours.greeted(boat.world.now, NEIGHBOUR, 0);
+        boat
+    }
+
+    fn hear(&mut self, payload: Payload) {
+        self.tdma.handle(&mut self.world.cx(), Input::Message { from: NEIGHBOUR, payload: &payload });
+    }
+
+    fn hear_ask(&mut self, stream: StreamId) {
+        let ask = Ask { provider: self.world.id, chunk: stream.chunk(0), missing: SYMBOLS, lacking: 10 };
+        self.hear(Payload::new(&pull::Message::Ask(ask)));
+    }
+
+    /// Is asked for the delta, and probes to the end. The neighbour answers pings, and times each batch thus if at all.
+    /// Returns what the boat said, and when.
+    fn probe(&mut self, frame_time: Option<u32>) -> Vec<(Time, Message)> {
+        let ended = |boat: &Self| boat.count("schedule", "started") + boat.count("schedule", "probe_failed");
+        let (before, to, mut said) = (ended(self), self.world.id, Vec::new());
+        self.hear_ask(SCHEDULE.stream);
+        while ended(self) == before {
+            self.tdma.poll(&mut self.world.cx());
+            self.world.now += millis(1);
+            let now = self.world.now;
+            for payload in std::mem::take(&mut self.world.air.0) {
+                let Some(message) = payload.decode::<Message>() else { continue };
+                let answer = match *message {
+                    Message::Ping { sent, .. } => Some(Message::Pong { to, sent, heard: sent + 500 }),
+                    Message::TimeBatch { .. } => frame_time.map(|frame_time| Message::Timing {
+                        to,
+                        frame_time,
+                        delivery: Fraction(204),
+                    }),
+                    _ => None,
+                };
+                answer.iter().for_each(|answer| self.hear(Payload::new(answer)));
+                said.push((now, message.clone()));
+            }
+        }
+        said
+    }
+
+    fn count(&self, event: &'static str, reason: &'static str) -> u64 {
+        self.world.counters.get(&(event, reason)).copied().unwrap_or(0)
+    }
+
     /// The schedule's clock, by this boat's last beacon.
     fn clock(&self) -> Option<Time> {
         self.world.air.0.iter().rev().find_map(|payload| match payload.decode()? {
@@ -62,4 +116,78 @@ fn one_beacon_does_not_move_the_clock() {
     boat.hear_beacon(seconds(9));
     boat.wait(seconds(10));
     assert!(boat.clock().unwrap() < boat.world.now + seconds(1));
+}
+
+fn is_batch(said: &(Time, Message)) -> bool {
+    matches!(said.1, Message::TimeBatch { .. })
+}
+
+#[test]
+fn a_probe_that_gets_no_timing_slows_down() {
+    let six_batches = |frame_time| {
+        let batches: Vec<_> = Boat::holder(RADIO).probe(frame_time).into_iter().filter(is_batch).collect();
+        batches[5].0 - batches[0].0
+    };
+    assert!(six_batches(None) > six_batches(Some(6250)).mul_f64(1.5));
+}
+
+#[test]
+fn no_batch_of_a_probe_goes_among_its_pings() {
+    let said = Boat::holder(RADIO).probe(Some(6250));
+    let pings: Vec<_> = (0..said.len()).filter(|&at| matches!(said[at].1, Message::Ping { .. })).collect();
+    assert!(pings.len() > 30 && !said[pings[0]..pings[pings.len() - 1]].iter().any(is_batch));
+}
+
+#[test]
+fn under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice() {
+    let probes_needed = |share, frame_time| {
+        let mut boat = Boat::holder(Radio { share, ..RADIO });
+        (1..=3).find(|_| {
+            boat.world.now += PROBE_AGAIN.end;
+            boat.probe(Some(frame_time));
+            boat.count("schedule", "started") > 0
+        })
+    };
+    let needed = [probes_needed(0.5, 6250), probes_needed(0.5, 11_000), probes_needed(1.0, 11_000)];
+    assert_eq!(needed, [1, 2, 1].map(Some));
+}
+
+#[test]
+fn on_a_slow_radio_no_pull_is_answered_between_two_batches_of_a_neighbours_probe() {
+    let is_refused_after = |span| {
+        let mut boat = Boat::holder(Radio { bits_per_second: 500_000, share: 0.2, ..RADIO });
+        boat.hear(Payload::new(&Message::TimeBatch { last: 39 }));
+        boat.world.now += boat.world.radio.airtime(MAX_DATAGRAM) * span;
+        boat.hear_ask(SCHEDULE.stream);
+        boat.count("not_sent", "no_air_for_a_pull") > 0
+    };
+    let batch = u32::from(probe::BATCH);
+    assert!(is_refused_after(batch * 3 / 2) && !is_refused_after(batch * 10));
+}
+
+#[test]
+fn under_a_cap_a_winner_takes_its_turn_though_it_is_answering_a_pull() {
+    let mut boat = Boat::holder(Radio { share: 0.3, ..RADIO });
+    boat.probe(Some(6250));
+    for _ in 0..30_000 {
+        boat.world.now += millis(1);
+        boat.tdma.poll(&mut boat.world.cx());
+        // The neighbour keeps the same schedule, lacks a chunk of it, and goes on asking for another delta.
+        for payload in std::mem::take(&mut boat.world.air.0) {
+            if let Some(Message::Beacon(own)) = payload.decode() {
+                let needs = Needs { chunks: [0].into_iter().collect(), partial: Vec::new() };
+                let beacon =
+                    Beacon { tag: own.tag, clock: own.clock, needs, is_delegate: true, ..Beacon::default() };
+                boat.hear(Payload::new(&Message::Beacon(Box::new(beacon))));
+                boat.hear_ask(TWIN);
+            }
+        }
+    }
+    assert!(
+        boat.count("pull_answer", "") > 0
+            && boat.count("win", "") > 0
+            && boat.count("not_sent", "answering_a_pull") == 0,
+        "{:?}",
+        boat.world.counters
+    );
 }

@@ -333,3 +333,15 @@ fn a_neighbour_is_warned_for_as_long_as_its_claim_is_too_near_another() {
     };
     assert_eq!([5_000, 15_000].map(warns), [false, true]);
 }
+
+#[test]
+fn a_withdrawal_in_the_last_steps_does_not_set_a_crowd_claiming() {
+    let claims = |rivals: usize, step| {
+        let mut boat = Boat::new(0, topology((1..=9).map(|id| peer(id, &[0], &[0]))), 1);
+        boat.topology.peers[..rivals].iter_mut().for_each(|rival| rival.bid = u16::MAX);
+        boat.decide(0, None);
+        boat.decide(step, None).is_none()
+    };
+    let last = Config::default().steps - 1;
+    assert!(claims(5, last / 2) && !claims(5, last - 1) && claims(0, last));
+}

@@ -199,3 +199,59 @@ impl Member {
         self.is_slowed = true;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::{MAX_DATAGRAM, Time};
+
+    use super::*;
+    use crate::tdma::{
+        Config, Gap,
+        interferers::Interferer,
+        limits::Limits,
+        plan::{Plan, Share},
+        testing::{PARAMS, SCHEDULE, SYMBOLS, World},
+        timing::Timing,
+        transmit::Turn,
+    };
+
+    /// A member whose turn is about to begin.
+    fn winner(world: &mut World) -> Member {
+        let (config, cx) = (Config::default(), &mut world.cx());
+        let limits = Limits::of_stream(cx, &config, SCHEDULE.stream).unwrap();
+        let timing = Timing::join(cx.now, config, SCHEDULE, limits, &Beacon::default()).unwrap();
+        let plan = Plan { main: Share { chunk: 0, frames: PARAMS.frames.into() }, ..Plan::default() };
+        Member {
+            turn: Some(Turn::new(SCHEDULE.stream, &plan, false)),
+            ..Member::new(cx, config, timing).unwrap()
+        }
+    }
+
+    #[test]
+    fn a_sender_gives_no_way_to_the_last_rounds_symbols() {
+        let is_in_the_way = |micros| {
+            let mut world = World::new(5);
+            let mut member = winner(&mut world);
+            world.now = Time(micros);
+            (0..500).for_each(|_| member.overhear(&world.cx(), MAX_DATAGRAM, true));
+            member.turn.unwrap().contention().is_some()
+        };
+        assert!(!is_in_the_way(0) && is_in_the_way(PARAMS.delay.into()));
+    }
+
+    #[test]
+    fn of_two_neighbours_that_won_the_one_that_goes_on_blames_no_interferer_for_its_backlog() {
+        let goes_on = |neighbour: Option<u16>| {
+            let mut world = World::new(5);
+            let (mut member, cx) = (winner(&mut world), &mut world.cx());
+            let gap = Gap { is_in_metres: false, width: 1000 };
+            member.suspect = Some(Interferer { boat: BoatId(9), gap, is_stronger: true });
+            if let Some(boat) = neighbour {
+                member.hear_symbol(cx, BoatId(boat), SCHEDULE.stream.chunk(0), Some((0, 8 * SYMBOLS)));
+            }
+            member.hear_backlog(cx, 10, 10);
+            member.turn.is_some()
+        };
+        assert!(goes_on(Some(4)) && !goes_on(Some(6)) && !goes_on(None));
+    }
+}
