@@ -233,6 +233,33 @@ fn and_a_second_place_that_outlived_the_station_adds_to_it() {
 }
 
 #[test]
+#[should_panic(expected = "Z7: confirmed orders are lost")]
+fn and_that_place_still_has_the_orders_of_a_volume_that_was_archived() {
+    const PAUSES: usize = 510;
+    let mut harbour = with_a_release();
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour.at_shore("backup backup");
+    for order in ["pause", "resume"].repeat(PAUSES) {
+        harbour.at_shore(&format!("rollout 2 {order}"));
+    }
+    let archived = |harbour: &Harbour| -> String {
+        let volumes = fs::read_dir(harbour.path("shore/data/audit")).into_iter().flatten();
+        volumes.flat_map(|volume| fs::read_to_string(volume.unwrap().path())).collect()
+    };
+    harbour.wait_until("a volume is archived", || !archived(&harbour).is_empty());
+    harbour.at_shore("rollout 2 pause");
+    harbour.stop("shore", Signal::TERM);
+    fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
+    fs::create_dir(harbour.path("shore")).unwrap();
+    harbour.copy("lost/second", "shore/second");
+    harbour.ok("restore backup --out shore");
+    harbour.start("shore");
+    let recent = harbour.status("shore")["fleet"]["audit"].to_string();
+    let resumed = (recent + &archived(&harbour)).matches("resumed").count();
+    assert!(resumed >= PAUSES, "Z7: confirmed orders are lost");
+}
+
+#[test]
 fn and_none_is_made_of_logs_that_hold_only_zeros() {
     let mut harbour = with_a_release();
     harbour.stop("shore", Signal::TERM);

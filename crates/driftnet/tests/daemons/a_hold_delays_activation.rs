@@ -1,6 +1,9 @@
 use rustix::process::Signal;
 
-use crate::harbour::Harbour;
+use crate::{
+    faulty_disk::{Calls, EIO, FaultyDisk},
+    harbour::Harbour,
+};
 
 const AUK: &str = "--config auk/driftnet.toml";
 
@@ -25,6 +28,35 @@ fn a_hold_outlasts_a_restart_yields_to_a_rollback_and_expires() {
 
     harbour.ok(&format!("hold 1s {AUK}"));
     harbour.wait_running("auk", 3);
+}
+
+#[test]
+#[should_panic(expected = "Z2: the hold is gone")]
+fn one_error_from_the_disk_ends_no_hold() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start("auk");
+    harbour.ok(&format!("hold 1h {AUK}"));
+    harbour.stop("auk", Signal::KILL);
+    let once = disk.fault_at(1..=1, Calls::READ, "auk/data/hold", EIO);
+    harbour.start_with("auk", disk.driftnet());
+    assert_eq!(once.struck(), 1);
+    assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(0), "Z2: the hold is gone");
+}
+
+#[test]
+#[should_panic(expected = "Z10: `current` leads to the new version")]
+fn no_hold_is_granted_while_a_swap_that_was_cut_short_stands() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let activate = "activate = 'test $DRIFTNET_VERSION = 1 || { touch loading; sleep 600; }'";
+    harbour.configure("auk", &format!("[detector]\n{activate}\nactivate_limit = '10m'\nstop = 'true'"));
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_until("it loads version 2", || harbour.path("auk/loading").exists());
+    harbour.stop("auk", Signal::KILL);
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("auk");
+    let is_granted = harbour.run(&format!("hold 1h {AUK}")).status.success();
+    assert!(!is_granted || harbour.is_current("auk", 1), "Z10: `current` leads to the new version");
 }
 
 #[test]

@@ -57,6 +57,42 @@ fn shore_signs_no_stage_before_it_knows_whether_it_was_paused() {
 }
 
 #[test]
+#[should_panic(expected = "Z1: it staged in spite of the pause")]
+fn nor_while_the_medium_that_its_link_names_is_missing() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    fs::create_dir_all(harbour.path("card/second")).unwrap();
+    std::os::unix::fs::symlink(harbour.path("card/second"), harbour.path(SECOND)).unwrap();
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    kill_once_its_log_has(&mut harbour, 2);
+    harbour.start_with("shore", disk.driftnet());
+    let _failing = disk.fault(Calls::CHANGE, LOG, EIO);
+    harbour.at_shore("rollout 2 pause");
+    harbour.stop("shore", Signal::KILL);
+
+    fs::rename(harbour.path("card"), harbour.path("unmounted")).unwrap();
+    harbour.start_all();
+    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
+    assert_eq!(audited(&harbour, "staged"), 0, "Z1: it staged in spite of the pause");
+}
+
+#[test]
+#[should_panic(expected = "Z8: it paused the rollout")]
+fn a_late_second_place_whose_writes_hang_has_still_answered() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    kill_once_its_log_has(&mut harbour, 2);
+    let _hanging = disk.fault(Calls::CHANGE, SECOND, Effect::Hang);
+    let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    drop(late);
+    harbour.start("ada");
+    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
+    assert_eq!(audited(&harbour, "paused"), 0, "Z8: it paused the rollout");
+}
+
+#[test]
 fn and_goes_on_by_itself_if_it_was_not() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);

@@ -63,6 +63,58 @@ fn a_recall_waits_for_no_link_and_is_told_after_a_kill() {
     assert_eq!(harbour.read("shore/woken").matches("rollout_complete").count(), 1);
 }
 
+fn recall_at_sea(harbour: &Harbour, version: u32) {
+    harbour.wait_running("auk", version);
+    harbour.ok(&format!("rollback {version} --key fleet/rollout.key --config auk/driftnet.toml"));
+}
+
+/// Notifications go out in order, so one that has not come before a later one never will.
+fn assert_the_first_recall_is_told(harbour: &Harbour) {
+    harbour.at_shore("stage 3 --percent 100");
+    recall_at_sea(harbour, 3);
+    wait_woken(harbour, "recalled Version 3");
+    assert!(harbour.read("shore/woken").contains("recalled Version 2"), "Z5: nobody was told");
+}
+
+/// Returns once shore has been killed, with word of the recall undelivered.
+fn recall_while_the_link_is_down(harbour: &mut Harbour) {
+    fs::write(harbour.path("shore/down"), "").unwrap();
+    recall_at_sea(harbour, 2);
+    harbour.wait_until("the second place has the recall, and a try has failed", || {
+        !harbour.events("shore", "notify_failed").is_empty()
+            && harbour.at_shore("status --audit").contains("ALERT: version 2 was recalled")
+    });
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_file(harbour.path("shore/down")).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "Z5: nobody was told")]
+fn a_recall_that_comes_late_from_the_second_place_is_told() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("auk");
+    harbour.release(2);
+    let failing = disk.fault(Calls::CHANGE, "shore/data", EIO);
+    recall_while_the_link_is_down(&mut harbour);
+    harbour.stop("auk", Signal::KILL);
+    drop(failing);
+
+    let late = disk.fault(Calls::READ, "shore/second", Effect::Hang);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(3);
+    harbour.wait_until("the route has read the new entry", || {
+        let memory: Value =
+            serde_json::from_str(&harbour.read("shore/data/notify-command.json")).unwrap_or_default();
+        memory["triggers"]["serial"].as_u64() > Some(1_000_000)
+    });
+    drop(late);
+    harbour.wait_for("shore", "heard_rollback", 2);
+    harbour.start("auk");
+    assert_the_first_recall_is_told(&harbour);
+}
+
 #[test]
 fn a_webhook_is_called_until_it_takes_word_of_a_boat_that_could_not_revert() {
     let mut harbour = Harbour::new(&["auk"]);

@@ -88,6 +88,27 @@ fn the_guard_passes_only_a_sound_current_that_is_not_rolled_back() {
 }
 
 #[test]
+#[should_panic(expected = "Z11: it stepped back")]
+fn recover_builds_a_base_that_was_cleared_away() {
+    let mut harbour = Harbour::running(&["auk"]);
+    // Version 3 differs from 2 in its name alone, so its head can come only from 2.
+    harbour.publish(2);
+    harbour.copy("model2", "model3");
+    fs::write(harbour.path("model3/name"), "3").unwrap();
+    harbour.at_shore("publish model3 --version 3 --key fleet/release.key");
+    harbour.at_shore("stage 3 --percent 100");
+    harbour.wait_running("auk", 3);
+    harbour.wait_until("version 2 is cleared away", || {
+        let mut versions = fs::read_dir(harbour.path("auk/data/versions")).unwrap();
+        versions.all(|it| !it.unwrap().file_name().to_str().unwrap().starts_with("2-"))
+    });
+    harbour.stop("auk", Signal::TERM);
+    fs::remove_file(harbour.path("auk/data/current/weights/head")).unwrap();
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 3), "Z11: it stepped back");
+}
+
+#[test]
 fn recover_repairs_the_base_that_a_repair_needs() {
     let mut harbour = Harbour::running(&["auk"]);
     for version in [2, 3] {

@@ -89,6 +89,22 @@ fn the_fleet_goes_back_to_a_version_that_it_ran() {
 }
 
 #[test]
+#[should_panic(expected = "Z9: no boat had run it")]
+fn a_version_that_is_first_staged_after_a_recall_is_no_fallback() {
+    let harbour = Harbour::running(&["auk"]);
+    let Some(page) = Browser::open(&harbour) else {
+        panic!("Z9: no boat had run it; it takes Chromium to see")
+    };
+    harbour.publish(2);
+    harbour.release(3);
+    harbour.at_shore("rollback 3");
+    harbour.at_shore("stage 2 --percent 100");
+    page.wait_for("#headline", "ersion 2");
+    assert!(!page.text("#headline").contains("Back on"), "Z9: no boat had run it");
+    assert!(page.text("#orders").contains("Roll back 2"));
+}
+
+#[test]
 fn publishing_hides_no_alert() {
     let harbour = scoring(&["auk", "brant"]);
     let Some(page) = Browser::open(&harbour) else { return };

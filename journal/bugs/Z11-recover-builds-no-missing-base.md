@@ -1,0 +1,7 @@
+# Z11: `recover` steps back though the deltas on the disk would repair the model
+
+**Seen.** In the outside check's run 5003. A boat had gone from version 1 to 3, and cleared 2 away. Version 3 was corrupted, and `recover` went back to 1. The daemon then built 2 and repaired 3 from the same disk.
+
+**Cause.** Since [A14](A14-corruption-steps-back.md), `recover` repairs a base that is on the disk. It does not build one that is not.
+
+**Open.** No fix has been tried. `stations_survive::recover_builds_a_base_that_was_cleared_away` is expected to fail.

@@ -1,0 +1,8 @@
+# Z12: a boat that missed a rotation calls the new key retired
+
+**Seen.** In the outside check's run 5003. `rollback`, on a boat that lacked the latest amendment, refused the rollout key that was in force: "is retired, or another fleet's". A crew that reaches an island would look for another key.
+It need only import the amendments first, or a rollback that was signed at shore with `--out`, which carries them.
+
+**Cause.** `read_key` has one message for every key but the one that this station expects.
+
+**Open.** No fix has been tried. `keys_change_at_sea::a_boat_that_missed_a_rotation_says_how_to_make_it_take_the_new_key` is expected to fail.
