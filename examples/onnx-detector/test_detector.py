@@ -9,6 +9,7 @@ import types
 import unittest
 from contextlib import chdir
 from pathlib import Path
+from unittest import mock
 
 GIVE_UP_S = 30
 loaded, working, broken_off = [], threading.Event(), threading.Event()
@@ -54,6 +55,30 @@ class Detector(unittest.TestCase):
                 with ask("stop") as stop:
                     self.assertEqual(stop.recv(100), b"stopped\n")
                 self.assertTrue(broken_off.wait(GIVE_UP_S))
+
+    @unittest.expectedFailure
+    def test_z13_an_order_whose_thread_begins_late_undoes_no_later_one(self):
+        import detector
+
+        stopped, setup, waits = threading.Event(), detector.Question.setup, iter([2])
+
+        def late_setup(question):
+            stopped.wait(next(waits, 0))
+            setup(question)
+
+        with (
+            tempfile.TemporaryDirectory() as folder,
+            chdir(folder),
+            mock.patch.object(detector.Question, "setup", late_setup),
+            mock.patch.object(detector.Model, "score", return_value=0.9),
+        ):
+            threading.Thread(target=detector.serve, daemon=True).start()
+            with ask("activate bad") as activate, ask("stop") as stop:
+                self.assertEqual(stop.recv(100), b"stopped\n")
+                stopped.set()
+                activate.recv(100)
+            with ask("health") as health:
+                self.assertEqual(health.recv(100), b"", "Z13: a model is on")
 
 
 if __name__ == "__main__":
