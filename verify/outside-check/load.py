@@ -96,7 +96,15 @@ class Operator:
         bad = [
             ["rollback", 1],
             ["publish", model, "--yes", "--version", version + 1, "--key", "strangers/release.key"],
-            ["publish", model, "--yes", "--version", max(self.live, default=1), "--key", self.keys["release"]],
+            [
+                "publish",
+                model,
+                "--yes",
+                "--version",
+                max(self.live, default=1),
+                "--key",
+                self.keys["release"],
+            ],
             ["stage", version + 1, "--percent", 100],
         ]
         self.shore.command("bad", self.dice.choice(bad))

@@ -36,6 +36,14 @@ class LastResort(unittest.TestCase):
         self.flags(f"{restart}; 40 halted 3", [40])
         self.flags(f"{restart}; 13 pause; 39 resume; 40 halted 3", [])
 
+    def test_so_may_corruption_that_is_found_before_the_first_load(self):
+        restart = "0 start; 1 activated 3; 11 kill; 12 start"
+        self.flags(f"{restart}; 25 damaged 3; 28 halted 3", [])
+        self.flags(f"{restart}; 13 halted 3", [13])
+        self.flags(f"{restart}; 25 damaged 2; 28 halted 3", [28])
+        self.flags(f"{restart}; 25 damaged 3; 40 halted 3", [40])
+        self.flags(f"{restart}; 14 called 3; 15 activated 3; 25 damaged 3; 28 halted 3", [28])
+
     def test_a_check_does_not_keep_a_revert_open(self):
         reverted = (
             f"{self.ROLLED_BACK}; 11 called 2; 12 activated 2; 14 called 4 check; 15 load_failed 4 check"

@@ -174,22 +174,28 @@ def there_is_always_a_whole_model(story, lines):
 def the_detector_is_stopped_only_as_a_last_resort(story, lines):
     """That it is stopped in time is checked with every other revert. A daemon that starts in the middle of a revert
     cannot know how much time is left, so its first command may be `stop`. Only a version that the detector may have
-    been given is a reason: `current` can move as soon as `check` has passed."""
-    banned, offered, first = set(), set(), False
+    been given is a reason: `current` can move as soon as `check` has passed. Until its first load, a fallback waits for the
+    records to agree, so a rollback or corruption that it has just found may bring `stop` too."""
+    banned, offered, damaged, first = set(), set(), set(), False
     for (line, wrecked), (_, up_since), over in zip(
         wrecks(lines), uptimes(lines), reverts_that_are_over(lines)
     ):
         if sees_rollback(line):
             banned.add(line["version"])
+        elif line["what"] == "damaged":
+            damaged.add(line["version"])
         elif is_offer(line):
             offered.add(line["version"])
+            damaged.discard(line["version"])
         elif line["what"] == "halted":
             cut_short = first and line["t"] <= up_since + START_LIMIT and line["version"] not in over
             if line["version"] not in offered:
                 yield line, "the detector never had its version"
-            elif not ((wrecked or cut_short) and line["version"] in banned):
+            elif not (
+                wrecked and line["version"] in banned or cut_short and line["version"] in banned | damaged
+            ):
                 yield line, "its version is not rolled back, or it has a fallback"
-        first = line["what"] == "start" or first and line["what"] not in ("called", "activated", "halted")
+        first = line["what"] == "start" or first and line["what"] not in ("called", "activated")
 
 
 def is_offer(line):

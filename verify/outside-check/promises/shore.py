@@ -43,8 +43,18 @@ def a_sound_command_is_carried_out_in_time(story, lines):
             # A kill is noted just after it has struck.
             was_up = story.was_up(line["station"], line["asked"] - START_LIMIT, line["t"] + 1)
             has_reason = any(it in line["answer"] and line["command"] in them for it, them in REASONS.items())
-            if was_up and not has_reason:
+            if was_up and not has_reason and not would_narrow(line, lines):
                 yield line, "it was refused, by a station that was running"
+
+
+def would_narrow(stage, lines):
+    """After a `publish` that failed, the operator stages the version before it again."""
+    earlier = (
+        it for it in only(lines, "answer") if it["t"] < stage["t"] and it["command"] == "stage" and it["ok"]
+    )
+    return stage["command"] == "stage" and any(
+        it["version"] == stage["version"] and it["percent"] > stage["percent"] for it in earlier
+    )
 
 
 @promise
