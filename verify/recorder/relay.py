@@ -3,6 +3,7 @@
 import random
 import selectors
 import socket
+from collections import Counter
 from contextlib import suppress
 
 LOSS = 0.2
@@ -12,6 +13,8 @@ ADDRESS = "127.100.0.250"
 class Relay:
     def __init__(self):
         self.cut_off, self.sockets, self.selector = set(), {}, selectors.DefaultSelector()
+        # The bytes sent on each link, lost or not, and for some senders the longest datagram that gets through.
+        self.sent, self.longest = Counter(), {}
 
     def address(self, sender, receiver=None):
         """Where a station sends to reach that neighbour or, on a channel, all of them."""
@@ -32,6 +35,9 @@ class Relay:
     def carry(self, port, sender, receiver):
         datagram = port.recv(2000)
         for station in [receiver] if receiver else sender.neighbours:
+            self.sent[sender, station] += len(datagram)
+            if len(datagram) > self.longest.get(sender, len(datagram)):
+                continue
             if (sender.name in self.cut_off) == (station.name in self.cut_off) and random.random() >= LOSS:
                 if receiver:
                     self.sockets[receiver, sender].sendto(datagram, (station.address, station.port))

@@ -6,7 +6,7 @@ from time import time as now
 
 from disks import attempt, sh
 
-from .sea import calls, expect, has, remove, throughout, trial, within
+from .sea import calls, expect, has, logged, remove, throughout, trial, within
 
 YEAR = 365 * 86400
 
@@ -25,6 +25,25 @@ def a_slow_disk_reverts_in_time(sea):
     for version in (4, 3):
         sea.must(sea.shore, "rollback", version)
     within(30, "every boat has version 2", lambda: all(has(boat) == "v2" for boat in sea.boats))
+
+
+@trial(43)
+def a_read_error_is_corruption_only_if_it_lasts_on_a_disk_that_works(sea):
+    sea.shim(sea.boats)
+    sea.release(2)
+    brief, whole, lasting = sea.boats
+    for boat, part in ((brief, "/versions/2-"), (whole, "/data/"), (lasting, "/versions/2-")):
+        boat.write("bad-reads", part)
+    within(90, "the scrub meets the error", lambda: logged(brief, "disk_error"))
+    remove(brief, "bad-reads")
+    within(240, "the error that lasts counts", lambda: logged(lasting, "damaged"))
+    sleep(60)
+    for boat in (brief, whole):
+        expect(logged(boat, "disk_error"), f"{boat.name} met no error")
+        expect(not logged(boat, "damaged") and has(boat) == "v2", f"{boat.name} took it for corruption")
+    for boat in (whole, lasting):
+        remove(boat, "bad-reads")
+    sea.await_version(2, 180)
 
 
 @trial(52)

@@ -56,6 +56,10 @@ def calls(boat, hook):
     return [float(t) for t, _, called, _, phase in lines if (called, phase) == (hook, "began")]
 
 
+def logged(station, event):
+    return f'"event":"{event}"' in station.read("log")
+
+
 def remove(station, name):
     Path(station.folder, name).unlink()
 

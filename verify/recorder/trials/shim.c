@@ -1,5 +1,6 @@
 // Preloaded into a daemon. While its folder has a file `slow-disk`, files are read at 250 kB a second and a sync takes
-// a second and a half. A file `clock` holds the seconds that are added to the wall clock.
+// a second and a half. A file `clock` holds the seconds that are added to the wall clock. Reads fail on any file
+// whose path contains the line in `bad-reads`.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -30,8 +31,22 @@ static int sync_slowly(int fd) {
     return REAL(fsync)(fd);
 }
 
-ssize_t read(int fd, void *to, size_t size) { return slowly(fd, REAL(read)(fd, to, size)); }
-ssize_t pread64(int fd, void *to, size_t size, off64_t at) { return slowly(fd, REAL(pread64)(fd, to, size, at)); }
+static int fails(int fd) {
+    char part[200] = "", link[32], path[4096] = "";
+    FILE *file = is_set("bad-reads") ? fopen("bad-reads", "r") : NULL;
+    if (!file) return 0;
+    int has_part = fscanf(file, "%199s", part) == 1;
+    fclose(file);
+    snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+    if (!has_part || readlink(link, path, sizeof path - 1) < 0 || !strstr(path, part)) return 0;
+    errno = EIO;
+    return 1;
+}
+
+ssize_t read(int fd, void *to, size_t size) { return fails(fd) ? -1 : slowly(fd, REAL(read)(fd, to, size)); }
+ssize_t pread64(int fd, void *to, size_t size, off64_t at) {
+    return fails(fd) ? -1 : slowly(fd, REAL(pread64)(fd, to, size, at));
+}
 int fsync(int fd) { return sync_slowly(fd); }
 int fdatasync(int fd) { return sync_slowly(fd); }
 
