@@ -5,4 +5,8 @@
 
 **Cause.** `hold` looks only at a change that is under way, and the first load has not begun.
 
-**Open.** No fix has been tried. `a_hold_delays_activation::no_hold_is_granted_while_a_swap_that_was_cut_short_stands` is expected to fail.
+**Fix.** `hold` is refused while the detector may have a version that it never confirmed. That covers a failed `activate` too. A hold from an earlier run is taken up regardless.
+
+**Test.** `no_hold_is_granted_while_a_swap_that_was_cut_short_stands`.
+
+**Cost.** After such a start, `hold` fails until the old version has loaded: for 20 s on a boat that is alone.

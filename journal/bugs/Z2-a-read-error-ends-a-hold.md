@@ -4,4 +4,8 @@
 
 **Cause.** `lease::remaining` reads the note once, and takes any error for no hold. The note has no second copy either.
 
-**Open.** No fix has been tried. `a_hold_delays_activation::one_error_from_the_disk_ends_no_hold` is expected to fail.
+**Fix.** The note is read up to three times. If it still cannot be read, or is damaged, it may be of any hold, so the boat is held for the longest: 12 hours. It says so in its log and its status, and writes the note anew.
+
+**Tests.** `one_error_from_the_disk_ends_no_hold` and `nor_does_a_damaged_note`.
+
+**Cost.** A boat whose old note is damaged moves forward up to 12 hours late, unless someone runs `hold 0s`. No revert waits.

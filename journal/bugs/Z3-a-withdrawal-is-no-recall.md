@@ -5,4 +5,9 @@
 
 **Cause.** A withdrawn release leaves the ledger, and no entry says so unless that ends a rollout. `wait` then goes by the rollout's last entry, and the alert and the notification go by rollbacks.
 
-**Open.** No fix has been tried. In `a_withdrawal_counts_as_a_recall`, `even_after_its_rollout_was_complete` and `and_someone_is_told_if_another_station_brought_it` are expected to fail.
+**Fix.** After a rotation, shore writes a `withdrawn` entry for each staged version that it did not keep. If the rotation came from another station, that raises `recalled` and is notified.
+`wait` exits 3 for a version that shore no longer knows.
+
+**Tests.** The first three in `a_withdrawal_counts_as_a_recall`.
+
+**Cost.** One more kind of audit entry, which an older program passes over. It is written only once shore has met a boat, and only while the version's stages are among the last 500 to 1,000 entries.

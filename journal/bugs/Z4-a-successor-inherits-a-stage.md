@@ -5,4 +5,6 @@
 
 **Cause.** `staged_here` reads the audit log, which names versions only by number.
 
-**Open.** No fix has been tried. `a_withdrawal_counts_as_a_recall::its_successor_has_no_stage_to_lose` is expected to fail.
+**Fix.** No rotation has voided a stage of a release that was signed after it. And `staged_here` reads back only to the entry that [freed the number](Z3-a-withdrawal-is-no-recall.md).
+
+**Test.** `its_successor_has_no_stage_to_lose`. **Cost.** None.

@@ -7,4 +7,8 @@
 
 **Cause.** A route keeps only the serial and the time of the last entry that it read, and both were past the recall. A route with no file takes all before its start for history.
 
-**Open.** No fix has been tried. `someone_is_woken::a_recall_that_comes_late_from_the_second_place_is_told` shows the first, and is expected to fail.
+**Fix.** A route keeps the serial and time of every entry in the recent log that it has read. A new route that finds shore just restored tells all of that log.
+
+**Tests.** `a_recall_that_comes_late_from_the_second_place_is_told`, and `but_a_new_route_tells_all_that_a_restore_has_just_brought_back`.
+
+**Cost.** The route's file grows by up to 20 kB. After such a restore, old notifications come again, under their old ids.

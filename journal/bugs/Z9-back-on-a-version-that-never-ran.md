@@ -4,4 +4,6 @@
 
 **Cause.** `isFallback` excepts a version in a rollout, and not one that was first staged after the recall.
 
-**Open.** No fix has been tried. `the_dashboard_tells_the_truth::a_version_that_is_first_staged_after_a_recall_is_no_fallback` is expected to fail.
+**Fix.** The recall that the page is sent names the versions that have been staged since. None of those is a fallback.
+
+**Test.** `a_version_that_is_first_staged_after_a_recall_is_no_fallback`. **Cost.** None.

@@ -10,7 +10,7 @@ use driftnet_node::Time;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Alert {
-    /// This version was rolled back, and not by the operator here. Staging a newer one ends this.
+    /// This version was rolled back or withdrawn, and not by the operator here. Staging a newer one ends this.
     Recalled(Version),
     /// Two releases have this number, which is the newest.
     Twins(Version),
@@ -45,8 +45,9 @@ impl Shore {
                 || audit.was_recalled_since_last_stage(version)
         };
         let standing_by = self.second_shore.leads();
+        let recalled = rolled_back.map(|release| release.version).find(is_recall);
         let of_fleet = [
-            rolled_back.map(|release| release.version).find(is_recall).map(Alert::Recalled),
+            recalled.max(self.withdrawn_elsewhere()).map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
             self.lost_bytes(),

@@ -78,6 +78,10 @@ pub enum AuditAction {
     /// Why shore could not sign the stage that was due. It then pauses the rollout.
     CannotSign(String),
     WithoutFallback(WithoutFallback),
+    /// A rotation did not keep this version, which had been staged. Its number is free again.
+    Withdrawn {
+        by: Author,
+    },
 }
 
 /// The first entry of each volume but the first.

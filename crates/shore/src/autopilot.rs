@@ -46,7 +46,7 @@ impl Shore {
             self.recall_if_sick();
             self.refuse_overdue_orders();
         }
-        if is_saving || self.repeat_restore() {
+        if is_saving || self.repeat_restore() || self.log_withdrawals() {
             return;
         }
         if self.orders.front().is_some_and(|order| self.recovered || now >= order.until)

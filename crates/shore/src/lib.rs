@@ -49,6 +49,7 @@ mod trial;
 mod verdict;
 mod view;
 mod watch;
+mod withdrawals;
 
 use self::report_table::ReportTable;
 pub use self::{

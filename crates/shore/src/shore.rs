@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use driftnet_node::{Node, Notice, Output, Outputs, Settings, Ticket, Time};
-use driftnet_release::{Report, Stage, Version};
+use driftnet_release::{Epoch, Report, Stage, Version};
 use driftnet_store::Contents;
 
 use crate::{
@@ -45,6 +45,8 @@ pub struct Shore {
     pub(crate) standing_at: Time,
     /// The version on trial while no station is known to have it, and since when.
     pub(crate) lacking: Option<(Version, Time)>,
+    /// The audit log tells what the rotation that began this one withdrew.
+    pub(crate) withdrawals_logged: Epoch,
 }
 
 impl Shore {
@@ -81,6 +83,7 @@ impl Shore {
             started: now,
             standing_at: now,
             lacking: None,
+            withdrawals_logged: Epoch::FIRST,
         };
         shore.audit_lost_rollbacks();
         shore

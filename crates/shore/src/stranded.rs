@@ -5,20 +5,20 @@ use std::time::Duration;
 use driftnet_base::seconds;
 use driftnet_release::{Member, Release, Version};
 
-use crate::{Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable};
+use crate::{
+    Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable, withdrawals::of_latest_release,
+};
 
 /// Time for a shore that is new to hear from the boats.
 const LOST_AFTER: Duration = seconds(300);
 
 /// The widest stage of this version that these entries show to have been signed here, or zero.
-pub fn staged_here<'a>(entries: impl IntoIterator<Item = &'a Entry>, version: Version) -> f64 {
+pub fn staged_here<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry>, version: Version) -> f64 {
     let percent = |entry: &Entry| match entry.action {
-        AuditAction::Staged { percent, by: Author::Shore | Author::Operator } if entry.version == version => {
-            percent
-        }
+        AuditAction::Staged { percent, by: Author::Shore | Author::Operator } => percent,
         _ => 0.0,
     };
-    entries.into_iter().map(percent).fold(0.0, f64::max)
+    of_latest_release(entries, version).map(percent).fold(0.0, f64::max)
 }
 
 impl Shore {
@@ -62,10 +62,12 @@ impl Shore {
         let (ledger, audit) = (self.node.ledger(), &self.writer.audit);
         let amended =
             audit.entries().rfind(|entry| matches!(entry.action, AuditAction::Amended { .. }))?.serial;
-        let before = || audit.entries().take_while(|entry| entry.serial < amended);
+        let before = || audit.entries().filter(|entry| entry.serial < amended);
         let on_trial = ledger.on_trial().map(|(release, _)| release.version);
-        let is_narrowed =
-            |release: &&Release| staged_here(before(), release.version) > ledger.staged_percent(release);
+        let is_narrowed = |release: &&Release| {
+            release.epoch < ledger.trust().epoch()
+                && staged_here(before(), release.version) > ledger.staged_percent(release)
+        };
         let mut newest =
             ledger.live().take_while(|it| Some(it.version) >= on_trial && ledger.is_recent(it.version));
         newest.find(is_narrowed).map(|release| Alert::StageVoided(release.version))

@@ -147,7 +147,7 @@ impl Import {
     fn ensure_stages_stand(&self, shore: &Client, fleet: &FleetView) -> Result<()> {
         let before = shore.ledger()?;
         let own = |release: &Release| {
-            staged_here(&fleet.audit, release.version).min(before.staged_percent(release))
+            staged_here(fleet.audit.iter(), release.version).min(before.staged_percent(release))
         };
         let own: Vec<_> = before.live().map(|release| (release.clone(), own(release))).collect();
         let after = read_records(&self.file, Some(before))?;

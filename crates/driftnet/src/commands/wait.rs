@@ -82,19 +82,25 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
             "a rotation has voided a stage of version {version}; `driftnet rollout {version}` signs it again"
         );
     }
-    let mut entries = fleet.audit.iter().rev().filter(|entry| entry.version == version);
-    let last = entries.find(|entry| matches!(entry.action, AuditAction::Began(_) | AuditAction::Ended(_)));
-    Ok(Some(match last.map(|entry| &entry.action) {
+    let is_known = station.status.releases.iter().any(|release| release.version == version);
+    let is_of_this_release =
+        |action: &&AuditAction| !(is_known && matches!(action, AuditAction::Withdrawn { .. }));
+    let actions =
+        fleet.audit.iter().rev().filter(|entry| entry.version == version).map(|entry| &entry.action);
+    let last = actions
+        .take_while(is_of_this_release)
+        .find(|it| matches!(it, AuditAction::Began(_) | AuditAction::Ended(_)));
+    Ok(Some(match last {
+        // A rotation withdrew it.
+        Some(last) if !is_known || *last == AuditAction::Ended(Ending::RolledBack) => {
+            (Outcome::Recalled, format!("Version {version} is recalled."))
+        }
         Some(AuditAction::Ended(Ending::Complete)) => (
             Outcome::Done,
             format!("The rollout of version {version} is complete: {}.", counts(fleet, version)),
         ),
         Some(AuditAction::Began(_)) => {
             (Outcome::Replaced, format!("Another rollout has taken the place of version {version}'s."))
-        }
-        // A rotation withdrew it.
-        Some(AuditAction::Ended(Ending::RolledBack)) => {
-            (Outcome::Recalled, format!("Version {version} is recalled."))
         }
         Some(ended) => (Outcome::Replaced, format!("Version {version}: {}.", words::action(ended))),
         None => {

@@ -21,6 +21,7 @@ use crate::files;
 pub const LONGEST: Duration = Duration::from_secs(12 * 3600);
 
 const FILE: &str = "hold";
+const READS: usize = 3;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 #[derive(Serialize, Deserialize)]
@@ -38,6 +39,10 @@ impl Keeper {
     pub fn start(data: PathBuf) -> io::Result<Self> {
         let (keeper, leases) = mpsc::channel::<(_, mpsc::Sender<_>)>();
         let keep = move || {
+            if read(&data).is_err() {
+                // Or each start would begin the 12 hours again. If this fails, the next one tries.
+                let _ = save(&data, since_boot() + LONGEST);
+            }
             for (until, caller) in leases {
                 // Its command may have left.
                 let _ = caller.send(save(&data, until).map_err(|error| format!("{error:#}")));
@@ -59,11 +64,24 @@ fn save(data: &Path, until: Duration) -> Result<()> {
     files::replace(&data.join(FILE), &serde_json::to_vec(&lease)?)
 }
 
-/// A note that cannot be read holds nothing up.
+/// A note that cannot be read may be of any hold, and so counts as the longest.
 pub fn remaining(data: &Path) -> Duration {
-    let lease = fs::read(data.join(FILE)).ok().and_then(|bytes| serde_json::from_slice::<Lease>(&bytes).ok());
-    let lease = lease.filter(|lease| fs::read_to_string(BOOT_ID).is_ok_and(|boot| boot == lease.boot));
-    lease.map_or(Duration::ZERO, |lease| lease.until.saturating_sub(since_boot()).min(LONGEST))
+    read(data).unwrap_or_else(|error| {
+        let what = "the note of a hold cannot be read, so this boat is held for 12 hours; `driftnet hold 0s` ends that";
+        tracing::warn!(error = format!("{error:#}"), "{what}");
+        LONGEST
+    })
+}
+
+fn read(data: &Path) -> Result<Duration> {
+    let read_once = || fs::read(data.join(FILE));
+    let bytes = match (1..READS).fold(read_once(), |read, _| read.or_else(|_| read_once())) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Duration::ZERO),
+        bytes => bytes?,
+    };
+    let lease: Lease = serde_json::from_slice(&bytes)?;
+    let is_of_this_boot = fs::read_to_string(BOOT_ID)? == lease.boot;
+    Ok(if is_of_this_boot { lease.until.saturating_sub(since_boot()).min(LONGEST) } else { Duration::ZERO })
 }
 
 fn since_boot() -> Duration {

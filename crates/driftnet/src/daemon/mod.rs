@@ -120,8 +120,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
-    node.hold(clock.now(), lease::remaining(&config.data))
-        .expect("nothing moves forward before the node is awake");
+    node.resume_hold(clock.now() + lease::remaining(&config.data));
     let station = Station {
         node,
         id,

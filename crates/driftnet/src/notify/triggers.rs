@@ -21,8 +21,10 @@ const NAMES_SHOWN: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Triggers {
-    /// Of the last entry that was read. Either can go back: the time with the clock, and the serial if a save failed.
-    serial: Option<u64>,
+    /// Each entry that was read, by its serial and time. A new one can have either below the last: the clock goes back,
+    /// a save fails, or the second place answers late.
+    seen: Option<BTreeSet<(u64, u64)>>,
+    /// At the first look, entries up to this time are history.
     unix_s: u64,
     /// The boats whose trouble has been told, until they report that it is over.
     told: BTreeSet<(Kind, BoatId)>,
@@ -33,12 +35,7 @@ pub struct Triggers {
 impl Triggers {
     /// For a route that is new. What came before `unix_s` is history.
     pub fn since(unix_s: u64) -> Self {
-        Self {
-            serial: None,
-            unix_s: unix_s.saturating_sub(1),
-            told: BTreeSet::new(),
-            told_at: BTreeMap::new(),
-        }
+        Self { seen: None, unix_s: unix_s.saturating_sub(1), told: BTreeSet::new(), told_at: BTreeMap::new() }
     }
 
     pub fn look(
@@ -48,13 +45,14 @@ impl Triggers {
         now: Instant,
         unix_s: u64,
     ) -> Vec<Notification> {
-        let is_new = |entry: &&Entry| {
-            self.serial.is_some_and(|last| entry.serial > last) || entry.unix_s > self.unix_s
+        let name = |entry: &Entry| (entry.serial, entry.unix_s);
+        let is_new = |entry: &&Entry| match &self.seen {
+            Some(seen) => !seen.contains(&name(entry)),
+            None => entry.unix_s > self.unix_s || was_just_restored(fleet, self.unix_s),
         };
         let mut found: Vec<_> =
             fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
-        self.serial = Some(fleet.audit.last().map_or(0, |last| last.serial));
-        self.unix_s = fleet.audit.iter().map(|entry| entry.unix_s).fold(self.unix_s, u64::max);
+        self.seen = Some(fleet.audit.iter().map(name).collect());
         found.extend(self.of_boats(fleet, now, unix_s));
         found
     }
@@ -96,9 +94,21 @@ impl Triggers {
     }
 }
 
+/// The backup may be older than the route, which then cannot know what it has told.
+fn was_just_restored(fleet: &FleetView, unix_s: u64) -> bool {
+    let latest = fleet.audit.iter().rev().find_map(|entry| match entry.action {
+        AuditAction::Restored => Some(true),
+        AuditAction::CaughtUp if entry.unix_s <= unix_s => Some(false),
+        _ => None,
+    });
+    latest == Some(true)
+}
+
 fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Option<Notification> {
     let kind = match &entry.action {
-        AuditAction::RolledBack { by } if *by != Author::Operator => Kind::Recalled,
+        AuditAction::RolledBack { by } | AuditAction::Withdrawn { by } if *by != Author::Operator => {
+            Kind::Recalled
+        }
         AuditAction::Ended(Ending::Complete) => Kind::RolloutComplete,
         AuditAction::Judged { finding, .. } if finding.alert => Kind::InDoubt,
         AuditAction::Alerted(Alert::SecondShore { .. }) => Kind::SecondShore,
@@ -197,6 +207,16 @@ mod tests {
         let found = triggers.look(&fleet, &[], Instant::now(), 200);
         assert_eq!(kinds(found), [Kind::InDoubt, Kind::Recalled, Kind::SecondShore]);
         assert_eq!(triggers.look(&fleet, &[], Instant::now(), 200), []);
+    }
+
+    #[test]
+    fn but_a_new_route_tells_all_that_a_restore_has_just_brought_back() {
+        let told = |since| {
+            let recall = AuditAction::RolledBack { by: Author::Shore };
+            let fleet = fleet(vec![recall, AuditAction::Restored, AuditAction::CaughtUp], &[]);
+            kinds(Triggers::since(since).look(&fleet, &[], Instant::now(), 200))
+        };
+        assert_eq!([told(102), told(103)], [vec![Kind::Recalled], vec![]]);
     }
 
     #[test]

@@ -22,6 +22,8 @@ pub struct Recall<'a> {
     scores: &'a [Sample],
     /// Boats whose latest report has it running, or has no model at all: they may have failed to stop it.
     not_reverted: Vec<BoatId>,
+    /// Boats go forward to these, and not back.
+    staged_since: Vec<Version>,
 }
 
 impl<'a> Recall<'a> {
@@ -40,6 +42,9 @@ impl<'a> Recall<'a> {
     pub fn of(fleet: &'a FleetView, version: Version) -> Option<Self> {
         let entries = || fleet.audit.iter().filter(move |entry| entry.version == version);
         let rollback = entries().find(|entry| is_rollback(entry))?;
+        let is_later_stage = |entry: &&Entry| {
+            entry.serial > rollback.serial && matches!(entry.action, AuditAction::Staged { .. })
+        };
         let judged = entries().rev().filter(|entry| entry.serial < rollback.serial).find_map(|entry| {
             let AuditAction::Judged { percent, finding } = &entry.action else { return None };
             Some((*percent, &**finding))
@@ -55,12 +60,13 @@ impl<'a> Recall<'a> {
             finding: judged.map(|(_, finding)| finding),
             scores: &rollback.scores,
             not_reverted: fleet.boats.iter().filter(may_run).map(|boat| boat.id).collect(),
+            staged_since: fleet.audit.iter().filter(is_later_stage).map(|entry| entry.version).collect(),
         })
     }
 }
 
 fn is_rollback(entry: &Entry) -> bool {
-    matches!(entry.action, AuditAction::RolledBack { .. })
+    matches!(entry.action, AuditAction::RolledBack { .. } | AuditAction::Withdrawn { .. })
 }
 
 fn why(rollback: &Entry, judged: Option<(f64, &Finding)>) -> String {

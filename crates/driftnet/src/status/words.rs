@@ -37,6 +37,7 @@ pub fn action(action: &AuditAction) -> String {
         }
         AuditAction::Staged { percent, by } => format!("staged to {percent}% by {}", author(by)),
         AuditAction::RolledBack { by } => format!("rolled back by {}", author(by)),
+        AuditAction::Withdrawn { by } => format!("withdrawn by a rotation from {}", author(by)),
         AuditAction::Ended(Ending::Complete) => "rollout complete".into(),
         AuditAction::Ended(Ending::RolledBack) => "rollout ended by the rollback".into(),
         AuditAction::Ended(Ending::Superseded) => "rollout ended by a newer version".into(),

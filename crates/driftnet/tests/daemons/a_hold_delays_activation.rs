@@ -31,7 +31,6 @@ fn a_hold_outlasts_a_restart_yields_to_a_rollback_and_expires() {
 }
 
 #[test]
-#[should_panic(expected = "Z2: the hold is gone")]
 fn one_error_from_the_disk_ends_no_hold() {
     let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
     harbour.start("auk");
@@ -44,7 +43,20 @@ fn one_error_from_the_disk_ends_no_hold() {
 }
 
 #[test]
-#[should_panic(expected = "Z10: `current` leads to the new version")]
+fn nor_does_a_damaged_note() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.ok(&format!("hold 1h {AUK}"));
+    harbour.stop("auk", Signal::KILL);
+    std::fs::write(harbour.path("auk/data/hold"), [0; 80]).unwrap();
+    harbour.start("auk");
+    assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(3500));
+    harbour.wait_until("the note is written anew", || harbour.read("auk/data/hold").contains("until"));
+    harbour.ok(&format!("hold 0s {AUK}"));
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+}
+
+#[test]
 fn no_hold_is_granted_while_a_swap_that_was_cut_short_stands() {
     let mut harbour = Harbour::new(&["auk"]);
     let activate = "activate = 'test $DRIFTNET_VERSION = 1 || { touch loading; sleep 600; }'";

@@ -34,7 +34,6 @@ fn publish_with_the_new_key(harbour: &Harbour, version: u32) {
 }
 
 #[test]
-#[should_panic(expected = "Z3: it was taken for a success")]
 fn even_after_its_rollout_was_complete() {
     let harbour = with_version_2_rolled_out();
     withdraw_version_2(&harbour);
@@ -43,7 +42,6 @@ fn even_after_its_rollout_was_complete() {
 }
 
 #[test]
-#[should_panic(expected = "Z3: nobody was told")]
 fn and_someone_is_told_if_another_station_brought_it() {
     let harbour = with_version_2_rolled_out();
     withdraw_version_2(&harbour);
@@ -57,7 +55,21 @@ fn and_someone_is_told_if_another_station_brought_it() {
 }
 
 #[test]
-#[should_panic(expected = "Z4: it was never staged")]
+fn the_alert_lasts_until_the_number_is_used_again() {
+    let mut harbour = with_version_2_rolled_out();
+    let alerts = |harbour: &Harbour| harbour.status("shore")["fleet"]["alerts"].to_string();
+    withdraw_version_2(&harbour);
+    harbour.wait_until("it alerts", || alerts(&harbour).contains("recalled"));
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    assert!(alerts(&harbour).contains("recalled"));
+    publish_with_the_new_key(&harbour, 2);
+    assert_eq!(alerts(&harbour), "[]");
+    harbour.refused(&format!("rollout 2 wait {SHORE}"), &["no rollout"]);
+    assert_eq!(harbour.at_shore("status --audit").matches("withdrawn").count(), 1);
+}
+
+#[test]
 fn its_successor_has_no_stage_to_lose() {
     let harbour = Harbour::running(&["auk"]);
     harbour.release(2);

@@ -89,7 +89,6 @@ fn recall_while_the_link_is_down(harbour: &mut Harbour) {
 }
 
 #[test]
-#[should_panic(expected = "Z5: nobody was told")]
 fn a_recall_that_comes_late_from_the_second_place_is_told() {
     let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
     harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
@@ -107,7 +106,7 @@ fn a_recall_that_comes_late_from_the_second_place_is_told() {
     harbour.wait_until("the route has read the new entry", || {
         let memory: Value =
             serde_json::from_str(&harbour.read("shore/data/notify-command.json")).unwrap_or_default();
-        memory["triggers"]["serial"].as_u64() > Some(1_000_000)
+        memory["triggers"]["seen"].as_array().into_iter().flatten().any(|it| it[0].as_u64() > Some(1_000_000))
     });
     drop(late);
     harbour.wait_for("shore", "heard_rollback", 2);

@@ -348,6 +348,11 @@ impl Node {
         self.activator.hold(self.link.now, &mut self.out, &mut self.installed, lease)
     }
 
+    /// For a hold that an earlier run granted. Call it at the start.
+    pub fn resume_hold(&mut self, until: Time) {
+        self.activator.resume_hold(until);
+    }
+
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
     pub fn end(&mut self, now: Time) {
         self.link.now = now;

@@ -56,10 +56,11 @@ function stage(percent, fleet, { release, finding }) {
   return item(soaked / (newcomers || 1), "holding", `${count(soaked)} of ${count(newcomers)} soaked${soak}`);
 }
 
-/** Whether boats have gone back to it from the recalled version. One in a rollout is on its way forward. */
+/** Whether boats have gone back to it from the recalled version. One in a rollout, or staged since, is on its way forward. */
 export function isFallback({ recall, releases, rollout }, { version }) {
-  const wasStaged = releases.some((it) => it.version === recall?.version && it.staged_percent > 0);
-  return wasStaged && version < recall.version && version !== rollout?.version;
+  // One that a rotation withdrew is no longer listed, and is a recall only if it was staged.
+  const wasStaged = recall && releases.every((it) => it.version !== recall.version || it.staged_percent > 0);
+  return wasStaged && version < recall.version && version !== rollout?.version && !recall.staged_since.includes(version);
 }
 
 export function showRollout(fleet) {

@@ -202,7 +202,8 @@ impl Activator {
         }
     }
 
-    /// Gives up a move forward that has not yet touched `current`. One that has must run its course.
+    /// Gives up a move forward that has not yet touched `current`. One that has must run its course, and if it has
+    /// failed or was cut short, the detector must be back on the old version.
     pub fn hold(
         &mut self,
         now: Time,
@@ -210,6 +211,9 @@ impl Activator {
         installed: &mut Installed,
         lease: Duration,
     ) -> Result<(), Version> {
+        if let Some(release) = self.unconfirmed(installed).next().filter(|_| !lease.is_zero()) {
+            return Err(release.version);
+        }
         let is_held = |change: &&Change| change.forward && !lease.is_zero();
         if let Some(change) = self.change.as_ref().filter(is_held) {
             if change.swapped.is_some() || !change.step.verifies() && change.step != Step::Check {
@@ -219,6 +223,10 @@ impl Activator {
         }
         self.waits.held_until = now + lease;
         Ok(())
+    }
+
+    pub fn resume_hold(&mut self, until: Time) {
+        self.waits.held_until = until;
     }
 
     /// Begins the next change, if one is due. `next` is built, and a stage allows it. `in_doubt` says that a

@@ -1,0 +1,71 @@
+//! A rotation withdraws a release by leaving it out, so no record tells of that. The audit log must.
+
+use std::{collections::BTreeSet, mem};
+
+use driftnet_release::{Content, Record, Verified, Version};
+
+use crate::{Alert, AuditAction, Author, Entry, Shore};
+
+/// The entries of this version since its number was last freed, newest first.
+pub(crate) fn of_latest_release<'a>(
+    entries: impl DoubleEndedIterator<Item = &'a Entry>,
+    version: Version,
+) -> impl Iterator<Item = &'a Entry> {
+    let entries = entries.rev().filter(move |entry| entry.version == version);
+    entries.take_while(|entry| !matches!(entry.action, AuditAction::Withdrawn { .. }))
+}
+
+impl Shore {
+    /// Call only while nothing is being saved. Returns whether it logged any.
+    pub(crate) fn log_withdrawals(&mut self) -> bool {
+        let epoch = self.node.ledger().trust().epoch();
+        // Until shore has compared records, a release may only be missing from an old disk.
+        if !self.recovered || mem::replace(&mut self.withdrawals_logged, epoch) == epoch {
+            return false;
+        }
+        let Some((serial, by)) = self.last_rotation() else { return false };
+        let (ledger, audit) = (self.node.ledger(), &self.writer.audit);
+        let is_stage =
+            |entry: &&Entry| entry.serial < serial && matches!(entry.action, AuditAction::Staged { .. });
+        let is_kept = |version| ledger.release(version).is_some_and(|it| it.epoch < epoch);
+        let is_untold = |version| {
+            let entries = || of_latest_release(audit.entries(), version);
+            entries().any(|it| is_stage(&it))
+                && !entries().any(|it| matches!(it.action, AuditAction::RolledBack { .. }))
+        };
+        let staged: BTreeSet<_> = audit.entries().filter(is_stage).map(|entry| entry.version).collect();
+        let withdrawn: Vec<_> = staged.into_iter().filter(|&it| !is_kept(it) && is_untold(it)).collect();
+        withdrawn.iter().for_each(|&version| self.audit(version, AuditAction::Withdrawn { by }, None));
+        !withdrawn.is_empty()
+    }
+
+    /// The serial of its entry, and who brought it.
+    fn last_rotation(&self) -> Option<(u64, Author)> {
+        let number_of = |record: &Verified<Record>| match &record.content {
+            Content::Amendment(it) if it.change.rotation().is_some() => Some(it.place + 1),
+            _ => None,
+        };
+        let last = self.node.ledger().amendments().into_iter().filter_map(number_of).max()?;
+        self.writer.audit.entries().find_map(|entry| match entry.action {
+            AuditAction::Amended { number, by } if number == last => Some((entry.serial, by)),
+            _ => None,
+        })
+    }
+
+    /// A staged version that a rotation from elsewhere withdrew, until its number is used again or a newer one is staged.
+    pub(crate) fn withdrawn_elsewhere(&self) -> Option<Version> {
+        let mut staged_since = None;
+        self.writer.audit.entries().rev().find_map(|entry| {
+            let version = match entry.action {
+                AuditAction::Withdrawn { by } if by != Author::Operator => entry.version,
+                AuditAction::Alerted(Alert::Recalled(version)) => version,
+                AuditAction::Staged { .. } => {
+                    staged_since = staged_since.max(Some(entry.version));
+                    return None;
+                }
+                _ => return None,
+            };
+            (staged_since < Some(version) && self.node.ledger().release(version).is_none()).then_some(version)
+        })
+    }
+}
