@@ -4,6 +4,7 @@
 with no model, and loads only the folder that it is told, so it never runs a `current` that is stuck on a bad one.
 """
 
+import itertools
 import os
 import socketserver
 import sys
@@ -53,11 +54,15 @@ class Model:
 
 
 class Question(socketserver.StreamRequestHandler):
+    def __init__(self, connection, number, server):
+        self.number = number
+        super().__init__(connection, None, server)
+
     def handle(self):
         """An exception leaves the question unanswered, which ask.py reports."""
         word, _, folder = self.rfile.readline().decode().strip().partition(" ")
         answers = {"activate": self.server.activate, "stop": self.server.stop, "health": self.server.health}
-        self.wfile.write(f"{answers[word](folder)}\n".encode())
+        self.wfile.write(f"{answers[word](self.number, folder)}\n".encode())
 
 
 class Detector(socketserver.ThreadingUnixStreamServer):
@@ -67,30 +72,38 @@ class Detector(socketserver.ThreadingUnixStreamServer):
 
     def __init__(self, path):
         super().__init__(path, Question)
-        self.model, self.latest_order = None, None
+        self.model, self.latest_order, self.numbers = None, 0, itertools.count(1)
         self.ordering, self.scoring = threading.Lock(), threading.Lock()
 
-    def activate(self, folder):
+    def get_request(self):
+        """Questions are numbered as they come, since their threads may run in any order."""
+        return self.socket.accept()[0], next(self.numbers)
+
+    def activate(self, order, folder):
         """If the model does not load, the old one stays."""
-        order = self.latest_order = object()
+        self.take(order)
         model = Model(folder)
         self.install(order, model)
         return f"{model.score():.3f}"
 
-    def stop(self, _):
-        order = self.latest_order = object()
+    def stop(self, order, _):
+        self.take(order)
         self.install(order, None)
         return "stopped"
 
+    def take(self, order):
+        with self.ordering:
+            self.latest_order = max(self.latest_order, order)
+
     def install(self, order, model):
         with self.ordering:
-            if order is not self.latest_order:
+            if order != self.latest_order:
                 raise RuntimeError("a later order has overtaken this one")
             old, self.model = self.model, model
         if old:
             old.end()
 
-    def health(self, _):
+    def health(self, *_):
         if not self.scoring.acquire(blocking=False):
             raise RuntimeError("the last picture is not finished")
         try:

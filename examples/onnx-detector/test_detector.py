@@ -44,6 +44,9 @@ def ask(question):
 
 
 class Detector(unittest.TestCase):
+    def setUp(self):
+        loaded.clear()
+
     def test_it_loads_only_what_it_is_told_and_stops_a_model_in_mid_picture(self):
         import detector
 
@@ -56,8 +59,7 @@ class Detector(unittest.TestCase):
                     self.assertEqual(stop.recv(100), b"stopped\n")
                 self.assertTrue(broken_off.wait(GIVE_UP_S))
 
-    @unittest.expectedFailure
-    def test_z13_an_order_whose_thread_begins_late_undoes_no_later_one(self):
+    def test_an_order_whose_thread_begins_late_undoes_no_later_one(self):
         import detector
 
         stopped, setup, waits = threading.Event(), detector.Question.setup, iter([2])

@@ -4,4 +4,8 @@
 
 **Cause.** Since [A14](A14-corruption-steps-back.md), `recover` repairs a base that is on the disk. It does not build one that is not.
 
-**Open.** No fix has been tried. `stations_survive::recover_builds_a_base_that_was_cleared_away` is expected to fail.
+**Fix.** It builds that base, and any that it needs in turn, as long as each delta on the way is whole.
+
+**Test.** `recover_builds_a_base_that_was_cleared_away`.
+
+**Cost.** Such a start takes as long as those builds, and the detector waits.

@@ -5,4 +5,6 @@ It need only import the amendments first, or a rollback that was signed at shore
 
 **Cause.** `read_key` has one message for every key but the one that this station expects.
 
-**Open.** No fix has been tried. `keys_change_at_sea::a_boat_that_missed_a_rotation_says_how_to_make_it_take_the_new_key` is expected to fail.
+**Fix.** The station cannot tell a newer key from another fleet's, so the message names each cause, and says to import the amendments.
+
+**Test.** `a_boat_that_missed_a_rotation_says_how_to_make_it_take_the_new_key`. **Cost.** None.

@@ -5,4 +5,6 @@ and then loaded the model, in 2 of 500 tries on a busy machine. After a rollback
 
 **Cause.** Each question has a thread, and an order counts as the latest when its thread gets to it, not when it arrived.
 
-**Open.** No fix has been tried. In `examples/onnx-detector/test_detector.py`, `test_z13_an_order_whose_thread_begins_late_undoes_no_later_one` is expected to fail.
+**Fix.** Questions are numbered as they are accepted, and an order is carried out only if no later one has been read.
+
+**Test.** `test_an_order_whose_thread_begins_late_undoes_no_later_one`, in `examples/onnx-detector/test_detector.py`. **Cost.** None.

@@ -59,7 +59,8 @@ pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Secret<R>>
     let key = parse_key(path, R::NAME, Secret::from_text)?;
     ensure!(
         key.public() == *expected,
-        "{} is retired, or another fleet's; {expected:?} is needed",
+        "{} is not the key in force here, which is {expected:?}. It is retired or another fleet's, or else this station has \
+         missed a rotation: `driftnet import` the fleet's amendments, and try again",
         path.display()
     );
     Ok(key)

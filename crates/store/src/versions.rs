@@ -9,7 +9,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Chunk, Hash, Index, ModelSource, Part, Release, Verified};
 
 use crate::{
-    Contents, Done, Entry, Job, JobError, ModelFiles, Repairs, Store,
+    Contents, Done, Entry, Job, JobError, Lacks, ModelFiles, Repairs, Store,
     durable::{or_later, parent},
     paths::{CURRENT, FACTORY_INDEX, VERSIONS, spare_link, version_folder},
     watched::is_absence,
@@ -57,8 +57,16 @@ impl Store {
                 _ => break,
             }
         }
-        let base = contents.built.iter().find(|base| release.base() == Some(base.id()));
+        let known = contents.records.iter().filter_map(|record| record.content.release());
+        let is_base = |base: &&Release| release.base() == Some(base.id()) && base.version < release.version;
+        let base = contents.built.iter().chain(known).find(is_base);
         self.build(release, base).or_else(|error| match base {
+            // One that was cleared away is worth building only for a delta that is whole.
+            Some(base)
+                if !contents.built.contains(base) && matches!(error, JobError::Lacks(Lacks::Delta(_))) =>
+            {
+                Err(error)
+            }
             Some(base) if self.make_sound(base, contents, try_again).is_ok() => {
                 self.build(release, Some(base))
             }

@@ -112,7 +112,6 @@ fn a_stolen_shore_is_replaced() {
 }
 
 #[test]
-#[should_panic(expected = r#"should mention ["import"]"#)]
 fn a_boat_that_missed_a_rotation_says_how_to_make_it_take_the_new_key() {
     let harbour = Harbour::running(&["auk"]);
     harbour.publish(2);
@@ -121,7 +120,6 @@ fn a_boat_that_missed_a_rotation_says_how_to_make_it_take_the_new_key() {
     harbour.ok("rotate --fleet fleet --records records rollout");
     let files = fs::read_dir(harbour.path("fleet")).unwrap().map(|file| file.unwrap().file_name());
     let key = files.flat_map(|name| name.into_string()).find(|name| name.starts_with("rollout-")).unwrap();
-    // Z12: it calls the key retired.
     harbour.refused(&format!("rollback 2 --key fleet/{key} --config auk/driftnet.toml"), &["import"]);
 }
 

@@ -88,7 +88,6 @@ fn the_guard_passes_only_a_sound_current_that_is_not_rolled_back() {
 }
 
 #[test]
-#[should_panic(expected = "Z11: it stepped back")]
 fn recover_builds_a_base_that_was_cleared_away() {
     let mut harbour = Harbour::running(&["auk"]);
     // Version 3 differs from 2 in its name alone, so its head can come only from 2.
