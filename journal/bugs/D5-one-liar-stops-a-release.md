@@ -1,10 +1,12 @@
-# D5: one captured boat stops a release
+# D5: one captured boat stopped a release
 
-**Seen.** With five small frames a second, a captured boat keeps a release from boats that have an honest path. It does so on the default config, with signed talk under a cap, and under plain pull.
+**Seen.** With five small frames a second, a captured boat kept a release from boats that had an honest path. It did so on the default config, with signed talk under a cap, and under plain pull.
 
-**Cause.** By default it claims every round under made-up names. With signed talk, a few false symbols in a round wipe out its strikes, or a second liar excuses it as a witness.
-Under pull, asks under made-up names keep the provider on one chunk for ever.
+**Cause.** Every strategy steers by what neighbours say. By default the liar claimed every round under made-up names. With signed talk, a few false symbols in a round wiped out its strikes, or a second liar excused it as a witness.
+Under pull, asks under made-up names kept the provider on one chunk for ever.
 
-**Open.**
+**Fix.** [The floor](../../docs/transfer.md#the-floor): a starved boat pleads, and holders take turns to send it whole chunks in a fixed share of the air.
 
-**Tests.** `verify/known-bugs/cases/transfer/D5-*`, and `the_best_attacks_stay_mended_on_the_default_config`, which is expected to fail.
+**Tests.** `no_liar_stops_a_release.rs`, with the four first cases unchanged, and `none_of_the_best_attacks_stops_a_release_on_the_default_config`.
+
+**Still open.** The slowdown: `the_best_attacks_stay_mended_on_the_default_config` is expected to fail.

@@ -46,6 +46,15 @@ pub struct Options {
     /// How many of the best to climb from, and to print
     #[arg(long, default_value_t = 10, value_name = "N")]
     winners: usize,
+    /// Print the best of the random attacks as they are
+    #[arg(long)]
+    no_climb: bool,
+    /// How many boats are captured in each place: the one that is drawn, and those nearest to it
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    liars: usize,
+    /// Stop a run once it has taken this many times as long as in peace
+    #[arg(long, default_value_t = STOPPED_AT, value_name = "TIMES")]
+    stop_at: f64,
     /// The names that the boat may use [default: any]
     #[arg(long, value_delimiter = ',')]
     names: Vec<Names>,
@@ -72,7 +81,9 @@ pub fn run(options: &Options) -> Result<bool> {
     let jobs = options.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
     rayon::ThreadPoolBuilder::new().num_threads(jobs.get()).build()?.install(|| {
         let draw = |index| {
-            Place::draw(options.seed * 1000 + index, options.boats, options.delta, &options.overrides)
+            let Options { seed, boats, delta, liars, stop_at, .. } = *options;
+            let place = Place::with_liars(liars, seed * 1000 + index, boats, delta, &options.overrides);
+            place.map(|place| Place { stop_at, ..place })
         };
         let places = (0..options.places).into_par_iter().map(draw).collect::<Result<Vec<_>>>()?;
         let mut search = Search { options, places: &places, dice: dice(options.seed, "attacks", 0) };
@@ -97,24 +108,40 @@ pub fn run(options: &Options) -> Result<bool> {
     })
 }
 
-/// A fleet, and the boat in it that is captured.
+/// A fleet, and the boats in it that are captured.
 pub struct Place {
     seed: u64,
     kind: Kind,
     chart: Chart,
-    captured: Station,
+    captured: Vec<Station>,
     /// The scenario, but for its limit and what becomes of that boat.
     text: String,
     /// With that boat switched off: those that finish, and when the last does.
     independent: Vec<String>,
     peace_s: f64,
+    /// A run is stopped once it has taken this many times as long.
+    pub stop_at: f64,
 }
 
 impl Place {
     pub fn draw(seed: u64, boats: usize, delta: Size, overrides: &[Override]) -> Result<Self> {
+        Self::with_liars(1, seed, boats, delta, overrides)
+    }
+
+    pub fn with_liars(
+        liars: usize,
+        seed: u64,
+        boats: usize,
+        delta: Size,
+        overrides: &[Override],
+    ) -> Result<Self> {
         let kind = Kind::value_variants()[seed as usize % Kind::value_variants().len()];
         let chart = fleets::draw(kind, boats, seed)?;
-        let captured = dice(seed, "the captured boat", 0).random_range(chart.boats());
+        let [x, y] = chart.points()[dice(seed, "the captured boat", 0).random_range(chart.boats())];
+        let distance = |&boat: &Station| (chart.points()[boat][0] - x).hypot(chart.points()[boat][1] - y);
+        let mut captured = Vec::from_iter(chart.boats());
+        captured.sort_by(|a, b| distance(a).total_cmp(&distance(b)));
+        captured.truncate(liars);
         let Size(bytes) = delta;
         let text = format!(
             "seed = {seed}\nwarm_up = '60s'\nsettled_for = '1s'\n[fleet]\npositions = ''\nmodel = '{}B'\n\
@@ -122,7 +149,16 @@ impl Place {
             bytes + 1_000_000
         );
         let text = Override::apply(overrides, &text)?;
-        let mut place = Self { seed, kind, chart, captured, text, independent: Vec::new(), peace_s: 0.0 };
+        let mut place = Self {
+            seed,
+            kind,
+            chart,
+            captured,
+            text,
+            independent: Vec::new(),
+            peace_s: 0.0,
+            stop_at: STOPPED_AT,
+        };
         let times = place.play("do = 'kill'", 3600.0)?;
         place.peace_s = times.values().copied().reduce(f64::max).context("no boat finishes in peace")?;
         place.independent = times.into_keys().collect();
@@ -132,19 +168,23 @@ impl Place {
     /// A run that was stopped scores more for each boat that had not finished, which gives the search a slope.
     pub fn harm(&self, scheme: Scheme) -> Result<f64> {
         let tactic = toml::Value::try_from(Tactic::Scheme(scheme))?;
-        let times = self.play(&format!("do = 'hostile'\ntactic = {tactic}"), STOPPED_AT * self.peace_s)?;
+        let times = self.play(&format!("do = 'hostile'\ntactic = {tactic}"), self.stop_at * self.peace_s)?;
         let finished: Vec<f64> =
             self.independent.iter().filter_map(|boat| times.get(boat).copied()).collect();
         Ok(match 1.0 - finished.len() as f64 / self.independent.len() as f64 {
             0.0 => finished.into_iter().fold(0.0, f64::max) / self.peace_s,
-            unfinished => STOPPED_AT + unfinished,
+            unfinished => self.stop_at + unfinished,
         })
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.captured.iter().map(|&boat| self.chart.name(boat).to_string()).collect()
     }
 
     /// When each boat had the delta.
     fn play(&self, fate: &str, limit_s: f64) -> Result<BTreeMap<String, f64>> {
-        let (text, boat) = (&self.text, self.chart.name(self.captured));
-        let text = format!("limit = '{limit_s:.0}s'\n{text}[[event]]\nat = '0s'\nboats = '{boat}'\n{fate}");
+        let (text, boats) = (&self.text, self.names());
+        let text = format!("limit = '{limit_s:.0}s'\n{text}[[event]]\nat = '0s'\nboats = {boats:?}\n{fate}");
         let options = sim::Options { threads: NonZero::new(1), progress: false };
         let scenario = Scenario::parse(&text, self.chart.clone())?;
         // On a thread of its own, or this one would take up other runs while it waited.
@@ -163,8 +203,8 @@ impl Place {
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [x, y] = self.chart.points()[self.captured];
-        let (Self { kind, seed, peace_s, .. }, boat) = (self, self.chart.name(self.captured));
+        let [x, y] = self.chart.points()[self.captured[0]];
+        let (Self { kind, seed, peace_s, .. }, boat) = (self, self.names().join(" and "));
         write!(f, "{kind} {seed}, {boat}, {:.1} ranges out, {peace_s:.0} s", x.hypot(y))
     }
 }
@@ -193,13 +233,16 @@ struct Search<'a> {
 
 impl<'a> Search<'a> {
     fn winners(&mut self) -> Result<Vec<Trial<'a>>> {
-        let Options { tries, winners, .. } = *self.options;
+        let Options { tries, winners, stop_at, no_climb, .. } = *self.options;
         let mut best = try_all((0..tries).map(|_| self.random()).collect())?;
         let over = best.iter().filter(|trial| trial.harm > LIMIT).count();
         println!(
-            "Of {tries} random attacks, {over} slow the fleet by over 30%. Above {STOPPED_AT}, it had not finished."
+            "Of {tries} random attacks, {over} slow the fleet by over 30%. Above {stop_at}, it had not finished."
         );
         best.truncate(winners);
+        if no_climb {
+            return Ok(best);
+        }
         for _ in 0..tries / winners {
             let steps: Vec<_> = best.iter().map(|trial| self.vary(trial.scheme, trial.place)).collect();
             best.par_iter_mut().zip(steps).try_for_each(|(trial, (scheme, place))| {
@@ -251,7 +294,7 @@ fn simplest(found: Trial) -> Result<Trial> {
         let mut scheme = trial.scheme;
         scheme.lies.set(lie, 0);
         let harm = trial.place.harm(scheme)?;
-        if harm >= found.harm.min(STOPPED_AT) - NOISE {
+        if harm >= found.harm.min(found.place.stop_at) - NOISE {
             trial = Trial { scheme, harm, ..trial };
         }
     }

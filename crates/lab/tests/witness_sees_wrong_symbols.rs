@@ -30,6 +30,7 @@ fn only_the_true_symbol_passes() {
                 sender: BoatId(1),
                 generation: Generation::FOUNDING,
                 body: Body::Symbol(chunk, symbol),
+                is_floor: false,
             },
             &Direct,
         )

@@ -11,7 +11,7 @@ use bench::{Bench, FLEET, publish};
 use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::{BoatId, Part, SYMBOL_SIZE, Symbol, XorSet};
 use driftnet_store::Lane;
-use driftnet_transfer::{pull, tdma, unicast};
+use driftnet_transfer::{floor, pull, tdma, unicast};
 use fastrand::Rng;
 
 const FRAMES: usize = 200_000;
@@ -215,6 +215,7 @@ fn describe(message: &Message) -> Option<String> {
     let Message::Transfer(payload) = message else { return Some(format!("{message:?}")) };
     (payload.decode::<tdma::Message>().map(|it| format!("{it:?}")))
         .or_else(|| payload.decode::<pull::Message>().map(|it| format!("{it:?}")))
+        .or_else(|| payload.decode::<floor::Message>().map(|it| format!("{it:?}")))
         .or_else(|| payload.decode::<unicast::Message>().map(|it| format!("{it:?}")))
 }
 

@@ -114,10 +114,12 @@ pub struct SymbolId {
     /// The other chunks whose symbols of the same number are XORed into it.
     pub xor: XorSet,
     pub number: u16,
+    /// Whether the [floor](crate::floor) sends it. It is the same symbol either way.
+    pub is_floor: bool,
 }
 
 impl SymbolId {
     pub fn plain(chunk: ChunkId, number: u16) -> Self {
-        Self { chunk, xor: XorSet::NONE, number }
+        Self { chunk, xor: XorSet::NONE, number, is_floor: false }
     }
 }

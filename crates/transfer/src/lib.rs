@@ -8,6 +8,8 @@
 //! - [`tdma`]: rounds on a common clock, with senders elected for each. It is twice as quick, and falls back on pull.
 //! - [`unicast`]: offers and receipts between two boats, for point-to-point links.
 //!
+//! The first two have a [`floor`] under them, which no liar can lower.
+//!
 //! To add a strategy, give it a folder with a `Config` (see `tuning!`) and a function `new`, like `pull`'s. Then
 //! declare the folder below and add its name to `strategies!`. docs/transfer.md has the details.
 
@@ -21,6 +23,7 @@ mod cut;
 mod payload;
 mod strategy;
 
+pub mod floor;
 pub mod pull;
 pub mod tdma;
 pub mod unicast;

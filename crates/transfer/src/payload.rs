@@ -14,7 +14,7 @@ const FRAME_OVERHEAD: usize = 28;
 
 /// The messages of one strategy: an enum, with a variant for each kind.
 pub trait Protocol: Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// Tells them from other strategies' messages. Pull has 1, TDMA 2 and unicast 3.
+    /// Tells them from other strategies' messages. Pull has 1, TDMA 2, unicast 3 and the floor 4.
     const ID: u8;
 }
 

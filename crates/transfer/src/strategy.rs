@@ -117,6 +117,9 @@ pub trait Air {
     /// When a symbol may next be sent without running into a control slot, or into the air left to a rollback.
     fn clear_at(&self) -> Time;
 
+    /// A moment in the next control slot that is open to all, or now if there is none.
+    fn next_slot(&mut self) -> Time;
+
     /// Whether the air is being left to a rollback. No symbol may be sent meanwhile.
     fn is_quiet_period(&self) -> bool;
 

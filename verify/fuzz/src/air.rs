@@ -7,7 +7,7 @@ use std::{mem::discriminant, time::Duration};
 use driftnet_node::{
     RadioKind,
     transfer::{
-        pull,
+        floor, pull,
         tdma::{self, Beacon, Claim, ClaimState, Needs, Params, Schedule, Subtree},
         unicast,
     },
@@ -128,6 +128,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::AmILate { slot: 4 }.into(),
         tdma::Message::OnTime { sender: us, slot: 4 }.into(),
         tdma::Message::Guests(vec![tdma::GuestNeeds { stream, can_wait: false, needs: Needs { chunks: all.clone(), partial: vec![(1, 9)] } }]).into(),
+        floor::Message::Plea(vec![(stream, all.clone())]).into(),
         unicast::Message::Needs { stream, chunks: all }.into(),
         unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
         unicast::Message::Receipt(receipt).into(),

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use driftnet_node::{
-    transfer::{Protocol, pull, tdma, unicast},
+    transfer::{Protocol, floor, pull, tdma, unicast},
     wire::Message,
 };
 use driftnet_release::BoatId;
@@ -43,6 +43,7 @@ impl Edges {
             let lie = match message {
                 Message::Transfer(_) => changed_inside::<tdma::Message>(&message, dice)
                     .or_else(|| changed_inside::<pull::Message>(&message, dice))
+                    .or_else(|| changed_inside::<floor::Message>(&message, dice))
                     .or_else(|| changed_inside::<unicast::Message>(&message, dice)),
                 _ => changed(&message, dice),
             };

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use driftnet_node::{
-    transfer::{Protocol, pull, tdma, unicast},
+    transfer::{Protocol, floor, pull, tdma, unicast},
     wire::{Body, ChunkId, Message},
 };
 use driftnet_release::{BoatId, Symbol};
@@ -68,6 +68,7 @@ fn changed_message(message: &Message, dice: &mut Dice) -> Option<Message> {
     let Message::Transfer(_) = message else { return changed(message, dice) };
     changed_inside::<tdma::Message>(message, dice)
         .or_else(|| changed_inside::<pull::Message>(message, dice))
+        .or_else(|| changed_inside::<floor::Message>(message, dice))
         .or_else(|| changed_inside::<unicast::Message>(message, dice))
 }
 

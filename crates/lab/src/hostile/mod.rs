@@ -21,9 +21,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
-    wire::{Body, Message, Sealer, TalkLicence, TalkSignature, fits},
+    wire::{Body, ChunkId, Message, Sealer, TalkLicence, TalkSignature, fits},
 };
-use driftnet_release::{BoatId, Secret, role};
+use driftnet_release::{BoatId, Secret, Symbol, role};
 use driftnet_store::Contents;
 use serde::{Deserialize, Serialize};
 
@@ -93,7 +93,17 @@ impl Tactic {
 
 /// What an attacker would put on the air.
 enum Shot {
-    Frame { name: BoatId, to: Option<BoatId>, body: Body },
+    Frame {
+        name: BoatId,
+        to: Option<BoatId>,
+        body: Body,
+    },
+    /// A symbol that is marked as the floor's.
+    Floor {
+        name: BoatId,
+        chunk: ChunkId,
+        symbol: Symbol,
+    },
     Noise(Bytes),
 }
 
@@ -184,7 +194,10 @@ impl Attacker {
     fn fire(&mut self, now: Time, shot: Shot, least: usize) -> Option<(Option<BoatId>, Bytes)> {
         let (to, datagram) = match shot {
             Shot::Noise(bytes) => (self.tricks.victim(), bytes),
-            Shot::Frame { name, to, body } => (to, self.seal(name, body)?),
+            Shot::Frame { name, to, body } => (to, self.seal(name, body, false)?),
+            Shot::Floor { name, chunk, symbol } => {
+                (None, self.seal(name, Body::Symbol(chunk, symbol), true)?)
+            }
         };
         let to = to.filter(|_| self.radio.kind == RadioKind::Links);
         let copies =
@@ -207,11 +220,13 @@ impl Attacker {
         }
     }
 
-    fn seal(&mut self, name: BoatId, body: Body) -> Option<Bytes> {
+    fn seal(&mut self, name: BoatId, body: Body, is_floor: bool) -> Option<Bytes> {
         self.sequence += 1;
         let mut sealer = Sealer::new(self.keyring().clone(), name, self.sequence);
         match body {
-            Body::Symbol(chunk, symbol) => Some(sealer.symbol(chunk, &forgery::pass_off(symbol)).seal()),
+            Body::Symbol(chunk, symbol) => {
+                Some(sealer.symbol(chunk, &forgery::pass_off(symbol), is_floor).seal())
+            }
             Body::Messages(mut messages) => {
                 self.sign(name, &mut messages);
                 fits(&messages).then(|| sealer.messages(&messages).seal())

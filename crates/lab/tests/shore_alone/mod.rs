@@ -206,7 +206,10 @@ impl ShoreAlone {
 
     pub fn receive(&mut self, message: Message) {
         let (now, body) = (self.time(), Body::Messages(vec![message]));
-        self.node.handle_frame(now, &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body });
+        self.node.handle_frame(
+            now,
+            &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body, is_floor: false },
+        );
         self.carry_out();
     }
 

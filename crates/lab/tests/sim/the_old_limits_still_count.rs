@@ -9,7 +9,7 @@ use driftnet_lab::{
     units::Size,
 };
 
-use crate::seeds::any_fails;
+use crate::{no_liar_stops_a_release::assert_finishes, seeds::any_fails};
 
 /// Those of `the_best_attacks_stay_mended`, each with its place.
 const ATTACKS: [(u64, &str); 19] = [
@@ -34,7 +34,14 @@ const ATTACKS: [(u64, &str); 19] = [
     (12010, "moment = 'slots', lies = { ask = 9, bid = 7, frame-time = 5, list = 9 }"),
 ];
 
-/// An open bug, D5. It ends at the first attack that is over the limit.
+#[test]
+fn none_of_the_best_attacks_stops_a_release_on_the_default_config() {
+    for (place, scheme) in ATTACKS {
+        assert_finishes(Place::draw(place, 60, Size(9_000_000), &[]).unwrap(), scheme);
+    }
+}
+
+/// An open bug, what is left of D5. It ends at the first attack that is over the limit.
 #[test]
 #[should_panic(expected = "one liar slowed a fleet on the default config")]
 fn the_best_attacks_stay_mended_on_the_default_config() {

@@ -40,7 +40,7 @@ impl EncodeCache {
         now: Time,
         out: &mut Outputs,
         stream: &Stream,
-        SymbolId { chunk, xor, number }: SymbolId,
+        SymbolId { chunk, xor, number, .. }: SymbolId,
     ) -> Option<Verified<Symbol>> {
         if let Some(at) =
             self.batches.iter().position(|b| (b.chunk, b.xor) == (chunk, xor) && b.numbers.contains(&number))

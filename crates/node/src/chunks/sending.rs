@@ -117,7 +117,7 @@ impl Air for Sender<'_> {
         if let Some(voucher) = &voucher {
             self.egress.send(self.now, Class::Control, to, std::slice::from_ref(voucher));
         }
-        self.egress.send_symbol(self.now, to, id.chunk, &symbol);
+        self.egress.send_symbol(self.now, to, id.chunk, &symbol, id.is_floor);
         self.sent.push(id.chunk.stream);
         1 + u32::from(voucher.is_some())
     }
@@ -128,6 +128,10 @@ impl Air for Sender<'_> {
 
     fn clear_at(&self) -> Time {
         self.egress.clear_at(self.now)
+    }
+
+    fn next_slot(&mut self) -> Time {
+        self.egress.next_slot(self.now, false)
     }
 
     fn is_quiet_period(&self) -> bool {

@@ -53,7 +53,7 @@ impl Vouching {
         now: Time,
         cache: &EncodeCache,
         to: Option<BoatId>,
-        SymbolId { chunk, xor, number }: SymbolId,
+        SymbolId { chunk, xor, number, .. }: SymbolId,
     ) -> Option<Message> {
         let run = (to, chunk, xor);
         if now >= self.until {

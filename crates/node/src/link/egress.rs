@@ -111,9 +111,16 @@ impl Egress {
         }
     }
 
-    pub fn send_symbol(&mut self, now: Time, to: Option<BoatId>, chunk: ChunkId, symbol: &Verified<Symbol>) {
+    pub fn send_symbol(
+        &mut self,
+        now: Time,
+        to: Option<BoatId>,
+        chunk: ChunkId,
+        symbol: &Verified<Symbol>,
+        is_floor: bool,
+    ) {
         self.saw_symbol(now);
-        let datagram = self.sealer.symbol(chunk, symbol);
+        let datagram = self.sealer.symbol(chunk, symbol, is_floor);
         self.transmit(now, Class::Control, to, datagram);
         // A radio that is faster than it says would otherwise seem to fall behind without end.
         self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * LONGEST_QUEUE);

@@ -170,7 +170,12 @@ impl Node {
             Body::Symbol(chunk, symbol) if self.keyring().is_newest(frame) => {
                 self.link.egress.saw_symbol(now);
                 let of = self.table.handle_symbol(&mut self.link, &mut self.out, from, *chunk, symbol);
-                let symbol = SymbolId { chunk: *chunk, xor: symbol.xor, number: symbol.number };
+                let symbol = SymbolId {
+                    chunk: *chunk,
+                    xor: symbol.xor,
+                    number: symbol.number,
+                    is_floor: frame.is_floor,
+                };
                 self.tell_strategy(Input::Symbol { from, symbol, of });
             }
             Body::Messages(messages) if !wire::repeats_a_kind(messages) => {

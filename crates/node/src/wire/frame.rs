@@ -15,6 +15,7 @@ const TAG_SIZE: usize = 16;
 /// The first byte of a body.
 const SYMBOL: u8 = 0;
 const MESSAGES: u8 = 1;
+const FLOOR_SYMBOL: u8 = 2;
 
 /// A frame from inside the fleet. Any member could have sent it, under any name.
 #[derive(Clone, Debug, PartialEq)]
@@ -23,6 +24,8 @@ pub struct Frame {
     /// Of the key that opened it.
     pub generation: Generation,
     pub body: Body,
+    /// Whether it is a symbol that the transfer's [floor](driftnet_transfer::floor) sent.
+    pub is_floor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -56,7 +59,8 @@ impl Frame {
 
     fn parse(header: &[u8], generation: Generation, body: impl Buf) -> Result<Self, BadFrame> {
         let sender = BoatId(u16::from_le_bytes([header[1], header[2]]));
-        Ok(Self { sender, generation, body: Body::parse(body).ok_or(BadFrame::Malformed)? })
+        let is_floor = body.chunk().first() == Some(&FLOOR_SYMBOL);
+        Ok(Self { sender, generation, body: Body::parse(body).ok_or(BadFrame::Malformed)?, is_floor })
     }
 }
 
@@ -71,7 +75,7 @@ impl Body {
 
     pub fn parse(mut bytes: impl Buf) -> Option<Self> {
         match bytes.try_get_u8().ok()? {
-            SYMBOL => {
+            SYMBOL | FLOOR_SYMBOL => {
                 let stream = StreamId(bytes.try_get_u32_le().ok()?);
                 let chunk = ChunkId { stream, number: bytes.try_get_u16_le().ok()? };
                 let number = bytes.try_get_u16_le().ok()?;
@@ -120,8 +124,8 @@ impl Sealer {
         Self { keyring, sender, sequence }
     }
 
-    pub fn symbol(&mut self, chunk: ChunkId, symbol: &Verified<Symbol>) -> Unsealed {
-        let mut frame = self.begin(SYMBOL);
+    pub fn symbol(&mut self, chunk: ChunkId, symbol: &Verified<Symbol>, is_floor: bool) -> Unsealed {
+        let mut frame = self.begin(if is_floor { FLOOR_SYMBOL } else { SYMBOL });
         frame.put_u32_le(chunk.stream.0);
         frame.put_u16_le(chunk.number);
         frame.put_u16_le(symbol.number);

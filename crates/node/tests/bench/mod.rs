@@ -332,7 +332,8 @@ impl Bench {
                 messages.push(Message::Licence(TalkLicence::new(licence)));
             }
         }
-        self.node.handle_frame(self.now, &Frame { sender, generation: self.generation, body });
+        self.node
+            .handle_frame(self.now, &Frame { sender, generation: self.generation, body, is_floor: false });
         self.carry_out();
     }
 

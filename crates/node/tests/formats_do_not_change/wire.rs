@@ -3,7 +3,7 @@
 use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_transfer::{
-    pull,
+    floor, pull,
     tdma::{self, Beacon, Claim, ClaimState, Gap, GuestNeeds, Needs, Params, Schedule, Subtree},
     unicast,
 };
@@ -149,6 +149,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             tdma::Message::Guests(vec![GuestNeeds { stream: STREAM, can_wait: true, needs: beacon().needs }])
                 .into(),
         ),
+        ("plea", floor::Message::Plea(vec![(STREAM, set())]).into()),
     ]
 }
 
@@ -176,8 +177,9 @@ fn frames_of_messages_and_of_repair_symbols() {
     let body = |symbol: &Symbol| Body::Symbol(CHUNK, symbol.clone());
     let frames = [
         ("hello and inventory", sealer.messages(&gossip).seal(), Body::Messages(gossip)),
-        ("symbol 5", sealer.symbol(CHUNK, &plain).seal(), body(&plain)),
-        ("symbol 5 with two chunks XORed in", sealer.symbol(CHUNK, &coded).seal(), body(&coded)),
+        ("symbol 5", sealer.symbol(CHUNK, &plain, false).seal(), body(&plain)),
+        ("symbol 5 with two chunks XORed in", sealer.symbol(CHUNK, &coded, false).seal(), body(&coded)),
+        ("symbol 5 from the floor", sealer.symbol(CHUNK, &plain, true).seal(), body(&plain)),
     ];
     let opened = frames.map(|(name, datagram, body)| {
         assert_eq!(Frame::open(&keyring, &datagram).unwrap().body, body);

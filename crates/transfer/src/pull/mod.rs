@@ -11,7 +11,8 @@ mod messages;
 use std::time::Duration;
 
 use driftnet_base::{
-    BoatId, ChunkId, MAX_DATAGRAM, Progress, ProgressRule, Recent, StreamId, Time, millis, seconds,
+    BoatId, ChunkId, MAX_DATAGRAM, Progress, ProgressRule, Recent, StreamId, Time, TokenBucket, millis,
+    seconds,
 };
 
 use self::adverts::Adverts;
@@ -23,17 +24,22 @@ use crate::{Context, Input, Strategy, Stream, SymbolId};
 
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
+/// Asks can keep a neighbourhood sending for ever, and no plea from behind it would then be heard. So once it has sent for
+/// more than this share of the time, by the second figure, it pauses for that long.
+const BUSIEST: f64 = 0.75;
+const PAUSE: Duration = seconds(4);
 const MAX_ASKERS: usize = 64;
 
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
-    Box::new(Pull::new(config.pull))
+    crate::floor::under(Pull::new(config.pull))
 }
 
 pub(crate) struct Pull {
     config: Config,
     adverts: Adverts,
-    /// Under a cap, no symbol goes before this.
+    /// No symbol goes before this.
     rests_until: Time,
+    air_for_answers: TokenBucket,
     askers: Recent<(BoatId, StreamId, Progress), MAX_ASKERS>,
     /// How many chunks are held and wanted, and when that last changed.
     counts: (usize, usize),
@@ -116,6 +122,7 @@ impl Pull {
             config,
             adverts: Adverts::new(&config),
             rests_until: Time::default(),
+            air_for_answers: TokenBucket::new(PAUSE),
             askers: Recent::default(),
             counts: (0, 0),
             changed_at: Time::default(),
@@ -259,6 +266,7 @@ impl Pull {
         }
         let Some(chunk) = of else { return };
         if is_pulled {
+            self.count_symbol(cx);
             self.adverts.hasten(cx);
         }
         // A schedule never falls silent, so a boat that wants another stream cannot wait for that.
@@ -267,6 +275,14 @@ impl Pull {
         }
         if let Some(request) = self.request.as_mut().filter(|request| request.chunk == chunk) {
             request.tries = 0;
+        }
+    }
+
+    /// For each that is pulled, whether this boat sends it or hears it.
+    fn count_symbol(&mut self, cx: &Context) {
+        if !self.air_for_answers.take(cx.now, cx.radio.bare_airtime(MAX_DATAGRAM).div_f64(BUSIEST)) {
+            self.air_for_answers.refill();
+            self.rests_until = self.rests_until.max(cx.now + PAUSE);
         }
     }
 
@@ -318,12 +334,13 @@ impl Pull {
                 return;
             }
             (answer.next, answer.left) = ((answer.next + 1) % code.length, answer.left - 1);
+            self.count_symbol(cx);
             if cx.radio.is_capped() {
                 let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
                 let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
                 // At random, or two hidden senders that collided would go on colliding.
                 let rest = cx.radio.airtime(MAX_DATAGRAM).mul_f64(slowdown);
-                self.rests_until = cx.between(rest / 2, rest * 3 / 2);
+                self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
             }
         }
     }

@@ -96,7 +96,7 @@ const TELLERS_KEPT: usize = 8;
 const LONGEST_DEBT: Duration = seconds(60);
 
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
-    Box::new(Tdma {
+    crate::floor::under(Tdma {
         config: config.tdma,
         pull: Pull::new(config.pull),
         topology: Topology::default(),

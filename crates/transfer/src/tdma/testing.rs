@@ -157,6 +157,10 @@ impl Air for Sent {
         Time(0)
     }
 
+    fn next_slot(&mut self) -> Time {
+        Time(0)
+    }
+
     fn is_quiet_period(&self) -> bool {
         false
     }

@@ -111,8 +111,10 @@ impl Turn {
     pub fn prepare(&self, cx: &mut Context, round: &Round, slot: u32) -> Option<SymbolId> {
         let part = self.parts.iter().find(|part| slot < part.ends.min(round.slots))?;
         let chunk = self.stream.chunk(part.chunk);
-        let symbol =
-            SymbolId { chunk, xor: part.xor, number: round.symbol(slot, cx.chunks.code(chunk)?.length) };
+        let symbol = SymbolId {
+            xor: part.xor,
+            ..SymbolId::plain(chunk, round.symbol(slot, cx.chunks.code(chunk)?.length))
+        };
         cx.air.prepare(symbol).then_some(symbol)
     }
 

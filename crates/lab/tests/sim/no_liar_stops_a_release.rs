@@ -1,0 +1,99 @@
+//! The floor under the transfer: whatever a captured boat says, a boat with an honest path gets the release. It costs
+//! nothing in peace, and a liar that calls for it gets only a share of the air.
+
+use std::path::Path;
+
+use driftnet_lab::{
+    attack::{self, Place},
+    report::Report,
+    scenario::{Point, Scenario},
+    sim,
+    units::Size,
+};
+
+use crate::{common, simulated::event};
+
+fn assert_passes(story: &str) {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/liars/{story}.toml"));
+    let report = sim::run(&Scenario::load(&file, &[]).unwrap(), Default::default()).unwrap().report;
+    assert!(report.passed(), "{report}");
+}
+
+#[test]
+fn not_by_claims_under_made_up_names() {
+    assert_passes("one_liar_stops_a_release");
+}
+
+#[test]
+fn not_by_asks_under_plain_pull() {
+    assert_passes("one_liar_stops_plain_pull");
+}
+
+#[test]
+fn not_with_signed_talk_under_a_cap() {
+    assert_passes("one_signed_liar_stops_a_release");
+}
+
+#[test]
+fn nor_do_two_that_bear_each_other_out() {
+    assert_passes("two_signed_liars_stop_a_release");
+}
+
+/// Plays an attack on a drawn fleet, which must finish within ten times its usual time.
+pub fn assert_finishes(mut place: Place, scheme: &str) {
+    place.stop_at = 10.0;
+    let harm = place.harm(attack::parse(&format!("{{ {scheme} }}")).unwrap()).unwrap();
+    println!("{harm:.2}  {place}  {scheme}");
+    assert!(harm < place.stop_at, "{place}: {scheme} stopped the release");
+}
+
+/// The starved boats beside it would send it the same few chunks for ever, and so drown the floor for each other.
+#[test]
+fn not_by_keeping_honest_boats_sending() {
+    let place = Place::draw(101_015, 40, Size(4_000_000), &[]).unwrap();
+    assert_finishes(
+        place,
+        "names = 'alias', moment = 'late-steps', lies = { floor-symbols = 2, frames = 5, needs = 7 }",
+    );
+}
+
+/// A hundred boats in range of shore and of each other.
+fn crowd() -> Vec<Point> {
+    (0..100).map(|n| [0.5 + f64::from(n % 10) / 100.0, f64::from(n / 10) / 100.0]).collect()
+}
+
+/// A release of 2 MB, and how many of the floor's symbols were sent. `rest` carries on from inside `[radio]`.
+fn play(boats: &[Point], limit: &str, rest: &str) -> (Report, usize) {
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '2MB'");
+    let fleet = "[fleet]\npositions = ''\nmodel = '3MB'";
+    let text = format!(
+        "warm_up = '2m'\nlimit = '{limit}'\nsettled_for = '{limit}'\n{fleet}\n[radio]\nkind = 'channel'\n{rest}\n{publish}"
+    );
+    let (scenario, mut symbols) = (Scenario::parse(&text, common::chart(boats)).unwrap(), 0);
+    let count = |frame: &driftnet_node::Frame| symbols += usize::from(frame.is_floor);
+    let report = sim::run_tapped(&scenario, Default::default(), count).unwrap().report;
+    (report, symbols)
+}
+
+#[test]
+fn in_peace_the_floor_sends_nothing() {
+    let line = Vec::from_iter((1..=9).map(|hop| [0.9 * f64::from(hop), 0.0]));
+    for cap in ["", "share = 0.5"] {
+        let (report, symbols) = play(&line, "10m", cap);
+        assert_eq!((report.releases[0].delivered, symbols), (9, 0), "{cap}: {report}");
+    }
+}
+
+#[test]
+fn a_crowd_gives_one_that_pleads_for_ever_only_a_share_of_the_air() {
+    let liar =
+        event("at = '0s'", "hostile", "boats = 'boat1'\ntactic = { scheme = { lies = { plea = 2 } } }");
+    // Five minutes hold 48,000 symbols.
+    for (cap, share) in [("", 0.35), ("share = 0.2", 0.05)] {
+        let (report, symbols) =
+            play(&crowd(), if cap.is_empty() { "5m" } else { "15m" }, &format!("{cap}\n{liar}"));
+        let most = 48_000.0 * report.seconds / 300.0 * share;
+        assert!(report.passed(), "{cap}: {report}");
+        assert!(symbols > 0 && (symbols as f64) < most, "{cap}: {symbols} symbols");
+    }
+}
