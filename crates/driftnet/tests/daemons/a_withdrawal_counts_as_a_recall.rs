@@ -106,3 +106,17 @@ fn a_restored_shore_that_knows_only_the_withdrawn_one_confirms_no_rollback_in_va
     let is_rolled_back = harbour.status("shore")["releases"][0]["rolled_back"] == true;
     assert!(is_rolled_back || !is_confirmed, "Z6: the rollback had no effect");
 }
+
+#[test]
+#[should_panic(expected = "Z15: a live version is called recalled")]
+fn its_successor_is_not_recalled_by_the_end_of_its_rollout() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour.wait_running("auk", 2);
+    withdraw_version_2(&harbour);
+    harbour.wait_until("the rollout has ended", || harbour.status("shore")["fleet"]["rollout"].is_null());
+    publish_with_the_new_key(&harbour, 2);
+    let code = harbour.run(&format!("rollout 2 wait {SHORE}")).status.code();
+    assert_ne!(code, Some(3), "Z15: a live version is called recalled");
+}

@@ -108,6 +108,31 @@ fn recover_builds_a_base_that_was_cleared_away() {
 }
 
 #[test]
+#[should_panic(expected = "Z14: it starts below its last-known-good")]
+fn a_boat_that_fell_from_a_corrupt_model_starts_on_it_once_it_is_repaired() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\ncheck = 'test ! -e slow || { touch checking; sleep 600; }'");
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("auk", Signal::TERM);
+    harbour.stop("shore", Signal::TERM);
+    fs::remove_file(harbour.path("auk/data/current/weights/head")).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data/chunks")).unwrap();
+    fs::write(harbour.path("auk/slow"), "").unwrap();
+    harbour.start("auk");
+    harbour.wait_running("auk", 1);
+
+    harbour.start("shore");
+    harbour.wait_until("it is on its way back", || {
+        harbour.path("auk/checking").exists() || harbour.is_current("auk", 2)
+    });
+    harbour.stop("auk", Signal::KILL);
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(harbour.is_current("auk", 2), "Z14: it starts below its last-known-good");
+}
+
+#[test]
 fn recover_repairs_the_base_that_a_repair_needs() {
     let mut harbour = Harbour::running(&["auk"]);
     for version in [2, 3] {

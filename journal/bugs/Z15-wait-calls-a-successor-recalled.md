@@ -1,0 +1,7 @@
+# Z15: `wait` calls the successor of a withdrawn version recalled
+
+**Seen.** By an independent check of [Z4's fix](Z4-a-successor-inherits-a-stage.md), on real daemons. Version 2 was withdrawn during its rollout, and another model was published as 2. `rollout 2 wait` exited 3, and said that it was recalled.
+
+**Cause.** `wait` takes the entry that ended the old release's rollout for the new one's.
+
+**Open.** No fix has been tried. `a_withdrawal_counts_as_a_recall::its_successor_is_not_recalled_by_the_end_of_its_rollout` is expected to fail.
