@@ -650,9 +650,7 @@ fn a_promotion_is_signed_only_as_it_was_shown() {
     assert_eq!(shore.percent(), 25.0);
 }
 
-/// The stage cannot be taken back, since the write that hangs may have saved it.
 #[test]
-#[should_panic(expected = "P2: a stage left after the pause")]
 fn a_stage_of_shores_own_that_waits_for_the_disk_stays_behind_a_pause() {
     let mut shore = rolling_out(Plan::default());
     shore.disk_hangs_from_a_stage = true;
@@ -662,4 +660,22 @@ fn a_stage_of_shores_own_that_waits_for_the_disk_stays_behind_a_pause() {
     (shore.disk_hangs, shore.disk_hangs_from_a_stage) = (false, false);
     shore.wait(5);
     assert_eq!(shore.percent(), 4.5, "P2: a stage left after the pause");
+}
+
+#[test]
+fn and_no_restart_sends_it_until_the_rollout_is_resumed() {
+    let mut shore = rolling_out(Plan::default());
+    shore.disk_hangs_from_a_stage = true;
+    shore.hear(1..=BOATS, well);
+    assert!(shore.disk_hangs);
+    shore.order(Order::Pause(NEW));
+    (shore.disk_hangs, shore.disk_hangs_from_a_stage) = (false, false);
+    shore.wait(5);
+    shore.restart();
+    shore.hear(1..=BOATS, well);
+    assert_eq!((shore.percent(), stages_audited(&shore)), (4.5, 1));
+    assert_eq!(shore.order(Order::Resume(NEW)), Some(Ok(())));
+    shore.wait(15);
+    shore.restart();
+    assert_eq!((shore.percent(), stages_audited(&shore)), (25.0, 2));
 }

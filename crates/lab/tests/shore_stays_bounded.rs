@@ -4,6 +4,7 @@ mod shore_alone;
 
 use std::{collections::BTreeSet, path::Path};
 
+use bytes::Bytes;
 use driftnet_shore::*;
 use driftnet_store::{AUDIT, Disk, Kind, RECORDS};
 use shore_alone::{
@@ -75,4 +76,49 @@ fn every_entry_is_shown_or_in_a_file() {
     (0..1400).for_each(|_| _ = shore.order(Order::Pause(NEW)));
     let entries = [volumes(&shore).concat(), shore.view().audit].concat();
     assert!(entries.len() > 1400 && entries.iter().map(|entry| entry.serial).eq(1..=entries.len() as u64));
+}
+
+#[test]
+fn and_in_one_file_only_though_it_comes_back_from_a_second_place() {
+    let mut shore = ShoreAlone::new();
+    shore.order(Order::Begin(NEW, Plan::default()));
+    (0..300).for_each(|_| _ = shore.order(Order::Pause(NEW)));
+    let stale = shore.notes();
+    (0..800).for_each(|_| _ = shore.order(Order::Resume(NEW)));
+    shore.restart_with(stale);
+    let entries = [volumes(&shore).concat(), shore.view().audit].concat();
+    assert!(entries.iter().map(|entry| entry.serial).eq(1..=entries.len() as u64), "an entry is there twice");
+    assert!(!shore.view().rollout.unwrap().paused);
+}
+
+/// A shore that has begun a rollout, and the notes that it would have had after these orders.
+fn before_and_after(orders: impl IntoIterator<Item = Order>) -> (ShoreAlone, Vec<Bytes>) {
+    let mut shore = ShoreAlone::new();
+    shore.order(Order::Begin(NEW, Plan::default()));
+    let backup = shore.disk.fork();
+    orders.into_iter().for_each(|order| assert_eq!(shore.order(order), Some(Ok(()))));
+    let later = shore.notes();
+    shore.disk.restore(&backup);
+    shore.restart();
+    (shore, later)
+}
+
+#[test]
+fn an_order_that_comes_back_after_its_volume_was_archived_still_counts() {
+    let plan = Plan { stages: vec![50.0], ..Plan::default() };
+    let (mut shore, late) = before_and_after([Order::Begin(NEW, plan.clone())]);
+    shore.order(Order::Resume(NEW));
+    (0..1100).for_each(|_| _ = shore.order(Order::Pause(NEW)));
+    shore.restart_with(late);
+    shore.restart();
+    assert_eq!(shore.view().rollout, Some(Rollout { version: NEW, plan, paused: true }));
+}
+
+/// The lost shore has archived the serial numbers that the restore uses, so none is there twice.
+#[test]
+fn a_lost_shores_entries_undo_no_restore_however_far_ahead_they_are() {
+    let (mut shore, lost) = before_and_after(vec![Order::Resume(NEW); 1100]);
+    shore.restart_with(notes_of_restore(&shore.notes(), 0, 7).0);
+    shore.restart_with(lost);
+    assert!(shore.view().restored && shore.view().rollout.unwrap().paused);
 }

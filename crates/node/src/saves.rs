@@ -39,6 +39,8 @@ pub enum Urgency {
     Refusable,
     /// The same, but nobody can be told that it is unsynced. So it takes no effect until it is synced in some place.
     Guarded,
+    /// A guarded note of it is synced, so it takes effect at once.
+    Drafted,
 }
 
 pub(crate) struct Save {
@@ -250,7 +252,8 @@ impl Saves {
             }
             let is_refused = matches!(save.progress, Progress::Refused(_));
             self.backlog = self.backlog.saturating_sub(if is_refused { save.size() } else { 0 });
-            let is_due = !save.is_accepted && !is_refused && (at < overdue || save.has_ended());
+            let is_ready = at < overdue || save.has_ended() || save.urgency == Urgency::Drafted;
+            let is_due = !save.is_accepted && !is_refused && is_ready;
             (save, is_due)
         };
         mem::take(&mut self.queue).into_iter().enumerate().map(decide).collect()

@@ -5,14 +5,17 @@
 //! It is cut into volumes, each under a heading that repeats the rollout under way. So the newest two are all that
 //! shore needs, and the rest go to files.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use driftnet_release::{Version, Watch};
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Finding, Picks, Sample, Timing, WithoutFallback};
+use crate::{
+    Alert, Finding, Picks, Sample, Timing, WithoutFallback,
+    steering::{self, Steered},
+};
 
 /// Entries in a volume, unless more came at once.
 const VOLUME: usize = 500;
@@ -29,6 +32,19 @@ pub struct Entry {
     pub who: Option<String>,
     /// With a rollback: the scores that led up to it.
     pub scores: Vec<Sample>,
+    #[serde(skip)]
+    pub basis: Basis,
+}
+
+/// What only shore needs of an entry. It follows the entry in its note, unless it is empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Basis {
+    /// The restores that its writer knew of, each by a random number.
+    pub(crate) restores: BTreeSet<u32>,
+    /// Of a heading.
+    pub(crate) steered: Option<Steered>,
+    /// The signed stage, if this is only its [draft](crate::draft).
+    pub(crate) draft: Option<Bytes>,
 }
 
 /// New kinds go at the end.
@@ -146,12 +162,25 @@ pub struct Rollout {
 pub(crate) struct Audit {
     /// Those that are not archived.
     entries: VecDeque<Entry>,
+    /// They are shown nowhere, and go with the volume that they fall in.
+    pub drafts: VecDeque<Entry>,
     pub rollout: Option<Rollout>,
+    pub steered: Steered,
+    /// All that any entry knows of.
+    pub restores: BTreeSet<u32>,
 }
 
 impl Entry {
     pub(crate) fn to_note(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a Vec always has room").into()
+        let is_bare = self.basis == Basis::default();
+        let note =
+            if is_bare { postcard::to_stdvec(self) } else { postcard::to_stdvec(&(self, &self.basis)) };
+        note.expect("a Vec always has room").into()
+    }
+
+    pub(crate) fn from_note(note: &[u8]) -> Option<Self> {
+        let (entry, rest) = postcard::take_from_bytes(note).ok()?;
+        Some(Self { basis: postcard::from_bytes(rest).unwrap_or_default(), ..entry })
     }
 
     fn to_line(&self) -> String {
@@ -161,29 +190,27 @@ impl Entry {
 
 impl Audit {
     pub fn from_notes(notes: &[Bytes]) -> Self {
-        let mut entries: Vec<Entry> =
-            notes.iter().filter_map(|note| postcard::from_bytes(note).ok()).collect();
-        entries.sort_by_key(|entry| entry.serial);
         let mut audit = Self::default();
-        entries.into_iter().for_each(|entry| audit.add(entry));
+        audit.extend(notes.iter().filter_map(|note| Entry::from_note(note)));
         audit
     }
 
-    pub fn add(&mut self, entry: Entry) {
-        let version = entry.version;
-        match (&entry.action, self.rollout.as_mut().filter(|rollout| rollout.version == version)) {
-            (AuditAction::Began(plan), _) => {
-                self.rollout = Some(Rollout { version, plan: plan.clone(), paused: false })
+    /// Takes those that are new, in any order.
+    pub fn extend(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            self.restores.extend(&entry.basis.restores);
+            let list = if entry.basis.draft.is_some() { &mut self.drafts } else { &mut self.entries };
+            let at = list.partition_point(|other| other.serial <= entry.serial);
+            if !list.range(..at).rev().take_while(|it| it.serial == entry.serial).any(|it| *it == entry) {
+                list.insert(at, entry);
             }
-            (AuditAction::Paused | AuditAction::Resumed, Some(rollout)) => {
-                rollout.paused = entry.action == AuditAction::Paused
-            }
-            (AuditAction::Ended(_), Some(_)) => self.rollout = None,
-            (AuditAction::Heading(heading), _) => self.rollout = heading.rollout.clone(),
-            _ => {}
         }
-        // A stage of shore's own may have waited for the disk while later entries did not.
-        self.entries.insert(self.entries.partition_point(|other| other.serial <= entry.serial), entry);
+        (self.rollout, self.steered) = steering::add_up(self.entries.iter());
+    }
+
+    /// The highest that is taken.
+    pub fn serial(&self) -> u64 {
+        self.entries.back().into_iter().chain(self.drafts.back()).map(|it| it.serial).max().unwrap_or(0)
     }
 
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = &Entry> {
@@ -213,28 +240,43 @@ impl Audit {
         self.entries.iter().cloned().collect()
     }
 
-    /// The heading of a new volume, if the newest is full. `kept` volumes stay besides the two in memory.
+    /// The heading of a new volume, if the newest is full, or if an order that came late would otherwise go to a file with
+    /// no heading to repeat it. `kept` volumes stay besides the two in memory.
     pub fn heading_due(&self, kept: u32) -> Option<Heading> {
         let (begins, volume) = self.headings().last().map_or((0, 2), |(at, last)| (at, last.volume + 1));
         let oldest_kept = (volume - 1).saturating_sub(kept).max(1);
         let is_full = self.entries.len() - begins >= VOLUME;
-        is_full.then(|| Heading { volume, oldest_kept, rollout: self.rollout.clone() })
+        let loses_an_order =
+            |(len, _, _): (usize, _, _)| steering::add_up(self.entries.range(len..)).0 != self.rollout;
+        (is_full || self.oldest_volume().is_some_and(loses_an_order)).then(|| Heading {
+            volume,
+            oldest_kept,
+            rollout: self.rollout.clone(),
+        })
     }
 
-    /// The oldest volume, if two follow it.
     pub fn to_archive(&self) -> Option<Volume> {
-        let mut later = self.headings().filter(|&(at, _)| at > 0);
-        let ((len, next), (_, newest)) = (later.next()?, later.last()?);
+        let (len, next, newest) = self.oldest_volume()?;
+        let drafts = self.drafts.iter().filter(|draft| draft.serial < self.entries[len].serial);
         Some(Volume {
             number: next.volume - 1,
-            notes: self.entries.range(..len).map(Entry::to_note).collect(),
+            notes: self.entries.range(..len).chain(drafts).map(Entry::to_note).collect(),
             text: self.entries.range(..len).map(Entry::to_line).collect::<String>().into(),
             oldest_kept: newest.oldest_kept,
         })
     }
 
+    /// If two volumes follow it: its length, the next one's heading and the newest.
+    fn oldest_volume(&self) -> Option<(usize, &Heading, &Heading)> {
+        let mut later = self.headings().filter(|&(at, _)| at > 0);
+        let ((len, next), (_, newest)) = (later.next()?, later.last()?);
+        Some((len, next, newest))
+    }
+
     pub fn remove(&mut self, notes: &[Bytes]) {
-        self.entries.retain(|entry| !notes.contains(&entry.to_note()));
+        for list in [&mut self.entries, &mut self.drafts] {
+            list.retain(|entry| !notes.contains(&entry.to_note()));
+        }
     }
 
     fn headings(&self) -> impl Iterator<Item = (usize, &Heading)> {

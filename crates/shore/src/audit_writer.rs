@@ -7,7 +7,7 @@ use driftnet_base::seconds;
 use driftnet_release::{BitSet, Content, Record, Verified, Version};
 use driftnet_store::{Contents, Job, JobError, Noted};
 
-use crate::{AuditAction, Author, Entry, Event, Heading, Shore, audit::Audit};
+use crate::{AuditAction, Author, Basis, Entry, Event, Shore, audit::Audit};
 use driftnet_node::{Node, Outputs, Ticket, Time, Urgency};
 
 /// How long to wait after the disk has refused a volume.
@@ -34,7 +34,7 @@ pub(crate) struct AuditWriter {
 impl AuditWriter {
     pub fn new(now: Time, unix_s: u64, contents: &Contents, volumes_kept: u32) -> Self {
         let audit = Audit::from_notes(&contents.notes);
-        let serial = audit.last().map_or(0, |entry| entry.serial);
+        let serial = audit.serial();
         let (must_leave_room, unsure_since) =
             (contents.second_is_unread, contents.second_is_unread.then_some(now));
         Self {
@@ -55,11 +55,8 @@ impl AuditWriter {
     fn next_entry(&mut self, now: Time, version: Version, action: AuditAction) -> Entry {
         self.serial += if mem::take(&mut self.must_leave_room) { ROOM_FOR_UNREAD } else { 1 };
         let (serial, unix_s) = (self.serial, self.unix_s(now));
-        Entry { serial, unix_s, version, action, who: None, scores: Vec::new() }
-    }
-
-    pub fn heading_due(&self) -> Option<Heading> {
-        self.audit.heading_due(self.volumes_kept)
+        let basis = Basis { restores: self.audit.restores.clone(), ..Basis::default() };
+        Entry { serial, unix_s, version, action, who: None, scores: Vec::new(), basis }
     }
 
     /// Begins a new volume, or puts an old one away.
@@ -68,8 +65,9 @@ impl AuditWriter {
         if node.is_saving() {
             return;
         }
-        if let Some((heading, last)) = self.heading_due().zip(self.audit.last()) {
-            let entry = self.next_entry(now, last.version, AuditAction::Heading(heading));
+        if let Some((heading, last)) = self.audit.heading_due(self.volumes_kept).zip(self.audit.last()) {
+            let mut entry = self.next_entry(now, last.version, AuditAction::Heading(heading));
+            entry.basis.steered = Some(self.audit.steered);
             node.save_order(Noted { record: None, note: Some(entry.to_note()) }, Urgency::Routine, None);
         } else if self.archiving.is_none()
             && now >= self.archive_at
@@ -98,26 +96,23 @@ impl AuditWriter {
     }
 
     /// For notes from a second place that was slow to answer. The next start copies them to the data folder.
-    pub fn take_in(&mut self, mut notes: Vec<Bytes>, are_all: bool) {
+    pub fn take_in(&mut self, notes: &[Bytes], are_all: bool) {
         if are_all {
             (self.must_leave_room, self.unsure_since) = (false, None);
         }
-        if !notes.is_empty() {
-            notes.extend(self.audit.entries().map(Entry::to_note));
-            notes.sort();
-            notes.dedup();
-            self.audit = Audit::from_notes(&notes);
-            self.serial = self.serial.max(self.audit.last().map_or(0, |entry| entry.serial));
-        }
+        self.audit.extend(notes.iter().filter_map(|note| Entry::from_note(note)));
+        self.serial = self.serial.max(self.audit.serial());
     }
 
     pub fn handle_in_force(&mut self, out: &mut Outputs<Event>, note: &Bytes) {
-        let entry: Entry = postcard::from_bytes(note).expect("it was written here");
+        let entry = Entry::from_note(note).expect("it was written here");
         if matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed) {
             self.unsure_since = None;
         }
-        out.event(Event::Audit { entry: Box::new(entry.clone()) });
-        self.audit.add(entry);
+        if entry.basis.draft.is_none() {
+            out.event(Event::Audit { entry: Box::new(entry.clone()) });
+        }
+        self.audit.extend([entry]);
     }
 }
 
@@ -138,7 +133,7 @@ impl Shore {
     pub(crate) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
         let urgency = match (&record.content, by) {
             (Content::Rollback(_), _) => Urgency::Urgent,
-            (_, Author::Shore) => Urgency::Guarded,
+            (_, Author::Shore) => return self.draft(&record, ticket),
             _ => Urgency::Refusable,
         };
         let note = Some(self.note_of(&record, by, Some(ticket)));
@@ -154,6 +149,10 @@ impl Shore {
     }
 
     fn note_of(&mut self, record: &Record, by: Author, ticket: Option<Ticket>) -> Bytes {
+        self.entry_for(record, by, ticket).to_note()
+    }
+
+    pub(crate) fn entry_for(&mut self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
         let action = match &record.content {
             Content::Release(_) => AuditAction::Published { by },
             Content::Stage(stage) if stage.retry > 0 => {
@@ -169,7 +168,7 @@ impl Shore {
         if let AuditAction::RolledBack { .. } = entry.action {
             entry.scores = self.scores.of(version);
         }
-        entry.to_note()
+        entry
     }
 
     /// A rollback has no entry if an older program was cut short between the two, or the second place kept only one. While a

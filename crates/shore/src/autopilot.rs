@@ -1,7 +1,7 @@
 //! Shore with nobody awake: it judges the staged versions, widens the newest one's stages, and rolls back the sick.
 //!
 //! - It signs one stage at a time, and only when all that it did before has taken effect. One of its own spreads only
-//!   once it is synced in some place, so no crash can leave two of them at sea that are not nested.
+//!   once its draft is synced in some place, so no crash can leave two of them at sea that are not nested.
 //! - A disk that hangs holds up neither judging nor a rollback.
 //! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
 //!   records with a boat.
@@ -36,7 +36,6 @@ impl Shore {
         let now = self.now;
         let listened = self.met.lasted(has_neighbours, now);
         self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
-        self.pause_before_an_unsure_heading();
         self.writer.tidy(now, &mut self.node, &mut self.out);
         let is_saving = self.node.is_saving();
         if self.saving.lasted(is_saving, now) >= DISK_PATIENCE {
@@ -46,7 +45,7 @@ impl Shore {
             self.recall_if_sick();
             self.refuse_overdue_orders();
         }
-        if is_saving || self.repeat_restore() || self.log_withdrawals() {
+        if is_saving || self.repeat_restore() || self.issue_draft() || self.log_withdrawals() {
             return;
         }
         if self.orders.front().is_some_and(|order| self.recovered || now >= order.until)
@@ -137,23 +136,9 @@ impl Shore {
             None => self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore),
         };
         if let Err(why) = result {
-            self.pause(staging.version, &why);
+            self.audit(staging.version, AuditAction::CannotSign(why.to_string()), None);
+            self.audit(staging.version, AuditAction::Paused, None);
         }
-    }
-
-    /// A heading outranks all that an unread second place holds, so it must not say that the rollout goes on.
-    fn pause_before_an_unsure_heading(&mut self) {
-        if self.writer.unsure_since.is_some()
-            && !self.node.is_saving()
-            && let Some(rollout) = self.writer.heading_due().and_then(|it| it.rollout).filter(|it| !it.paused)
-        {
-            self.pause(rollout.version, &Refusal::SecondPlaceUnread);
-        }
-    }
-
-    fn pause(&mut self, version: Version, why: &Refusal) {
-        self.audit(version, AuditAction::CannotSign(why.to_string()), None);
-        self.audit(version, AuditAction::Paused, None);
     }
 
     fn stage(&mut self, ticket: Ticket, staging: &Staging, by: Author) -> Result<(), Refusal> {

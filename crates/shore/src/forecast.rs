@@ -49,7 +49,15 @@ mod tests {
     fn a_delivery_of_a_few_bytes_foretells_no_large_one() {
         let delivered = |delta_bytes, delay_s, flow_s| {
             let action = AuditAction::Delivered { delta_bytes, timing: Timing { delay_s, flow_s } };
-            Entry { serial: 0, unix_s: 0, version: Version(2), action, who: None, scores: Vec::new() }
+            Entry {
+                serial: 0,
+                unix_s: 0,
+                version: Version(2),
+                action,
+                who: None,
+                scores: Vec::new(),
+                basis: Default::default(),
+            }
         };
         let audit = [delivered(9_000_000, 30.0, 160.0), delivered(56, 0.0, 0.02)];
         assert_eq!(by_history(audit.iter(), 36_000_000), Some(700.0));

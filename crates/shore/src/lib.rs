@@ -10,8 +10,8 @@
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether a staged version is healthy.
 //! - `accusers`, `promotion`, `watch`: what more a recall needs, what more a promotion needs, and which stages are judged.
 //! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
-//! - `orders`, `retry`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
-//! - `audit`, `audit_writer`, `restore`, `scores`, `view`: the record of it all, and the picture for the operator.
+//! - `orders`, `retry`, `autopilot`, `draft`: what the operator asks for, and the steps that shore takes by itself.
+//! - `audit`, `audit_writer`, `steering`, `restore`, `scores`, `view`: the record of it all, and the picture for the operator.
 //! - `alerts`, `standing`, `stranded`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
 mod accusers;
@@ -22,6 +22,7 @@ mod autopilot;
 mod boots;
 mod cohort;
 mod delivery;
+mod draft;
 mod event;
 mod evidence;
 pub mod forecast;
@@ -43,6 +44,7 @@ mod signing;
 mod silence;
 mod standing;
 mod station;
+mod steering;
 mod stranded;
 mod tally;
 mod trial;
@@ -54,7 +56,7 @@ mod withdrawals;
 use self::report_table::ReportTable;
 pub use self::{
     alerts::Alert,
-    audit::{AuditAction, Author, Ending, Entry, Heading, Plan, Rollout},
+    audit::{AuditAction, Author, Basis, Ending, Entry, Heading, Plan, Rollout},
     cohort::{Picks, a_few_more, cohort_size},
     delivery::{Delivery, Point},
     event::Event,

@@ -1,20 +1,23 @@
 //! A shore that is made from a backup, or in another's place. It knows nothing of the orders and records that came after.
 //!
-//! The audit log says so, and says when it has caught up, so a restart in between changes nothing.
+//! The audit log says so, and says when it has caught up, so a restart in between changes nothing. Every later entry names
+//! the restore, so the lost shore's entries can be told from this one's, whatever their serial numbers.
 
 use bytes::Bytes;
 use driftnet_release::Version;
 
-use crate::{AuditAction, Entry, Shore, audit::Audit};
+use crate::{AuditAction, Basis, Entry, Shore, audit::Audit};
 
 /// What to add to a backup's `notes`, and the version whose rollout is then paused. Boats hold no orders, so shore can
-/// never learn whether that rollout was stopped later.
-pub fn notes_of_restore(notes: &[Bytes], unix_s: u64) -> (Vec<Bytes>, Option<Version>) {
+/// never learn whether that rollout was stopped later. `name` must be drawn at random.
+pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>, Option<Version>) {
     let audit = Audit::from_notes(notes);
-    let (last, actions) = (audit.last().map_or(0, |last| last.serial), audit.actions_of_restore());
+    let (last, actions) = (audit.serial(), audit.actions_of_restore());
     let paused = audit.rollout.map(|rollout| rollout.version);
+    let basis = Basis { restores: audit.restores.into_iter().chain([name]).collect(), ..Basis::default() };
     let note = |(serial, (version, action))| {
-        Entry { serial, unix_s, version, action, who: None, scores: Vec::new() }.to_note()
+        Entry { serial, unix_s, version, action, who: None, scores: Vec::new(), basis: basis.clone() }
+            .to_note()
     };
     ((last + 1..).zip(actions).map(note).collect(), paused)
 }
@@ -52,10 +55,11 @@ impl Audit {
         [(newest, AuditAction::Restored)].into_iter().chain(pause).collect()
     }
 
-    /// Whether the lost shore's entries have come back, under the numbers that those since the restore have too.
+    /// Whether an entry that was written in ignorance of some restore is not yet outranked by a `Restored` that knew.
     fn is_interleaved(&self) -> bool {
         let restored = self.entries().rfind(|entry| entry.action == AuditAction::Restored);
-        restored.is_some_and(|it| self.entries().any(|other| other.serial == it.serial && other != it))
+        let since = restored.map_or(0, |entry| entry.serial);
+        self.entries().any(|entry| entry.serial >= since && entry.basis.restores != self.restores)
     }
 
     fn awaits_catching_up(&self) -> bool {

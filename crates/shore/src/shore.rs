@@ -134,7 +134,7 @@ impl Shore {
                 let archived = self.writer.handle_archived(self.now, &mut self.out, result);
                 self.node.drop_notes(archived);
             }
-            Notice::SecondSaved { found, was_read } => self.writer.take_in(found, was_read),
+            Notice::SecondSaved { found, was_read } => self.writer.take_in(&found, was_read),
             Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
         }
     }

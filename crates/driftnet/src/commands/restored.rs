@@ -20,7 +20,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Tells a new shore that another came before it. Returns the version whose rollout that pauses.
 pub fn mark(data: &Data) -> Result<Option<Version>> {
-    let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s());
+    let name = getrandom::u32()?;
+    let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s(), name);
     let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
     let Done::SaveOrders(saved) = data.store.run(Job::SaveOrders { sure, refusable: Vec::new() }) else {
         unreachable!("a job is answered in kind")

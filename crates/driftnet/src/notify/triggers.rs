@@ -152,6 +152,7 @@ mod tests {
             action,
             scores: Default::default(),
             who: Default::default(),
+            basis: Default::default(),
         };
         let boat = |(number, &(running, waiting)): (u16, &(Option<u32>, _))| {
             let (boat, running) = (BoatId(number), running.map(Version));

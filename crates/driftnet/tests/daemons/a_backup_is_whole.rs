@@ -375,7 +375,6 @@ fn nor_does_one_whose_folders_were_both_put_back_by_hand() {
 }
 
 #[test]
-#[should_panic(expected = "it took itself to have caught up")]
 fn and_a_new_shore_waits_though_its_second_place_tells_of_an_earlier_restore() {
     let mut harbour = with_a_release();
     harbour.at_shore("backup copy");

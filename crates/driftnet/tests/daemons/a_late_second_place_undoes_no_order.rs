@@ -218,7 +218,6 @@ fn a_late_second_place_that_takes_no_writes_has_still_answered() {
 }
 
 #[test]
-#[should_panic(expected = "Y1: the rollout is gone")]
 fn nor_does_a_new_volume_undo_a_rollout_that_comes_late() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);

@@ -16,7 +16,7 @@ use driftnet_lab::sim::disk::MemoryDisk;
 use driftnet_node::{wire::*, *};
 use driftnet_release::*;
 use driftnet_shore::{Event, *};
-use driftnet_store::{Job, Store};
+use driftnet_store::{Job, Noted, Store};
 use fleet::{Fleet, Published, noise, one_file};
 
 pub const BOATS: u16 = 200;
@@ -100,6 +100,18 @@ impl ShoreAlone {
         self.answers.clear();
         self.jobs.clear();
         self.tick();
+    }
+
+    /// Those of the audit log, as a second place would hold them.
+    pub fn notes(&self) -> Vec<Bytes> {
+        Store::open(Arc::new(self.disk.fork()), Arc::new(Direct)).unwrap().1.notes
+    }
+
+    /// Starts again, with these notes from a second place.
+    pub fn restart_with(&mut self, notes: Vec<Bytes>) {
+        let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
+        self.store.run(Job::SaveOrders { sure, refusable: Vec::new() });
+        self.restart();
     }
 
     /// `None` if the power was cut before the answer.
@@ -282,7 +294,8 @@ impl ShoreAlone {
 
 fn saves_a_stage(job: &Job) -> bool {
     let Job::SaveOrders { refusable, .. } = job else { return false };
-    refusable.iter().flat_map(|it| &it.record).any(|record| matches!(record.content, Content::Stage(_)))
+    let mut entries = refusable.iter().flat_map(|it| postcard::from_bytes::<Entry>(it.note.as_ref()?).ok());
+    entries.any(|entry| matches!(entry.action, AuditAction::Staged { .. }))
 }
 
 fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {
