@@ -42,6 +42,17 @@ pub enum Request {
     TestNotify,
 }
 
+impl Request {
+    fn is_order(&self) -> bool {
+        matches!(self, Self::Order(..) | Self::Submit(_) | Self::Hold(_))
+    }
+}
+
+/// The station took an order, and died or fell silent. The order may be in force.
+#[derive(Debug, thiserror::Error)]
+#[error("the station did not confirm; see with `driftnet status` what took effect")]
+pub struct Unanswered;
+
 #[derive(Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a command gets one reply")]
 pub enum Reply {
@@ -209,7 +220,12 @@ impl Client {
         let _ = stream.shutdown(Shutdown::Write);
         // A reply has no limit, or a thief could sign enough records to put them beyond `export`.
         let reply = receive(&stream, u32::MAX).map_err(|error| sent.err().unwrap_or(error));
-        match reply.context("the station did not confirm; see with `driftnet status` what took effect")? {
+        let reply = if request.is_order() {
+            reply.context(Unanswered)
+        } else {
+            reply.context("the station did not answer")
+        };
+        match reply? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             Reply::Unsynced(reason) => Err(Unconfirmed::Unsynced(reason).into()),
             reply => Ok(reply),

@@ -34,7 +34,7 @@ mod who;
 pub use bundle::{BundleReader, BundleWriter};
 pub use commands::{Cli, warn};
 pub use config::Config;
-pub use control::{Reply, Request};
+pub use control::{Reply, Request, Unanswered};
 pub use daemon::lease::remaining as hold_remaining;
 pub use identity::Nameplate;
 pub use probe::{Listener, Probe, ProbeKey};

@@ -1,18 +1,24 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use driftnet::Unanswered;
 use driftnet_node::Unconfirmed;
 
 /// The exit code of an order that is in force, but synced nowhere.
 const UNSYNCED: u8 = 6;
+/// And of one that the station never answered, which may or may not be.
+const UNANSWERED: u8 = 7;
 
 fn main() -> ExitCode {
     match driftnet::Cli::parse().run() {
         Ok(code) => code,
         Err(error) => {
             driftnet::warn(format_args!("driftnet: {error:#}"));
-            let is_in_force = matches!(error.downcast_ref(), Some(Unconfirmed::Unsynced(_)));
-            if is_in_force { UNSYNCED.into() } else { ExitCode::FAILURE }
+            match error.downcast_ref() {
+                Some(Unconfirmed::Unsynced(_)) => UNSYNCED.into(),
+                _ if error.is::<Unanswered>() => UNANSWERED.into(),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

@@ -95,12 +95,14 @@ pub enum Notice {
     InForce(Bytes),
     /// The end of a job that only shore asks for.
     Archived(Result<(), JobError>),
-    /// A save in the second place has ended.
-    SecondSaved {
-        /// Notes that it held, and that were not known at the start.
+    /// A save in the second place has ended, or the read that was too slow for the start.
+    SecondAnswered {
+        /// Notes that it held, and that may not have been known at the start.
         found: Vec<Bytes>,
         /// All that it holds is now known.
         was_read: bool,
+        /// At the start, no station had used it.
+        was_blank: bool,
     },
     /// The node has acted on all that it knows. This comes at least once a second.
     Reviewed {

@@ -19,6 +19,8 @@ const ROOM_FOR_UNREAD: u64 = 1_000_000;
 pub(crate) struct AuditWriter {
     pub audit: Audit,
     serial: u64,
+    /// The highest that the data folder had at the start.
+    pub serial_at_start: u64,
     /// One moment, on the node's clock and the wall's.
     pub clock: (Time, u64),
     volumes_kept: u32,
@@ -40,6 +42,7 @@ impl AuditWriter {
         Self {
             audit,
             serial,
+            serial_at_start: serial,
             clock: (now, unix_s),
             volumes_kept,
             must_leave_room,
@@ -71,6 +74,7 @@ impl AuditWriter {
             node.save_order(Noted { record: None, note: Some(entry.to_note()) }, Urgency::Routine, None);
         } else if self.archiving.is_none()
             && now >= self.archive_at
+            && !node.awaits_spares()
             && let Some(volume) = self.audit.to_archive()
         {
             self.archiving = Some(volume.notes.clone());
@@ -102,6 +106,11 @@ impl AuditWriter {
         }
         self.audit.extend(notes.iter().filter_map(|note| Entry::from_note(note)));
         self.serial = self.serial.max(self.audit.serial());
+    }
+
+    /// Another medium, which may yet be mounted, may hold later entries.
+    pub fn leave_room(&mut self) {
+        self.serial = self.serial.max(self.serial_at_start + ROOM_FOR_UNREAD);
     }
 
     pub fn handle_in_force(&mut self, out: &mut Outputs<Event>, note: &Bytes) {

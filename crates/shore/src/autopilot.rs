@@ -45,7 +45,12 @@ impl Shore {
             self.recall_if_sick();
             self.refuse_overdue_orders();
         }
-        if is_saving || self.repeat_restore() || self.issue_draft() || self.log_withdrawals() {
+        if is_saving
+            || self.repeat_restore()
+            || self.repeat_rollback()
+            || self.issue_draft()
+            || self.log_withdrawals()
+        {
             return;
         }
         if self.orders.front().is_some_and(|order| self.recovered || now >= order.until)
@@ -136,9 +141,29 @@ impl Shore {
             None => self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore),
         };
         if let Err(why) = result {
-            self.audit(staging.version, AuditAction::CannotSign(why.to_string()), None);
-            self.audit(staging.version, AuditAction::Paused, None);
+            self.pause(staging.version, &why);
         }
+    }
+
+    /// The place that shore used before may hold an order that the data folder never took. Nothing tells one that was
+    /// emptied from one that is not mounted, and it will not be blank at the next start, so this cannot wait.
+    pub(crate) fn handle_blank_second(&mut self) {
+        let audit = &self.writer.audit;
+        let is_old = audit.steered.switched <= self.writer.serial_at_start;
+        let Some((version, paused)) = audit.rollout.as_ref().map(|it| (it.version, it.paused)) else {
+            return;
+        };
+        if !self.is_behind() {
+            self.writer.leave_room();
+        }
+        if is_old && !paused {
+            self.pause(version, &Refusal::SecondPlaceBlank);
+        }
+    }
+
+    fn pause(&mut self, version: Version, why: &Refusal) {
+        self.audit(version, AuditAction::CannotSign(why.to_string()), None);
+        self.audit(version, AuditAction::Paused, None);
     }
 
     fn stage(&mut self, ticket: Ticket, staging: &Staging, by: Author) -> Result<(), Refusal> {

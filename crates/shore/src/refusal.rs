@@ -63,6 +63,11 @@ pub enum Refusal {
         "the second place has not answered since the start, and may hold a pause; see to it, and resume the rollout"
     )]
     SecondPlaceUnread,
+    #[error(
+        "the second place was empty at the start, and the one in use before may hold a pause; see that it is mounted, and \
+         resume the rollout"
+    )]
+    SecondPlaceBlank,
     #[error("another shore leads, and this one stands by; give the order there, or stop that shore first")]
     StandingBy,
     #[error("only shore can do that; name its config with --config")]

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use driftnet_release::Version;
 
-use crate::{AuditAction, Basis, Entry, Shore, audit::Audit};
+use crate::{AuditAction, Author, Basis, Entry, Shore, audit::Audit};
 
 /// What to add to a backup's `notes`, and the version whose rollout is then paused. Boats hold no orders, so shore can
 /// never learn whether that rollout was stopped later. `name` must be drawn at random.
@@ -26,6 +26,27 @@ impl Shore {
     /// Whether it has compared records with no boat since it was restored.
     pub(crate) fn is_behind(&self) -> bool {
         !self.recovered && (self.writer.audit.awaits_catching_up() || self.writer.audit.is_interleaved())
+            || self.owed_rollback().is_some() && self.credentials.key(self.node.ledger()).is_ok()
+    }
+
+    /// The operator rolls back a number. A restored shore may have signed that for a release which was since withdrawn,
+    /// and only then have learnt of the one that has the number now.
+    fn owed_rollback(&self) -> Option<Version> {
+        let audit = &self.writer.audit;
+        let behind = audit.entries().rev().take_while(|entry| entry.action != AuditAction::CaughtUp);
+        let first = behind.filter(|entry| entry.action == AuditAction::Restored).last()?.serial;
+        let since = || audit.entries().filter(|entry| entry.serial > first);
+        let of = |action| since().filter(move |it| it.action == action).map(|it| it.version);
+        let is_own = |version| of(AuditAction::Published { by: Author::Operator }).any(|it| it == version);
+        of(AuditAction::RolledBack { by: Author::Operator })
+            .find(|&version| self.node.ledger().live_release(version).is_ok() && !is_own(version))
+    }
+
+    /// Call only while nothing is being saved. Returns whether it signed one. Without the key it cannot, and alerts.
+    pub(crate) fn repeat_rollback(&mut self) -> bool {
+        let Some(version) = self.owed_rollback() else { return false };
+        let ticket = self.node.ticket();
+        self.roll_back(ticket, version, Author::Shore).is_ok()
     }
 
     /// Writes what `restore` wrote once more, after the entries of a second place that came later and would undo it. Call
@@ -42,7 +63,7 @@ impl Shore {
 
     /// Call only while nothing is being saved.
     pub(crate) fn log_catching_up(&mut self) {
-        if self.recovered && self.writer.audit.awaits_catching_up() {
+        if self.recovered && self.writer.audit.awaits_catching_up() && self.owed_rollback().is_none() {
             self.audit(self.node.ledger().releases()[0].version, AuditAction::CaughtUp, None);
         }
     }

@@ -58,6 +58,7 @@ impl Shore {
         unix_s: u64,
     ) -> Self {
         let writer = AuditWriter::new(now, unix_s, &contents, settings.retention.audit_volumes.get());
+        let second_is_blank = contents.second_is_blank;
         let node = Node::new(settings, contents, now);
         let mut shore = Self {
             reports: ReportTable::new(node.boot()),
@@ -85,6 +86,9 @@ impl Shore {
             lacking: None,
             withdrawals_logged: Epoch::FIRST,
         };
+        if second_is_blank {
+            shore.handle_blank_second();
+        }
         shore.audit_lost_rollbacks();
         shore
     }
@@ -134,7 +138,12 @@ impl Shore {
                 let archived = self.writer.handle_archived(self.now, &mut self.out, result);
                 self.node.drop_notes(archived);
             }
-            Notice::SecondSaved { found, was_read } => self.writer.take_in(&found, was_read),
+            Notice::SecondAnswered { found, was_read, was_blank } => {
+                self.writer.take_in(&found, was_read);
+                if was_blank {
+                    self.handle_blank_second();
+                }
+            }
             Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
         }
     }

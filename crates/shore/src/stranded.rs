@@ -49,6 +49,7 @@ impl Shore {
     /// For an order that would have boats fetch this version. Any other fault in it is found later.
     pub(crate) fn check_not_cleared(&self, version: Version) -> Result<(), Refusal> {
         match stageable(self.node.ledger(), version) {
+            Ok(_) if self.node.awaits_spares() => Ok(()),
             Ok(release) if !self.node.is_in_demand(release) && !self.is_known_to_exist(release) => {
                 Err(Refusal::ClearedAway(version))
             }

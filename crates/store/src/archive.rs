@@ -31,10 +31,8 @@ impl Store {
         // The folder itself may be new.
         self.disk.sync(Path::new(""))?;
         let text = self.unarchived(volume, &names);
-        // A log that was lost counts from one again, so a number alone could name two volumes.
-        let name = format!("{:06}-{:016x}.jsonl", volume.number, Hash::of(&text).short());
         if !text.is_empty() {
-            self.drafts.place(&*self.disk, &folder.join(name), &text)?;
+            self.drafts.place(&*self.disk, &folder.join(file_name(volume.number, &text)), &text)?;
         }
         self.disk.sync(folder)?;
         self.records().drop_notes(&volume.notes, &self.drafts)?;
@@ -61,7 +59,12 @@ impl Store {
     }
 }
 
-fn number(name: &str) -> Option<u32> {
+/// A log that was lost counts from one again, so a number alone could name two volumes.
+pub(crate) fn file_name(number: u32, text: &[u8]) -> String {
+    format!("{number:06}-{:016x}.jsonl", Hash::of(text).short())
+}
+
+pub(crate) fn number(name: &str) -> Option<u32> {
     name.split_once('-')?.0.parse().ok()
 }
 

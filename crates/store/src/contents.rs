@@ -31,6 +31,8 @@ pub struct Contents {
     pub from_second: Option<Vec<Verified<Record>>>,
     /// The second place did not answer, so it may hold records and notes that are not here.
     pub second_is_unread: bool,
+    /// There is one, and it [is blank](crate::Remembered::is_blank).
+    pub second_is_blank: bool,
 }
 
 impl Contents {

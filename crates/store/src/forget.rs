@@ -22,8 +22,7 @@ impl Store {
     pub(crate) fn forget(&self, past: &Past) -> io::Result<()> {
         let kept: Vec<_> = past.kept.iter().chain([&self.factory]).map(paths::name).collect();
         let is_stray = |name: &&String| {
-            let version = name.split_once('-').and_then(|(version, _)| version.parse().ok());
-            version.is_some_and(|version| Version(version) < past.before)
+            paths::version_in(name).is_some_and(|version| version < past.before)
                 && !kept.iter().any(|kept| name.starts_with(kept))
         };
         let swept = [CHUNKS, VERSIONS].map(Path::new).into_iter().try_for_each(|folder| {

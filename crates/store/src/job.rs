@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified, XorSet};
 
-use crate::{Checkpoint, Kept, Mark, Past, SecondChange, Volume};
+use crate::{Checkpoint, Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -76,6 +76,10 @@ pub enum Job {
     Scrub(Scrub),
     /// Brings the second place up to date. Needs no new space, within a reserve.
     SaveSecond(SecondChange),
+    /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
+    SpareDelta(SpareDelta),
+    /// The same for the newest so many of the audit log's files.
+    SpareAudit(u32),
 }
 
 /// Something to check for corruption.
@@ -100,11 +104,13 @@ pub enum Lane {
     Builds,
     /// The only one that is not on the data folder's disk.
     Second,
+    /// It uses both disks, so nothing else may wait behind it.
+    Spares,
 }
 
 impl Lane {
-    pub const ALL: [Self; 6] =
-        [Self::Records, Self::Verifies, Self::Swaps, Self::Chunks, Self::Builds, Self::Second];
+    pub const ALL: [Self; 7] =
+        [Self::Records, Self::Verifies, Self::Swaps, Self::Chunks, Self::Builds, Self::Second, Self::Spares];
 
     /// Whether its jobs wait, at their next read or write, while a revert has the disk.
     pub fn gives_way(self) -> bool {
@@ -128,6 +134,7 @@ impl Job {
             }
             Self::Build { .. } | Self::Scrub(_) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
+            Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
         }
     }
 
@@ -159,6 +166,8 @@ pub enum Done {
     Scrub(Scrub, Result<Repairs, JobError>),
     /// With what the place holds that was never added by this process, nor told of before. `None` if it could not be read.
     SaveSecond(Option<Vec<Kept>>, Result<(), JobError>),
+    SpareDelta(Release, Spared, Result<(), JobError>),
+    SpareAudit(Result<(), JobError>),
 }
 
 /// What was put right in a version's folder on the way.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use driftnet_release::{Part, Release};
+use driftnet_release::{Part, Release, Version};
 
 /// The symlink through which the detector finds its model.
 pub const CURRENT: &str = "current";
@@ -44,4 +44,9 @@ pub(crate) fn chunk_prefix(release: &Release, part: Part) -> String {
 /// Too long for a thief with the release key to match, and so have another model built in this one's folder.
 pub(crate) fn name(release: &Release) -> String {
     format!("{}-{:016x}", release.version, release.id().0.short())
+}
+
+/// Of a file or folder whose name begins with a release's.
+pub(crate) fn version_in(name: &str) -> Option<Version> {
+    name.split_once('-')?.0.parse().ok().map(Version)
 }

@@ -80,6 +80,11 @@ impl Remembered {
         Ok(Self { charter, entries, is_unread: false })
     }
 
+    /// Whether no station has used it. So does a place look whose medium is not mounted.
+    pub fn is_blank(&self) -> bool {
+        !self.is_unread && self.charter.is_none() && self.entries.is_empty()
+    }
+
     pub fn is_foreign(&self, trust: &Trust) -> bool {
         self.charter.as_ref().is_some_and(|charter| charter.bytes() != trust.bytes())
     }
@@ -103,6 +108,12 @@ struct State {
 impl Second {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
         Self { disk, drafts: Drafts::default(), state: Mutex::default() }
+    }
+
+    /// For the spare copies, which must never wait for the records, nor they for them.
+    pub fn disk_if_of(&self, charter: &Bytes) -> io::Result<&dyn Disk> {
+        let is_ours = read_all(&*self.disk, SECOND_CHARTER)? == charter;
+        is_ours.then_some(&*self.disk).ok_or_else(|| io::Error::other("it lacks this fleet's charter"))
     }
 
     /// Puts in `found` what the place holds and this process has not met, even if it then cannot be written. `Ok`

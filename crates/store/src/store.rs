@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, Mark, Remembered,
+    Contents, Disk, Done, Job, Mark, Remembered, Spared,
     chunks::numbers,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
@@ -45,7 +45,7 @@ pub struct Store {
     pub(crate) fallbacks: Fallbacks,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
     built: Arc<Mutex<Vec<Release>>>,
-    second: Option<Arc<Second>>,
+    pub(crate) second: Option<Arc<Second>>,
 }
 
 impl Store {
@@ -71,6 +71,7 @@ impl Store {
         let (folders, left) = tidy_leaving(&*disk, Path::new(VERSIONS))?;
         drafts.avoid(&left);
         let second_is_unread = remembered.is_unread;
+        let second_is_blank = second.is_some() && remembered.is_blank();
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
         let (log, Found { records, withdrawn, notes, checkpoints, from_second }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
@@ -88,6 +89,7 @@ impl Store {
             notes,
             from_second: second.is_some().then_some(from_second),
             second_is_unread,
+            second_is_blank,
         };
         let releases = releases(&contents.records, withdrawn);
         // A release that was confirmed may have its manifest nowhere else.
@@ -195,6 +197,12 @@ impl Store {
             }
             Job::Forget(past) => Done::Forget(self.forget(&past).map_err(Into::into)),
             Job::Scrub(scrub) => Done::Scrub(scrub.clone(), self.scrub(&scrub)),
+            Job::SpareDelta(job) => {
+                let mut spared = Spared::default();
+                let result = self.spare_delta(&job, &mut spared);
+                Done::SpareDelta(job.release, spared, result)
+            }
+            Job::SpareAudit(kept) => Done::SpareAudit(self.spare_audit(kept).map_err(Into::into)),
             Job::SaveSecond(change) => {
                 let (second, mut found) = (self.second.as_ref().expect("the store has one"), None);
                 let result = second.save(&self.charter, &change, &mut found);

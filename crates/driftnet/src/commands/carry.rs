@@ -4,9 +4,11 @@ use std::{
     fs::{self, File},
     io::{BufReader, Write},
     path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, ReleaseStatus, Retention, Status};
 use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
@@ -19,7 +21,13 @@ use super::{
     restored::caught_up,
     terminal::{bar, busy},
 };
-use crate::{BundleReader, BundleWriter, config::Config, control::Client, files, warn};
+use crate::{
+    BundleReader, BundleWriter, config::Config, control::Client, files, status::StationStatus, warn,
+};
+
+/// Time to copy the usual delta to a slow card. The release is spreading meanwhile.
+const SPARING_TIME: Duration = Duration::from_secs(15);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct Export {
@@ -133,8 +141,10 @@ impl Import {
         }
         let file = File::open(&self.file)?;
         station.submit(bar("Saving", file.metadata()?.len()).wrap_read(file))?;
-        if let Some(release) = published.filter(|release| !live.contains(release)) {
-            warn_of_only_copy(release.version);
+        if let Some(release) =
+            published.filter(|release| !live.contains(release) && !after.is_rolled_back(release))
+        {
+            tell_of_copies(&station, &release);
         }
         // It has taken effect, whatever becomes of this.
         if let Some((before, Ok(after))) = staged.map(|before| (before, station.status())) {
@@ -178,12 +188,36 @@ fn ensure_kept(release: &Release, outline: &Ledger, config: &Config, station: &C
     Ok(())
 }
 
-/// A delta takes minutes to spread, and is too large for the second place.
-pub fn warn_of_only_copy(version: Version) {
-    warn(format_args!(
-        "Version {version} is saved here, and no other station has it until it has spread. Keep your copy until \
-         `driftnet status` shows that boats hold it."
-    ));
+/// A delta takes minutes to spread, and meanwhile only shore's second place can have another copy.
+pub fn tell_of_copies(station: &Client, release: &Release) {
+    let version = release.version;
+    match wait_for_spare(station, release) {
+        Ok(()) => warn(format_args!(
+            "Version {version} is saved here and in the second place, and no other station has it until it has spread."
+        )),
+        Err(why) => warn(format_args!(
+            "Warning: version {version} is saved only in the data folder ({why:#}), and no other station has it until it has \
+             spread. Keep your copy until `driftnet status` shows that boats hold it."
+        )),
+    }
+}
+
+fn wait_for_spare(station: &Client, release: &Release) -> Result<()> {
+    let (start, station, id) =
+        (Instant::now(), station.with_patience(SPARING_TIME), release.id().0.to_string());
+    loop {
+        let StationStatus { status, fleet, .. } = station.status()?;
+        ensure!(fleet.is_some(), "a boat's second place takes no release");
+        let it = status.releases.into_iter().find(|it| it.id == id).context("it is no longer listed")?;
+        if it.spared {
+            return Ok(());
+        }
+        if let Some(error) = it.spare_error.or(status.second_place_error) {
+            bail!("the second place failed: {error}");
+        }
+        ensure!(start.elapsed() < SPARING_TIME, "the second place has not confirmed its copy");
+        thread::sleep(LOOK_EVERY);
+    }
 }
 
 fn warn_of_voided_stages(before: &Status, after: &Status) {

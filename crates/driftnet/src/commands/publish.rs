@@ -130,7 +130,7 @@ impl Publish {
         bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
         self.destination.deliver(&bundle.finish()?, &station)?;
         if self.destination.is_station() {
-            carry::warn_of_only_copy(version);
+            carry::tell_of_copies(&station, release);
         }
         format.print(&Published(preview))
     }

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     BundleWriter,
-    control::{Client, NOT_SHARED},
+    control::{Client, NOT_SHARED, Unanswered},
     identity,
 };
 
@@ -43,7 +43,7 @@ impl Stage {
         let shore = Client::new(&config);
         let fleet = shore.order(Order::Stage(Staging { version, percent, watch, picks }))?;
         warn_of_weak_evidence(&fleet, percent);
-        let ledger = shore.ledger()?;
+        let ledger = shore.ledger().context(Unanswered)?;
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));
         let included =
             fleet.boats.into_iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));

@@ -28,7 +28,7 @@ use super::{
 use crate::{
     BundleReader, Who,
     config::Config,
-    control::{self, Reply, Request},
+    control::{self, Reply, Request, Unanswered},
     notify::{self, Route},
     sockets::{self, Sockets},
     timed,
@@ -110,7 +110,10 @@ impl Server {
         }
         let stream = Arc::new(stream);
         let answer = move || {
-            let reply = self.serve(&stream).unwrap_or_else(|error| Reply::Refused(format!("{error:#}")));
+            let reply = match self.serve(&stream) {
+                Err(error) if error.is::<Unanswered>() => return,
+                reply => reply.unwrap_or_else(|error| Reply::Refused(format!("{error:#}"))),
+            };
             if let Err(error) = control::send(&stream, &reply) {
                 tracing::debug!(%error, "a command left before its reply");
             }
@@ -199,9 +202,7 @@ fn wait<T>(command: &UnixStream, answer: &Receiver<T>) -> Result<T> {
         match answer.recv_timeout(LOOK_EVERY) {
             Ok(answer) => return Ok(answer),
             Err(RecvTimeoutError::Timeout) => ensure!(!has_left(command), "the command has left"),
-            Err(RecvTimeoutError::Disconnected) => {
-                bail!("the station stopped before it could confirm; start it and try again")
-            }
+            Err(RecvTimeoutError::Disconnected) => bail!(Unanswered),
         }
     }
 }

@@ -24,6 +24,7 @@ use axum::{
     routing::{get, post},
 };
 use bytes::Bytes;
+use driftnet_node::Unconfirmed;
 use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
@@ -32,7 +33,7 @@ use self::picture::Picture;
 use crate::{
     Who,
     config::Config,
-    control::{Client, NOT_SHARED},
+    control::{Client, NOT_SHARED, Unanswered},
     files, timed,
 };
 
@@ -166,5 +167,14 @@ async fn obey(State(site): State<Site>, headers: HeaderMap, Json(order): Json<Or
     let is_alone = task::spawn_blocking(obey).await.expect("a panic ends the daemon");
     is_alone
         .map(|is_alone| (StatusCode::NO_CONTENT, is_alone.then_some([("driftnet-warning", NOT_SHARED)]), ()))
-        .map_err(|error| (StatusCode::CONFLICT, format!("{error:#}")))
+        .map_err(|error| (status_of(&error), format!("{error:#}")))
+}
+
+/// As the command line's exit codes do, this tells a refusal from an order that is, or may be, in force.
+fn status_of(error: &anyhow::Error) -> StatusCode {
+    match error.downcast_ref() {
+        Some(Unconfirmed::Unsynced(_)) => StatusCode::INSUFFICIENT_STORAGE,
+        _ if error.is::<Unanswered>() => StatusCode::GATEWAY_TIMEOUT,
+        _ => StatusCode::CONFLICT,
+    }
 }

@@ -233,7 +233,6 @@ fn and_a_second_place_that_outlived_the_station_adds_to_it() {
 }
 
 #[test]
-#[should_panic(expected = "Z7: confirmed orders are lost")]
 fn and_that_place_still_has_the_orders_of_a_volume_that_was_archived() {
     const PAUSES: usize = 510;
     let mut harbour = with_a_release();

@@ -57,7 +57,6 @@ fn shore_signs_no_stage_before_it_knows_whether_it_was_paused() {
 }
 
 #[test]
-#[should_panic(expected = "Z1: it staged in spite of the pause")]
 fn nor_while_the_medium_that_its_link_names_is_missing() {
     let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
     fs::create_dir_all(harbour.path("card/second")).unwrap();
@@ -78,7 +77,20 @@ fn nor_while_the_medium_that_its_link_names_is_missing() {
 }
 
 #[test]
-#[should_panic(expected = "Z8: it paused the rollout")]
+fn nor_while_nothing_is_mounted_on_its_folder() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    kill_once_its_log_has(&mut harbour, 2);
+    fs::rename(harbour.path(SECOND), harbour.path("unmounted")).unwrap();
+    fs::create_dir(harbour.path(SECOND)).unwrap();
+    harbour.start_all();
+    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
+    assert_eq!(audited(&harbour, "staged"), 0);
+    harbour.at_shore("rollout 2 resume");
+    harbour.wait_running("ada", 2);
+}
+
+#[test]
 fn a_late_second_place_whose_writes_hang_has_still_answered() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);

@@ -116,7 +116,9 @@ fn a_timeout_holds_though_shore_is_frozen_before_the_order() {
     harbour.publish(2);
     harbour.signal("shore", Signal::STOP);
     let start = std::time::Instant::now();
-    harbour.refused("rollout 2 --wait --timeout 2s --config shore/driftnet.toml", &["did not confirm"]);
+    let output = harbour.run("rollout 2 --wait --timeout 2s --config shore/driftnet.toml");
+    assert_eq!(output.status.code(), Some(7));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("did not confirm"));
     assert!(start.elapsed().as_secs() < 55);
 }
 

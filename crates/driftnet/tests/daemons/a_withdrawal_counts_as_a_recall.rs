@@ -80,7 +80,6 @@ fn its_successor_has_no_stage_to_lose() {
 }
 
 #[test]
-#[should_panic(expected = "Z6: the rollback had no effect")]
 fn a_restored_shore_that_knows_only_the_withdrawn_one_confirms_no_rollback_in_vain() {
     let mut harbour = Harbour::running(&["auk"]);
     harbour.publish(2);

@@ -181,6 +181,25 @@ fn a_kill_never_parts_a_record_from_its_entry() {
 }
 
 #[test]
+fn an_order_that_the_station_dies_on_is_not_called_refused() {
+    let disk = FaultyDisk::new();
+    let mut harbour = harbour_on(&disk);
+    harbour.stop("ada", Signal::KILL);
+    for (version, order) in (2..).zip(&ORDERS[..2]) {
+        prepare(&harbour, order, version);
+        let before = harbour.status("shore");
+        let _hang = disk.fault(Calls::CHANGE, SECOND, Effect::Hang);
+        let kill = disk.fault(Calls::SYNC, LOG, Effect::Kill);
+        let (code, said) = give(&harbour, order, version);
+        harbour.stop("shore", Signal::KILL);
+        drop(kill);
+        harbour.start_with("shore", disk.driftnet());
+        assert!(took_effect(&harbour, order, version, &before));
+        assert_eq!(code, 7, "{said}");
+    }
+}
+
+#[test]
 fn a_rollback_on_a_hung_disk_is_confirmed_by_the_second_place_and_keeps_its_name() {
     let disk = FaultyDisk::new();
     let mut harbour = harbour_on(&disk);

@@ -87,7 +87,6 @@ fn shore_alone_can_serve_any_release_that_boats_would_know() {
 }
 
 #[test]
-#[should_panic(expected = "shore has lost it for good")]
 fn even_after_an_old_delta_has_lost_a_chunk() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("shore");

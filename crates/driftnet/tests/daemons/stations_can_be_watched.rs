@@ -10,6 +10,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::faulty_disk::{Calls, EIO, FaultyDisk};
 use crate::harbour::{DRIFTNET, Harbour};
 
 /// Returns the whole reply. `Host` is the address unless `headers` has one.
@@ -122,6 +123,19 @@ fn the_dashboard_says_if_no_other_station_has_its_rollback() {
     harbour.publish(2);
     let reply = http(&harbour, "shore", "POST /order", &bearer(&harbour), r#"{"Abort":2}"#);
     assert!(reply.starts_with("HTTP/1.1 204") && reply.contains("no other station"), "{reply}");
+}
+
+#[test]
+fn the_dashboard_tells_an_unsynced_order_from_a_refused_one() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(2);
+    harbour.at_shore("rollout 2");
+    let _failing = ["shore/data/records", "shore/second"].map(|path| disk.fault(Calls::CHANGE, path, EIO));
+    for (order, status) in [(r#"{"Pause":2}"#, 507), (r#"{"Resume":2}"#, 409)] {
+        let reply = http(&harbour, "shore", "POST /order", &bearer(&harbour), order);
+        assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{reply}");
+    }
 }
 
 #[test]

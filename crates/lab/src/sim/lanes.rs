@@ -7,15 +7,18 @@ use std::{collections::VecDeque, io::ErrorKind, sync::Arc, time::Duration};
 
 use driftnet_store::{Done, Job, JobError, Lane, Store};
 
-use super::{disk::MemoryDisk, processor::Processor};
+use super::{
+    disk::{MemoryDisk, Usage},
+    processor::Processor,
+};
 use crate::units::Micros;
 
 pub(super) struct Lanes {
     store: Store,
     disk: Arc<MemoryDisk>,
     second: Arc<MemoryDisk>,
-    /// The job on that disk, which has it to itself, and when it ends. A node asks for one at a time.
-    on_second: Option<(Micros, Done)>,
+    /// The jobs that use that disk, and when each ends. They slow no other, and a node asks for one at a time in each lane.
+    on_second: Vec<(Micros, Done)>,
     processor: Processor,
     queued: VecDeque<Job>,
     running: Vec<Running>,
@@ -48,7 +51,7 @@ impl Lanes {
             store,
             disk,
             second,
-            on_second: None,
+            on_second: Vec::new(),
             processor,
             queued: VecDeque::new(),
             running: Vec::new(),
@@ -57,13 +60,16 @@ impl Lanes {
     }
 
     pub fn queue(&mut self, now: Micros, job: Job) {
-        if job.lane() == Lane::Second {
-            let (done, usage) = self.second.timed(Duration::from_micros(now), || self.store.run(job));
-            self.on_second = Some((now + usage.took.as_micros() as Micros, done));
-            return;
-        }
-        self.queued.push_back(job);
-        self.arrange(now);
+        let start = Duration::from_micros(now);
+        let ((done, here), there) = match job.lane() {
+            Lane::Second => self.second.timed(start, || (self.store.run(job), Usage::default())),
+            Lane::Spares => self.second.timed(start, || self.disk.timed(start, || self.store.run(job))),
+            _ => {
+                self.queued.push_back(job);
+                return self.arrange(now);
+            }
+        };
+        self.on_second.push((now + (here.took + there.took).as_micros() as Micros, done));
     }
 
     pub fn set_reverting(&mut self, now: Micros, reverting: bool) {
@@ -86,14 +92,14 @@ impl Lanes {
         let moving = self.running.iter().filter(|job| job.pace.reached < job.pace.limit || job.may_end());
         moving
             .filter_map(|job| job.pace.when(job.pace.limit))
-            .chain(self.on_second.as_ref().map(|(ends, _)| *ends))
+            .chain(self.on_second.iter().map(|(ends, _)| *ends))
             .min()
     }
 
     /// Takes a job that has ended, and starts those that were waiting for it.
     pub fn finish(&mut self, now: Micros) -> Option<Done> {
-        if let Some((_, done)) = self.on_second.take_if(|(ends, _)| *ends <= now) {
-            return Some(done);
+        if let Some(at) = self.on_second.iter().position(|(ends, _)| *ends <= now) {
+            return Some(self.on_second.remove(at).1);
         }
         self.next_change().filter(|&at| at <= now)?;
         let ended = self.running.iter().position(|job| job.may_end() && job.pace.at(now) == job.length);

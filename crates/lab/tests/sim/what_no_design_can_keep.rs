@@ -68,9 +68,7 @@ fn a_rollback_that_no_boat_heard_outlives_both_of_shores_places() {
     assert_the_rollback_outlives("");
 }
 
-/// N2. A second place that had room for deltas could keep this one.
 #[test]
-#[should_panic(expected = "the release was lost")]
 fn a_release_that_no_boat_heard_outlives_shores_data_folder() {
     let events = "{ at = '3m', do = 'snapshot', boats = 'shore' },
         { at = '4m', do = 'cut', boats = 'shore' },

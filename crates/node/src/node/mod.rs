@@ -6,6 +6,7 @@ mod leftovers;
 mod records;
 mod saving;
 mod second;
+mod spares;
 mod status;
 
 use std::time::Duration;
@@ -17,7 +18,7 @@ use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
-use self::{records::announce, second::Second};
+use self::{records::announce, second::Second, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     install::{
@@ -92,6 +93,7 @@ pub struct Node {
     /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
     lapsed: Vec<Verified<Record>>,
     second: Second,
+    spares: Spares,
     review_at: Time,
 }
 
@@ -139,6 +141,7 @@ impl Node {
             lapsed: Vec::new(),
             leftovers: Default::default(),
             second,
+            spares: Spares::new(now),
             review_at: now,
             key: settings.key,
             link,
@@ -259,6 +262,10 @@ impl Node {
             }
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
+            Done::SpareDelta(release, spared, result) => {
+                return self.handle_delta_spared(release, spared, result);
+            }
+            Done::SpareAudit(result) => return self.handle_audit_spared(result),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
             Done::SaveDelta(release, result) => {
                 self.leftovers.handle_saved(now, &release, result.is_ok());
@@ -414,6 +421,7 @@ impl Node {
         self.clear_leftovers();
         self.review_saves();
         self.tend_second();
+        self.tend_spares();
         self.gossip.try_to_wake(&self.link);
         self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));

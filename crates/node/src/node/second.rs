@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
-use driftnet_release::{Record, Verified, VerifyError};
+use driftnet_release::{Record, RecordId, Release, Verified, VerifyError};
 use driftnet_store::{Contents, Job, JobError, Kept, Remembered, SecondChange};
 
 use super::Node;
@@ -31,6 +31,7 @@ pub(super) struct Second {
     unsynced: Vec<Kept>,
     synced: BTreeSet<Kept>,
     look_at: Time,
+    pub was_read: bool,
     pub trouble: Option<String>,
 }
 
@@ -40,6 +41,10 @@ impl Second {
         contents.records.iter().for_each(|record| second.add_record(record));
         contents.notes.iter().for_each(|note| second.add(Kept::Note(note.clone())));
         second
+    }
+
+    pub fn takes_spares(&self) -> bool {
+        self.exists && self.keeps_all
     }
 
     fn add_record(&mut self, record: &Record) {
@@ -77,8 +82,7 @@ impl Node {
         }
     }
 
-    /// For notes that are archived.
-    pub fn drop_notes(&mut self, notes: Vec<Bytes>) {
+    pub(super) fn drop_from_second(&mut self, notes: Vec<Bytes>) {
         self.second.remove(notes.into_iter().map(Kept::Note));
     }
 
@@ -86,7 +90,12 @@ impl Node {
         self.second.synced.contains(entry)
     }
 
-    /// Whether a [`Notice::SecondSaved`] is still to come, unless the place hangs.
+    pub(super) fn has_manifest_in_second(&self, release: &Release) -> bool {
+        let manifest = self.ledger.record(RecordId(release.id().0).into());
+        manifest.is_some_and(|it| self.is_synced_in_second(&Kept::Record(it.bytes.clone())))
+    }
+
+    /// Whether a save is still to be answered, unless the place hangs.
     pub(super) fn is_saving_second(&self) -> bool {
         self.second.saving.is_some()
     }
@@ -118,6 +127,7 @@ impl Node {
         // While these are admitted the job still counts as under way, so the next one takes them all.
         let notes = self.merge(found.unwrap_or_default());
         let second = &mut self.second;
+        second.was_read |= was_read;
         second.unsynced.extend(second.saving.take().expect("it was sent from here").0);
         second.look_at = self.link.now + if result.is_ok() { LOOK_AGAIN } else { TRY_AGAIN };
         match result {
@@ -128,17 +138,18 @@ impl Node {
             Err(error) => self.note_trouble(error.to_string()),
         }
         self.tend_second();
-        self.out.notice(Notice::SecondSaved { found: notes, was_read });
+        self.out.notice(Notice::SecondAnswered { found: notes, was_read, was_blank: false });
     }
 
     /// For what the second place held at the start, if it was too slow to say so then. The first save finds that too,
-    /// but tells only once it has written, which a slow place may never do. The notes can wait for it.
+    /// but tells only once it has written, which a slow place may never do.
     pub fn handle_remembered(&mut self, now: Time, remembered: Remembered) {
         self.link.now = now;
-        if !remembered.is_foreign(self.ledger.trust()) {
-            self.merge(remembered.entries);
-            self.review();
-        }
+        let (was_read, was_blank) = (!remembered.is_unread, remembered.is_blank());
+        let is_foreign = remembered.is_foreign(self.ledger.trust());
+        let found = if is_foreign { Vec::new() } else { self.merge(remembered.entries) };
+        self.out.notice(Notice::SecondAnswered { found, was_read, was_blank });
+        self.review();
     }
 
     /// Takes in the records that stand, has those that a rotation put out removed, and returns the notes.

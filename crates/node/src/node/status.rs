@@ -55,6 +55,11 @@ pub struct ReleaseStatus {
     pub delta_bytes: u64,
     /// How much of the delta is verified and on disk.
     pub held_bytes: u64,
+    /// At shore: whether the second place has the manifest and all of the delta too, or why the last try failed.
+    #[serde(default)]
+    pub spared: bool,
+    #[serde(default)]
+    pub spare_error: Option<String>,
     pub staged_percent: f64,
     /// Whether the records let this boat run it.
     pub allowed: bool,
@@ -69,6 +74,7 @@ impl Node {
     pub fn status(&self) -> Status {
         let describe = |release: &Release| {
             let delta_bytes = release.layout(Part::Delta).len;
+            let spare = self.spares.state(release);
             ReleaseStatus {
                 version: release.version,
                 id: release.id().0.to_string(),
@@ -77,6 +83,8 @@ impl Node {
                 model_bytes: release.model.len,
                 delta_bytes,
                 held_bytes: delta_bytes - self.table.bytes_lacking(release, Part::Delta),
+                spared: spare == Some(Ok(())) && self.has_manifest_in_second(release),
+                spare_error: spare.and_then(Result::err),
                 staged_percent: self.ledger.staged_percent(release),
                 allowed: self.ledger.allows(release, self.link.id),
                 rolled_back: self.ledger.is_rolled_back(release),

@@ -78,6 +78,8 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::Swap(_, result)
         | Done::Unlink(_, result)
         | Done::RemoveVersion(_, result)
+        | Done::SpareDelta(.., result)
+        | Done::SpareAudit(result)
         | Done::RemoveDelta(_, result) => result,
     }
 }

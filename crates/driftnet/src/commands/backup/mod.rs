@@ -21,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Part, role};
-use driftnet_store::{Done, Job, Kept, RECORDS, Remembered, Scrub};
+use driftnet_store::{Done, Job, Kept, RECORDS, RealDisk, Remembered, Scrub};
 use serde_json::json;
 
 use super::{
@@ -92,9 +92,13 @@ impl Restore {
         let check = || {
             busy("Copying", || copy_station(&file, &identity, &data, draft.path()))?;
             busy("Comparing", || sums::check(&self.backup, draft.path()))?;
-            busy("Verifying", || verify(draft.path(), remembered))
+            busy("Verifying", || verify(draft.path(), remembered.clone()))
         };
         let data = check().context("nothing was restored; try another backup")?;
+        if !remembered.is_foreign(&data.contents.trust) {
+            let taken = data.store.take_volumes(&RealDisk::only_to_read(&second));
+            taken.with_context(|| format!("cannot take the audit log's files from {}", second.display()))?;
+        }
 
         let paused = restored::mark(&data)?;
         draft.finish()?;

@@ -1,0 +1,177 @@
+//! Has shore's deltas, and the audit log's files, copied to its second place, and back if the data folder loses them.
+//!
+//! A new release is nowhere else until it has spread, and an old one once boats have cleared it away. What boats say
+//! that they hold plays no part, since they may lie. One job is under way at a time, on a lane that no order uses.
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use bytes::Bytes;
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Part, Release, ReleaseId};
+use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
+
+use super::Node;
+
+/// Between two looks at what is cheap to look at, or shows first that the place was emptied: the newest delta, one that
+/// is lacking, and the audit log's files.
+const OFTEN: Duration = seconds(60);
+const SELDOM: Duration = seconds(6 * 3600);
+/// After a failure. It doubles, since each try may fill the place before it fails.
+const TRY_AGAIN: Duration = seconds(10);
+/// How long after a start the rest of shore reckons with what the second place may give back.
+const PATIENCE: Duration = seconds(30);
+/// Archived notes wait for their file's copy, but no more than this many.
+const MOST_ARCHIVED: usize = 2000;
+
+#[derive(Default)]
+pub(super) struct Spares {
+    started: Time,
+    is_busy: bool,
+    looks: BTreeMap<ReleaseId, Look>,
+    /// How many chunks the data folder lacked when the job under way began.
+    was_lacking: usize,
+    /// `None` until the audit log's files have been compared once.
+    audit_at: Option<Time>,
+    /// Notes whose file is not yet copied, and how many of them the job under way covers.
+    archived: Vec<Bytes>,
+    covered: usize,
+}
+
+/// The last look at a delta.
+struct Look {
+    /// Whether the data folder then had all of it.
+    was_whole: bool,
+    trouble: Option<String>,
+    wait: Duration,
+    again_at: Time,
+}
+
+impl Spares {
+    pub fn new(now: Time) -> Self {
+        Self { started: now, ..Self::default() }
+    }
+
+    /// Whether the second place has the delta, or why not. `None` until that is known.
+    pub fn state(&self, release: &Release) -> Option<Result<(), String>> {
+        Some(self.looks.get(&release.id())?.trouble.clone().map_or(Ok(()), Err))
+    }
+}
+
+impl Node {
+    /// For notes that are archived. They leave the second place once their file is there.
+    pub fn drop_notes(&mut self, notes: Vec<Bytes>) {
+        if !self.second.takes_spares() {
+            return self.drop_from_second(notes);
+        }
+        let spares = &mut self.spares;
+        spares.archived.extend(notes);
+        spares.audit_at = spares.audit_at.map(|_| self.link.now);
+        let excess = spares.archived.len().saturating_sub(MOST_ARCHIVED);
+        spares.covered = spares.covered.saturating_sub(excess);
+        let spent = spares.archived.drain(..excess).collect();
+        self.drop_from_second(spent);
+    }
+
+    /// Whether the second place has yet to be asked for the audit log's files, or for a delta that is lacking.
+    pub fn awaits_spares(&self) -> bool {
+        let is_unasked = |release: &&Release| {
+            !self.is_whole(release) && self.spares.looks.get(&release.id()).is_none_or(|it| it.was_whole)
+        };
+        self.second.takes_spares()
+            && self.link.now - self.spares.started < PATIENCE
+            && (self.spares.audit_at.is_none() || self.spared().iter().any(is_unasked))
+    }
+
+    /// Newest first.
+    fn spared(&self) -> Vec<&Release> {
+        self.ledger.in_demand(self.retention.deltas_on_disk())
+    }
+
+    fn is_whole(&self, release: &Release) -> bool {
+        self.table.lacking(release).is_empty()
+    }
+
+    pub(super) fn tend_spares(&mut self) {
+        // Until the place is read, the ledger may lack the manifests of what it holds.
+        if !self.second.takes_spares() || !self.second.was_read || self.spares.is_busy {
+            return;
+        }
+        let job = if self.spares.audit_at.is_none_or(|at| self.link.now >= at) {
+            (self.spares.audit_at, self.spares.covered) =
+                (self.spares.audit_at.map(|_| Time::NEVER), self.spares.archived.len());
+            Job::SpareAudit(self.retention.audit_volumes.get())
+        } else if let Some(delta) = self.next_delta() {
+            self.spares.looks.retain(|id, _| delta.kept.iter().any(|kept| kept.id() == *id));
+            self.spares.was_lacking = delta.lacking.len();
+            Job::SpareDelta(delta)
+        } else {
+            return;
+        };
+        self.spares.is_busy = true;
+        self.out.job(job);
+    }
+
+    /// What the data folder lacks goes first, and then the newest.
+    fn next_delta(&self) -> Option<SpareDelta> {
+        let kept = self.spared();
+        let is_due = |release: &&&Release| {
+            let look = self.spares.looks.get(&release.id());
+            look.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
+        };
+        let release = *kept.iter().filter(is_due).min_by_key(|release| self.is_whole(release))?;
+        // Only what boats no longer fetch makes room, so that a copy which `publish` has confirmed does not.
+        let in_demand = self.ledger.in_demand(self.retention.deltas);
+        let may_go = kept.iter().rev().filter(|it| in_demand.contains(&release) && !in_demand.contains(it));
+        Some(SpareDelta {
+            release: release.clone(),
+            lacking: self.table.lacking(release),
+            newest: self.ledger.releases()[0].version,
+            may_go: may_go.copied().cloned().collect(),
+            kept: kept.into_iter().cloned().collect(),
+        })
+    }
+
+    pub(super) fn handle_audit_spared(&mut self, result: Result<(), JobError>) {
+        let spares = &mut self.spares;
+        let again_at = self.link.now + OFTEN;
+        (spares.is_busy, spares.audit_at) =
+            (false, Some(spares.audit_at.map_or(again_at, |at| at.min(again_at))));
+        if result.is_ok() {
+            let spent = spares.archived.drain(..mem::take(&mut spares.covered)).collect();
+            self.drop_from_second(spent);
+        }
+        self.tend_spares();
+    }
+
+    pub(super) fn handle_delta_spared(
+        &mut self,
+        release: Release,
+        spared: Spared,
+        result: Result<(), JobError>,
+    ) {
+        let is_newest = self.spared().first() == Some(&&release);
+        let Self { link, out, table, spares, .. } = self;
+        let last = spares.looks.remove(&release.id());
+        if spared.was_absent && last.as_ref().is_some_and(|it| it.trouble.is_none()) {
+            spares.looks.clear();
+        }
+        spared.gone.iter().for_each(|other| _ = spares.looks.remove(&other.id()));
+        if !spared.restored.is_empty() {
+            table.add(out, &release, spared.restored.iter());
+        }
+        let was_whole = spared.restored.len() == spares.was_lacking;
+        let wait = match &result {
+            Ok(()) if is_newest => OFTEN,
+            Ok(()) => SELDOM,
+            Err(_) if !was_whole => OFTEN,
+            Err(_) => last.filter(|it| it.trouble.is_some()).map_or(TRY_AGAIN, |it| SELDOM.min(2 * it.wait)),
+        };
+        if let Err(JobError::Lacks(Lacks::Delta(chunks))) = &result {
+            table.lose(out, &release, Part::Delta, chunks.iter());
+        }
+        let trouble = result.err().map(|error| error.to_string());
+        spares.looks.insert(release.id(), Look { was_whole, trouble, wait, again_at: link.now + wait });
+        spares.is_busy = false;
+        self.tend_spares();
+    }
+}

@@ -1,0 +1,165 @@
+//! Shore's spare copies, in its second place, of what no boat may have: its deltas, and the audit log's files.
+//!
+//! Invariants:
+//! - Either place gives the other what it lacks, and only what matches its hash.
+//! - A delta stays only if it leaves room for the second place's records to be written anew.
+
+use std::{
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+};
+
+use driftnet_release::{BitSet, Hash, Part, Release, Version};
+
+use crate::{
+    AUDIT, Disk, JobError, Lacks, SECOND_RECORDS, Store,
+    archive::{file_name, number},
+    durable::{Drafts, file_len, or_later, parent, tidy},
+    paths::{chunk_file, name, version_in},
+};
+
+/// In the second place: a folder for each release.
+pub const SECOND_DELTAS: &str = "deltas";
+/// Left free, besides room for a second copy of the records.
+const HEADROOM: u64 = 1 << 20;
+
+/// What [`Job::SpareDelta`](crate::Job::SpareDelta) is to bring into both places.
+#[derive(Clone, Debug)]
+pub struct SpareDelta {
+    pub release: Release,
+    /// The chunks that the data folder lacks.
+    pub lacking: BitSet,
+    /// The copy of any other release goes, unless it is above `newest`: its manifest may be still to come.
+    pub kept: Vec<Release>,
+    pub newest: Version,
+    /// Those that go too if there is no room, in this order.
+    pub may_go: Vec<Release>,
+}
+
+/// What that job did, even if it then failed.
+#[derive(Debug, Default)]
+pub struct Spared {
+    /// These chunks are in the data folder again.
+    pub restored: BitSet,
+    /// The second place had none of the delta.
+    pub was_absent: bool,
+    /// These have made room.
+    pub gone: Vec<Release>,
+}
+
+impl Store {
+    pub(crate) fn spare_delta(&self, job: &SpareDelta, spared: &mut Spared) -> Result<(), JobError> {
+        let (second, release) = (self.own_second()?, &job.release);
+        let is_spent = |folder: &&String| {
+            version_in(folder).is_some_and(|version| version <= job.newest)
+                && job.kept.iter().all(|kept| name(kept) != **folder)
+        };
+        let folders = tidy(second, Path::new(SECOND_DELTAS))?;
+        for spent in folders.iter().filter(is_spent) {
+            or_later(second.remove(&Path::new(SECOND_DELTAS).join(spent)));
+        }
+        spared.was_absent = !folders.contains(&name(release));
+        let mut unspared = Vec::new();
+        for (number, &hash) in (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)) {
+            let range = release.layout(Part::Delta).range(number);
+            match self.check(second.read(&spare_file(release, number), 0..range.end - range.start), hash) {
+                Ok(chunk) if job.lacking.contains(number) => {
+                    self.drafts.save(&*self.disk, &chunk_file(release, Part::Delta, number), &chunk.bytes)?;
+                    spared.restored.insert(number);
+                }
+                Ok(_) => {}
+                Err(_) => unspared.push((number, hash)),
+            }
+        }
+        if spared.restored != job.lacking {
+            return Err(JobError::Damaged);
+        }
+        let mut may_go = job.may_go.iter().filter(|other| folders.contains(&name(other)));
+        loop {
+            let Err(error) = self.copy_out(second, release, &unspared) else { return Ok(()) };
+            if spared.was_absent {
+                or_later(second.remove(&folder_of(release)));
+            }
+            let is_full = matches!(&error, JobError::Disk(error) if error.kind() == ErrorKind::StorageFull);
+            let Some(older) = may_go.next().filter(|_| is_full) else { return Err(error) };
+            spared.gone.push(older.clone());
+            second.remove(&folder_of(older))?;
+        }
+    }
+
+    fn copy_out(&self, second: &dyn Disk, release: &Release, chunks: &[(u16, Hash)]) -> Result<(), JobError> {
+        let folder = folder_of(release);
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        second.create_folder(&folder)?;
+        tidy(second, &folder)?;
+        for &(number, hash) in chunks {
+            let chunk = self.loose(release, Part::Delta, number, hash).map_err(|error| match error {
+                JobError::Damaged => JobError::Lacks(Lacks::Delta([number].into_iter().collect())),
+                other => other,
+            })?;
+            self.drafts.place(second, &spare_file(release, number), &chunk.bytes)?;
+        }
+        let room = HEADROOM + file_len(second, Path::new(SECOND_RECORDS))?.unwrap_or(0);
+        self.drafts.with(second, &folder.join("room"), |draft| {
+            second.create(draft)?;
+            second.write(draft, 0, &vec![0; room as usize].into())?;
+            second.remove(draft)
+        })?;
+        Ok([&folder, parent(&folder), Path::new("")].into_iter().try_for_each(|it| second.sync(it))?)
+    }
+
+    /// `kept` is how many volumes the log keeps.
+    pub(crate) fn spare_audit(&self, kept: u32) -> io::Result<()> {
+        let (data, second) = (&*self.disk, self.own_second()?);
+        let theirs = tidy(second, Path::new(AUDIT))?;
+        let newest = volumes(data)?.iter().chain(&theirs).filter_map(|name| number(name)).max();
+        let oldest = (newest.unwrap_or(0) + 1).saturating_sub(kept);
+        for spent in theirs.iter().filter(|name| number(name).is_some_and(|number| number < oldest)) {
+            second.remove(&Path::new(AUDIT).join(spent))?;
+        }
+        or_later(copy_volumes(second, data, &self.drafts, oldest));
+        copy_volumes(data, second, &self.drafts, oldest)
+    }
+
+    /// Takes the audit log's files from a second place that is not this store's, and changes nothing there.
+    pub fn take_volumes(&self, second: &dyn Disk) -> io::Result<()> {
+        copy_volumes(second, &*self.disk, &self.drafts, 0)
+    }
+
+    fn own_second(&self) -> io::Result<&dyn Disk> {
+        self.second.as_ref().expect("the store has one").disk_if_of(&self.charter)
+    }
+}
+
+fn folder_of(release: &Release) -> PathBuf {
+    Path::new(SECOND_DELTAS).join(name(release))
+}
+
+fn spare_file(release: &Release, number: u16) -> PathBuf {
+    folder_of(release).join(number.to_string())
+}
+
+fn volumes(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    match disk.list(Path::new(AUDIT)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        names => Ok(names?.into_iter().filter(|name| name.ends_with(".jsonl")).collect()),
+    }
+}
+
+/// Those from `oldest` on that `to` lacks.
+fn copy_volumes(from: &dyn Disk, to: &dyn Disk, drafts: &Drafts, oldest: u32) -> io::Result<()> {
+    let (folder, held) = (Path::new(AUDIT), volumes(to)?);
+    for name in volumes(from)?.iter().filter(|name| !held.contains(name)) {
+        let Some(number) = number(name).filter(|&number| number >= oldest) else { continue };
+        let file = folder.join(name);
+        let text = from.read(&file, 0..file_len(from, &file)?.unwrap_or(0))?;
+        if file_name(number, &text) == *name {
+            to.create_folder(folder)?;
+            to.sync(Path::new(""))?;
+            drafts.save(to, &file, &text)?;
+        }
+    }
+    Ok(())
+}
