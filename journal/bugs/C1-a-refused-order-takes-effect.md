@@ -34,7 +34,10 @@ resume queued. Exit codes, status and the audit log agreed, after a restart too.
 - A write that a full disk cut off before an entry's last zeros was taken back, and the next reserve completed it.
 
 The tests are `a_late_second_place_undoes_no_order`, `a_hold_that_the_disk_hangs_on_exits_6` and `an_order_that_a_full_disk_cuts_off_…`. The cost is that a second place which is
-dead at a start stops a rollout until someone resumes it. [P2](P2-a-stage-leaves-after-a-pause.md) is open. A station that dies before it answers still gives exit 1, as a
-refusal does, so a script must read the words or the status.
+dead at a start stops a rollout until someone resumes it. [P2](P2-a-stage-leaves-after-a-pause.md) was mended later.
 
-A later check of the mends for a late second place found [W3](W3-a-new-volume-undoes-a-late-pause.md) and [W4](W4-a-late-read-only-second-place-pauses.md), which are mended, and [Y1](Y1-a-new-volume-undoes-a-late-rollout.md), which is open.
+A later check of the mends for a late second place found [W3](W3-a-new-volume-undoes-a-late-pause.md), [W4](W4-a-late-read-only-second-place-pauses.md) and [Y1](Y1-a-new-volume-undoes-a-late-rollout.md), which are mended.
+
+**No answer is no refusal.** A station that died or fell silent on an order gave exit 1, though the order might be in force, and the dashboard answered an unsynced order with 409. The first now exits 7, which
+also is new. The dashboard answers 409 only to a refusal: 507 goes with exit 6, and 504 with exit 7. The tests are `an_order_that_the_station_dies_on_is_not_called_refused` and
+`the_dashboard_tells_an_unsynced_order_from_a_refused_one`.

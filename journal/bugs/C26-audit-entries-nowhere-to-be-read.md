@@ -9,5 +9,7 @@
 **Cost.** Shore's status carries up to a thousand entries.
 
 **An independent check** wrote 1,600 entries on a real daemon, with a second place that refused writes from the 300th, and two restarts. None was missing. But archived entries kept coming back
-from that place, and were archived again in further files. Mended (`what_could_not_be_removed_is_not_told_as_news`; nobody else has checked the mend). After a restart they can still
-come back once, and are then in two files.
+from that place, and were archived again in further files. Mended (`what_could_not_be_removed_is_not_told_as_news`; nobody else has checked the mend).
+
+After a restart they could still come back once, and were then in two files. A volume whose number has been reached before now leaves out the lines that a file has. Only then are the files read.
+The test is `shore_stays_bounded::and_in_one_file_only_though_it_comes_back_from_a_second_place`.

@@ -1,13 +1,17 @@
-# P2: a stage of shore's own leaves after a pause (open)
+# P2: a stage of shore's own leaves after a pause
 
 **Seen.** By an independent check, on real daemons. Both of shore's places hung just as it saved a stage. `pause` exited 6, and status showed the rollout paused at 0%.
 When the disks came back, the stage went out, and every boat took the version. With `abort` in its place, no boat did.
 
 **Cause.** Such a stage waits until it is synced, while a later pause takes effect at once.
 
-**Why it is open.** It cannot be refused, since the write that hangs may have saved it, and a restart would then send it. Sending it before the pause would let a stage
-leave unsynced. A start would have to tell a stage that never left from one that did, and the log has no entry for that.
+**Fix.** What shore saves first is a draft: a note with the signed stage inside (`shore/src/draft.rs`). No start takes that for a record. Once it is synced, and every order that came meanwhile has
+been decided, the stage leaves and is saved as a record, unless a pause or a new rollout came after the draft. A start applies the same rule, once it has read the second place. So a stage at sea
+is still never forgotten, and one that a pause overtook is never sent.
 
-**Test.** `shore_signs_only_what_it_should::a_stage_of_shores_own_that_waits_for_the_disk_stays_behind_a_pause` is expected to fail.
+**Tests.** In `shore_signs_only_what_it_should`: `a_stage_of_shores_own_that_waits_for_the_disk_stays_behind_a_pause` and `and_no_restart_sends_it_until_the_rollout_is_resumed`.
+Their disk now begins to hang at the first write that tells of a stage, where it looked for a record.
 
-**Meanwhile.** If `pause` exits 6, one more stage may follow. If it must not, roll the version back.
+**Cost.** One more write for each stage of shore's own, after it has left. A void draft leaves a gap in the serial numbers, as a refused order does.
+
+**Not chosen.** To save the record and cancel it later: the same stage, signed again after `resume`, has the same bytes, so the two could not be told apart.

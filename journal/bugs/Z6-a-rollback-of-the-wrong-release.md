@@ -5,4 +5,9 @@ warning that no station had it yet. Shore then met a boat. The audit log said th
 
 **Cause.** Shore signed the rollback of the only version 2 that it knew, the withdrawn one. Nothing notices when a live release with that number arrives.
 
-**Open.** No fix has been tried. `a_withdrawal_counts_as_a_recall::a_restored_shore_that_knows_only_the_withdrawn_one_confirms_no_rollback_in_vain` is expected to fail.
+**Fix.** The operator rolls back a number. If a live release with that number comes from the boats before a restored shore has caught up, shore signs its rollback too, and counts as behind until it has.
+Without the rollout key of that epoch it alerts, as always, and signs once it has the key.
+
+**Test.** `a_withdrawal_counts_as_a_recall::a_restored_shore_that_knows_only_the_withdrawn_one_confirms_no_rollback_in_vain`.
+
+**Cost.** An operator who meant only the withdrawn release loses its successor too. The second rollback is audited as shore's, and so notified.

@@ -5,4 +5,6 @@ It did the same when the late place was another fleet's.
 
 **Cause.** Only the answer to a save counts. `handle_remembered` has all that the place holds, and drops the notes.
 
-**Open.** No fix has been tried. `a_late_second_place_undoes_no_order::a_late_second_place_whose_writes_hang_has_still_answered` is expected to fail.
+**Fix.** That late read counts as the place's answer, and its notes are taken in.
+
+**Test.** `a_late_second_place_undoes_no_order::a_late_second_place_whose_writes_hang_has_still_answered`. **Cost.** None.

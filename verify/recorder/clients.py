@@ -115,7 +115,8 @@ class Clients:
         done = code is not None and code < 300
         if done:
             shore.confirmed.set()
-        fields.update(at="shore", args=["rollout", str(version), button], who=who, rc=0 if done else 1)
+        exit_code = 0 if done else {507: 6, 504: 7}.get(code, 1)
+        fields.update(at="shore", args=["rollout", str(version), button], who=who, rc=exit_code)
         return self.world.note("command", t=began, end=now(), out={}, err=text, web=code or 0, **fields)
 
     def watch(self, stations, every):

@@ -15,6 +15,8 @@ UNWRITABLE = ("read_only", "hung", "full")
 SECOND_UNWRITABLE = tuple(f"second_{kind}" for kind in UNWRITABLE)
 # The exit code of an order that is in force, but synced nowhere.
 UNSYNCED = 6
+# And of one that the station never answered.
+UNANSWERED = 7
 
 
 def number(tag):

@@ -2,7 +2,7 @@
 
 import math
 
-from record import SECOND_UNWRITABLE, SLACK, UNSYNCED, UNWRITABLE
+from record import SECOND_UNWRITABLE, SLACK, UNANSWERED, UNSYNCED, UNWRITABLE
 
 from . import excuses
 from .registry import check
@@ -294,7 +294,9 @@ def commands_answer_in_time_and_in_form(r):
         yield took < allowed, f"{r.said(c)} had no answer for {took:.0f} s: {c.err.strip()[-150:]!r}"
         if c.rc >= 0:
             formed = (
-                isinstance(c.out, dict) if c.rc in (0, 3, 4, 5) else c.rc in (1, UNSYNCED) and c.err.strip()
+                isinstance(c.out, dict)
+                if c.rc in (0, 3, 4, 5)
+                else c.rc in (1, UNSYNCED, UNANSWERED) and c.err.strip()
             )
             yield bool(formed), f"{r.said(c)} exited {c.rc} with {str(c.out)[:80]!r} and {c.err[-200:]!r}"
         if c.args[0] == "restore" and not lacks_the_rollout_key(r, c):
