@@ -256,7 +256,7 @@ class Record:
 
     def was_refused(self, c):
         """A command that waits may have failed only in that."""
-        return c.rc == 1 and "--wait" not in c.args and not self.died_under(c)
+        return c.rc in (1, UNANSWERED) and "--wait" not in c.args and not self.died_under(c)
 
     def on_disk(self, at, written, t, kind="disk"):
         """Whether what was saved at `written` is in the `data/`, or the `second_disk`, that the station has at `t`."""

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use driftnet_node::{Ledger, Status, Unconfirmed};
-use driftnet_release::Trust;
+use driftnet_release::{Trust, Version};
 use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -40,6 +40,8 @@ pub enum Request {
     Outline,
     Dashboard,
     TestNotify,
+    /// The station's copy of this version seems to be corrupt.
+    Doubt(Version),
 }
 
 impl Request {
@@ -193,6 +195,10 @@ impl Client {
     /// Fails if the station is not running, and waits for no answer.
     pub fn reach(&self) -> Result<()> {
         self.connect().map(drop)
+    }
+
+    pub fn doubt(&self, version: Version) -> Result<()> {
+        self.ask(&Request::Doubt(version)).map(drop)
     }
 
     pub fn hold(&self, lease: Duration) -> Result<()> {

@@ -85,6 +85,7 @@ struct Worn {
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     PageAt(u64),
+    Unreadable,
     Unmeasurable,
     /// No file grows beyond this.
     FullAt(u64),
@@ -123,6 +124,7 @@ impl Disk for Worn {
     }
 
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        self.fail_if(file, |fault| fault == Fault::Unreadable)?;
         self.fail_if(file, |fault| matches!(fault, Fault::PageAt(at) if range.contains(&at)))?;
         self.real().read(file, range)
     }
@@ -167,6 +169,30 @@ fn a_bad_sector_costs_no_room_at_each_start_and_is_left_behind_once_it_has_laste
         fs::remove_file(boat.path(RECORDS[1])).unwrap();
         assert_eq!(open(disk).1.records, SECOND.records[..1]);
     }
+}
+
+#[test]
+fn nor_does_a_copy_that_cannot_be_read_at_all() {
+    let (boat, rollback) = (Boat::new(), FLEET.rollback(&SECOND.release));
+    boat.run_all([save(&SECOND.records[0])]);
+    let (disk, len) =
+        (Worn::new(&boat, Fault::Unreadable), || boat.path(RECORDS[0]).metadata().unwrap().len());
+    let before = len();
+    (0..4).for_each(|_| drop(open(disk.clone())));
+    assert_eq!(len(), before);
+    run_all(&open(disk.clone()).0, [save(&rollback)]);
+    *disk.fault.lock().unwrap() = None;
+    fs::remove_file(boat.path(RECORDS[1])).unwrap();
+    assert_eq!(open(disk).1.records.len(), 2);
+}
+
+#[test]
+fn the_scrub_gives_a_copy_that_was_cut_short_its_reserve_again() {
+    let boat = Boat::new();
+    boat.run_all([save(&SECOND.records[0])]);
+    File::create(boat.path(RECORDS[0])).unwrap();
+    boat.run_all([Job::Scrub(Scrub::Records)]);
+    assert!(boat.path(RECORDS[0]).metadata().unwrap().len() > 512 << 10);
 }
 
 #[test]

@@ -89,7 +89,7 @@ pub enum Scrub {
     Chunks(Release, Part, BitSet),
     /// Both copies of the log and of the charter, which are repaired from memory.
     Records,
-    /// The factory version's parity, which is made again if need be.
+    /// The factory version's parity and both copies of its index, which are made again if need be.
     Parity,
 }
 

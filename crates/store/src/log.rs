@@ -83,6 +83,7 @@ impl Log {
         if let Some(error) = fatal {
             return Err(io::Error::new(error.kind(), error.to_string()));
         }
+        let is_opaque = read.each_ref().map(|read| matches!(read, Some(Err(_))));
         let [first, second] = read;
         let (mut first, in_first) = LogFile::open(paths[0], &measured[0], first);
         let (mut second, in_second) = LogFile::open(paths[1], &measured[1], second);
@@ -90,6 +91,8 @@ impl Log {
         second.lacks = missing(&in_first, &in_second);
         let entries = [in_first, first.lacks.clone()].concat();
         let mut log = Self { disk, copies: [first, second], entries: entries.iter().cloned().collect() };
+        // To send such a copy every entry at every start would fill the disk. The scrub finds what it lacks.
+        log.copies.iter_mut().zip(is_opaque).filter(|(_, is)| *is).for_each(|(copy, _)| copy.lacks.clear());
         or_later(log.append(&[]));
         Ok((log, entries))
     }
@@ -288,7 +291,8 @@ impl LogFile {
 
     fn reserve(&mut self, disk: &dyn Disk) -> io::Result<()> {
         let len = self.len.unwrap_or(0).max(self.end);
-        if len < self.end + RESERVE {
+        // The next start could not tell new zeros from entries, and would add as many again.
+        if len < self.end + RESERVE && !self.unread {
             let wanted = self.end + 2 * RESERVE;
             disk.write(self.path, len, &vec![0; (wanted - len) as usize].into())?;
             disk.sync(self.path)?;

@@ -2,7 +2,11 @@
 
 use driftnet_release::Part;
 
-use crate::{JobError, Lacks, Repairs, Scrub, Store, parity, paths::FACTORY_PARITY, store::repair_charter};
+use crate::{
+    JobError, Lacks, Repairs, Scrub, Store, parity,
+    paths::{FACTORY_INDEX, FACTORY_PARITY, chunk_file},
+    store::repair_charter,
+};
 
 impl Store {
     pub(crate) fn scrub(&self, scrub: &Scrub) -> Result<Repairs, JobError> {
@@ -27,6 +31,13 @@ impl Store {
 
     fn scrub_parity(&self) -> Result<(), JobError> {
         let factory = self.model(&self.factory)?;
+        // The parity is of no use without the index, which says what is corrupt.
+        let index = self.index_or_rescan(&self.factory)?;
+        for copy in [FACTORY_INDEX.into(), chunk_file(&self.factory, Part::Index, 0)] {
+            if !self.disk.read(&copy, 0..index.bytes().len() as u64).is_ok_and(|it| it == index.bytes()) {
+                self.drafts.save(&*self.disk, &copy, index.bytes())?;
+            }
+        }
         if parity::is_sound(&*self.disk, &*self.math, &factory) {
             return Ok(());
         }

@@ -168,3 +168,14 @@ fn a_lost_folder_or_a_broken_copy_of_the_records_does_not_stop_a_start() {
     assert_eq!(boat.recover().unwrap(), Version(2));
     boat.run_all(download(&SECOND));
 }
+
+#[test]
+fn the_scrub_repairs_either_copy_of_the_factorys_index() {
+    for file in [chunk_file(&FLEET.factory.release, Part::Index, 0), "factory.index".into()] {
+        let boat = Boat::new();
+        let sound = fs::read(boat.path(&file)).unwrap();
+        boat.corrupt(&file, 5);
+        boat.run_all([Job::Scrub(Scrub::Parity)]);
+        assert!(fs::read(boat.path(&file)).is_ok_and(|now| now == sound), "{file:?}");
+    }
+}

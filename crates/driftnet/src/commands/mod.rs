@@ -7,6 +7,7 @@ mod carry;
 mod enrol;
 mod fleet;
 mod guard;
+mod last_published;
 mod new_model;
 mod notify;
 mod publish;

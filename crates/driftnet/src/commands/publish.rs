@@ -17,6 +17,7 @@ use super::{
     Format, StationArgs,
     base::wait_for_build,
     carry::{self, Destination},
+    last_published::LastPublished,
     new_model::NewModel,
     open_model,
     restored::caught_up,
@@ -72,9 +73,11 @@ impl Publish {
         let station = Client::new(&config);
         let (ledger, audit) = self.past(&station)?;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
+        let last = key.map(|path| LastPublished::beside(path, &ledger));
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, self.base.map(Version))?;
+        last.iter().try_for_each(|last| last.ensure_below(version))?;
         let model = NewModel::open(&self.model)?;
 
         let base_model = match &self.base_model {
@@ -91,6 +94,7 @@ impl Publish {
         };
         let packed =
             pack(base, &base_model, &model.files, &hints, |len| driftnet_node::cut(radio.kind, len), show)
+                .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
                 .with_context(|| format!("cannot make a delta from version {}", base.version))?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio, &audit);
         forecast.warn_if_slow();
@@ -130,6 +134,7 @@ impl Publish {
         bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
         self.destination.deliver(&bundle.finish()?, &station)?;
         if self.destination.is_station() {
+            last.iter().for_each(|last| last.note(version));
             carry::tell_of_copies(&station, release);
         }
         format.print(&Published(preview))

@@ -34,6 +34,10 @@ impl Operator {
             VerifiedRequest::Outline => return caller.reply(records(ledger, ledger.outline())),
             VerifiedRequest::Amendments => return caller.reply(records(ledger, ledger.amendments())),
             VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, lease)),
+            VerifiedRequest::Doubt(version) => {
+                node.doubt(version);
+                return caller.reply(Reply::Done);
+            }
             VerifiedRequest::Order(order, who) => (node.order_as(now, order, Some(who.name())), obeyed),
             VerifiedRequest::Submit(bundle, who) => {
                 (node.submit_as(now, bundle, who.name()), |_, _| Reply::Done)

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
-use driftnet_release::ReleaseId;
+use driftnet_release::{ReleaseId, Version};
 use driftnet_shore::Order;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -56,6 +56,7 @@ pub enum VerifiedRequest {
     Order(Order, Who),
     Submit(BundlePart, Who),
     Hold(Duration),
+    Doubt(Version),
 }
 
 pub struct Call {
@@ -135,6 +136,7 @@ impl Server {
             Request::Order(order, who) => self.ask(stream, VerifiedRequest::Order(order, who)),
             Request::Submit(who) => self.submit(stream, &who),
             Request::Hold(length) => self.hold(stream, length),
+            Request::Doubt(version) => self.ask(stream, VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::Dashboard => {
                 let link = self.dashboard.clone();

@@ -10,13 +10,14 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use driftnet_node::{Ledger, Retention};
 use driftnet_release::Part;
-use driftnet_store::{AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS};
+use driftnet_store::{AUDIT, CHUNKS, CURRENT, RECORDS, SECOND_DELTAS, VERSIONS};
 use rustix::{
     fs::{Access, access},
     io::Errno,
 };
 
 use super::{Findings, Grade};
+use crate::timed;
 
 /// Until there is a release to go by, a delta is taken to be this part of its model: Kestrel's are 45 MB of 600.
 const USUAL_DELTA: f64 = 45.0 / 600.0;
@@ -47,10 +48,21 @@ pub(super) fn access_to_model(data: &Path, findings: &mut Findings) {
     }
 }
 
-pub(super) fn room(data: &Path, ledger: &Ledger, retention: Retention) -> Result<String> {
+/// `spares` is where shore keeps a second copy of each delta.
+pub(super) fn room(
+    data: &Path,
+    spares: Option<&Path>,
+    ledger: &Ledger,
+    retention: Retention,
+) -> Result<String> {
     let disk = rustix::fs::statvfs(data)?;
-    let held = bytes_in(&data.join(VERSIONS)) + bytes_in(&data.join(CHUNKS));
-    let (free, wanted) = (disk.f_bavail * disk.f_frsize, needed(ledger, retention).saturating_sub(held));
+    let (device, spares) = (fs::metadata(data)?.dev(), spares.map(Path::to_owned));
+    // The second place may hang, and is then on another disk.
+    let is_beside = move || Ok(spares.filter(|it| fs::metadata(it).is_ok_and(|about| about.dev() == device)));
+    let spares = timed::briefly(is_beside).unwrap_or(None).map(|it| bytes_in(&it.join(SECOND_DELTAS)));
+    let held = bytes_in(&data.join(VERSIONS)) + bytes_in(&data.join(CHUNKS)) + spares.unwrap_or(0);
+    let needed = needed(ledger, retention, if spares.is_some() { 2 } else { 1 });
+    let (free, wanted) = (disk.f_bavail * disk.f_frsize, needed.saturating_sub(held));
     let is_enough = free >= wanted;
     let [free, wanted] = [free, wanted].map(|bytes| ByteSize(bytes).display().si());
     ensure!(
@@ -61,7 +73,7 @@ pub(super) fn room(data: &Path, ledger: &Ledger, retention: Retention) -> Result
 }
 
 /// A station builds the next version before it clears the oldest away, and gives none up for room.
-fn needed(ledger: &Ledger, retention: Retention) -> u64 {
+fn needed(ledger: &Ledger, retention: Retention, copies_of_deltas: u64) -> u64 {
     let (versions, deltas) = (retention.versions, retention.deltas_on_disk());
     let model = ledger.newest_live().model.len;
     let known: Vec<_> =
@@ -78,7 +90,7 @@ fn needed(ledger: &Ledger, retention: Retention) -> u64 {
         .model
         .len
         .saturating_add(models)
-        .saturating_add(delta.saturating_mul(deltas as u64))
+        .saturating_add(delta.saturating_mul(deltas as u64 * copies_of_deltas))
 }
 
 /// Without what cannot be read, or is cleared away meanwhile.

@@ -62,9 +62,10 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     if let Some(ledger) = findings.need("disk", records(&config)) {
         findings.check("keys", keys(&config, &plate, &ledger));
         let retention = config.disk.retention(if is_boat { Retention::BOAT } else { Retention::SHORE });
+        let spares = (!is_boat).then_some(config.second.as_path());
         findings.check(
             "disk",
-            disk::can_write(&config.data).and_then(|()| disk::room(&config.data, &ledger, retention)),
+            disk::can_write(&config.data).and_then(|()| disk::room(&config.data, spares, &ledger, retention)),
         );
         second::examine(&config, ledger.trust(), &mut findings);
         if is_boat {

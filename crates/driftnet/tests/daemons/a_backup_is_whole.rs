@@ -347,6 +347,7 @@ fn and_the_keys_in_one_that_was_cut_short_are_in_sight_until_the_next() {
 fn publish_again_at_another_shore(replace: impl FnOnce(&Harbour)) {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.copy("shore", "old");
+    harbour.copy("fleet", "old-fleet");
     harbour.start_all();
     harbour.publish(2);
     harbour.wait_for("auk", "heard_release", 2);
@@ -363,14 +364,29 @@ fn publish_again_at_another_shore(replace: impl FnOnce(&Harbour)) {
 
 #[test]
 fn and_a_shore_that_is_made_without_one_uses_no_number_twice() {
-    publish_again_at_another_shore(|harbour| _ = harbour.ok("new-shore --fleet fleet --out shore"));
+    publish_again_at_another_shore(|harbour| {
+        // The key's own note must not be what stops it.
+        let files = fs::read_dir(harbour.path("fleet")).unwrap().flatten();
+        let mut notes = files.filter(|it| it.file_name().to_string_lossy().starts_with("published-by-"));
+        fs::remove_file(notes.next().unwrap().path()).unwrap();
+        harbour.ok("new-shore --fleet fleet --out shore");
+    });
 }
 
-/// Nothing on its disks tells this from a restart, after which shore must be able to publish alone.
 #[test]
-#[should_panic(expected = "the number was used twice")]
 fn nor_does_one_whose_folders_were_both_put_back_by_hand() {
     publish_again_at_another_shore(|harbour| harbour.copy("old", "shore"));
+}
+
+/// C9. Nothing on any disk tells this from a new fleet, whose shore must be able to publish alone.
+#[test]
+#[should_panic(expected = "the number was used twice")]
+fn even_with_the_folder_of_the_release_key() {
+    publish_again_at_another_shore(|harbour| {
+        harbour.copy("old", "shore");
+        fs::remove_dir_all(harbour.path("fleet")).unwrap();
+        harbour.copy("old-fleet", "fleet");
+    });
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! Stations keep only the newest releases' bytes, and shore can be lost with the only copy.
 
-use std::{fs, thread};
+use std::{
+    fs, thread,
+    time::{Duration, Instant},
+};
 
 use rustix::process::Signal;
 
@@ -164,4 +167,25 @@ fn a_command_says_that_only_its_station_has_the_release() {
     assert!(says_so(&format!("publish model2 --version 2 {KEY}")));
     assert!(!says_so(&format!("publish model3 --version 3 {KEY} --out third")));
     assert!(says_so("import third"));
+}
+
+#[test]
+fn publish_has_shore_repair_a_base_that_it_finds_corrupt() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    // The scrub reads nothing in the first minute.
+    publish_and_build(&harbour, 2..=2);
+    let mut versions =
+        fs::read_dir(harbour.path("shore/data/versions")).unwrap().flatten().map(|it| it.path());
+    let head = versions.find(|it| it.is_dir() && it.file_name().unwrap().to_string_lossy().starts_with("2-"));
+    let head = head.unwrap().join("weights/head");
+    fs::remove_file(&head).unwrap();
+    fs::write(&head, vec![0; 200_000]).unwrap();
+    harbour.write_model(3);
+    let publish = format!("publish model3 --version 3 {KEY} {SHORE}");
+    harbour.refused(&publish, &["repair it first"]);
+    let start = Instant::now();
+    harbour.wait_until("it is repaired", || harbour.count("shore", "built", 2) == 2);
+    assert!(start.elapsed() < Duration::from_secs(30), "it waited for the scrub");
+    harbour.ok(&publish);
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use driftnet_base::seconds;
-use driftnet_release::{Part, Release};
+use driftnet_release::{Part, Release, Version};
 use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
 
 use super::Node;
@@ -16,6 +16,17 @@ use crate::{install::LASTING, output::Event};
 const LASTING_IN_A_REVERT: Duration = seconds(5);
 
 impl Node {
+    /// For a version that someone else has found corrupt. It is read now, and not when the scrub comes round.
+    pub fn doubt(&mut self, version: Version) {
+        if let Some(release) = self.ledger.release(version) {
+            self.scrubber.doubt(Scrub::Chunks(
+                release.clone(),
+                Part::Model,
+                release.layout(Part::Model).all(),
+            ));
+        }
+    }
+
     /// A chunk could not be read to be sent.
     pub(super) fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
         let ChunkRef { release, part, number } = chunk;
