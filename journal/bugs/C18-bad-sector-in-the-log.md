@@ -13,5 +13,6 @@ A sibling: a copy whose `stat` failed twice at a start was removed and made from
 
 **Cost.** None.
 
-**An independent check** made all of one copy unreadable, on a real daemon. The scrub wrote it anew after three minutes. Until then each start still adds a megabyte to it, since with
-more than eight bad pages nothing tells where its entries end.
+**An independent check** made all of one copy unreadable, on a real daemon. The scrub wrote it anew after three minutes. Until then each start added a megabyte to it, since with
+more than eight bad pages nothing tells where its entries end. A start now sends such a copy nothing, and no copy gets a new reserve until it has been read whole. New entries still go to it.
+The test is `nor_does_a_copy_that_cannot_be_read_at_all`.

@@ -13,6 +13,12 @@ published bundle wait 30 s, and then refuse. A rollback does not wait. `restore`
 
 **An independent check** restored a backup of a restored shore that was still alone, and waited past the doubt's limit. It refused `publish`, `stage`, `wait` and `export` until it met a boat. But a shore that `new-shore` made in another's place used a number twice. `new-shore` now leaves `fleet/has-shore`, and marks any later shore as `restore` does (`and_a_shore_that_is_made_without_one_…`, seen to fail). So a second shore cannot publish before it has met a boat. Nobody else has checked that mend.
 
-**Still open.** A shore whose `data/` and second place were both put back by hand can use a number twice, and raises `twins` when it meets a boat. Nothing on its disks tells that from a restart, after which it must be able to publish alone. `nor_does_one_whose_folders_were_both_put_back_by_hand` is expected to fail.
+**Both folders put back by hand.** Nothing on shore's disks tells that from a restart. But the release key is kept elsewhere, so `publish` now notes beside it the last version that it gave to a station
+(`published-by-FINGERPRINT`), and refuses any number up to that, unless a rotation has come since. The test is `nor_does_one_whose_folders_were_both_put_back_by_hand`. The cost is that a number which was lost with both
+places, and which no boat heard, stays used.
 
-**A second independent check** restored in place and replaced shore, with and without its old second place. That held, but for [V2](V2-an-earlier-restore-hides-a-later.md).
+**What cannot be fixed.** The key's folder may be put back too, or take no writes, or the release may come by `import`. Take a new fleet whose shore has published nothing, and one whose shore has published
+version 2 to a boat that is now away, and was then put back with all that the operator has. Both hold the same bytes and hear nothing, so any program does the same on both. The first must be able to publish version 2, since a
+new fleet's shore must work before any boat is up. Shore raises `twins` when it meets the boat. `even_with_the_folder_of_the_release_key` is expected to fail.
+
+**A second independent check** restored in place and replaced shore, with and without its old second place. That held, but for [V2](V2-an-earlier-restore-hides-a-later.md), which is mended.

@@ -1,3 +1,14 @@
 # F6: suspicions that were not followed up (open)
 
 The independent checks left suspicions that came from reading the code, and were never reproduced. Each has yet to be reproduced or dismissed, so no test shows them.
+
+## The disk, and the promises on real daemons
+
+| Suspicion | Finding |
+|---|---|
+| The scrub makes a lost copy of the log again without its reserve. | Mended with [C18](C18-bad-sector-in-the-log.md). `the_scrub_gives_a_copy_that_was_cut_short_its_reserve_again` now shows that. |
+| A copy whose `stat` fails twice is made from the other, which may be behind. | Mended with C18: `what_only_an_unreadable_copy_holds_is_kept_until_it_can_be_read`. |
+| Nothing repairs either copy of the factory version's index while the other is sound. | **Real.** Damage could add up until the parity was of no use. The scrub now writes either again: `the_scrub_repairs_either_copy_of_the_factorys_index`. It costs two small reads a round. |
+| A killed `backup`, `new-fleet` or `enrol` leaves keys in a hidden folder. | Mended: the folder is in sight, and the next such command removes it. See `and_the_keys_in_one_that_was_cut_short_…` and [C21](C21-enrol-cut-short.md). |
+| A rollback whose first save fails is audited with no name. | Mended with [C1](C1-a-refused-order-takes-effect.md): `a_rollback_on_a_hung_disk_is_confirmed_by_the_second_place_and_keeps_its_name`. |
+| `publish` finds its base corrupt, and tells the station nothing. | **Real.** It failed until the scrub came round. It now has shore read that version at once, so it works when it is run again: `publish_has_shore_repair_a_base_that_it_finds_corrupt`. The control socket has one more request. |
