@@ -6,7 +6,7 @@ use std::{
     net::{Ipv4Addr, SocketAddrV4},
     path::{Path, PathBuf},
     process::{self, Child, Command, ExitStatus, Output, Stdio},
-    sync::atomic::{AtomicU8, Ordering},
+    sync::atomic::{AtomicU16, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -25,19 +25,19 @@ pub struct Harbour {
     pub group: Group,
     daemons: BTreeMap<String, Child>,
     stations: Vec<String>,
-    number: u8,
+    number: u16,
     root: TempDir,
 }
 
 impl Harbour {
     /// Nothing runs yet. Each station's folder has its name.
     pub fn new(boats: &[&str]) -> Self {
-        static HARBOURS: AtomicU8 = AtomicU8::new(0);
+        static HARBOURS: AtomicU16 = AtomicU16::new(0);
         let harbour = Self {
             group: Group::new().unwrap(),
             daemons: BTreeMap::new(),
             stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
-            number: HARBOURS.fetch_add(1, Ordering::Relaxed) + 1,
+            number: HARBOURS.fetch_add(1, Ordering::Relaxed),
             root: tempfile::tempdir().unwrap(),
         };
         harbour.write_model(1);
@@ -76,8 +76,8 @@ impl Harbour {
     pub fn address(&self, station: &str) -> SocketAddrV4 {
         let [high, low] = (process::id() as u16).to_be_bytes();
         SocketAddrV4::new(
-            Ipv4Addr::new(127, high | 128, low, self.number),
-            17474 + self.place(station) as u16,
+            Ipv4Addr::new(127, high | 128, low, (self.number % 254 + 1) as u8),
+            17474 + self.number / 254 * 1000 + self.place(station) as u16,
         )
     }
 
