@@ -13,5 +13,17 @@ The round trip is the least of 32, so a neighbour that answers late on purpose g
 **Cost.** None with a round trip under half a second: `kestrel-links` takes 337 s. A boat whose only provider is slow on purpose waits longer before it gives a chunk up.
 
 **An independent check** found that 1 MB arrives, in 123 to 355 s, with 2 s of jitter, over three hops or to 20 boats at 1.5 s, with half of the frames lost at 2 s, and beside a liar.
-**Still open:** beyond the ten seconds it is as before. At 5.5 s each way nothing is delivered, though five copies are sent in half an hour. `on_links_with_a_round_trip_of_over_ten_seconds` is expected to fail.
 A lone provider that is late on purpose was not tried.
+
+## Beyond ten seconds
+
+**Seen.** At 5.5 s each way nothing was delivered.
+
+**Cause.** An answer that took over ten seconds was not believed at all, so every offer had lapsed when its answer came.
+
+**Fix.** Such an answer counts as one of ten seconds, so a liar holds a place no longer than before. And the provider serves it, though its offer has lapsed, if it has room.
+The receiver keeps whatever comes, even of a download that it has given up. So no round trip is too long.
+
+**Tests.** `on_links_with_a_round_trip_of_over_ten_seconds` and `on_links_with_a_round_trip_of_minutes`. 1 MB takes 540 s at 5.5 s each way, 630 s at 15 s and 850 s at 90 s.
+
+**Cost.** Past about 20 s the receiver asks again for what is still on its way: the link carries 2.1 copies at 15 s each way, and 6 at 90 s.

@@ -11,7 +11,8 @@ Other streams go on, so a chunk that can never be written holds up no other rele
 
 **Cost.** One chunk's symbols in memory for each such stream, within the same bound as before, and a decoding every ten seconds.
 
-**An independent check** found that it holds for a read-only disk, and through a rollback and a restart while the disk is full. It broke with many releases, and **this is still open.**
-On a channel, a full disk that lacks seven or more deltas of 45 MB is sent symbols for ever: with nine, 1.1 GB in four hours. Six chunks that the disk has refused fill `MAX_SYMBOLS` in `chunks/reassembly.rs`, and
+**An independent check** found that it holds for a read-only disk, and through a rollback and a restart while the disk is full. It broke with many releases.
+On a channel, a full disk that lacks seven or more deltas of 45 MB was sent symbols for ever: with nine, 1.1 GB in four hours. Six chunks that the disk has refused fill `MAX_SYMBOLS` in `chunks/reassembly.rs`, and
 a whole chunk is never displaced. So the seventh never becomes whole, is never refused, and goes on being asked for. With six or fewer, and on links, the air falls quiet, and the boat catches up once there is room.
-`nor_many` is expected to fail. A cure, not tried: ask for no stream at all while the refused chunks leave no room for another.
+
+**The second fix.** A stream is asked for only while one of its chunks fits beside the refused ones. `nor_many` is the test. It costs nothing, since no such chunk could have become whole.

@@ -46,12 +46,19 @@ fn on_links_with_a_round_trip_of_seconds() {
     }
 }
 
-/// An open bug: see journal/bugs/E4-slow-links.md.
 #[test]
-#[should_panic(expected = "nothing was delivered")]
 fn on_links_with_a_round_trip_of_over_ten_seconds() {
     let report = play(1, &[[0.5, 0.0]], &format!("kind = 'links'\nlatency = '5500ms'\n{}", publish("1MB")));
     assert!(report.releases[0].last_s.is_some(), "nothing was delivered");
+}
+
+/// These are far beyond what any timeout allows for.
+#[test]
+fn on_links_with_a_round_trip_of_minutes() {
+    for latency in ["15s", "40s", "90s"] {
+        let rest = format!("kind = 'links'\nlatency = '{latency}'\n{}", publish("1MB"));
+        assert_delivered_within(2400.0, &[[0.5, 0.0]], &rest);
+    }
 }
 
 #[test]
@@ -87,9 +94,7 @@ fn nor_is_it_sent_a_few_releases_for_ever() {
     assert_eq!(symbols_sent_in_vain(3), 0);
 }
 
-/// An open bug: see journal/bugs/E6-full-disk.md.
 #[test]
-#[should_panic(expected = "a full disk is still being sent symbols")]
 fn nor_many() {
     assert_eq!(symbols_sent_in_vain(9), 0, "a full disk is still being sent symbols");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{ChunkId, Time, seconds};
+use driftnet_base::{ChunkId, StreamId, Time, seconds};
 use driftnet_release::{BoatId, Part, Symbol, Trust, XorSet};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
@@ -24,6 +24,13 @@ pub(super) struct Refused {
 }
 
 impl ChunkTable {
+    /// Whether asking for the stream can do any good. Refused chunks are never displaced, so a few can fill the memory.
+    pub(super) fn can_take(&self, id: StreamId) -> bool {
+        let refused = self.refused.iter().map(|(id, refused)| id.chunk(refused.number));
+        !self.refused.contains_key(&id)
+            && self.reassembly.has_room_beside(refused, self.streams[&id].state.layout.usual.needed)
+    }
+
     pub(super) fn retry_refused(&mut self, now: Time, out: &mut Outputs) {
         self.refused.retain(|id, refused| self.reassembly.is_full(id.chunk(refused.number)));
         for (id, refused) in self.refused.iter_mut().filter(|(_, refused)| now >= refused.again_at) {

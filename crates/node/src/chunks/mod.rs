@@ -165,7 +165,7 @@ impl ChunkTable {
         self.reassembly
             .retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.state.want.contains(chunk.number)));
         self.retry_refused(link.now, out);
-        wanted.retain(|item| !self.refused.contains_key(&item.stream));
+        wanted.retain(|item| self.can_take(item.stream));
         self.priority.set(link.now, &wanted);
         if !self.priority.streams().is_empty() {
             self.verifying.remind(link);

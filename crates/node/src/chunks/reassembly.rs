@@ -38,6 +38,11 @@ impl Reassembly {
         self.partials.get(&chunk).is_some_and(Partial::is_full)
     }
 
+    /// Whether so many `symbols` fit, while these chunks stay.
+    pub fn has_room_beside(&self, chunks: impl Iterator<Item = ChunkId>, symbols: u16) -> bool {
+        chunks.map(|chunk| self.count(chunk)).chain([symbols]).map(usize::from).sum::<usize>() <= MAX_SYMBOLS
+    }
+
     /// `xor` is what the symbol holds besides this chunk.
     /// Returns the chunk's symbols once there are enough. It then takes no more until some are removed.
     pub fn add(

@@ -129,7 +129,8 @@ impl Unicast {
             }
             Message::Offer(offer) => self.answer(cx, from, offer),
             &Message::Answer { offer, receipt } => {
-                match (self.offers.answered(cx.now, from, offer, receipt.is_some()), receipt) {
+                let has_room = self.uploads.has_room_for(from);
+                match (self.offers.answered(cx.now, from, offer, receipt.is_some(), has_room), receipt) {
                     (true, Some(receipt)) => {
                         note!(cx, "upload", "", to = from.0, chunk = receipt.chunk.number);
                         self.needs.met(from, receipt.chunk);

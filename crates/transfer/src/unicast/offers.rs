@@ -8,15 +8,20 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, Recent, StreamId, Time, millis, seconds};
 
-use super::{Config, Offer, needs::Needs, round_trip::RoundTrip, uploads::Uploads};
+use super::{
+    Config, Offer,
+    needs::Needs,
+    round_trip::{LONGEST, RoundTrip},
+    uploads::Uploads,
+};
 use crate::{Class, Context};
 
 /// How long an offer can be taken up: several tries on a slow radio.
 const OPEN_FOR: Duration = seconds(1);
 /// Of the frame that carries an offer.
 const USUAL_SIZE: usize = 64;
-/// So many offers are remembered after they have lapsed, to time a late answer.
-const MOST_KEPT: usize = 128;
+/// Offers are remembered after they have lapsed, for a late answer: one for each serial.
+const MOST_KEPT: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Offers {
@@ -51,12 +56,14 @@ impl Offers {
         self.offer_at = self.offer_at.min(now + millis(self.config.offer_gap_ms));
     }
 
-    /// Returns whether the offer was open. Each is good for one chunk, so nobody is served unbidden.
-    pub fn answered(&mut self, now: Time, boat: BoatId, serial: u8, taken: bool) -> bool {
+    /// Returns whether the offer holds. Each is good for one chunk, so nobody is served unbidden. On a link that is
+    /// slower than any timeout allows for, every answer is late. So such an answer counts if this boat `has_room`.
+    pub fn answered(&mut self, now: Time, boat: BoatId, serial: u8, taken: bool, has_room: bool) -> bool {
         let is_it = |open: &Open| (open.to, open.serial, open.declined) == (boat, serial, false);
         let Some(at) = self.open.iter().position(is_it) else {
-            self.lapsed.take(is_it).into_iter().for_each(|late| self.round_trip.add(now - late.made_at));
-            return false;
+            let trip = self.lapsed.take(is_it).map(|late| now - late.made_at);
+            trip.into_iter().for_each(|trip| self.round_trip.add(trip));
+            return has_room && trip.is_some_and(|trip| trip > LONGEST);
         };
         self.round_trip.add(now - self.open[at].made_at);
         if taken {

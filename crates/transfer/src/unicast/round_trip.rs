@@ -8,7 +8,7 @@ use driftnet_base::{Recent, millis, seconds};
 const KEPT: usize = 32;
 /// The timeouts have room for a round trip this long.
 const ALLOWED_FOR: Duration = millis(500);
-/// An answer that takes longer is not believed, which bounds how long a liar can hold a place.
+/// An answer that takes longer counts as taking this long, which bounds how long a liar can hold a place.
 pub(super) const LONGEST: Duration = seconds(10);
 
 #[derive(Default)]
@@ -20,10 +20,8 @@ pub(super) struct RoundTrip {
 impl RoundTrip {
     /// An answer counts even if it came too late to be of use. Otherwise a slow link would never be found out.
     pub fn add(&mut self, trip: Duration) {
-        if trip <= LONGEST {
-            self.trips.push(trip);
-            self.least = self.trips.iter().copied().min().unwrap_or_default();
-        }
+        self.trips.push(trip.min(LONGEST));
+        self.least = self.trips.iter().copied().min().unwrap_or_default();
     }
 
     pub fn get(&self) -> Duration {
