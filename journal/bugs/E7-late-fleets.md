@@ -1,21 +1,39 @@
 # E7: fleets that settle late or never
 
-Nine stories of the swarm's. They have several causes, and two are mended.
+Nine stories of the swarm's. They have several causes, and all but one are mended.
 
 **A standoff** (27011235, which had not settled after four hours). Shore withdrew its claim under the duty cycle, because a boat two hops off would jam it. That boat
 withdrew because shore was its interferer. Both claimed again, and so on in every election. The duty cycle now waits only six rounds in which the boat neither sends nor hears a symbol.
 The story never settled on two seeds of four, and now takes 475 to 1,018 s. It is `found/27011235`.
 
 **A slow disk let pass the turns that it was ready for** (27020034). After three empty turns a boat took one in eight, by lot. The symbols that it had read by then
-were for slots that it let pass. It now takes any turn whose first symbol is ready. The story takes 407 s, for 3,293, and is `found/27020034`.
+were for slots that it let pass. The next mend has replaced that lot. The story takes 407 s, for 3,293, and is `found/27020034`.
 
 **Cost.** A link may carry a little more where a relay has waited six silent rounds.
 
+**A disk that takes longer to read a block than a round lasts** (27010612, 27020747, and less so 27011482, 27020441 and 51000172). A symbol's number follows the schedule's clock, so a batch is of use for only a few seconds.
+Each batch read its block again, and was stale when it was ready. Meanwhile the listener seemed to waste what it was sent, so the boat turned to another block, and was late with that.
+The store now keeps the last two chunks that it read to send, and a boat whose turn mostly waited keeps to that chunk and claims nothing until it is read (`tdma/slow_disk.rs`).
+The test is `beside_a_disk_that_takes_rounds_to_read_a_block`: 5 MB takes 190 s at 300 kB/s and 520 s at 100 kB/s, where it took 50 minutes or never came.
+It costs two chunks of memory, about 2 MB, and a chunk that rots on the disk just after it was sent is found by the next build or scrub.
+
+**Answers that always collided** (27021096). Under a cap a sender waits for a listener's word. In a line its two listeners cannot hear each other, and both answered at the moment that they were asked.
+So nine turns in ten were given up, unless loss silenced one of the two. Each now waits for a random part of a slot. The test is `under_a_cap_in_a_line`: 4 MB over four hops takes 96 s, for 1,500.
+A slow start may pause one slot longer.
+
+| Story | Settled before, on three dice | Now |
+|---|---|---|
+| 27010612 | not in 30 minutes on two; 3,290 s on one of those | 556 to 565 s |
+| 27020747 | not in 30 minutes; 3,085 s on one | 807 to 1,057 s |
+| 27021096 | not in 57 minutes; 6,736 s on one | 946 to 1,136 s |
+| 27011482, 27020441, 51000172 | in time | 104 to 450 s |
+
 ## Still open
 
-- **A disk that reads about 300 kB/s cannot serve a whole model** (27010612, and in part 27020747). A symbol's number follows the schedule's clock, and a batch covers about
-  seven seconds of it. Where reading a block takes longer, each batch is stale when it is ready. Allowing only one batch of a chunk in the disk's queue did not cure it.
-- **Several whole models on a slow channel** (`found/1003102`). Nothing stands still there: 1 Mbps with a sense of 2 takes about 1,550 s of the 1,800 allowed, and a late recall makes boats fetch another.
-- The others were not traced.
+**Several whole models along a slow line** (27011191, 27020133, and `found/1003102`). These are 15 hops at 1 Mbps, with 30 or 40% loss, a sense of 2, and only one or two deltas kept. 27011191 takes about 3,800 s
+of the 1,800 allowed, and 27020133 from 1,300 s to just over. A late recall sends its boats back to three different versions, so 20 to 25 MB must cross the line after the last fault.
+The yardstick takes 309 s for each 5 MB there, or 1,240 to 1,550 s in all. So the story is not impossible, and the swarm still draws its like. But the transfer takes 742 s for even one such delta, which is [E12](E12-the-15-minutes.md)'s gap.
+Blocks move throughout, but for pauses of up to 135 s in which a boat's next hop is not yet fetching the model that it lacks. Why was not found. Neither mend above changed the time.
+Both stories are in `verify/known-bugs`.
 
-**An independent check** played the two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.
+**An independent check** played the first two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.

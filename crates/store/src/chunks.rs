@@ -2,7 +2,7 @@
 //!
 //! Invariant: a chunk that has its name was verified and is complete. It is checked again at every read.
 
-use std::{io, ops::Range, path::Path};
+use std::{io, ops::Range, path::Path, sync::Mutex};
 
 use driftnet_release::{BitSet, Chunk, Hash, Index, Part, Release, Symbol, Verified, XorSet};
 
@@ -12,6 +12,34 @@ use crate::{
     paths::{CHUNKS, chunk_file, chunk_prefix},
     versions::twice,
 };
+
+/// The chunk that a schedule is sending, and one that is pulled beside it.
+const SERVED_KEPT: usize = 2;
+
+/// The chunks that were last read to be sent, oldest first. Sending one takes several batches of symbols, and each is
+/// of use for only a few seconds. On a slow disk, reading the chunk again would take longer than that.
+#[derive(Default)]
+pub(crate) struct Served(Mutex<Vec<Verified<Chunk>>>);
+
+impl Served {
+    fn get_or_read(
+        &self,
+        hash: Hash,
+        read: impl FnOnce() -> Result<Verified<Chunk>, JobError>,
+    ) -> Result<Verified<Chunk>, JobError> {
+        let mut kept = self.0.lock().expect("no job panics");
+        let chunk = match kept.iter().position(|chunk| chunk.hash == hash) {
+            Some(at) => kept.remove(at),
+            None => {
+                let surplus = (kept.len() + 1).saturating_sub(SERVED_KEPT);
+                kept.drain(..surplus);
+                read()?
+            }
+        };
+        kept.push(chunk.clone());
+        Ok(chunk)
+    }
+}
 
 impl Store {
     pub(crate) fn save_delta(&self, release: &Release, chunks: &[Verified<Chunk>]) -> Result<(), JobError> {
@@ -46,13 +74,17 @@ impl Store {
         let ChunkRef { release, part, number } = chunk;
         let index = || twice(|| self.index_or_rescan(release));
         let found = match part {
-            Part::Delta => self.loose(release, *part, *number, self.hash_of(chunk)?)?,
+            Part::Delta => {
+                let hash = self.hash_of(chunk)?;
+                self.served.get_or_read(hash, || self.loose(release, *part, *number, hash))?
+            }
             Part::Index => self.check(Ok(index()?.bytes().clone()), release.model.index)?,
             Part::Model => {
                 let index = index()?;
                 let hash = index.blocks()[usize::from(*number)];
                 let built = || self.block(&index, &self.files(release, &index), *number);
-                self.loose(release, *part, *number, hash).or_else(|_| built())?
+                self.served
+                    .get_or_read(hash, || self.loose(release, *part, *number, hash).or_else(|_| built()))?
             }
         };
         let others = self.xor_operands(release, xor)?;

@@ -45,7 +45,7 @@ pub enum Job {
     /// missing or corrupt gives [`Lacks::Delta`]. A model's block needs the index first.
     Assemble(ChunkRef, Vec<Symbol>),
     /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
-    /// fails the check is removed.
+    /// fails the check is removed. The last two that passed it are kept in memory.
     Encode(ChunkRef, XorSet, Range<u16>),
     /// Makes the version's folder whole. Each block comes from wherever it verifies: the folder itself, the
     /// delta applied to `base`, a chunk fetched for it, or any other built version. For the factory version,

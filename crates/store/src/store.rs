@@ -11,7 +11,7 @@ use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified}
 
 use crate::{
     Contents, Disk, Done, Job, Mark, Remembered, Spared,
-    chunks::numbers,
+    chunks::{Served, numbers},
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
@@ -41,6 +41,7 @@ pub struct Store {
     pub(crate) factory: Release,
     pub(crate) charter: Bytes,
     pub(crate) drafts: Arc<Drafts>,
+    pub(crate) served: Arc<Served>,
     records: Arc<Mutex<Records>>,
     pub(crate) fallbacks: Fallbacks,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
@@ -115,7 +116,11 @@ impl Store {
         let fallbacks = log.fallbacks.clone();
         let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
         let second = second.map(|disk| Arc::new(Second::new(disk)));
-        Ok((Self { disk, math, factory, charter, drafts, records, fallbacks, built, second }, contents))
+        let served = Arc::default();
+        Ok((
+            Self { disk, math, factory, charter, drafts, served, records, fallbacks, built, second },
+            contents,
+        ))
     }
 
     /// The charter in a data folder. It changes nothing there.
@@ -156,6 +161,7 @@ impl Store {
             factory: self.factory.clone(),
             charter: self.charter.clone(),
             drafts: self.drafts.clone(),
+            served: self.served.clone(),
             records: self.records.clone(),
             fallbacks: self.fallbacks.clone(),
             built: self.built.clone(),

@@ -157,6 +157,37 @@ fn under_a_cap_behind_a_crowds_only_relay() {
     assert_delivered_within(300.0, &boats, &format!("kind = 'channel'\nshare = 0.8\n{}", publish("9MB")));
 }
 
+/// Each relay's two listeners cannot hear each other, and no loss keeps one of them from answering.
+#[test]
+fn under_a_cap_in_a_line() {
+    let boats = Vec::from_iter((1..=4).map(|hop| [0.9 * f64::from(hop), 0.0]));
+    let radio = "kind = 'channel'\nshare = 0.8\nloss = 0\npreamble = '386us'";
+    assert_delivered_within(200.0, &boats, &format!("{radio}\n{}", publish("4MB")));
+}
+
+/// Boat 1 was away while the delta of version 2 was kept, so it needs a whole model.
+#[test]
+fn beside_a_disk_that_takes_rounds_to_read_a_block() {
+    let events = [
+        event("at = '0s'", "cut", "boats = 'boat1'"),
+        publish("5MB"),
+        event("at = '3m'", "publish", "version = 3\ndelta = '10kB'"),
+        event("at = '4m'", "stage", "version = 3\npercent = 100"),
+        event("at = '8m'", "heal", ""),
+    ];
+    for read in ["100kB/s", "300kB/s"] {
+        let disk = format!("keep.deltas = 1\nshared_disk = {{ read = '{read}', write = '10MB/s' }}");
+        let text = format!(
+            "limit = '30m'\n[fleet]\npositions = ''\nmodel = '5MB'\n{disk}\n[radio]\nkind = 'channel'\n{}\
+             [expect]\nrunning = 3\nsettled_within = '15m'",
+            events.concat()
+        );
+        let scenario = Scenario::parse(&text, common::chart(&[[0.5, 0.0]])).unwrap();
+        let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+        assert!(report.passed(), "{read}: {report}");
+    }
+}
+
 #[test]
 fn under_a_cap_when_a_crowd_has_gone() {
     let boats = [vec![[0.8, 0.0], [1.6, 0.0]], crowd(100, [0.4, 0.3])].concat();

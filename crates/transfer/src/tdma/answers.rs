@@ -2,6 +2,9 @@
 //! how many it has: the crowd that this boat counts may lie beyond the sender's reach, or have gone, or be made up.
 //!
 //! So the lot is first drawn among that crowd, and then among fewer for as long as no other boat is heard to answer.
+//!
+//! Listeners on either side of a sender do not hear each other, and a question reaches them at the same moment. So each
+//! waits for a random part of a slot, or their answers would collide every time.
 
 use std::time::Duration;
 
@@ -18,9 +21,14 @@ const STEP: usize = 4;
 /// After one that more than this many answered, that is undone.
 const TOO_MANY: u8 = 8;
 const SENDERS_KEPT: usize = 16;
+const MOST_WAITING: usize = 4;
 
 #[derive(Default)]
-pub(super) struct Answers(Recent<Lot, SENDERS_KEPT>);
+pub(super) struct Answers {
+    lots: Recent<Lot, SENDERS_KEPT>,
+    /// Each with when it is to go.
+    waiting: Recent<(Time, Message), MOST_WAITING>,
+}
 
 struct Lot {
     sender: BoatId,
@@ -38,18 +46,27 @@ impl Answers {
         // The next burst waits twice this long for answers.
         let listeners = self.listeners(cx, sender, Duration::from_micros(timing.round.params.delay.into()));
         if crowd::speaks(cx.rng, ANSWERERS, listeners) {
-            cx.broadcast(&late.map_or(Message::OnTime { sender, slot }, |late| Message::Backlog {
-                sender,
-                slot,
-                late,
-            }));
+            let answer =
+                late.map_or(Message::OnTime { sender, slot }, |late| Message::Backlog { sender, slot, late });
+            let a_slot = Duration::from_micros(timing.round.params.frame_time.into());
+            self.waiting.push((cx.between(Duration::ZERO, a_slot), answer));
         }
         late.is_some()
     }
 
+    pub fn poll(&mut self, cx: &mut Context) {
+        while let Some((_, answer)) = self.waiting.take(|&(at, _)| at <= cx.now) {
+            cx.broadcast(&answer);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.waiting.iter().map(|&(at, _)| at).min().unwrap_or(Time::NEVER)
+    }
+
     /// Another boat has answered this sender.
     pub fn hear_answer(&mut self, sender: BoatId) {
-        if let Some(lot) = self.0.iter_mut().find(|lot| lot.sender == sender) {
+        if let Some(lot) = self.lots.iter_mut().find(|lot| lot.sender == sender) {
             lot.answered = lot.answered.saturating_add(1);
         }
     }
@@ -57,7 +74,7 @@ impl Answers {
     fn listeners(&mut self, cx: &Context, sender: BoatId, burst_lasts: Duration) -> usize {
         let crowd = cx.neighbours.crowd();
         let new = Lot { sender, one_in: 1, asked_at: cx.now, answered: 0 };
-        let lot = match self.0.take(|lot| lot.sender == sender) {
+        let lot = match self.lots.take(|lot| lot.sender == sender) {
             None => new,
             Some(lot) if cx.now - lot.asked_at <= burst_lasts => lot,
             Some(Lot { answered: 0, one_in, .. }) if one_in < crowd => Lot { one_in: one_in * STEP, ..new },
@@ -65,7 +82,7 @@ impl Answers {
             Some(Lot { one_in, .. }) => Lot { one_in: one_in.div_ceil(STEP), ..new },
         };
         let listeners = crowd / lot.one_in;
-        self.0.push(lot);
+        self.lots.push(lot);
         listeners
     }
 }

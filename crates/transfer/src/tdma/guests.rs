@@ -8,7 +8,7 @@ use driftnet_base::{BoatId, StreamId};
 
 use super::{
     Beacon, Config, GuestNeeds, Needs, Params, arrivals::Arrivals, delegates, guard, peer::Peer, plan::Plan,
-    prediction::Prediction, timing::Timing, topology::Topology, utility::Utility,
+    prediction::Prediction, slow_disk::SlowDisk, timing::Timing, topology::Topology, utility::Utility,
 };
 use crate::{Context, Stream};
 
@@ -69,9 +69,11 @@ impl Guests {
         topology: &Topology,
         arrivals: &Arrivals,
         timing: &Timing,
+        slow_disk: &SlowDisk,
     ) -> Option<Plan> {
         let plans = self.0.iter().map(|(&(id, _), guest)| {
             let have = Prediction::new(cx, arrivals, timing, id, guest.utility.symbols).have;
+            let have = slow_disk.allows(id, &have);
             let plan = Plan::new(&guest.listeners, &have, timing.round.slots, &guest.utility);
             let gain = |peer: &Peer| guest.place(peer.id).map_or(0.0, |at| plan.gains[at] * guest.scale);
             Plan { guest: Some(id), gains: topology.peers.iter().map(gain).collect(), ..plan }

@@ -8,7 +8,7 @@
 //! - **Electing.** Each boat makes a `prediction` of its needs from the `arrivals` so far, and sends it in `beacons`. From
 //!   its `topology` and the `utility` of serving each `peer` it makes a `plan`, and bids that in the `election`.
 //! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to
-//!   the worst place.
+//!   the worst place. One with a `slow_disk` keeps to one chunk at a time.
 //! - **Backlogs and caps.** Other streams ride in the same rounds as `guests`. Under a cap all keep the same `rests`, and each
 //!   turn has a `slow_start`, which a few listeners give `answers` to.
 //! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
@@ -39,6 +39,7 @@ mod probe;
 mod rests;
 mod round;
 mod samples;
+mod slow_disk;
 mod slow_start;
 mod subtree;
 #[cfg(test)]
@@ -172,6 +173,7 @@ impl Strategy for Tdma {
 
     fn poll(&mut self, cx: &mut Context) {
         self.started_at.get_or_insert(cx.now);
+        self.topology.answers.poll(cx);
         if let Some(probe) = self.probe.take_if(|probe| !probe.poll(cx)) {
             let earlier = self.member.as_ref().map(|member| &member.timing).or(self.other.as_ref());
             match probe.finish(cx, self.config, earlier).filter(|timing| self.believes_pace(cx, timing)) {
@@ -194,6 +196,7 @@ impl Strategy for Tdma {
         self.pull
             .deadline()
             .min(probe)
+            .min(self.topology.answers.deadline())
             .min(self.member.as_ref().map_or(Time::NEVER, |member| member.deadline))
     }
 

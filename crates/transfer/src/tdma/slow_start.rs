@@ -69,7 +69,7 @@ impl SlowStart {
     /// Call for each symbol that goes. Returns whether to ask if it came on time.
     pub fn sent(&mut self, round: &Round, slot: u32) -> bool {
         self.left = self.left.saturating_sub(1);
-        self.answered_at = round.slot(slot).0 + 2 * u64::from(round.params.delay);
+        self.answered_at = round.slot(slot).0 + u64::from(2 * round.params.delay + round.params.frame_time);
         !self.is_over && self.left < ASKS
     }
 }

@@ -8,6 +8,7 @@ use super::{
     plan::Plan,
     probe::BATCH,
     round::Round,
+    slow_disk::Tally,
     slow_start::{self, SlowStart},
     timing::Timing,
 };
@@ -46,7 +47,7 @@ pub(super) struct Turn {
     owed: f64,
     /// Under a cap.
     pub slow_start: Option<SlowStart>,
-    pub has_sent: bool,
+    pub tally: Tally,
     /// On the schedule's clock.
     pub wake_at: u64,
 }
@@ -67,9 +68,9 @@ impl Turn {
             *ends += share.frames * stretch;
             Some(Part { chunk: share.chunk, xor, ends: *ends })
         });
-        let (parts, (slot, batch_end, resumed, taken, owed, slow_start, has_sent, wake_at)) =
+        let (parts, (slot, batch_end, resumed, taken, owed, slow_start, tally, wake_at)) =
             (parts.collect(), Default::default());
-        Self { stream, parts, slot, is_timed, batch_end, resumed, taken, owed, slow_start, has_sent, wake_at }
+        Self { stream, parts, slot, is_timed, batch_end, resumed, taken, owed, slow_start, tally, wake_at }
     }
 
     /// A listener heard `slot` this `late`. Lets the queue drain, and returns whether another sender is the cause.
@@ -109,13 +110,14 @@ impl Turn {
 
     /// The symbol for `slot`, if it is ready. If not, it is made ready.
     pub fn prepare(&self, cx: &mut Context, round: &Round, slot: u32) -> Option<SymbolId> {
+        self.symbol(cx, round, slot).filter(|&symbol| cx.air.prepare(symbol))
+    }
+
+    fn symbol(&self, cx: &Context, round: &Round, slot: u32) -> Option<SymbolId> {
         let part = self.parts.iter().find(|part| slot < part.ends.min(round.slots))?;
         let chunk = self.stream.chunk(part.chunk);
-        let symbol = SymbolId {
-            xor: part.xor,
-            ..SymbolId::plain(chunk, round.symbol(slot, cx.chunks.code(chunk)?.length))
-        };
-        cx.air.prepare(symbol).then_some(symbol)
+        let number = round.symbol(slot, cx.chunks.code(chunk)?.length);
+        Some(SymbolId { xor: part.xor, ..SymbolId::plain(chunk, number) })
     }
 
     /// Sends what is due `now`. Returns whether the turn goes on.
@@ -141,8 +143,14 @@ impl Turn {
                 self.skip_to(self.slot + 1);
                 continue;
             }
-            let Some(symbol) = self.prepare(cx, round, self.slot).filter(|_| !cx.air.is_quiet_period())
-            else {
+            let ready = self.prepare(cx, round, self.slot);
+            let Some(symbol) = ready.filter(|_| !cx.air.is_quiet_period()) else {
+                // A chunk that has yet to be decoded is no fault of the disk's.
+                let chunk = self.symbol(cx, round, self.slot).map(|symbol| symbol.chunk);
+                if let Some(chunk) = chunk.filter(|&chunk| ready.is_none() && cx.chunks.offers(chunk)) {
+                    self.tally.missed += 1;
+                    self.tally.awaited.get_or_insert(chunk);
+                }
                 (self.batch_end, self.wake_at) = (self.slot, now.max(due) + frame);
                 return true;
             };
@@ -162,7 +170,8 @@ impl Turn {
         if self.slow_start.as_mut().is_some_and(|start| start.sent(round, self.slot)) {
             cx.broadcast(&Message::AmILate { slot: self.slot as u16 });
         }
-        (self.slot, self.has_sent) = (self.slot + 1, true);
+        self.slot += 1;
+        self.tally.sent += 1;
         if self.slot == self.batch_end {
             cx.broadcast(&Message::TimeBatch { last: symbol.number });
         }

@@ -20,6 +20,7 @@ use super::{
     peer::Peer,
     plan::Plan,
     prediction::{Prediction, predict_peers},
+    slow_disk::SlowDisk,
     slow_start::SlowStart,
     timing::Timing,
     topology::Topology,
@@ -39,10 +40,6 @@ pub(super) const IDLE_BUT_FOR_GUESTS: u8 = IDLE_AFTER / 2;
 /// is long, since a schedule that is busy with needier boats is doing right.
 const DESERTED_AFTER: u8 = 12;
 const HUNGRY_AFTER: f64 = 4.0;
-/// After this many turns in a row in which no symbol was ready, the disk is too slow for the schedule. The boat then
-/// takes only one in so many of the turns that it is not ready for, since a boat that has a turn answers no pull.
-const EMPTY_TURNS: u8 = 3;
-const TURNS_LET_PASS: u8 = 8;
 /// Few boats know whom a volunteer would jam. So it claims only after this many rounds in which nobody has sent.
 const STALLED_AFTER: u8 = 3;
 /// The duty cycle waits this many silent rounds for a better one. The claim that it gives way to may be giving way to ours.
@@ -61,6 +58,7 @@ pub(super) struct Member {
     promises: PromiseCheck,
     worst_delivery: WorstDelivery,
     duty_cycle: DutyCycle,
+    slow_disk: SlowDisk,
     air_for_talk: TokenBucket,
     since: Since,
     pub deadline: Time,
@@ -83,7 +81,6 @@ pub(super) struct Member {
     pub turn: Option<Turn>,
     /// The neighbours that have a turn which this boat will not be able to hear.
     pub drowned: Vec<BoatId>,
-    empty_turns: u8,
     /// The sender that this round's turn might be slowed by, and whether it has been.
     suspect: Option<Interferer>,
     is_slowed: bool,
@@ -127,6 +124,7 @@ impl Member {
             promises: PromiseCheck::default(),
             worst_delivery: WorstDelivery::default(),
             duty_cycle: DutyCycle::default(),
+            slow_disk: SlowDisk::default(),
             air_for_talk: TokenBucket::new(limits::CAP_WINDOW / 2),
             since: Since {
                 joined: 0,
@@ -151,7 +149,6 @@ impl Member {
             has_won: false,
             turn: None,
             drowned: Vec::new(),
-            empty_turns: 0,
             suspect: None,
             is_slowed: false,
             trial: None,
@@ -216,15 +213,18 @@ impl Member {
         }
         if let Some(turn) = &mut self.turn {
             let goes_on = turn.poll(cx, &self.timing.round, now);
-            if turn.has_sent || cx.air.is_quiet_period() {
-                self.empty_turns = 0;
-            }
             if let Some((coordinator, share)) = self.timing.coordinator.as_mut().zip(turn.contention()) {
                 coordinator.contention = share;
             }
-            self.turn.take_if(|_| !goes_on);
+            if !goes_on {
+                self.end_turn(cx);
+            }
         }
         self.set_deadline(cx);
+    }
+
+    fn end_turn(&mut self, cx: &Context) {
+        self.turn.take().into_iter().for_each(|turn| self.slow_disk.end_turn(cx, turn.tally));
     }
 
     /// Returns whether the plan's first symbol is ready for the next round. If not, it is made ready.
@@ -245,6 +245,7 @@ impl Member {
         arrivals: &mut Arrivals,
         is_free: bool,
     ) -> bool {
+        self.end_turn(cx);
         self.deliberate(cx, topology, arrivals, false);
         self.consider_volunteering(cx, topology);
         self.end_round(cx, topology, arrivals);
@@ -270,7 +271,6 @@ impl Member {
         for share in self.plan.top_ups.iter().chain([&self.plan.main]).filter(|_| sends_host) {
             self.duty_cycle.sends(share.chunk, f64::from(share.frames) / f64::from(self.timing.round.slots));
         }
-        self.empty_turns = self.empty_turns.saturating_add(self.has_won.into());
         (self.suspect, self.is_slowed) = (self.election.nearest_winner().filter(|_| self.has_won), false);
         // Under a cap a batch seldom fits between two rests, so the probe's timing stands.
         let is_timed = self.timing.coordinator.is_some() && !cx.radio.is_capped();
@@ -345,12 +345,6 @@ impl Member {
             Some(obstacle) => obstacle,
             None if !is_free => "answering_a_pull",
             None if self.timing.clock.read(cx.now) >= self.timing.round.span.end + OVERSLEPT => "overslept",
-            None if self.empty_turns >= EMPTY_TURNS
-                && !self.prepare_next_turn(cx)
-                && cx.rng.u8(..TURNS_LET_PASS) > 0 =>
-            {
-                "slow_disk"
-            }
             None => {
                 let Plan { main, top_ups, xor, .. } = &self.plan;
                 note!(

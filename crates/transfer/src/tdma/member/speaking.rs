@@ -105,20 +105,23 @@ impl Member {
     ) {
         let prediction = Prediction::new(cx, arrivals, &self.timing, self.stream(), self.utility.symbols);
         self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
-        self.plan = Plan::new(&topology.peers, &prediction.have, self.timing.round.slots, &self.utility);
         self.prediction = prediction;
-        if let Some(guests) = &self.guests {
+        if self.has_guests() {
             let needs = guests::needs(cx, arrivals, &self.timing);
             self.needs_changed |= !needs
                 .iter()
                 .map(|it| &it.needs.chunks)
                 .eq(self.guest_needs.iter().map(|it| &it.needs.chunks));
             self.guest_needs = needs;
-            if let Some(plan) =
-                guests.plan(cx, topology, arrivals, &self.timing).filter(|it| it.total() > self.plan.total())
-            {
-                self.plan = plan;
-            }
+        }
+        self.plan = self.best_plan(cx, topology, arrivals);
+        if self.slow_disk.keeps_to_a_chunk() && self.plan.total() == 0.0 {
+            self.slow_disk.let_go();
+            self.plan = self.best_plan(cx, topology, arrivals);
+        }
+        let is_reading = self.slow_disk.keeps_to_a_chunk() && !self.prepare_next_turn(cx);
+        if is_reading && self.election.step == 0 {
+            note!(cx, "not_sent", "slow_disk", chunk = self.plan.main.chunk);
         }
         let (plan, utility) = (&self.plan, &self.utility);
         let most_jammed = self
@@ -126,7 +129,8 @@ impl Member {
             .most_jammed(&topology.peers, utility)
             .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
         let had_claimed = self.election.own.state.is_claimed;
-        self.election.decide(Situation { topology, plan, utility, most_jammed, may_claim });
+        let offered = if is_reading { &Plan::default() } else { plan };
+        self.election.decide(Situation { topology, plan: offered, utility, most_jammed, may_claim });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
@@ -143,6 +147,17 @@ impl Member {
                 self.since.served = 0;
             }
         }
+    }
+
+    /// For the host or for a guest.
+    fn best_plan(&self, cx: &Context, topology: &Topology, arrivals: &Arrivals) -> Plan {
+        let have = self.slow_disk.allows(self.stream(), &self.prediction.have);
+        let host = Plan::new(&topology.peers, &have, self.timing.round.slots, &self.utility);
+        let guest = self
+            .guests
+            .as_ref()
+            .and_then(|guests| guests.plan(cx, topology, arrivals, &self.timing, &self.slow_disk));
+        guest.filter(|it| it.total() > host.total()).unwrap_or(host)
     }
 
     pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
