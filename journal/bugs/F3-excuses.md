@@ -4,7 +4,19 @@
 
 **Cause.** An exception was added when a story failed, and several were wider than the fault that they were for.
 
-**Open.** The swarm still has five exceptions, in `swarm/exceptions.rs`. A restart is now excused only on a boat that is alone and could write to neither place ([A1](A1-old-disk.md)), and a step back for an older version's rollback
-no longer is ([A21](A21-older-rollback-steps-back.md)). [The journal of the checks](../checks.md) tells of the outside check.
+**Fix.** The swarm has five exceptions, in `swarm/exceptions.rs`, and each now ends where its fault does. [The journal of the checks](../checks.md) tells of the outside check.
 
-**Tests.** `verify/known-bugs/cases/swarm/F3-27010324.toml` still reports a step back. Story 27021469 now passes. No test shows that an exception is too wide.
+| Exception | It excused | It excuses |
+|---|---|---|
+| A restart before either place took the rollback ([A1](A1-old-disk.md)), and the checker's own rule for a boat that lost both | Any boat that had waited 20 s, or any fleet in which some station did not know, however far off or even switched off | A boat that had a station in range which did not know. Or one that waited, with none that knew in range and awake all that time, at no more than 50% loss |
+| The disk was stuck in a revert ([K2](K2-nothing-to-revert-to.md)) | A revert of any length, for one error in its first 30 s | One that never had 30 s without an error |
+| The factory version was corrupt (K2) | A revert of any length | One that ends within 30 s of the repair. The history does not show whether the repair could have come sooner |
+| An `activate` hung on into a revert (K2) | Any later step back past that version | Only the step that ends that revert |
+| A slow swap was cut short | A step back for an older version's rollback ([A21](A21-older-rollback-steps-back.md)) | Only a restart before the swap counted |
+
+For the first, the history now has `in_range` lines for each boat that has lost a rollback (`checker/alone.rs`).
+
+**27010324 was a false alarm.** The boat was killed while a slow detector had yet to confirm version 3, so the swap had not happened. The exception missed that, because the boat had activated 3 before its disk was wiped.
+It now looks only at the present disk. 27021469 passes. Both are in `found/`.
+
+**Tests.** `it_is_not_alone_beside_a_station_that_knows`, and those in `exceptions.rs`, each with a made-up history that used to be excused.

@@ -175,6 +175,10 @@ pub enum Happening {
     },
     /// In `sim`: the stand-in will be slow to confirm the model that it has just loaded.
     WillConfirmLate,
+    /// These are in its range from now on. Said only while it has lost a rollback.
+    InRange {
+        stations: Vec<String>,
+    },
     /// The stand-in was told to run nothing.
     Stopped,
     SentBad {

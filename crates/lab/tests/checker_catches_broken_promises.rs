@@ -18,14 +18,15 @@ fn broken(story: &str) -> Vec<u8> {
         let (t, boat, event, version) = (words[0], words[1], words[2], words.get(3).unwrap_or(&"0"));
         let hash = words.get(4).unwrap_or(version);
         // What is corrupted is always version 3's.
-        let (what, version) = if matches!(event, "rot" | "detector" | "second" | "restore" | "wipe") {
-            (version, &"0")
-        } else {
-            (&"", version)
-        };
+        let (what, version) =
+            if matches!(event, "rot" | "detector" | "in_range" | "second" | "restore" | "wipe") {
+                (version, &"0")
+            } else {
+                (&"", version)
+            };
         let spares = *what == "data";
         text += &format!(
-            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3],"spares_second":{spares}}}"#
+            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3],"stations":["{what}"],"loss":0.85,"spares_second":{spares}}}"#
         );
     }
     checker::check(&history::read(&text).unwrap()).iter().map(|violation| violation.promise).collect()
@@ -127,6 +128,25 @@ fn only_the_loss_of_both_places_lets_a_boat_forget_and_only_if_it_is_alone() {
     assert_eq!(broken(&format!("{reverted}; 20 a restore; 41 a running 2; 42 a heard_rollback 2")), [2]);
     assert_eq!(broken("1 b wipe; 2 b running 2"), [4], "it still needs a stage");
     assert_eq!(broken("1 a wipe"), [3]);
+}
+
+#[test]
+fn it_is_not_alone_beside_a_station_that_knows() {
+    let reverted =
+        format!("0 a snapshot; 0 b start; {ROLLED_BACK}; 10 shore heard_rollback 2; 11 a running 1");
+    for (loss, promises) in [
+        ("20 a restore; 20 a in_range shore", &[2][..]),
+        ("30 a restore; 30 a in_range shore", &[2]),
+        ("30 a restore; 30 a in_range nobody", &[2]),
+        ("25 b kill; 30 a restore; 30 a in_range b", &[2]),
+        ("30 a restore; 30 a in_range b", &NONE),
+        ("20 a restore; 20 a in_range nobody", &NONE),
+        ("20 a restore; 20 a in_range shore; 21 a in_range nobody", &NONE),
+        ("15 shore pause; 20 a restore; 20 a in_range shore", &NONE),
+        ("15 a radio; 20 a restore; 20 a in_range shore", &NONE),
+    ] {
+        assert_eq!(broken(&format!("{reverted}; {loss}; 45 a running 2")), promises, "{loss}");
+    }
 }
 
 #[test]

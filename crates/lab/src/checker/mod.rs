@@ -1,6 +1,7 @@
 //! Finds broken promises, from the history alone. Each safety promise has one small checker, which reads
 //! one boat's lines at a time against what was signed.
 
+mod alone;
 mod disk;
 mod fallback;
 mod integrity;
@@ -14,9 +15,10 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
+    alone::was_alone,
     disk::SAYS_WITHIN,
     log::{Entry, Log, Logs},
-    rollback::{reverts, was_alone},
+    rollback::reverts,
 };
 use crate::history::Line;
 

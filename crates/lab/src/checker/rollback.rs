@@ -7,15 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Breach, Entry, Log};
+use super::{Breach, Log, was_alone};
 use crate::{history::Happening, misbehaviour::Misbehaviour, scenario::Version};
 
 /// Seconds of being up and not paused.
 pub(super) const REVERT_LIMIT: f64 = 30.0;
-/// Seconds for which a boat that has just started waits for a station to agree with it.
-const ASKS_FOR: f64 = 20.0;
-/// And for which a revert does, at such a time.
-const REVERT_ASKS_FOR: f64 = 8.0;
 
 /// A boat learnt that the version it was on is rolled back.
 pub(crate) struct Revert {
@@ -65,27 +61,6 @@ pub(super) fn check(log: &Log, fleet: &BTreeMap<&str, Log>) -> Vec<Breach> {
         breaches.push((heard, what));
     }
     breaches
-}
-
-/// Whether a boat that runs `version` at this line can have asked, and not been told of its rollback. It has then
-/// waited its time, which is shorter in a revert, or some other station did not know either.
-pub(crate) fn was_alone(log: &Log, line: usize, version: Version, fleet: &BTreeMap<&str, Log>) -> bool {
-    let now = log.entries[line];
-    let since_start =
-        &log.entries[log.entries[..line].iter().rposition(|it| it.event.stops()).unwrap_or(0)..line];
-    let is_hearing = |entry: &Entry| matches!(entry.event, Happening::HeardRollback { .. });
-    let knew = |other: &Log| {
-        let so_far = other.entries.iter().take_while(|entry| entry.t <= now.t);
-        let mut since_it_forgot =
-            so_far.collect::<Vec<_>>().into_iter().rev().take_while(|it| !it.event.stops());
-        since_it_forgot
-            .any(|it| *it.event == Happening::HeardRollback { version } && it.t <= since_start[0].t)
-            && !other.end().life.is_hostile()
-    };
-    // A boat's clock may run a little fast.
-    now.awake - since_start[0].awake >= ASKS_FOR * 0.99
-        || since_start.iter().any(|it| is_hearing(it) && now.awake - it.awake >= REVERT_ASKS_FOR * 0.99)
-        || !fleet.values().filter(|other| !std::ptr::eq(*other, log)).all(knew)
 }
 
 /// Whether the detector was made unable to load a fallback quickly, at any time in a revert that began at `heard`.

@@ -1,6 +1,7 @@
 //! Plays a scenario on a [`Fleet`], the same way for the simulator and the rig: fires its events, keeps the
 //! history, and decides when the run is over.
 
+mod company;
 mod disks;
 mod events;
 mod knowledge;
@@ -14,8 +15,8 @@ use driftnet_shore::Plan;
 use driftnet_store::Disk;
 
 pub use self::disks::Tamper;
-use self::events::Progress;
 pub(crate) use self::knowledge::Knowledge;
+use self::{company::Company, events::Progress};
 use crate::{
     checker::Logs,
     history::{Happening, Life, Line},
@@ -115,6 +116,7 @@ pub struct Director<'a> {
     models: BTreeMap<Version, Model>,
     history: Vec<Line>,
     knowledge: Knowledge,
+    company: Company,
     /// In step with the scenario's events.
     events: Vec<Progress>,
     refusals: Vec<String>,
@@ -142,6 +144,7 @@ impl<'a> Director<'a> {
             models: BTreeMap::from([(FACTORY, factory)]),
             history: Vec::new(),
             knowledge: Knowledge::new(&scenario.chart, scenario.fleet.keep.deltas()),
+            company: Company::default(),
             events: vec![Progress::default(); scenario.events.len()],
             refusals: Vec::new(),
             staging_since: None,
@@ -176,6 +179,9 @@ impl<'a> Director<'a> {
         }
         if matches!(event, Happening::Stage { .. } | Happening::Rollback { .. }) {
             self.settled_since = None;
+        }
+        if event.stops() {
+            self.company.watch(station, &self.knowledge);
         }
         self.knowledge.note(&self.scenario.chart, at, station, &event);
         let boat = self.scenario.chart.name(station).to_owned();
@@ -251,6 +257,10 @@ impl<'a> Director<'a> {
             medium.set_counting(review.delta_moving);
             review
         });
+        for (station, near) in fleet.with_medium(|medium| self.company.changes(&self.knowledge, medium)) {
+            let stations = near.into_iter().map(|near| self.scenario.chart.name(near).to_owned()).collect();
+            self.record(fleet.now(now), station, Happening::InRange { stations });
+        }
         // Boats may hold a whole delta between them though none has all of it. Then it can still reach them.
         let hold = review.stranded.iter().map(|&(boat, version)| fleet.holds(boat, version)).sum();
         let still_gaining = hold > std::mem::replace(&mut self.stranded_hold, hold);

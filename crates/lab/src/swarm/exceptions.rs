@@ -1,6 +1,8 @@
 //! The exceptions that the documents state, and that a run reports all the same. Each needs the lab's own fault, at
 //! that place and time. Times are on the clock that stands still while a boat is down or paused.
 
+use std::{ops::Range, str::FromStr};
+
 use crate::{
     checker::{self, Entry, Log, Logs, SAYS_WITHIN, Violation},
     history::{Happening, Line},
@@ -20,11 +22,12 @@ pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str
     let logs = Logs::new(history);
     let log = logs.boats.get(&*violation.boat)?;
     let before = &log.entries[..log.entries.partition_point(|entry| entry.t <= violation.t)];
-    let (now, what) = (before.last()?.awake, &violation.what);
-    let passed = version_after("past version ", violation);
-    if had_nothing_to_revert_to(violation, history) {
+    let now = before.last()?.awake;
+    let took: Option<f64> = word_after("in time, but took ", violation);
+    let passed = word_after("past version ", violation);
+    if took.is_some_and(|took| had_nothing_to_revert_to(violation, history, log, now..now + took)) {
         Some("the factory version was corrupt")
-    } else if what.starts_with("stopped version") && log.disk_failed(now, now + REVERT_LIMIT) {
+    } else if took.is_some_and(|took| was_hindered_throughout(log, now..now + took)) {
         Some("the disk was stuck in a revert")
     } else if restarted_unsaved(violation, history, log, before) {
         Some("a restart came before either place would take the rollback")
@@ -37,8 +40,15 @@ pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str
     }
 }
 
-fn version_after(words: &str, violation: &Violation) -> Option<Version> {
+fn word_after<T: FromStr>(words: &str, violation: &Violation) -> Option<T> {
     violation.what.split_once(words)?.1.split([' ', ',']).next()?.parse().ok()
+}
+
+/// Whether the `revert` never had its 30 s on a disk that worked.
+fn was_hindered_throughout(log: &Log, revert: Range<f64>) -> bool {
+    let mut starts =
+        (0..).map(|passed| revert.start + f64::from(passed)).take_while(|at| at + REVERT_LIMIT < revert.end);
+    starts.all(|at| log.disk_failed(at, at + REVERT_LIMIT))
 }
 
 fn misbehaviour_at(log: &[Entry], awake: f64) -> Misbehaviour {
@@ -52,7 +62,7 @@ fn misbehaviour_at(log: &[Entry], awake: f64) -> Misbehaviour {
 /// The boat restarted with a rollback that it had had no chance to save. That excuses it only until it hears the rollback
 /// again, and only if it was alone. So the history is checked once more without the hearing that was lost.
 fn restarted_unsaved(violation: &Violation, history: &[Line], log: &Log, before: &[Entry]) -> bool {
-    let broken_rollback = |it: &Violation| version_after("version ", it).filter(|_| it.promise == 2);
+    let broken_rollback = |it: &Violation| word_after("version ", it).filter(|_| it.promise == 2);
     let Some(version) = broken_rollback(violation) else { return false };
     let hearing = Happening::HeardRollback { version };
     let Some(line) = before.iter().rposition(|entry| *entry.event == hearing) else { return false };
@@ -88,28 +98,35 @@ fn swap_never_counted(whole: &Log, log: &[Entry], passed: Version) -> bool {
         log[load..].iter().any(|entry| *entry.event == Happening::WillConfirmLate && entry.awake == loaded);
     let was_unsynced =
         was_unwritable(loaded, end.min(loaded + late)) && was_unwritable(end - MARKS_AGAIN, end);
-    log.iter().all(|entry| *entry.event != Happening::Activated { version: passed })
+    let on_this_disk = &log[log.iter().rposition(|entry| entry.forgets).unwrap_or(0)..];
+    on_this_disk.iter().all(|entry| *entry.event != Happening::Activated { version: passed })
         && log.iter().any(|entry| entry.awake >= loaded - late && entry.event.stops())
         && (was_late && end - loaded <= late || was_unsynced)
 }
 
 /// The checker lets a revert fall past a version that a misbehaving detector fails. It does not know that a command
 /// goes on hanging after the detector is mended, or that the revert may begin before the boat says so.
+/// That covers only the step that ends this revert. The log ends with the step back.
 fn hung_on_into_a_revert(log: &[Entry], passed: Version) -> bool {
-    let failure = log.iter().rfind(|entry| *entry.event == Happening::LoadFailed { version: passed });
+    let is_activation = |entry: &Entry| matches!(entry.event, Happening::Activated { .. });
+    let step = log.iter().rposition(|entry| matches!(entry.event, Happening::Running { .. })).unwrap_or(0);
+    let since_activation = &log[log[..step].iter().rposition(is_activation).unwrap_or(0)..];
+    let failure = since_activation.iter().rfind(|it| *it.event == Happening::LoadFailed { version: passed });
     let Some(failed) = failure.map(|entry| entry.awake) else { return false };
     let began = failed - ACTIVATE_LIMIT;
+    let is_first_news = |news: &Entry| log.iter().all(|it| it.event != news.event || it.t >= news.t);
     let is_news = |entry: &Entry| {
         matches!(*entry.event, Happening::HeardRollback { version } if version > passed)
             && (began - REVERT_LIMIT..=failed + SAYS_WITHIN).contains(&entry.awake)
+            && is_first_news(entry)
     };
-    misbehaviour_at(log, began) == Misbehaviour::Hangs && log.iter().any(is_news)
+    misbehaviour_at(log, began) == Misbehaviour::Hangs && since_activation.iter().any(is_news)
 }
 
 /// A corrupt model is one of promise 2's stated exceptions. The checker reports every slow revert all the same,
 /// but a boat whose last resort, the factory version, is corrupt may only manage to stop the detector in time:
-/// the damage may be past its parity, or the disk too slow for the repair.
-fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
+/// the damage may be past its parity, or the disk too slow for the repair. Once that is made, it has its 30 s.
+fn had_nothing_to_revert_to(violation: &Violation, history: &[Line], log: &Log, revert: Range<f64>) -> bool {
     let before = history.iter().filter(|line| line.boat == violation.boat && line.t <= violation.t);
     let (mut corrupt, mut in_snapshot) = (false, false);
     for line in before {
@@ -121,8 +138,11 @@ fn had_nothing_to_revert_to(violation: &Violation, history: &[Line]) -> bool {
             _ => {}
         }
     }
-    let is_slow_revert = violation.promise == 2 && violation.what.starts_with("stopped version");
-    corrupt && is_slow_revert && !went_to_a_sound_fallback(violation, history)
+    let mut since = log.entries.iter().filter(|entry| entry.t > violation.t);
+    let mended = since.find(|it| *it.event == Happening::FactoryMended).map_or(revert.end, |it| it.awake);
+    corrupt
+        && !went_to_a_sound_fallback(violation, history)
+        && was_hindered_throughout(log, mended..revert.end)
 }
 
 /// Whether what it ran next was on its disk and unharmed all along, so that the factory version was not needed.
@@ -161,8 +181,9 @@ mod tests {
         for line in story.split(';').chain(["1000 end"]) {
             let words: Vec<_> = line.split_whitespace().chain([""]).collect();
             let (t, event, how, version) = (words[0], words[1], words[2], words[2].parse().unwrap_or(0));
+            let what = if event == "rot" { "running" } else { "device" };
             text += &format!(
-                r#"{{"t":{t},"boat":"a","event":"{event}","version":{version},"hash":"h{version}","via":"a","misbehaviour":"{how}","lacks":[{version}]}}"#
+                r#"{{"t":{t},"boat":"a","event":"{event}","version":{version},"hash":"h{version}","via":"a","misbehaviour":"{how}","lacks":[{version}],"versions":[{version}],"what":"{what}","over":"{version}s"}}"#
             );
         }
         let history = history::read(&text).unwrap();
@@ -200,6 +221,37 @@ mod tests {
         assert!(!is_excused(&format!("{older}; 9 running 1")));
         // That command began too early to be slow.
         assert!(!is_excused(&story("1 detector confirms-late", 9)));
+    }
+
+    #[test]
+    fn what_a_wiped_disk_had_activated_does_not_count() {
+        let wiped = "1 running 2; 1 activated 2; 2 wipe; 3 running 1; 3 activated 1";
+        assert!(is_excused(&format!(
+            "{wiped}; 4 running 2; 4 will_confirm_late; 9 kill; 30 start; 31 running 1"
+        )));
+    }
+
+    const STOPPED: &str = "2 running 2; 2 activated 2; 9 rollback 2; 10 heard_rollback 2; 12 stopped";
+
+    #[test]
+    fn a_disk_that_fails_excuses_a_revert_only_until_it_has_worked_for_30_seconds() {
+        assert!(is_excused(&format!("{STOPPED}; 15 fail-disk 40; 80 running 1")));
+        assert!(!is_excused(&format!("{STOPPED}; 15 fail-disk 40; 90 running 1")));
+        assert!(!is_excused(&format!("{STOPPED}; 15 fail-disk 1; 60 fail-disk 40; 101 running 1")));
+    }
+
+    #[test]
+    fn so_does_a_corrupt_factory_version_until_it_is_mended() {
+        assert!(is_excused(&format!("1 rot 1; {STOPPED}; 50 factory_mended; 60 running 1")));
+        assert!(!is_excused(&format!("1 rot 1; {STOPPED}; 50 factory_mended; 90 running 1")));
+    }
+
+    #[test]
+    fn a_command_that_hangs_on_excuses_only_the_revert_that_it_failed() {
+        let hung = "1 running 2; 1 activated 2; 2 detector hangs; 6 detector none; 9 rollback 3; \
+                    10 heard_rollback 3; 25 load_failed 2";
+        assert!(is_excused(&format!("{hung}; 26 running 1")));
+        assert!(!is_excused(&format!("{hung}; 26 running 2; 26 activated 2; 500 running 1")));
     }
 
     #[test]

@@ -1,0 +1,38 @@
+//! Who is in range of each boat that has lost a rollback. Only a boat that is alone may run that version again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Knowledge;
+use crate::{
+    radio::Medium,
+    scenario::{Station, Version},
+};
+
+#[derive(Default)]
+pub(super) struct Company(BTreeMap<Station, Watch>);
+
+#[derive(Default)]
+struct Watch {
+    rollbacks: BTreeSet<Version>,
+    in_range: Option<Vec<Station>>,
+}
+
+impl Company {
+    /// Call as its daemon ends. The station is watched until it is up, and knows all that it does now.
+    pub fn watch(&mut self, station: Station, knowledge: &Knowledge) {
+        self.0.entry(station).or_default().rollbacks.extend(&knowledge.stations[station].rollbacks);
+    }
+
+    pub fn changes(&mut self, knowledge: &Knowledge, medium: &Medium) -> Vec<(Station, Vec<Station>)> {
+        let mut changes = Vec::new();
+        self.0.retain(|&station, Watch { rollbacks, in_range }| {
+            let (state, near) = (&knowledge.stations[station], medium.neighbours(station));
+            let has_lost = !rollbacks.is_subset(&state.rollbacks);
+            if has_lost && in_range.as_deref() != Some(near) {
+                changes.push((station, in_range.insert(near.to_vec()).clone()));
+            }
+            has_lost || !state.life.is_up()
+        });
+        changes
+    }
+}
