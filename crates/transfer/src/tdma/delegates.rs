@@ -3,6 +3,7 @@
 //!
 //! - A boat is a **delegate** if few delegates around it have a lower rank. That makes them an even sample of a crowd.
 //! - It is one too while a delegate further from shore names it as a parent. That keeps a crowd's only relay in.
+//!   One that hears no other delegate as far out as itself also names a **sibling**.
 //! - And it is one while it is a **bridge**: the delegates around it fall into groups that do not hear each other. That keeps
 //!   a relay in where chunks do not flow away from shore, as on an island, or round a boat that can pass none on.
 //! - Any other boat **volunteers** while its needs are not those of a boat that speaks, and are among the greatest.
@@ -45,8 +46,23 @@ impl Role {
         }
     }
 
-    /// The neighbours to name: those that can feed the most boats at once. One that is a delegate already is preferred.
-    pub fn parents(&self, config: &Config, is_delegate: impl Fn(BoatId) -> bool) -> Vec<BoatId> {
+    /// The neighbours to name. A sibling takes the place of the last parent.
+    pub fn names(
+        &self,
+        config: &Config,
+        neighbours: &Neighbours,
+        is_delegate: impl Fn(BoatId) -> bool,
+    ) -> Vec<BoatId> {
+        let mut names = self.parents(config, &is_delegate);
+        if let Some(sibling) = sibling(neighbours, is_delegate).filter(|_| config.parents > 1) {
+            names.truncate(config.parents - 1);
+            names.push(sibling);
+        }
+        names
+    }
+
+    /// Those nearer to shore that can feed the most boats at once. One that is a delegate already is preferred.
+    fn parents(&self, config: &Config, is_delegate: impl Fn(BoatId) -> bool) -> Vec<BoatId> {
         let worth =
             |boat| f64::from(self.reaches[&boat]) * if is_delegate(boat) { config.incumbency } else { 1.0 };
         let mut parents: Vec<_> = self.reaches.keys().copied().collect();
@@ -83,6 +99,14 @@ impl Role {
         }
         steps_in
     }
+}
+
+/// A neighbour to name that is as far from shore as this boat, unless others of those are delegates. Boats round the rim of
+/// a crowd would otherwise be fed only from within it, each in a round of its own, in which the crowd can be sent nothing.
+fn sibling(neighbours: &Neighbours, is_delegate: impl Fn(BoatId) -> bool) -> Option<BoatId> {
+    let abreast = || neighbours.iter().filter(|(_, it)| it.hops == neighbours.hops()).map(|(boat, _)| boat);
+    let best = abreast().min_by_key(|&boat| (!is_delegate(boat), rank(boat)));
+    best.filter(|_| abreast().filter(|&boat| is_delegate(boat)).count() <= 1)
 }
 
 /// Whether some of these delegates cannot reach the others, through those that `may_relay`. One whose list has not come
@@ -224,6 +248,22 @@ mod tests {
             role.is_delegate
         });
         assert_eq!(roles, [false, true, true, false]);
+    }
+
+    #[test]
+    fn a_boat_names_a_sibling_until_two_are_delegates() {
+        let (mut role, mut neighbours) = (Role::default(), Neighbours::new(BoatId(9)));
+        for (boat, hops) in [(1, 1), (2, 1), (3, 1), (4, 2), (5, 2)] {
+            neighbours.greeted(Time(0), BoatId(boat), 0);
+            neighbours.set_hops(BoatId(boat), hops);
+            role.hear_reach(&neighbours, BoatId(boat), 10 - boat);
+        }
+        let names =
+            |delegates: &[u16]| role.names(&Config::default(), &neighbours, |it| delegates.contains(&it.0));
+        assert_eq!(
+            [names(&[]), names(&[4]), names(&[4, 5])],
+            [[1, 2, 5], [1, 2, 4], [1, 2, 3]].map(|it| it.map(BoatId))
+        );
     }
 
     #[test]

@@ -161,7 +161,7 @@ impl From<ClaimState> for u8 {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delegate {
     pub subtree: Subtree,
-    /// Neighbours nearer to shore, which are to be delegates too.
+    /// Neighbours nearer to shore, and perhaps one as far out, which are to be delegates too.
     pub parents: Vec<BoatId>,
 }
 

@@ -94,10 +94,10 @@ impl Topology {
         let is_delegate = |boat| self.get(boat).is_some_and(|peer| peer.is_delegate && !peer.is_gone());
         let further_out = self.delegates().filter(|peer| neighbours.is_further_out(peer.id));
         let reach = further_out.map(|peer| u16::from(peer.subtree.importance)).fold(0, u16::saturating_add);
-        let delegate = self
-            .role
-            .is_delegate
-            .then(|| Delegate { subtree: self.subtree, parents: self.role.parents(config, is_delegate) });
+        let delegate = self.role.is_delegate.then(|| Delegate {
+            subtree: self.subtree,
+            parents: self.role.names(config, neighbours, is_delegate),
+        });
         Message::Greeting { reach, delegate }
     }
 
