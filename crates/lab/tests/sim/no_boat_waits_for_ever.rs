@@ -123,14 +123,13 @@ fn is_kept_waiting_by(action: &str, keys: &str) -> bool {
     any_fails(24, |seed| play(seed, &boats, &rest).releases[0].last_s.is_none_or(|took| took >= 560.0))
 }
 
-/// An open bug, on about half of the seeds: see journal/bugs/E1-relay-left-out.md.
+/// The bridge names the sound relay as its sibling.
 #[test]
-#[should_panic(expected = "the sound relay was left out")]
 fn behind_a_bridge_whose_disk_is_full_too() {
     assert!(!is_kept_waiting_by("fill-disk", ""), "the sound relay was left out");
 }
 
-/// The same bug.
+/// An open bug: see journal/bugs/E1-relay-left-out.md.
 #[test]
 #[should_panic(expected = "the sound relay was left out")]
 fn behind_a_liar_that_seems_to_be_a_bridge() {
