@@ -4,4 +4,6 @@
 
 **Cause.** `wait` takes the entry that ended the old release's rollout for the new one's.
 
-**Open.** No fix has been tried. `a_withdrawal_counts_as_a_recall::its_successor_is_not_recalled_by_the_end_of_its_rollout` is expected to fail.
+**Fix.** While a live release has the number, `wait` reads back only to a withdrawal, or to a rollout that one ended.
+
+**Test.** `its_successor_is_not_recalled_by_the_end_of_its_rollout`. **Cost.** None.

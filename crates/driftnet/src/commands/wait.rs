@@ -83,16 +83,20 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         );
     }
     let is_known = station.status.releases.iter().any(|release| release.version == version);
-    let is_of_this_release =
-        |action: &&AuditAction| !(is_known && matches!(action, AuditAction::Withdrawn { .. }));
-    let actions =
-        fleet.audit.iter().rev().filter(|entry| entry.version == version).map(|entry| &entry.action);
-    let last = actions
-        .take_while(is_of_this_release)
-        .find(|it| matches!(it, AuditAction::Began(_) | AuditAction::Ended(_)));
-    Ok(Some(match last {
-        // A rotation withdrew it.
-        Some(last) if !is_known || *last == AuditAction::Ended(Ending::RolledBack) => {
+    // A live release with this number came after any that a rotation withdrew.
+    let is_of_another = |it: &AuditAction| {
+        is_known && matches!(it, AuditAction::Withdrawn { .. } | AuditAction::Ended(Ending::RolledBack))
+    };
+    let entries = fleet.audit.iter().rev().filter(|entry| entry.version == version);
+    let last = entries
+        .take_while(|entry| !is_of_another(&entry.action))
+        .find(|entry| matches!(entry.action, AuditAction::Began(_) | AuditAction::Ended(_)));
+    let amended = fleet.audit.iter().rfind(|entry| matches!(entry.action, AuditAction::Amended { .. }));
+    // An old data folder may lack a release too.
+    let is_withdrawn =
+        !is_known && amended.zip(last).is_some_and(|(amended, last)| last.serial < amended.serial);
+    Ok(Some(match last.map(|entry| &entry.action) {
+        Some(last) if is_withdrawn || *last == AuditAction::Ended(Ending::RolledBack) => {
             (Outcome::Recalled, format!("Version {version} is recalled."))
         }
         Some(AuditAction::Ended(Ending::Complete)) => (

@@ -107,7 +107,6 @@ fn a_restored_shore_that_knows_only_the_withdrawn_one_confirms_no_rollback_in_va
 }
 
 #[test]
-#[should_panic(expected = "Z15: a live version is called recalled")]
 fn its_successor_is_not_recalled_by_the_end_of_its_rollout() {
     let harbour = Harbour::running(&["auk"]);
     harbour.publish(2);
