@@ -100,3 +100,58 @@ Two of K4's ten came after the boat had fetched the newer version again. A rollb
 - **What the fixes overturned.** A corrupt model may be stopped. SIGTERM may take 35 s in a revert, and still 15 s otherwise. A new root key takes two amendments.
   Exit code 6 is right only while the disks fail, and the order must then be in force.
 - **Doubt.** Shore adds boats only if half the stage has answered. So two of five unheard must bring more boats in 330 s, and two of three an alert in 15 minutes.
+
+## A second look
+
+A third independent check, which wrote no fix, began again at d001b2a. Its last rows follow the fixes of what it found.
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| d001b2a | recorder | 5001 | links | | All kept |
+| d001b2a | recorder | 5002 | channel | | All kept |
+| d001b2a | outside | 5003 | links | `keys` | Broken: **Z12** and **Z14**, new. Tracing it showed **Z11** too. False alarms: a corrupt model was stopped at a start, and a stopped detector was stopped again |
+| d001b2a | outside | 5004 | channel | `captured-rollouts` | All kept |
+| d001b2a | recorder, as first written | 5005 | links | | Broken: K4 six times. False alarms: 13 exits with 6, each on a failing disk |
+| d001b2a | recorder | 5006 | channel | `--deltas 2` | Broken: N2. Three releases came within a second, so no boat fetched the first, and shore then lost its data folder. No boat could build the third, and shore raised `bytes_lost`. The recorder does not follow the advice of `publish` to name another base, so the calm's two rollouts never began |
+| d001b2a | recorder | 5007 | links | `--deltas 2` | All kept |
+| d001b2a | outside | 5008 | channel | `captured` | False alarm: a stage narrower than the last was refused |
+| d001b2a | outside | 5009 | links | `forgetting` | All kept |
+| d001b2a | recorder, as first written | 5010 | channel | | Broken: K4 and N2, once each. False alarms: eight exits with 6, each on a failing disk; two amendments for one rotation of the root |
+| d001b2a | recorder | 5011 | links | | Broken: C1, as in 4152. The dashboard's status for a pause that was synced nowhere was a refusal's |
+| d001b2a | recorder | 5012 | channel | | All kept |
+| d001b2a | outside | 5013 | links | `rollouts` | All kept |
+| d001b2a | outside | 5014 | channel | `capped-light` | All kept |
+| d001b2a | outside | 5016 | channel | `keys` | Broken: Z14 |
+| d001b2a | trials | 5201 | links | of promises 23, 25, 43 and 46 | All kept. A link carried 0.26 copies on average, and 1.07 at most |
+| d001b2a | trials | 5202 | channel | of 23, 25 and 46 | All kept. 0.85 copies, and 1.43 |
+| d001b2a | trials | 5203 | links | of 83 | Kept |
+| d001b2a | the forecast | 5204, 5206, 5208 | channel | 9 MB, 18 boats, no collisions | Broken: F1, in all three. Once a fifth had arrived, it was too late by up to 42%, 29% and 35% |
+| d001b2a | a lost boat | 5205 | links | with a restart of shore; with a release | Kept. The page and the metrics called it out of contact after 923 s and 903 s |
+| d001b2a | swarm | 62000000 | both | 300 stories | All passed, some by the exception for a disk that is stuck in a revert |
+| d001b2a | the project's own | | | the drill, both examples, Prometheus, the package | All passed |
+| 9ece895 | recorder | 5021 | links | | Broken: C1. Shore was killed as it took a `rollout --wait`, which exited 1 and said that it had not confirmed |
+| 9ece895 | recorder | 5022 | channel | | All kept |
+| 9ece895 | outside | 5023 | links | `keys` | Broken: Z14 |
+| 9ece895 | trials | 5207 | links | eight short ones | All kept |
+| 097ae38 | recorder | 5031 | links | | All kept |
+| 097ae38 | recorder | 5032 | channel | | All kept |
+| 097ae38 | outside | 5034 | channel | `rollouts` | All kept |
+
+It also staged faults by hand, on real daemons of d001b2a. [The bugs](bugs) have each under its number.
+
+| Aimed at | What broke | What held |
+|---|---|---|
+| The second place, and W4 | Z1, Z7, Z8 | A backup has the orders that only the second place held |
+| Withdrawals, and B15 | Z3, Z4, Z6; after their fix, Z15 | A number that is used again can be rolled out and recalled |
+| Holds, and V1 | Z2, Z10 | A hold while the data folder's syncs fail |
+| Notifications | Z5 | |
+| The dashboard, B21 and B23 | Z9 | Boats that are stopped or cannot stop are named, though the count of the unhealthy leaves them out |
+| Bundles | | An island that missed a rotation takes a rollback. So does a boat with a full disk, and its import can be repeated |
+| A12 | Z13 | `stop` took 30 ms during a load of 21 s |
+| A24 | | A delta that is wanted again while its removal hangs or fails is fetched again, and status agrees with the disk |
+| A25 | | Corrupt models at shore, under a hold and as a fallback. None was still called damaged after 150 s |
+
+The cases of Z1 to Z10, Z12 and Z13 were played again after their fixes, and held.
+
+The outside check was corrected twice, and the records of 5003 and 5008 were judged again. At a start, and before the first load, it allows `stop` for a model that was found corrupt, and a second `stop`.
+And a stage may be refused if a wider one was confirmed.
