@@ -1,6 +1,6 @@
 //! A rotation withdraws a release by leaving it out, so no record tells of that. The audit log must.
 
-use std::{collections::BTreeSet, mem};
+use std::collections::BTreeSet;
 
 use driftnet_release::{Content, Record, Verified, Version};
 
@@ -20,10 +20,11 @@ impl Shore {
     pub(crate) fn log_withdrawals(&mut self) -> bool {
         let epoch = self.node.ledger().trust().epoch();
         // Until shore has compared records, a release may only be missing from an old disk.
-        if !self.recovered || mem::replace(&mut self.withdrawals_logged, epoch) == epoch {
+        if !self.recovered || self.withdrawals_logged == epoch {
             return false;
         }
         let Some((serial, by)) = self.last_rotation() else { return false };
+        self.withdrawals_logged = epoch;
         let (ledger, audit) = (self.node.ledger(), &self.writer.audit);
         let is_stage =
             |entry: &&Entry| entry.serial < serial && matches!(entry.action, AuditAction::Staged { .. });

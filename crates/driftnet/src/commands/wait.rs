@@ -92,9 +92,9 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         .take_while(|entry| !is_of_another(&entry.action))
         .find(|entry| matches!(entry.action, AuditAction::Began(_) | AuditAction::Ended(_)));
     let amended = fleet.audit.iter().rfind(|entry| matches!(entry.action, AuditAction::Amended { .. }));
-    // An old data folder may lack a release too.
-    let is_withdrawn =
-        !is_known && amended.zip(last).is_some_and(|(amended, last)| last.serial < amended.serial);
+    let is_amended_since = amended.zip(last).is_some_and(|(amended, last)| last.serial < amended.serial);
+    // Until shore has compared records, a release may only be missing from an old data folder.
+    let is_withdrawn = !is_known && (fleet.recovered || is_amended_since);
     Ok(Some(match last.map(|entry| &entry.action) {
         Some(last) if is_withdrawn || *last == AuditAction::Ended(Ending::RolledBack) => {
             (Outcome::Recalled, format!("Version {version} is recalled."))
