@@ -10,12 +10,16 @@
 
 **Cost.** A station with such a config does not start until it is corrected.
 
-**Still open.** A probe keeps no rests, and 300 boats at 500 kbps can be over a cap of 0.2. Their cases are in `verify/known-bugs`.
-The probe's has held on 248 seeds since the other fixes. Nothing was done about its cause, so it stays.
+**Also refused: `unicast` on a channel.** An independent check found 38 and 40% under a cap of 0.2. It is refused for the reason that `pull` is: it has no rests, so the senders that a radio senses add up
+without limit, and no boat can count those. Nobody needs it. It is for links, and on a channel it sends every listener a copy of its own. `a_cap_with_unicast_on_a_channel_is_refused_or_kept` is the test.
 
-**An independent check** found two more settings that cannot keep the cap. They are now refused too, the first as any channel under 40 kbps.
-- At 25 kbps a cap of 0.8 leaves 20 kbps, and a radio among 13 boats on a channel was 99.7% busy on 11 runs of 11. Every probe fails there, so it is pull that sends. 40 kbps under 0.5 kept its cap, and so did links.
-- `strategy = "unicast"` on a channel has no rests either: 38 and 40% under a cap of 0.2.
+**No longer refused: a channel under 40 kbps.** At 25 kbps under 0.8 a radio was 99.7% busy. That was the probe's pings, and [is fixed](Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md): 13 boats now reach 33%, and 303 reach 68%.
+`a_cap_on_a_very_slow_radio_is_refused_or_kept` is the test.
 
-`a_cap_on_a_very_slow_radio_is_refused_or_kept` and `a_cap_with_unicast_on_a_channel_is_refused_or_kept` are the tests.
-On a channel with only 20 kbps left, 300 kB had not reached all of 13 boats after 40 minutes, at any of the three rates. At 100 kbps it had not before the fix either.
+**300 boats at 500 kbps** reached 25% under 0.2. That was Y2's flooded reports, and is now 18%.
+
+**A probe keeps no rests.** Its case has held on 248 seeds since the other fixes. A probe has under half of the cap, so it takes a schedule nearby to break that. A station that is in a live one begins no probe,
+and one that only senses it is [E3's open case](E3-two-schedules.md).
+
+**What the least cap costs.** With 20 kbps left on a channel, 300 kB reaches 13 boats over three hops in 33 to 37 minutes, or 41 just after they start. The spells may fill only a third of so scant a cap,
+since a few frames more would break it. That is slow, and no stall: see [E12](E12-the-15-minutes.md).

@@ -8,7 +8,7 @@
 |---|---|---|
 | `7df6690` | `it_calls_in_every_minute_among_900_boats` | Passes, since [E5](E5-an-unfed-relay.md) |
 | `8525ec6` | `the_best_attacks_stay_mended_on_the_default_config` | Expected to fail: 15 of the 19 attacks are over the limit of 1.3, and four over 3. See [D5](D5-one-liar-stops-a-release.md) |
-| `14979af` | `a_capped_fleet_settles_in_30_minutes_like_any_other`, on story 1000881 | Expected to fail: 19 of 260 seeds take 2,096 to 2,231 s. Not traced |
+| `14979af` | `a_capped_fleet_settles_in_30_minutes_like_any_other`, on story 1000881 | Passes. On 19 of 260 seeds the newest delta was lost, and boats waited 36 minutes for it before they settled for an older version. That wait was stretched by a headroom which only pulls need. It is now 20 minutes |
 | `70b774e` | `a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them` | Expected to fail: the liar is left within 200 s, and not 140 |
 
 ## Not yet back

@@ -19,6 +19,8 @@ const MAX_NEIGHBOURS: usize = 1024;
 const MAX_WITHOUT_KEY: usize = 8;
 /// A few hellos in a row, even in a crowd.
 const FORGET_AFTER: Duration = seconds(60);
+/// With the slowest hellos, a third of a crowd speaks in that time. If under one in this many do, it has gone or was made up.
+const HEARD_OF_A_CROWD: usize = 8;
 
 pub struct Neighbours {
     own: BoatId,
@@ -149,10 +151,14 @@ impl Neighbours {
         }
     }
 
-    /// `may_be_quiet` says that hellos are being held back, as they are in a crowd during a TDMA schedule.
-    pub fn forget_the_silent(&mut self, now: Time, may_be_quiet: bool) {
+    /// `may_be_quiet` says that hellos are being held back, as they are in a crowd during a TDMA schedule. A cap can
+    /// put them so far `apart` that a boat must be remembered for longer, or most of a crowd would go uncounted.
+    pub fn forget_the_silent(&mut self, now: Time, apart: Duration, may_be_quiet: bool) {
         self.crowd = if may_be_quiet { self.crowd().saturating_sub(1) } else { 0 };
-        self.table.retain(|_, neighbour| now - neighbour.heard_at < FORGET_AFTER);
+        let heard_lately = self.iter().filter(|(_, it)| now - it.heard_at < FORGET_AFTER).count();
+        let is_still_there = heard_lately * HEARD_OF_A_CROWD >= self.count();
+        let kept_for = if is_still_there { FORGET_AFTER.max(2 * apart) } else { FORGET_AFTER };
+        self.table.retain(|_, neighbour| now - neighbour.heard_at < kept_for);
         self.count_hops();
     }
 
@@ -193,7 +199,18 @@ mod tests {
     fn the_silent_are_forgotten_with_their_way_to_shore() {
         let mut neighbours = among(&[(1, 1), (2, 5)]);
         neighbours.heard(Time(0) + FORGET_AFTER / 2, BoatId(2));
-        neighbours.forget_the_silent(Time(0) + FORGET_AFTER, false);
+        neighbours.forget_the_silent(Time(0) + FORGET_AFTER, Duration::ZERO, false);
         assert_eq!((neighbours.count(), neighbours.hops()), (1, 6));
+    }
+
+    #[test]
+    fn a_crowd_with_slow_hellos_is_remembered_while_some_of_it_is_heard() {
+        let remembered = |heard: u16| {
+            let mut neighbours = among(&Vec::from_iter((10..110).map(|boat| (boat, 1))));
+            (10..10 + heard).for_each(|boat| neighbours.heard(Time(0) + FORGET_AFTER, BoatId(boat)));
+            neighbours.forget_the_silent(Time(0) + FORGET_AFTER, 3 * FORGET_AFTER, false);
+            neighbours.count()
+        };
+        assert_eq!([25, 2].map(remembered), [100, 2]);
     }
 }

@@ -11,6 +11,8 @@ pub const MAX_DATAGRAM: usize = 1472;
 const DATAGRAM_OVERHEAD: u64 = 28;
 /// A guess at the preamble and the wait for a free channel.
 const FRAME_GAP: Duration = Duration::from_micros(100);
+/// As long as 802.11b's. On a quick radio that doubles a small frame, which is more than the headroom on links.
+const LONGEST_GAP: Duration = Duration::from_micros(400);
 const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
 /// The radio of promise 5.
@@ -67,10 +69,20 @@ impl Radio {
         if self.is_capped() { usual.mul_f64(slower.max(1.0)) } else { usual }
     }
 
+    /// The same for a release that is on its way. On a channel that comes by a schedule, which needs no room for a hidden
+    /// sender, and so no more than links do.
+    pub fn patience_for_a_release(&self, usual: Duration) -> Duration {
+        Self { kind: RadioKind::Links, ..*self }.patience(usual)
+    }
+
     /// How long a datagram should hold the air, with the rest that a cap demands after it.
     pub fn airtime(&self, len: usize) -> Duration {
         let bare = self.bare_airtime(len);
-        if self.is_capped() { bare.mul_f64(self.slowdown()) } else { bare }
+        match self.kind {
+            _ if !self.is_capped() => bare,
+            RadioKind::Links => (bare + LONGEST_GAP - FRAME_GAP).mul_f64(self.slowdown()),
+            RadioKind::Channel => bare.mul_f64(self.slowdown()),
+        }
     }
 
     pub fn bare_airtime(&self, len: usize) -> Duration {

@@ -9,8 +9,6 @@ const WIDEST_FACTOR: f64 = 100.0;
 const FLOORS: [(&str, &str, f64); 1] = [("tdma", "loudest_voice", 1.0)];
 /// A cap must leave this many bits a second. With fewer, the talk that cannot be paced breaks it alone.
 const LEAST_UNDER_A_CAP: f64 = 20e3;
-/// On a slower channel every probe fails, so no schedule begins and nothing keeps the rests.
-const SLOWEST_CAPPED_CHANNEL: f64 = 40e3;
 
 /// Declares a strategy's `Config`, with each field's default beside it. Any field can then be set in the table
 /// `[transfer.NAME]`, in a boat's config or in a scenario.
@@ -73,9 +71,6 @@ impl crate::Config {
             Err(format!(
                 "`share` leaves {left} kbps of `rate`, and a cap under {least} kbps cannot be kept: raise `share`"
             ))
-        } else if is_channel && (radio.bits_per_second as f64) < SLOWEST_CAPPED_CHANNEL {
-            let slowest = SLOWEST_CAPPED_CHANNEL / 1e3;
-            Err(format!("a channel under {slowest} kbps cannot keep a cap: leave out `share`"))
         } else {
             Ok(())
         }

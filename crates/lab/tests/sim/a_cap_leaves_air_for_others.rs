@@ -177,14 +177,45 @@ fn share_with_two_releases(seed: u64) -> f64 {
 #[test]
 fn two_schedules_that_meet_do_not_run_side_by_side() {
     let over = (1..=12).filter(|&seed| share_with_two_releases(seed) > 0.5).count();
-    assert!(over <= 3, "{over} of 12 were over the cap");
+    assert_eq!(over, 0, "of 12 were over the cap");
 }
 
-/// An open bug, on about one seed in thirty: see journal/bugs/E3-two-schedules.md.
+/// A line is cut in two. Its near half starts again, and so forgets when the far half rests. They meet amid two releases.
+fn assert_kept_as_two_schedules_meet(sense: f64) {
+    let near = "boats = ['shore', 'boat1', 'boat2']";
+    let events = [
+        event("at = '0s'", "cut", "boats = ['boat4', 'boat5']"),
+        small_release("6MB"),
+        event("when = { version = 2, boats = 'boat3', hold = 1.0 }", "heal", ""),
+        event("after = '0s'", "cut", near),
+        event("after = '0s'", "kill", near),
+        event("after = '1s'", "start", near),
+        release("after = '10s'", 3, "").replace("2MB", "6MB"),
+        event("after = '60s'", "heal", ""),
+        event("after = '50s'", "kill", "boats = 'all'"),
+    ];
+    let line: Vec<_> = (1..=5).map(|hop| [0.9 * f64::from(hop), 0.0]).collect();
+    let is_over = |seed| {
+        let head =
+            format!("seed = {seed}\nwarm_up = '3m'\nlimit = '8m'\n[fleet]\npositions = ''\nmodel = '12MB'");
+        let text =
+            format!("{head}\n[radio]\nkind = 'channel'\nshare = 0.5\nsense = {sense:?}\n{}", events.concat());
+        let scenario = Scenario::parse(&text, common::chart(&line)).unwrap();
+        sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.5
+    };
+    assert!(!any_fails(20, is_over), "over the cap");
+}
+
+#[test]
+fn a_cap_holds_even_in_the_round_in_which_two_schedules_meet() {
+    assert_kept_as_two_schedules_meet(1.0);
+}
+
+/// An open bug: see journal/bugs/E3-two-schedules.md.
 #[test]
 #[should_panic(expected = "over the cap")]
-fn a_cap_holds_even_in_the_round_in_which_two_schedules_meet() {
-    assert!(!any_fails(400, |seed| share_with_two_releases(seed) > 0.5), "over the cap");
+fn a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard() {
+    assert_kept_as_two_schedules_meet(2.0);
 }
 
 /// Whether the cap is either refused or kept, with ten boats beside shore and three hops beyond. `rest` carries on from
@@ -218,7 +249,6 @@ fn a_cap_with_unicast_on_a_channel_is_refused_or_kept() {
 }
 
 #[test]
-#[should_panic(expected = "Y2: over the cap")]
 fn a_cap_on_a_slow_channel_is_kept_in_a_crowd_too() {
     let harbour = (0..120).map(|n| [0.45 + f64::from(n) / 1000.0, 0.0]);
     let boats = Vec::from_iter(harbour.chain((1..=3).map(|hop| [0.9 * f64::from(hop), 0.0])));

@@ -90,7 +90,7 @@ pub(crate) struct Stock<'a> {
 
 impl Builder {
     pub fn new(now: Time, radio: &Radio) -> Self {
-        Self { starved_after: radio.patience(STARVED_AFTER), fed_at: now, ..Self::default() }
+        Self { starved_after: radio.patience_for_a_release(STARVED_AFTER), fed_at: now, ..Self::default() }
     }
 
     pub fn is_starving(&self) -> bool {

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use driftnet_base::{
-    BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time, seconds,
+    BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time, millis, seconds,
 };
 use driftnet_release::{Symbol, Verified};
 
@@ -23,12 +23,14 @@ use crate::wire::{self, Message, Sealer, Unsealed};
 const LONGEST_QUEUE: u32 = 64;
 /// No radio's queue lasts longer, however many copies of each broadcast made-up names seem to call for.
 const LONGEST_BACKLOG: Duration = seconds(30);
+/// Under a cap on links, talk runs at most this far ahead of the cap's pace. Its headroom allows for twice as much.
+const MOST_AHEAD: Duration = millis(1500);
 /// Bytes in a usual offer, advert or inventory.
 const SMALL_FRAME: usize = 64;
 /// Made-up names cannot stretch a boat's wait for its equal part beyond this, or as much longer as a cap demands.
 const LONGEST_PERIOD: Duration = seconds(180);
 /// A neighbour that is silent for a minute is forgotten. So hellos slow down no further than this, and the largest
-/// crowd takes five times their share.
+/// crowd takes five times their share. A cap stretches both.
 const LONGEST_HELLO_PERIOD: Duration = seconds(30);
 /// Neighbours that wait for the same moment spread out over this long at most, so that the later overhear the earlier.
 const LONGEST_SPREAD: Duration = seconds(1);
@@ -75,7 +77,7 @@ impl Egress {
             symbols: None,
             slots: None,
             piggybacked: Vec::new(),
-            paced: Paced::default(),
+            paced: Paced::new(),
             rollback: None,
         }
     }
@@ -104,8 +106,8 @@ impl Egress {
             signer.sign(now, messages.to_mut(), self.slots.is_some());
         }
         let datagram = self.sealer.messages(&messages);
-        if class.can_be_paced() && self.radio.kind == RadioKind::Links && self.radio.is_capped() {
-            self.paced.add(datagram);
+        if to.is_none() && self.is_metered() && !self.goes_at_once(now, class, datagram.datagram_size()) {
+            self.paced.add(class, datagram);
         } else {
             self.transmit(now, class, to, datagram);
         }
@@ -128,6 +130,7 @@ impl Egress {
 
     /// Clears the air for a rollback that is news, where symbols could drown it.
     pub fn clear_the_way_for(&mut self, now: Time, rollback: Message) {
+        self.paced.allow_haste();
         if self.radio.kind == RadioKind::Channel {
             self.rollback = Some(Rollback::new(now, &mut self.rng, rollback));
         }
@@ -152,7 +155,8 @@ impl Egress {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        self.paced.deadline().min(self.rollback.as_ref().map_or(Time::NEVER, Rollback::deadline))
+        let paced = self.paced.deadline().max(self.has_room_at());
+        paced.min(self.rollback.as_ref().map_or(Time::NEVER, Rollback::deadline))
     }
 
     pub(super) fn poll(&mut self, now: Time, neighbours: &Neighbours) {
@@ -165,9 +169,28 @@ impl Egress {
             }
             self.rollback = Some(rollback).filter(|rollback| now < rollback.ends_at);
         }
-        if let Some((to, datagram)) = self.paced.poll(now, &self.radio, &mut self.rng, neighbours) {
+        if now >= self.has_room_at()
+            && let Some((to, datagram)) = self.paced.poll(now, &self.radio, &mut self.rng, neighbours)
+        {
             self.transmit(now, Class::Background, Some(to), datagram);
         }
+    }
+
+    /// On links a station alone fills its radio, so under a cap it counts all that it sends.
+    fn is_metered(&self) -> bool {
+        self.radio.kind == RadioKind::Links && self.radio.is_capped()
+    }
+
+    /// When talk may go on, whatever its classes have saved up.
+    fn has_room_at(&self) -> Time {
+        let ahead = self.idle_at.0.saturating_sub(MOST_AHEAD.as_micros() as u64);
+        Time(if self.is_metered() { ahead } else { 0 })
+    }
+
+    /// Only a broadcast that is not paced reaches a station that this one has not heard.
+    fn goes_at_once(&mut self, now: Time, class: Class, len: usize) -> bool {
+        let airtime = self.radio.airtime(len) * self.copies(None);
+        class == Class::Hello || class.is_urgent() && self.paced.hastens(now, airtime)
     }
 
     fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Unsealed) {
@@ -234,8 +257,12 @@ impl Egress {
     /// For a class that is not ready. It is always after `now`.
     pub(super) fn ask_again_at(&mut self, now: Time, class: Class) -> Time {
         let latest = now.between(&mut self.rng, ASK_EVERY / 2, ASK_EVERY);
-        let pool = self.spread(self.budgets[class as usize].pool_ready_at().min(latest), class);
+        let pool_ready_at = self.budgets[class as usize].pool_ready_at();
+        let pool = self.spread(pool_ready_at.min(latest), class);
         let ready = self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class));
+        // To ask sooner would undo the spread. A crowd would then collide, and nobody would overhear that the pool is spent.
+        let keeps_spread = self.radio.is_capped() && pool_ready_at <= latest;
+        let latest = if keeps_spread { latest.max(pool) } else { latest };
         if ready > now { ready.min(latest) } else { latest }
     }
 
@@ -246,7 +273,8 @@ impl Egress {
 
     fn spaced_at(&self, now: Time, class: Class) -> Time {
         let last = self.budgets[class as usize].last.filter(|_| class.is_spaced_under_a_cap());
-        last.map_or(now, |sent| sent.at + self.spacing(now))
+        let spaced = last.map_or(now, |sent| sent.at + self.spacing(now));
+        if class.is_urgent() { spaced } else { spaced.max(self.has_room_at()) }
     }
 
     /// The time in which the class earns a frame of so many bytes.

@@ -29,6 +29,8 @@ use crate::wire::{Frame, Keyring, Message, Sealer};
 
 /// How often the neighbours that have fallen silent are looked for.
 const SWEEP: Duration = seconds(15);
+/// In bytes, with its greetings.
+const USUAL_HELLO: usize = 64;
 /// Receivers give a fix each second. This rides out a few lost ones, in which a survey boat goes some tens of metres.
 const FIX_LASTS: Duration = seconds(10);
 
@@ -71,7 +73,8 @@ impl Link {
     pub fn poll(&mut self) {
         if self.now >= self.sweep_at {
             self.sweep_at = self.now + SWEEP;
-            self.neighbours.forget_the_silent(self.now, self.egress.has_control_slots());
+            let hellos_apart = self.egress.period(self.now, Class::Hello, USUAL_HELLO);
+            self.neighbours.forget_the_silent(self.now, hellos_apart, self.egress.has_control_slots());
             self.egress.crowd = self.neighbours.crowd();
         }
         self.egress.poll(self.now, &self.neighbours);

@@ -1,25 +1,57 @@
 //! Paced broadcasts. On links a broadcast is one frame for each neighbour, and in a crowd that alone can break a cap.
-//! So under a cap, a broadcast that can wait goes to one neighbour at a time.
+//! So under a cap, a broadcast goes to one neighbour at a time. An urgent one is spared that, but not its repeats.
 
-use driftnet_base::{BoatId, Neighbours, Radio, Recent, Rng, Time};
+use std::time::Duration;
 
+use driftnet_base::{BoatId, Neighbours, Radio, Rng, Time, TokenBucket, seconds};
+
+use super::Class;
 use crate::wire::Unsealed;
 
-/// Every kind is sent again if it is still needed, so the oldest can be dropped.
-const MOST_WAITING: usize = 4;
-/// Paced broadcasts take one part in this many of what the cap allows.
+/// Every kind is sent again if it is still needed, so the oldest of the commonest can be dropped.
+const MOST_WAITING: usize = 8;
+/// Paced broadcasts take one part in this many of what the cap allows, and those that are spared take one in that many.
 const PARTS: u32 = 2;
+const HASTY_PARTS: u32 = 4;
+/// In a small crowd, that lets all the repeats of a rollback go at once.
+const HASTE_SAVED: Duration = seconds(2);
 
-#[derive(Default)]
 pub(super) struct Paced {
-    /// Each with the neighbours that have yet to get it, or `None` before its first copy.
-    waiting: Recent<(Unsealed, Option<Vec<BoatId>>), MOST_WAITING>,
+    /// Oldest first.
+    waiting: Vec<Waiting>,
     next_at: Time,
+    haste: TokenBucket,
+}
+
+struct Waiting {
+    class: Class,
+    datagram: Unsealed,
+    /// The neighbours that have yet to get it, or `None` before its first copy.
+    left: Option<Vec<BoatId>>,
 }
 
 impl Paced {
-    pub fn add(&mut self, datagram: Unsealed) {
-        self.waiting.push((datagram, None));
+    pub fn new() -> Self {
+        Self { waiting: Vec::new(), next_at: Time::default(), haste: TokenBucket::new(HASTE_SAVED) }
+    }
+
+    /// Whether an urgent broadcast, whose copies take so long, may go to all at once.
+    pub fn hastens(&mut self, now: Time, airtime: Duration) -> bool {
+        self.haste.take(now, airtime * HASTY_PARTS)
+    }
+
+    /// The next may, whatever has gone before. Call it only for a reason that a liar cannot fake.
+    pub fn allow_haste(&mut self) {
+        self.haste.refill();
+    }
+
+    pub fn add(&mut self, class: Class, datagram: Unsealed) {
+        self.waiting.push(Waiting { class, datagram, left: None });
+        if self.waiting.len() > MOST_WAITING {
+            let alike =
+                |&at: &usize| self.waiting.iter().filter(|it| it.class == self.waiting[at].class).count();
+            self.waiting.remove((0..self.waiting.len()).rev().max_by_key(alike).expect("some are waiting"));
+        }
     }
 
     pub fn deadline(&self) -> Time {
@@ -35,13 +67,13 @@ impl Paced {
         neighbours: &Neighbours,
     ) -> Option<(BoatId, Unsealed)> {
         let count = Some(self.waiting.len()).filter(|_| now >= self.deadline())?;
-        let (datagram, left) = self.waiting.iter_mut().nth(rng.usize(..count))?;
+        let Waiting { datagram, left, .. } = &mut self.waiting[rng.usize(..count)];
         let left = left.get_or_insert_with(|| neighbours.iter().map(|(boat, _)| boat).collect());
         // Made-up names must not hold up a broadcast once they are forgotten.
-        left.retain(|&boat| neighbours.contains(boat));
-        let copy = rng.choice(0..left.len()).map(|at| (left.swap_remove(at), datagram.clone()));
+        let mut draws = std::iter::from_fn(|| rng.choice(0..left.len()).map(|at| left.swap_remove(at)));
+        let copy = draws.find(|&boat| neighbours.contains(boat)).map(|boat| (boat, datagram.clone()));
         self.next_at = now + radio.airtime(datagram.datagram_size()) * PARTS;
-        self.waiting.retain(|(_, left)| left.as_ref().is_none_or(|left| !left.is_empty()));
+        self.waiting.retain(|it| it.left.as_ref().is_none_or(|left| !left.is_empty()));
         copy
     }
 }

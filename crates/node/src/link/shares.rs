@@ -94,15 +94,15 @@ impl Class {
         matches!(self, Self::Hello | Self::Advert | Self::Search | Self::Background)
     }
 
-    /// Only known neighbours need these, and they can wait. So a broadcast of one may be paced.
-    pub(super) fn can_be_paced(self) -> bool {
-        matches!(self, Self::Inventory | Self::Flood | Self::Reminder)
+    /// These do not wait for a cap.
+    pub(super) fn is_urgent(self) -> bool {
+        self <= Self::Alarm
     }
 
     /// Many neighbours send these at the same moment, sooner than they could overhear each other. So under a cap
     /// each boat also leaves a gap after one, in which all of its neighbours could send a small frame.
     pub(super) fn is_spaced_under_a_cap(self) -> bool {
-        matches!(self, Self::Inventory | Self::Urgent | Self::Routine)
+        matches!(self, Self::WantRest | Self::Want | Self::Inventory | Self::Urgent | Self::Routine)
     }
 
     #[rustfmt::skip]

@@ -125,7 +125,8 @@ impl Flood {
     pub fn handle_report(&mut self, link: &mut Link, trust: &Trust, flooded: &FloodedReport) {
         if let Some(report) = self.list().and_then(|list| self.reports.check(trust, list, flooded)) {
             self.hesitate(link);
-            if report.boat == link.id {
+            // A list can name a whole crowd, and a cap has no room for all of them to go first.
+            if report.boat == link.id && !link.radio.is_capped() {
                 self.turn = Turn::after(link.egress.spread(link.now, Class::Flood));
             }
             self.reports.add(link, flooded, report);

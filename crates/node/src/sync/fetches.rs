@@ -14,7 +14,8 @@ use crate::{
     wire::{Message, RecordTag},
 };
 
-/// Spreads out the boats that heard the same inventory, so that one asks for all.
+/// Spreads out the boats that heard the same inventory, so that one asks for all. Under a cap every wait also has
+/// time for the whole crowd to ask, since wants that collide silence nobody.
 const SPREAD: Duration = millis(100);
 /// How long to wait for pieces before asking again: a round trip on a slow radio.
 const PATIENCE: Duration = millis(250);
@@ -61,7 +62,7 @@ impl<const PLACES: usize> Fetches<PLACES> {
     pub fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
         if let Some(fetch) = self.open.get_mut(&record).filter(|fetch| fetch.deferrals < DEFERRALS) {
             fetch.deferrals += 1;
-            fetch.ask_at = link.between(SPREAD, PATIENCE);
+            fetch.ask_at = link.between(SPREAD, PATIENCE + link.egress.spacing(link.now));
             self.ask_at = self.ask_at.min(Some(fetch.ask_at));
         }
     }
@@ -69,7 +70,7 @@ impl<const PLACES: usize> Fetches<PLACES> {
     /// `sender` has sent a true piece that was not here, and more are probably on their way.
     pub fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
         if let Some(fetch) = self.entry(link, sender, record) {
-            let ask_at = link.between(SPREAD / 2, PATIENCE / 2);
+            let ask_at = link.between(SPREAD / 2, PATIENCE / 2 + link.egress.spacing(link.now));
             *fetch = Fetch { provider: sender, ask_at, tries: 0, deferrals: 0 };
         }
     }
@@ -94,7 +95,7 @@ impl<const PLACES: usize> Fetches<PLACES> {
                     Some(fetch.provider).filter(|_| have.is_empty() || fetch.tries < SAME_PROVIDER_TRIES);
                 link.send(class, to, &[Message::WantRecord { from: to.unwrap_or(link.id), record, have }]);
             }
-            fetch.ask_at = ask_between(link, PATIENCE, PATIENCE + SPREAD + link.egress.spacing(link.now));
+            fetch.ask_at = ask_between(link, PATIENCE, PATIENCE + SPREAD);
             (fetch.tries, fetch.deferrals) = (fetch.tries + 1, 0);
         }
         self.open.retain(|_, fetch| fetch.tries <= TRIES);
@@ -129,5 +130,5 @@ impl<const PLACES: usize> Fetches<PLACES> {
 
 /// A random moment in that span, or in the next control slot if that is later.
 fn ask_between(link: &mut Link, least: Duration, most: Duration) -> Time {
-    link.between(least, most).max(link.egress.next_slot(link.now, false))
+    link.between(least, most + link.egress.spacing(link.now)).max(link.egress.next_slot(link.now, false))
 }

@@ -20,7 +20,7 @@ pub use self::{
     config::Config,
     messages::{Advert, Ask, Message},
 };
-use crate::{Context, Input, Strategy, Stream, SymbolId};
+use crate::{Class, Context, Input, Strategy, Stream, SymbolId};
 
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
@@ -29,6 +29,7 @@ const LEAD: Duration = millis(2);
 const BUSIEST: f64 = 0.75;
 const PAUSE: Duration = seconds(4);
 const MAX_ASKERS: usize = 64;
+const ASK_SIZE: usize = 40;
 
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
     crate::floor::under(Pull::new(config.pull))
@@ -182,7 +183,7 @@ impl Pull {
 
     fn ask_for(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId) {
         if self.request.is_none() {
-            let ask_at = cx.between(Duration::ZERO, millis(self.config.ask_spread_ms));
+            let ask_at = cx.between(Duration::ZERO, ask_spread(cx, &self.config));
             self.request = Some(Request { provider, chunk, tries: 0, ask_at });
         }
     }
@@ -301,7 +302,7 @@ impl Pull {
     fn ask(&mut self, cx: &mut Context) {
         let Some(request) = self.request.as_mut().filter(|request| cx.now >= request.ask_at) else { return };
         let over = millis(self.config.answer_over_ms);
-        request.ask_at = cx.between(over, over + millis(self.config.ask_spread_ms));
+        request.ask_at = cx.between(over, over + ask_spread(cx, &self.config));
         if cx.now - self.busy_at <= over.mul_f64(cx.radio.slowdown()) || self.answer.is_some() {
             return;
         }
@@ -344,4 +345,9 @@ impl Pull {
             }
         }
     }
+}
+
+/// Asks that collide silence nobody, so under a cap there is time for every neighbour's.
+fn ask_spread(cx: &Context, config: &Config) -> Duration {
+    millis(config.ask_spread_ms).max(cx.air.period(Class::Advert, ASK_SIZE))
 }

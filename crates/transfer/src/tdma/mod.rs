@@ -10,7 +10,7 @@
 //! - **Sending.** The winners `transmit`. `interferers` and a `duty_cycle` keep them apart, and `delivery` fits rounds to
 //!   the worst place. One with a `slow_disk` keeps to one chunk at a time.
 //! - **Backlogs and caps.** Other streams ride in the same rounds as `guests`. Under a cap all keep the same `rests`, and each
-//!   turn has a `slow_start`, which a few listeners give `answers` to.
+//!   turn has a `slow_start`, which a few listeners give `answers` to. They also stop a turn when they feel another schedule's `intrusion`.
 //! - **Distrust.** A beacon may lie, and its name too unless talk is signed. `guard` stands in front of the election.
 //!
 //! This file starts, joins and leaves schedules. [`pull`] moves whatever no schedule does.
@@ -28,6 +28,7 @@ mod election;
 mod guard;
 mod guests;
 mod interferers;
+mod intrusion;
 mod latency;
 mod limits;
 mod member;

@@ -28,7 +28,9 @@ const MANIFEST_FIRST: Duration = millis(30);
 const MOST_LISTED: u16 = 64;
 /// About this many listeners time each batch.
 const TIMERS: f64 = 3.0;
+/// Pings are this far apart, or as long as a ping and its answer take if that is more.
 const PING_EVERY: Duration = millis(6);
+const PING_SIZE: usize = 40;
 /// The link to the boat that asked may have faded, or it may be lying, so this many others are tried.
 const MOST_UNANSWERED: u8 = 4;
 /// A boat answers pings and batches only this often, once it has used up what it can save.
@@ -168,7 +170,8 @@ impl Probe {
         if cx.now < self.wake_at {
             return true;
         }
-        self.wake_at = cx.now + PING_EVERY;
+        let ping_every = PING_EVERY.max(2 * cx.radio.airtime(PING_SIZE));
+        self.wake_at = cx.now + ping_every;
         // By now the gossip about the release has died down, and nobody has a chunk to send yet.
         let is_late = self.only_pings || self.sent + 2 * u16::from(BATCH) >= self.needed;
         if self.pings.are_enough() && !self.pings.are_credible() && self.unanswered < MOST_UNANSWERED {
@@ -176,7 +179,7 @@ impl Probe {
             (self.pings, self.unanswered) = (Pings::new(other.unwrap_or(cx.id)), self.unanswered + 1);
         }
         if is_late && self.sent.is_multiple_of(BATCH.into()) && !self.pings.are_enough() {
-            self.began += PING_EVERY;
+            self.began += ping_every;
             cx.broadcast(&self.pings.ping(cx.now));
             return true;
         }

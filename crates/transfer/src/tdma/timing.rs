@@ -8,7 +8,8 @@ use std::ops::Range;
 use driftnet_base::{BoatId, Time};
 
 use super::{
-    Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, limits::Limits, round::Round,
+    Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, intrusion::Intrusion,
+    limits::Limits, round::Round, slow_start,
 };
 use crate::ControlSlots;
 
@@ -35,6 +36,7 @@ pub(super) struct Timing {
     pub clock: Clock,
     /// If this boat began the schedule.
     pub coordinator: Option<Coordinator>,
+    pub intrusion: Intrusion,
     limits: Limits,
     /// Steps for which the schedule is still worth describing.
     news: u8,
@@ -81,7 +83,16 @@ impl Timing {
     fn new(now: Time, config: Config, schedule: Schedule, limits: Limits, reads: u64) -> Option<Self> {
         let round = limits.allow(&schedule, reads).then(|| Round::at(&config, &schedule, reads))??;
         let clock = Clock::new(now, reads, schedule.params.delay.into());
-        Some(Self { config, schedule, round, clock, coordinator: None, limits, news: NEWS_FOR })
+        Some(Self {
+            config,
+            schedule,
+            round,
+            clock,
+            coordinator: None,
+            intrusion: Intrusion::new(),
+            limits,
+            news: NEWS_FOR,
+        })
     }
 
     /// Of two schedules that meet, the older goes on.
@@ -200,6 +211,15 @@ impl Timing {
 
     pub fn was_in_a_rest(&self, now: Time) -> bool {
         self.round.rests.is_resting(self.clock.read(now).saturating_sub(self.round.params.delay.into()))
+    }
+
+    /// Whether a symbol that arrives now was sent in a rest, and not merely late.
+    pub fn was_deep_in_a_rest(&self, now: Time) -> bool {
+        let Round { rests, params, .. } = &self.round;
+        let latest = self.clock.read(now);
+        let slack = params.delay + (slow_start::late_slots(params) + 2) * params.frame_time;
+        let earliest = latest.saturating_sub(slack.into());
+        rests.is_resting(earliest) && rests.resumed(earliest) == rests.resumed(latest)
     }
 
     /// This round's control slots that are still to come, and the first of the next round's.

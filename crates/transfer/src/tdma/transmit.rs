@@ -215,7 +215,9 @@ pub(super) fn lateness(cx: &Context, timing: &Timing, slot: u32) -> (u32, Option
     let (late, tolerated) = if round.params.duty < Fraction::ONE {
         // Slots stand still in a rest, so a frame that spills into one is judged by the time.
         let late = left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time);
-        (late as u32, slow_start::late_slots(&round.params))
+        let tolerated = slow_start::late_slots(&round.params);
+        let least = if timing.intrusion.is_felt(cx.now) { tolerated + 1 } else { 0 };
+        (least.max(late as u32), tolerated)
     } else {
         (due.saturating_sub(slot), BACKLOG)
     };

@@ -68,6 +68,8 @@ impl Offers {
         self.round_trip.add(now - self.open[at].made_at);
         if taken {
             self.open.swap_remove(at);
+            // Only offers in vain can add up at one boat.
+            self.rested_at = now;
         } else {
             self.open[at].declined = true;
         }

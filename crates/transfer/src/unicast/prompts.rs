@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, Time, crowd, seconds};
 
-use crate::Context;
+use crate::{Class, Context};
 
 const PERIOD: Duration = seconds(5);
+/// In bytes, for a boat that wants two streams.
+const USUAL_SIZE: usize = 128;
 /// Of the boats that are equally far from shore, about this many prompt a nearer one in each period. It may be their
 /// only relay.
 const PROMPTERS: f64 = 8.0;
@@ -24,7 +26,7 @@ pub(super) struct Prompts {
 impl Prompts {
     /// Call after each call, with the time until the next.
     pub fn called(&mut self, cx: &mut Context, calls_apart: Duration) {
-        self.next_at = (calls_apart > 2 * cx.radio.patience(PERIOD)).then(|| next_time(cx));
+        self.next_at = (calls_apart > 2 * period(cx)).then(|| next_time(cx));
     }
 
     pub fn deadline(&self) -> Time {
@@ -53,6 +55,11 @@ impl Prompts {
 }
 
 fn next_time(cx: &mut Context) -> Time {
-    let period = cx.radio.patience(PERIOD);
+    let period = period(cx);
     cx.between(period * 3 / 4, period * 5 / 4)
+}
+
+/// A cap must hold even if the whole crowd prompts the same boat.
+fn period(cx: &Context) -> Duration {
+    PERIOD.max(cx.air.period(Class::Advert, USUAL_SIZE))
 }

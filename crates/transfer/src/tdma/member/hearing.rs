@@ -77,8 +77,11 @@ impl Member {
 
     /// Any frame that was in the way of our turn took its air. So does much talk in the rests, since a cap counts both.
     pub fn overhear(&mut self, cx: &Context, len: usize, is_symbol: bool) {
-        let Some(turn) = &mut self.turn else { return };
         let airtime = cx.radio.bare_airtime(len);
+        if is_symbol && self.timing.was_deep_in_a_rest(cx.now) {
+            self.timing.intrusion.hear(cx.now, airtime);
+        }
+        let Some(turn) = &mut self.turn else { return };
         if !self.timing.was_out_of_the_way(cx.now, is_symbol)
             || self.timing.was_in_a_rest(cx.now)
                 && !self.air_for_talk.take(cx.now, airtime.div_f64(FREE_TALK))

@@ -1,0 +1,68 @@
+//! A crowd has the same thing to say at the same moment. One test for each way in which that broke the least cap.
+
+use driftnet_lab::{scenario::Scenario, sim};
+
+use crate::{
+    common,
+    simulated::{event, release},
+};
+
+/// So many boats lie beside shore, with three hops beyond them.
+fn assert_kept(boats: u16, kind: &str, rate: &str, limit: &str, events: &[String]) {
+    let harbour = (0..boats).map(|n| [0.45 + 0.12 * f64::from(n) / f64::from(boats), 0.0]);
+    let boats = Vec::from_iter(harbour.chain((1..=3).map(|hop| [0.9 * f64::from(hop), 0.0])));
+    let head = format!("warm_up = '70s'\nlimit = '{limit}'\n[fleet]\npositions = ''\nmodel = '2MB'");
+    let radio = format!("[radio]\nkind = '{kind}'\nrate = '{rate}'\npreamble = '386us'\nshare = 0.2");
+    let scenario = Scenario::parse(&format!("{head}\n{radio}\n{}", events.concat()), common::chart(&boats));
+    let report = sim::run(&scenario.unwrap(), Default::default()).unwrap().report;
+    let share = report.air.busiest_share.unwrap();
+    assert!(share <= 0.2, "a crowd was over the cap, at {share}");
+    assert!(report.rollbacks.iter().all(|it| it.last_heard_s.is_some_and(|after| after < 10.0)), "{report}");
+}
+
+fn small_release(version: u32) -> String {
+    release("after = '1s'", version, "").replace("2MB", "20kB")
+}
+
+fn a_rollback() -> [String; 2] {
+    [small_release(2), event("after = '20s'", "rollback", "version = 2")]
+}
+
+fn a_return_to_five_releases() -> [String; 3] {
+    let releases = (2..=6).map(small_release).collect();
+    [event("at = '0s'", "kill", "boats = 'all'"), releases, event("after = '1s'", "start", "boats = 'all'")]
+}
+
+#[test]
+fn as_it_repeats_a_rollback_on_links() {
+    assert_kept(120, "links", "250kbps", "40s", &a_rollback());
+}
+
+#[test]
+fn as_it_asks_for_many_records_on_links() {
+    assert_kept(120, "links", "200kbps", "80s", &a_return_to_five_releases());
+}
+
+#[test]
+fn as_it_asks_for_many_records_on_a_channel() {
+    assert_kept(30, "channel", "100kbps", "80s", &a_return_to_five_releases());
+}
+
+#[test]
+fn as_its_hellos_slow_down_and_shore_asks_all_of_it_for_reports() {
+    assert_kept(120, "channel", "100kbps", "3m", &[small_release(2)]);
+}
+
+/// An open bug: see journal/bugs/E8-the-cap-is-broken.md.
+#[test]
+#[should_panic(expected = "a crowd was over the cap")]
+fn even_on_links_so_slow_that_one_frame_for_each_neighbour_is_too_much() {
+    assert_kept(200, "links", "100kbps", "25s", &a_rollback());
+}
+
+/// An open bug: see journal/bugs/Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md.
+#[test]
+#[should_panic(expected = "a crowd was over the cap")]
+fn even_as_hundreds_start_in_the_same_second_on_a_slow_channel() {
+    assert_kept(300, "channel", "100kbps", "1s", &[]);
+}

@@ -1,0 +1,65 @@
+//! Two schedules that begin apart rest at different times. A boat between them is busy in the spells of both, and hears
+//! the beacons of neither, so they would be slow to become one. But it does hear symbols in its rests. It then tells its
+//! own sender that it is late, which stops that, and clears the air for the beacons.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, TokenBucket, seconds};
+
+/// Pulled symbols may take this share of the time. It is about what the spells leave of a cap.
+const TOLERATED: f64 = 0.02;
+const TOLERATED_FOR: Duration = seconds(2);
+/// Until the next rest has shown whether it goes on.
+const FELT_FOR: Duration = seconds(1);
+/// Anyone can send symbols in a rest. So they are felt for a tenth of the time at most, after the first half minute.
+const FELT_EVERY: Duration = seconds(10);
+const FELT_SAVED: Duration = seconds(300);
+
+pub(super) struct Intrusion {
+    air: TokenBucket,
+    patience: TokenBucket,
+    felt_until: Time,
+}
+
+impl Intrusion {
+    pub fn new() -> Self {
+        let [air, patience] = [TOLERATED_FOR, FELT_SAVED].map(TokenBucket::new);
+        Self { air, patience, felt_until: Time::default() }
+    }
+
+    /// A symbol took so much of a rest.
+    pub fn hear(&mut self, now: Time, airtime: Duration) {
+        let is_tolerated = self.air.take(now, airtime.div_f64(TOLERATED));
+        if !is_tolerated && !self.is_felt(now) && self.patience.take(now, FELT_EVERY) {
+            self.felt_until = now + FELT_FOR;
+        }
+    }
+
+    pub fn is_felt(&self, now: Time) -> bool {
+        now < self.felt_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::millis;
+
+    use super::*;
+
+    /// For how many of 1,000 seconds symbols of 6 ms are felt, if they come so far apart.
+    fn seconds_felt(apart_ms: u64) -> u64 {
+        let mut intrusion = Intrusion::new();
+        let is_felt = |&now: &Time| {
+            intrusion.hear(now, millis(6));
+            intrusion.is_felt(now)
+        };
+        let times = (0..1_000_000 / apart_ms).map(|count| Time(0) + FELT_SAVED + millis(count * apart_ms));
+        times.filter(is_felt).count() as u64 * apart_ms / 1000
+    }
+
+    #[test]
+    fn a_pull_is_tolerated_and_a_liar_stops_a_sender_for_little_of_the_time() {
+        assert_eq!(seconds_felt(400), 0);
+        assert!((100..140).contains(&seconds_felt(50)));
+    }
+}
