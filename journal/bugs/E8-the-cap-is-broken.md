@@ -12,6 +12,8 @@
 
 [Y2](Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md)'s crowd that was counted too small added to all of them. The five stories now reach 24% under 30, 31% under 50, 11% under 20, 22% under 30 and 18% under 20.
 
+Story 27021900, of four boats on a channel, could not be traced: it kept the cap under 37 sets of dice before these fixes, and after them. It has wipes and a sense of 2, like [E3's open case](E3-two-schedules.md). CI plays it.
+
 **Tests.** `a_cap_holds_in_a_crowd`. Before the fix its three stories for these causes reached 100%, 30% and 33%, under a cap of 20%.
 
 **Cost.** With the crowd counted in full, offers on links came three times as seldom, and 200 kB took 1,390 s to reach 225 boats at 500 kbps under 0.2, for 767 s. So an offer that is taken

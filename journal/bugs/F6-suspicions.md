@@ -12,3 +12,10 @@ The independent checks left suspicions that came from reading the code, and were
 | A killed `backup`, `new-fleet` or `enrol` leaves keys in a hidden folder. | Mended: the folder is in sight, and the next such command removes it. See `and_the_keys_in_one_that_was_cut_short_…` and [C21](C21-enrol-cut-short.md). |
 | A rollback whose first save fails is audited with no name. | Mended with [C1](C1-a-refused-order-takes-effect.md): `a_rollback_on_a_hung_disk_is_confirmed_by_the_second_place_and_keeps_its_name`. |
 | `publish` finds its base corrupt, and tells the station nothing. | **Real.** It failed until the scrub came round. It now has shore read that version at once, so it works when it is run again: `publish_has_shore_repair_a_base_that_it_finds_corrupt`. The control socket has one more request. |
+
+## The transfer
+
+| Suspicion | Finding |
+|---|---|
+| A second rollback ends the repeats of the first. | It does, and it does no harm. The second's repeats silence the senders, and the first is pushed and fetched in that quiet. Over nine hops amid a release, on 16 seeds, the last boat heard the first within 3.0 s, for 2.8 s with no second. |
+| With signed talk, a recording of shore's beacons is believed. | **Real,** and open: [U1](U1-a-replayed-schedule.md). |

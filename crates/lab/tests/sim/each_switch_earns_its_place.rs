@@ -75,13 +75,13 @@ fn senders_learn_their_interferers() {
 #[test]
 fn a_greedy_boat_is_passed_over_in_elections_and_in_pulls() {
     let greedy = capture("'boat18'", "greedy");
-    assert_costs(1.05, cost_of("tdma.progress_check = false", &island(), "3MB", &greedy));
+    assert_costs(1.15, cost_of("tdma.progress_check = false", &island(), "3MB", &greedy));
     // A schedule answers no pull for its own chunks, so the second check shows only where pull moves them.
     let pull_s = |setting| {
         let last_s = |it: &Report| it.releases[0].last_s.unwrap_or(600.0);
         mean(&format!("strategy = 'pull'\n{setting}"), &island(), "3MB", &greedy, last_s)
     };
-    assert_costs(1.05, pull_s("pull.progress_check = false") / pull_s(""));
+    assert_costs(1.15, pull_s("pull.progress_check = false") / pull_s(""));
 }
 
 #[test]

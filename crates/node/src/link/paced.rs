@@ -15,12 +15,16 @@ const PARTS: u32 = 2;
 const HASTY_PARTS: u32 = 4;
 /// In a small crowd, that lets all the repeats of a rollback go at once.
 const HASTE_SAVED: Duration = seconds(2);
+/// As many new records as are pushed together.
+const MOST_OWED: u8 = 4;
 
 pub(super) struct Paced {
     /// Oldest first.
     waiting: Vec<Waiting>,
     next_at: Time,
     haste: TokenBucket,
+    /// So many go at once whatever has gone before.
+    owed: u8,
 }
 
 struct Waiting {
@@ -32,17 +36,19 @@ struct Waiting {
 
 impl Paced {
     pub fn new() -> Self {
-        Self { waiting: Vec::new(), next_at: Time::default(), haste: TokenBucket::new(HASTE_SAVED) }
+        Self { waiting: Vec::new(), next_at: Time::default(), haste: TokenBucket::new(HASTE_SAVED), owed: 0 }
     }
 
     /// Whether an urgent broadcast, whose copies take so long, may go to all at once.
     pub fn hastens(&mut self, now: Time, airtime: Duration) -> bool {
-        self.haste.take(now, airtime * HASTY_PARTS)
+        let is_owed = self.owed > 0;
+        self.owed -= u8::from(is_owed);
+        self.haste.take(now, airtime * HASTY_PARTS) || is_owed
     }
 
-    /// The next may, whatever has gone before. Call it only for a reason that a liar cannot fake.
+    /// One more may. Call it only for a reason that a liar cannot fake.
     pub fn allow_haste(&mut self) {
-        self.haste.refill();
+        self.owed = MOST_OWED.min(self.owed + 1);
     }
 
     pub fn add(&mut self, class: Class, datagram: Unsealed) {
@@ -75,5 +81,17 @@ impl Paced {
         self.next_at = now + radio.airtime(datagram.datagram_size()) * PARTS;
         self.waiting.retain(|it| it.left.as_ref().is_none_or(|left| !left.is_empty()));
         copy
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_new_rollback_is_spared_once_however_large_the_crowd() {
+        let mut paced = Paced::new();
+        (0..2).for_each(|_| paced.allow_haste());
+        assert_eq!([(); 3].map(|()| paced.hastens(Time(0) + HASTE_SAVED, seconds(5))), [true, true, false]);
     }
 }

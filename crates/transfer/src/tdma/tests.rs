@@ -110,6 +110,38 @@ impl Boat {
 }
 
 #[test]
+fn a_boat_joins_on_two_beacons_that_agree_and_not_on_an_altered_one() {
+    let mut boat = Boat::new();
+    let joins = [seconds(9), seconds(0), seconds(0)].map(|ahead| {
+        boat.hear_beacon(ahead);
+        boat.count("schedule", "joined")
+    });
+    assert_eq!(joins, [0, 0, 1]);
+}
+
+#[test]
+fn a_boat_that_the_schedule_sends_nothing_asks_its_neighbours_in_the_end() {
+    let mut boat = Boat::new();
+    let asks = [seconds(10), seconds(200)].map(|span| {
+        boat.wait(span);
+        boat.world.air.0.iter().any(|it| matches!(it.decode(), Some(crate::floor::Message::Plea(_))))
+    });
+    assert_eq!(asks, [false, true]);
+}
+
+/// An open bug: see journal/bugs/U1-a-replayed-schedule.md.
+#[test]
+#[should_panic(expected = "it joined a replay")]
+fn with_signed_talk_a_recording_of_shores_beacon_is_not_believed() {
+    let tdma = Config { signed_talk: true, ..Config::default() };
+    let mut boat = Boat { tdma: new(&crate::Config { tdma, ..Default::default() }), ..Boat::new() };
+    let beacon = Beacon { tag: SCHEDULE.tag(), schedule: Some(SCHEDULE), ..Beacon::default() };
+    boat.world.now += seconds(3600);
+    boat.hear(Payload::new(&Message::Beacon(Box::new(beacon))));
+    assert_eq!(boat.count("schedule", "joined"), 0, "it joined a replay");
+}
+
+#[test]
 fn one_beacon_does_not_move_the_clock() {
     let mut boat = Boat::new();
     boat.wait(seconds(5));
